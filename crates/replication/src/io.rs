@@ -1,0 +1,62 @@
+//! What passes between a node and whatever drives it: the server or the simulator.
+
+use crate::{Incarnation, NodeId, Profile, WriteNumber};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub profile: Profile,
+    /// Freshly random at each start. It also seeds all the node's other random choices.
+    pub incarnation: Incarnation,
+    /// The log grows by at least this much between checkpoints.
+    pub checkpoint_bytes: u64,
+    /// The size of the pieces in which rows go to the log and to other nodes.
+    pub chunk_bytes: usize,
+}
+
+impl Config {
+    pub fn new(profile: Profile, incarnation: Incarnation) -> Config {
+        Config { profile, incarnation, checkpoint_bytes: 64 << 20, chunk_bytes: 64 << 10 }
+    }
+}
+
+/// Bytes for another node. They may be lost, delayed or overtaken, but arrive whole and at most once.
+#[derive(Debug)]
+pub struct Packet {
+    pub to: NodeId,
+    pub bytes: Vec<u8>,
+}
+
+/// Bytes to append to the log. After a crash the log must hold a prefix of the writes, each whole.
+#[derive(Debug)]
+pub struct LogWrite {
+    pub number: WriteNumber,
+    pub bytes: Vec<u8>,
+    pub mark: Option<CheckpointMark>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum CheckpointMark {
+    Begins,
+    /// Once this write is synced, all before the last write marked `Begins` may be dropped.
+    Ends,
+}
+
+/// Bytes from a peer or from the log that this version cannot have written.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed message or log entry")]
+pub struct Malformed;
+
+/// Why a node turned down a greeting or an operator's command.
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("the node belongs to another cluster")]
+    OtherCluster,
+    #[error("the node already belongs to a cluster")]
+    AlreadyFounded,
+    #[error("the node does not belong to a cluster yet")]
+    NotFounded,
+    #[error("the cluster has no node of that name")]
+    NoSuchNode,
+    #[error("the cluster would be left without a node to hold the rows")]
+    LastNode,
+}

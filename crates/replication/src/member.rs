@@ -1,0 +1,67 @@
+//! A node as the rest of the cluster knows it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Incarnation, NodeId, Peer};
+
+/// What a node is told on its command line.
+#[derive(Clone, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub struct Profile {
+    /// Unique in the cluster, and kept for life.
+    pub name: String,
+    /// Nodes with one label fail together, so they never share a partition.
+    pub machine: String,
+    pub peer_address: String,
+    pub sql_address: String,
+    pub http_address: String,
+}
+
+impl Profile {
+    pub fn id(&self) -> NodeId {
+        NodeId::named(&self.name)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    Active,
+    /// Gives up its partitions. It becomes active again when it is restarted.
+    Draining,
+    /// Drained and no longer counted. It becomes active again when it is restarted.
+    Removed,
+    /// An operator says that it is gone for good, so reunions no longer wait for it.
+    Lost,
+    /// As `Lost`, and the operator accepts old or empty rows where it held the last good copy.
+    LostWithData,
+}
+
+/// Any node may change a member. The greater of two accounts wins, so all nodes come to agree.
+#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub struct Member {
+    pub version: u64,
+    pub state: MemberState,
+    pub profile: Profile,
+}
+
+impl Member {
+    /// Whether the cluster expects it to be running.
+    pub fn is_present(&self) -> bool {
+        matches!(self.state, MemberState::Active | MemberState::Draining)
+    }
+}
+
+/// What each end of a new connection says first.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Greeting {
+    pub profile: Profile,
+    pub incarnation: Incarnation,
+    /// None until the node has founded or joined a cluster.
+    pub cluster: Option<ClusterId>,
+}
+
+impl Greeting {
+    pub fn peer(&self) -> Peer {
+        Peer { node: self.profile.id(), incarnation: self.incarnation }
+    }
+}

@@ -1,0 +1,91 @@
+//! The contract with whatever gives rows a meaning: SQL in the server, something smaller in the
+//! simulator. To this crate, jobs, replies, errors, keys and rows are all plain bytes.
+
+use std::future::Future;
+use std::pin::Pin;
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::PartitionId;
+use shardline_store::Space;
+
+use crate::Txn;
+
+/// Spaces numbered below this one hold the transaction layer's own state.
+pub const FIRST_ENGINE_SPACE: Space = Space(16);
+
+pub type Task<T> = Pin<Box<dyn Future<Output = T>>>;
+
+pub trait Engine {
+    /// Runs a job: a whole transaction, a step of a block, or a piece that another job sent on.
+    ///
+    /// It may be run many times, or dropped half-way, so it must have no effect but through `txn`.
+    /// It awaits only futures that `txn` gave it. A job from a peer may be malformed.
+    fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>>;
+
+    /// Reads a column that escrow claims can add to.
+    fn counter(&self, row: &[u8], column: u16) -> Option<i128>;
+
+    /// Adds to a column for which `counter` gave a value.
+    fn add_to_counter(&self, row: &[u8], column: u16, delta: i128) -> Vec<u8>;
+}
+
+/// Why a job stopped early.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Halt {
+    /// The engine's own error. A caller may catch it, after rolling back to a savepoint.
+    Error(Vec<u8>),
+    /// The attempt is over, and the engine must pass this on.
+    Abort(Abort),
+}
+
+impl From<Abort> for Halt {
+    fn from(abort: Abort) -> Halt {
+        Halt::Abort(abort)
+    }
+}
+
+/// Why an attempt was given up. Nothing of it is ever saved, and another attempt may succeed.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub enum Abort {
+    /// It gave way to an older transaction.
+    Conflict,
+    /// Its locks or messages were lost, in a failover or a move.
+    Lost(PartitionId),
+    /// The catalog changed under it.
+    StaleCatalog,
+    /// A deferred job did not go as assumed.
+    Misjudged,
+    Canceled,
+}
+
+/// Why a client's transaction, or a step of one, did not succeed.
+#[derive(Clone, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub enum Failure {
+    /// The engine's own error, which was true at some instant of the request.
+    Error(Vec<u8>),
+    /// Refused; run it again from the start (SQLSTATE 40001, or 57014 if canceled).
+    Aborted(Abort),
+    /// Refused, because a partition has had no primary for too long. `missing` names the nodes
+    /// that its reunion waits for, as far as this node knows.
+    Unavailable { partition: PartitionId, missing: Vec<String> },
+    /// It commits once or not at all, and this node cannot tell which (SQLSTATE 08007).
+    Unknown { partition: PartitionId },
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub enum Mode {
+    Shared,
+    /// Lets many transactions add to one row's counters at once. Compatible only with itself.
+    Escrow,
+    Exclusive,
+}
+
+/// Asks to add `delta` to a counter, provided that the sum lies in `min..=max` in whichever order
+/// the row's pending claims commit or abort. With no delta and equal bounds, it pins a value.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub struct Claim {
+    pub column: u16,
+    pub delta: i128,
+    pub min: i128,
+    pub max: i128,
+}

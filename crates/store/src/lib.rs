@@ -1,1 +1,19 @@
 //! Rows in memory.
+//!
+//! A partition's [`Rows`] are one ordered [`Tree`] of bytes for each table and index. The trees
+//! are copy-on-write, so a clone is a pinned view that costs next to nothing and that another
+//! thread may read. That one mechanism serves checkpoints, copies to other nodes and long reads.
+//!
+//! Rows change by [`Batch`]es, which are also what the log and the network carry; an [`Image`]
+//! turns a pinned view back into batches. Nothing here knows of types, locks or transactions.
+
+mod batch;
+mod image;
+mod rows;
+mod tree;
+mod varint;
+
+pub use batch::{Batch, Change, changes, is_valid};
+pub use image::Image;
+pub use rows::{Rows, Space, Undo};
+pub use tree::{Range, Tree};

@@ -1,0 +1,115 @@
+//! Changes to rows, as bytes: the form in which they are logged, sent and applied.
+//!
+//! A change is a tag, a space, then its key and value, each behind its length. There is no header,
+//! so two batches joined end to end are a batch, and no bytes at all are the empty one.
+
+use crate::{Space, varint};
+
+const PUT: u8 = 1;
+const DELETE: u8 = 2;
+const CLEAR: u8 = 3;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Change<'a> {
+    Put(Space, &'a [u8], &'a [u8]),
+    Delete(Space, &'a [u8]),
+    Clear(Space),
+}
+
+/// A list of changes, which take effect in the order they were added.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct Batch(Vec<u8>);
+
+impl Batch {
+    pub fn new() -> Batch {
+        Batch::default()
+    }
+
+    pub fn with_capacity(bytes: usize) -> Batch {
+        Batch(Vec::with_capacity(bytes))
+    }
+
+    pub fn put(&mut self, space: Space, key: &[u8], value: &[u8]) {
+        self.push(PUT, space, [key, value]);
+    }
+
+    pub fn delete(&mut self, space: Space, key: &[u8]) {
+        self.push(DELETE, space, [key]);
+    }
+
+    pub fn clear_space(&mut self, space: Space) {
+        self.push(CLEAR, space, []);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.0
+    }
+
+    /// How many bytes `put` adds.
+    pub(crate) fn size_of_put(space: Space, key: &[u8], value: &[u8]) -> usize {
+        size_of_change(space, [key, value])
+    }
+
+    fn push<const N: usize>(&mut self, tag: u8, space: Space, fields: [&[u8]; N]) {
+        self.0.reserve(size_of_change(space, fields));
+        self.0.push(tag);
+        varint::encode(space.0 as usize, |byte| self.0.push(byte));
+        for field in fields {
+            varint::encode(field.len(), |byte| self.0.push(byte));
+            self.0.extend_from_slice(field);
+        }
+    }
+}
+
+/// The changes of a batch, in order. They end early where the bytes are malformed.
+pub fn changes(mut batch: &[u8]) -> impl Iterator<Item = Change<'_>> {
+    std::iter::from_fn(move || {
+        let (change, rest) = split_change(batch)?;
+        batch = rest;
+        Some(change)
+    })
+}
+
+/// Whether the bytes are whole changes and nothing else.
+pub fn is_valid(mut batch: &[u8]) -> bool {
+    while let Some((_, rest)) = split_change(batch) {
+        batch = rest;
+    }
+    batch.is_empty()
+}
+
+fn size_of_change<const N: usize>(space: Space, fields: [&[u8]; N]) -> usize {
+    let fields = fields.iter().map(|field| varint::size(field.len()) + field.len());
+    1 + varint::size(space.0 as usize) + fields.sum::<usize>()
+}
+
+#[inline]
+fn split_change(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
+    let (&tag, rest) = bytes.split_first()?;
+    let (space, rest) = varint::decode(rest)?;
+    let space = Space(space);
+    match tag {
+        PUT => {
+            let (key, rest) = split_field(rest)?;
+            let (value, rest) = split_field(rest)?;
+            Some((Change::Put(space, key, value), rest))
+        }
+        DELETE => split_field(rest).map(|(key, rest)| (Change::Delete(space, key), rest)),
+        CLEAR => Some((Change::Clear(space), rest)),
+        _ => None,
+    }
+}
+
+#[inline]
+fn split_field(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = varint::decode(bytes)?;
+    rest.split_at_checked(length as usize)
+}

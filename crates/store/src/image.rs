@@ -1,0 +1,46 @@
+//! A pinned view, given out as batches a piece at a time: a checkpoint, or a copy for another node.
+//!
+//! Rows come in order, so whoever applies them only ever appends, and ends up with full leaves.
+
+use crate::{Batch, Rows, Space, Tree};
+
+#[derive(Clone, Debug)]
+pub struct Image {
+    /// Each tree is let go once it has been given out, so that it pins no old leaves.
+    remaining: Rows,
+    /// Where to go on in the first remaining tree.
+    next_key: Vec<u8>,
+}
+
+impl Image {
+    pub fn new(rows: Rows) -> Image {
+        Image { remaining: rows, next_key: Vec::new() }
+    }
+
+    /// A batch that puts the next rows: as many as fit in `max_bytes`, but at least one while any
+    /// remains.
+    pub fn next_chunk(&mut self, max_bytes: usize) -> Vec<u8> {
+        let mut chunk = Batch::with_capacity(max_bytes.min(self.remaining.bytes()));
+        while let Some(space) = self.current_space() {
+            for (key, value) in self.remaining.tree(space).range(&self.next_key, None) {
+                let size = chunk.as_bytes().len() + Batch::size_of_put(space, key, value);
+                if size > max_bytes && !chunk.is_empty() {
+                    self.next_key = key.to_vec();
+                    return chunk.into_bytes();
+                }
+                chunk.put(space, key, value);
+            }
+            self.remaining.set_tree(space, Tree::new());
+            self.next_key.clear();
+        }
+        chunk.into_bytes()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.current_space().is_none()
+    }
+
+    fn current_space(&self) -> Option<Space> {
+        self.remaining.spaces().next()
+    }
+}

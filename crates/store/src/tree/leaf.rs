@@ -1,0 +1,331 @@
+//! A leaf: rows packed into one allocation, the page.
+//!
+//! ```text
+//! | header | prefix | slots → |   free   | ← cells |
+//! slot: the key's head (4 bytes), where its cell starts (2 bytes); in order of key
+//! cell: key length, value length, key, value; in no order
+//! ```
+//!
+//! A page is only as large as its rows need. When it runs out of room or falls half empty it is
+//! repacked into another size, which also drops dead cells. A row too large for any page has a leaf
+//! to itself, of exactly its size, so it is never copied on account of its neighbours.
+
+use std::sync::Arc;
+
+use super::{Node, Sibling, search};
+use crate::varint;
+
+/// The reference counts in front of a page. With them, its size is one that allocators have.
+const COUNTS: usize = 16;
+const MIN_PAGE: usize = 128 - COUNTS;
+const MAX_PAGE: usize = 4096 - COUNTS;
+const MAX_PREFIX: usize = 64;
+
+// The header's fields, by offset; each takes two bytes.
+const LEN: usize = 0;
+const PREFIX_LEN: usize = 2;
+const CELLS_START: usize = 4;
+const DEAD_BYTES: usize = 6;
+const HEADER: usize = 8;
+
+const SLOT: usize = 6;
+/// The most that the slots and cells of a leaf with several rows can take.
+const MAX_CONTENT: usize = MAX_PAGE - HEADER - MAX_PREFIX;
+
+type Row<'a> = (&'a [u8], &'a [u8]);
+type Slot = [u8; SLOT];
+
+#[derive(Clone)]
+pub struct Leaf(Arc<[u8]>);
+
+/// How much room to leave in a repacked page.
+#[derive(Clone, Copy)]
+enum Spare {
+    Little,
+    /// For a run of appends, which would otherwise pass through every size.
+    Plenty,
+}
+
+impl Leaf {
+    pub fn of_one(key: &[u8], value: &[u8]) -> Leaf {
+        Leaf::pack(&[(key, value)], Spare::Little)
+    }
+
+    pub fn len(&self) -> usize {
+        field(&self.0, LEN)
+    }
+
+    pub fn is_sparse(&self) -> bool {
+        self.content() < MAX_CONTENT / 4
+    }
+
+    #[inline]
+    pub fn row(&self, index: usize) -> Row<'_> {
+        read_cell(&self.0[cell_of(&self.slots()[index])..])
+    }
+
+    /// The index of `key`, or else the index that it would get.
+    #[inline]
+    pub fn find(&self, key: &[u8]) -> Result<usize, usize> {
+        let suffix = search::strip_prefix(key, self.prefix(), self.len())?;
+        search::find(self.slots(), head_of, short_head(suffix).into(), |at| self.row(at).0.cmp(key))
+    }
+
+    pub fn put(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        is_last: bool,
+        see: impl FnOnce(Option<&[u8]>),
+    ) -> Vec<Sibling> {
+        let row = (key, value);
+        let place = self.find(key);
+        let old = place.ok().map(|index| self.row(index).1);
+        see(old);
+        match place {
+            Ok(index) if old.is_some_and(|old| old.len() == value.len()) => {
+                let cell = cell_of(&self.slots()[index]);
+                write_cell(&mut Arc::make_mut(&mut self.0)[cell..], row);
+            }
+            Ok(index) if self.has_room(row) => {
+                let page = Arc::make_mut(&mut self.0);
+                remove_row(page, index);
+                insert_row(page, index, row);
+                self.shrink_if_half_empty();
+            }
+            Ok(index) => return self.repack(index..index + 1, row, false),
+            Err(index) if self.has_room(row) && key.starts_with(self.prefix()) => {
+                insert_row(Arc::make_mut(&mut self.0), index, row);
+            }
+            Err(index) if self.content() > MAX_CONTENT && self.len() == 1 => {
+                return vec![self.put_beside_large_row(row, index == 0)];
+            }
+            Err(index) => return self.repack(index..index, row, is_last && index == self.len()),
+        }
+        Vec::new()
+    }
+
+    pub fn remove(&mut self, key: &[u8], see: impl FnOnce(&[u8])) {
+        let Ok(index) = self.find(key) else { return };
+        see(self.row(index).1);
+        if self.len() == 1 {
+            *self = Leaf(Arc::new([0; HEADER]));
+        } else {
+            remove_row(Arc::make_mut(&mut self.0), index);
+            self.shrink_if_half_empty();
+        }
+    }
+
+    /// Only if the result has room to spare, or the next insert could split it again.
+    pub fn join(&self, right: &Leaf) -> Option<Leaf> {
+        (self.content() + right.content() <= MAX_CONTENT * 3 / 4).then(|| {
+            Leaf::pack(&self.rows().chain(right.rows()).collect::<Vec<_>>(), Spare::Little)
+        })
+    }
+
+    /// Puts `row` in place of the rows in `replaced`, in as many new leaves as that takes.
+    fn repack(
+        &mut self,
+        replaced: std::ops::Range<usize>,
+        row: Row,
+        is_appending: bool,
+    ) -> Vec<Sibling> {
+        if is_appending && self.content() + size(row) > MAX_CONTENT {
+            let separator = shortest_separator(self.row(self.len() - 1).0, row.0);
+            return vec![Sibling {
+                separator,
+                node: Node::Leaf(Leaf::pack(&[row], Spare::Plenty)),
+            }];
+        }
+        let old = self.clone();
+        let mut rows = Vec::with_capacity(old.len() + 1);
+        rows.extend(old.rows());
+        rows.splice(replaced.clone(), [row]);
+
+        let spare = if is_appending { Spare::Plenty } else { Spare::Little };
+        let mut cuts = cuts(&rows, replaced.start);
+        cuts.push(rows.len());
+        *self = Leaf::pack(&rows[..cuts[0]], spare);
+        let sibling = |cut: &[usize]| Sibling {
+            separator: shortest_separator(rows[cut[0] - 1].0, rows[cut[0]].0),
+            node: Node::Leaf(Leaf::pack(&rows[cut[0]..cut[1]], spare)),
+        };
+        cuts.windows(2).map(sibling).collect()
+    }
+
+    /// The separator hugs the large row, so that the next keys on this side find the new leaf.
+    fn put_beside_large_row(&mut self, (key, value): Row, goes_first: bool) -> Sibling {
+        let mut separator = self.row(0).0.to_vec();
+        let mut right = Leaf::of_one(key, value);
+        if goes_first {
+            std::mem::swap(self, &mut right);
+        } else {
+            separator.push(0);
+        }
+        Sibling { separator, node: Node::Leaf(right) }
+    }
+
+    fn shrink_if_half_empty(&mut self) {
+        if self.0.len() > 2 * page_size(HEADER + MAX_PREFIX + self.content()) {
+            *self = Leaf::pack(&self.rows().collect::<Vec<_>>(), Spare::Little);
+        }
+    }
+
+    fn pack(rows: &[Row], spare: Spare) -> Leaf {
+        let (first, last) = (rows[0].0, rows[rows.len() - 1].0);
+        // Heads lose little by starting a byte early, and many more new keys then share the prefix.
+        let prefix_len = search::common_prefix(first, last).saturating_sub(1).min(MAX_PREFIX);
+        let needed = HEADER + prefix_len + total_size(rows);
+        let page_len = match spare {
+            _ if needed > MAX_PAGE => needed,
+            Spare::Little => page_size(needed + needed / 32),
+            Spare::Plenty => page_size(needed * 8),
+        };
+
+        let mut leaf = Leaf(std::iter::repeat_n(0, page_len).collect());
+        let page = Arc::make_mut(&mut leaf.0);
+        page[HEADER..][..prefix_len].copy_from_slice(&first[..prefix_len]);
+        let mut cell = page_len;
+        for (index, &row) in rows.iter().enumerate() {
+            cell -= cell_size(row);
+            write_cell(&mut page[cell..], row);
+            let slot = make_slot(&row.0[prefix_len..], cell);
+            page[HEADER + prefix_len + index * SLOT..][..SLOT].copy_from_slice(&slot);
+        }
+        set_field(page, LEN, rows.len());
+        set_field(page, PREFIX_LEN, prefix_len);
+        set_field(page, CELLS_START, cell);
+        leaf
+    }
+
+    fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.slots().iter().map(|slot| read_cell(&self.0[cell_of(slot)..]))
+    }
+
+    fn prefix(&self) -> &[u8] {
+        &self.0[HEADER..slot_start(&self.0, 0)]
+    }
+
+    fn slots(&self) -> &[Slot] {
+        self.0[slot_start(&self.0, 0)..slot_start(&self.0, self.len())].as_chunks().0
+    }
+
+    /// The bytes in slots and live cells.
+    fn content(&self) -> usize {
+        let cells = self.0.len() - field(&self.0, CELLS_START) - field(&self.0, DEAD_BYTES);
+        self.len() * SLOT + cells
+    }
+
+    fn has_room(&self, row: Row) -> bool {
+        let free = field(&self.0, CELLS_START) - slot_start(&self.0, self.len());
+        size(row) <= free && self.content() + size(row) <= MAX_CONTENT
+    }
+}
+
+/// Where to cut `rows` so that each piece fits a leaf. They did fit one without row `new`.
+fn cuts(rows: &[Row], new: usize) -> Vec<usize> {
+    let fits = |rows: &[Row]| rows.len() == 1 || total_size(rows) <= MAX_CONTENT;
+    if fits(rows) {
+        return Vec::new();
+    }
+    let middle = rows.len() / 2;
+    if fits(&rows[..middle]) && fits(&rows[middle..]) {
+        return vec![middle];
+    }
+    [new, new + 1].into_iter().filter(|cut| (1..rows.len()).contains(cut)).collect()
+}
+
+/// The shortest key that is above `left` and not above `right`.
+fn shortest_separator(left: &[u8], right: &[u8]) -> Vec<u8> {
+    right[..=search::common_prefix(left, right)].to_vec()
+}
+
+/// Rounds up to one of four sizes in each doubling, as allocators do.
+fn page_size(needed: usize) -> usize {
+    let allocation = needed.clamp(MIN_PAGE, MAX_PAGE) + COUNTS;
+    allocation.next_multiple_of(allocation.next_power_of_two() / 8) - COUNTS
+}
+
+fn insert_row(page: &mut [u8], index: usize, row: Row) {
+    let len = field(page, LEN);
+    let cell = field(page, CELLS_START) - cell_size(row);
+    write_cell(&mut page[cell..], row);
+    let (start, end) = (slot_start(page, index), slot_start(page, len));
+    let slot = make_slot(&row.0[field(page, PREFIX_LEN)..], cell);
+    page.copy_within(start..end, start + SLOT);
+    page[start..][..SLOT].copy_from_slice(&slot);
+    set_field(page, LEN, len + 1);
+    set_field(page, CELLS_START, cell);
+}
+
+fn remove_row(page: &mut [u8], index: usize) {
+    let len = field(page, LEN);
+    let (start, end) = (slot_start(page, index), slot_start(page, len));
+    let cell = cell_of(&page[start..].as_chunks().0[0]);
+    let dead = field(page, DEAD_BYTES) + cell_size(read_cell(&page[cell..]));
+    page.copy_within(start + SLOT..end, start);
+    set_field(page, LEN, len - 1);
+    set_field(page, DEAD_BYTES, dead);
+}
+
+fn field(page: &[u8], at: usize) -> usize {
+    u16::from_le_bytes([page[at], page[at + 1]]).into()
+}
+
+fn set_field(page: &mut [u8], at: usize, value: usize) {
+    page[at..at + 2].copy_from_slice(&(value as u16).to_le_bytes());
+}
+
+fn slot_start(page: &[u8], index: usize) -> usize {
+    HEADER + field(page, PREFIX_LEN) + index * SLOT
+}
+
+fn short_head(suffix: &[u8]) -> u32 {
+    (search::head(suffix) >> 32) as u32
+}
+
+fn make_slot(suffix: &[u8], cell: usize) -> Slot {
+    let ([a, b, c, d], [e, f]) = (short_head(suffix).to_le_bytes(), (cell as u16).to_le_bytes());
+    [a, b, c, d, e, f]
+}
+
+fn head_of(&[a, b, c, d, ..]: &Slot) -> u64 {
+    u32::from_le_bytes([a, b, c, d]).into()
+}
+
+fn cell_of(&[.., e, f]: &Slot) -> usize {
+    u16::from_le_bytes([e, f]).into()
+}
+
+fn size(row: Row) -> usize {
+    SLOT + cell_size(row)
+}
+
+fn total_size(rows: &[Row]) -> usize {
+    rows.iter().copied().map(size).sum()
+}
+
+fn cell_size((key, value): Row) -> usize {
+    varint::size(key.len()) + varint::size(value.len()) + key.len() + value.len()
+}
+
+#[inline]
+fn read_cell(cell: &[u8]) -> Row<'_> {
+    let (key_len, rest) = varint::decode(cell).expect("a cell starts with two lengths");
+    let (value_len, rest) = varint::decode(rest).expect("a cell starts with two lengths");
+    let (key, rest) = rest.split_at(key_len as usize);
+    (key, &rest[..value_len as usize])
+}
+
+#[inline]
+fn write_cell(cell: &mut [u8], (key, value): Row) {
+    let mut at = 0;
+    for length in [key.len(), value.len()] {
+        varint::encode(length, |byte| {
+            cell[at] = byte;
+            at += 1;
+        });
+    }
+    cell[at..][..key.len()].copy_from_slice(key);
+    cell[at + key.len()..][..value.len()].copy_from_slice(value);
+}

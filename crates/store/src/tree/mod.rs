@@ -1,0 +1,179 @@
+//! An ordered map from bytes to bytes: a copy-on-write B+tree.
+//!
+//! Nodes are shared by reference count. A write changes in place the nodes that only this tree
+//! holds and copies the others first, so a clone never sees it.
+//!
+//! Invariants: all leaves are at one depth, and no node is empty. Sparse neighbours are merged but
+//! never evened out: a leaf's memory follows its content, so a sparse one wastes little.
+
+mod branch;
+mod leaf;
+mod range;
+mod search;
+
+use std::fmt;
+use std::sync::Arc;
+
+use branch::Branch;
+use leaf::Leaf;
+pub use range::Range;
+
+/// A row's share of slots, free room and branches, as measured after random inserts.
+const ROW_OVERHEAD: usize = 16;
+
+#[derive(Clone, Default)]
+pub struct Tree {
+    root: Option<Node>,
+    len: usize,
+    /// The total length of all keys and values.
+    payload: usize,
+}
+
+#[derive(Clone)]
+enum Node {
+    Leaf(Leaf),
+    Branch(Arc<Branch>),
+}
+
+/// A node that a split made, to go on the right of the one that was split.
+struct Sibling {
+    /// Above every key on the left, and not above any key of `node`.
+    separator: Vec<u8>,
+    node: Node,
+}
+
+impl Tree {
+    pub const fn new() -> Tree {
+        Tree { root: None, len: 0, payload: 0 }
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let mut node = self.root.as_ref()?;
+        loop {
+            match node {
+                Node::Branch(branch) => node = branch.child(branch.route(key)),
+                Node::Leaf(leaf) => return leaf.find(key).ok().map(|index| leaf.row(index).1),
+            }
+        }
+    }
+
+    pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.put_seeing(key, value, |_| ());
+    }
+
+    pub fn remove(&mut self, key: &[u8]) {
+        self.remove_seeing(key, |_| ());
+    }
+
+    /// The rows from `from`, inclusive, to `to`, exclusive, in order of key.
+    pub fn range<'a>(&'a self, from: &[u8], to: Option<&[u8]>) -> Range<'a> {
+        Range::new(self.root.as_ref(), from, to)
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Roughly how much memory the rows take.
+    pub fn bytes(&self) -> usize {
+        self.payload + self.len * ROW_OVERHEAD
+    }
+
+    /// Like `put`, and shows `see` the value that is replaced.
+    pub(crate) fn put_seeing(&mut self, key: &[u8], value: &[u8], see: impl FnOnce(Option<&[u8]>)) {
+        self.payload += key.len() + value.len();
+        let count = |old: Option<&[u8]>| {
+            match old {
+                Some(old) => self.payload -= key.len() + old.len(),
+                None => self.len += 1,
+            }
+            see(old);
+        };
+        let Some(root) = &mut self.root else {
+            count(None);
+            self.root = Some(Node::Leaf(Leaf::of_one(key, value)));
+            return;
+        };
+        let siblings = root.put(key, value, true, count);
+        if !siblings.is_empty() {
+            let first = self.root.take().expect("the root was just split");
+            self.root = Some(Node::Branch(Arc::new(Branch::above(first, siblings))));
+        }
+    }
+
+    /// Like `remove`, and shows `see` the value that is removed, if there is one.
+    pub(crate) fn remove_seeing(&mut self, key: &[u8], see: impl FnOnce(&[u8])) {
+        let Some(root) = &mut self.root else { return };
+        root.remove(key, |old| {
+            self.len -= 1;
+            self.payload -= key.len() + old.len();
+            see(old);
+        });
+        if self.len == 0 {
+            self.root = None;
+        }
+        while let Some(Node::Branch(root)) = &self.root
+            && root.len() == 1
+        {
+            self.root = Some(root.child(0).clone());
+        }
+    }
+}
+
+impl Node {
+    /// `is_last` says that no node at this depth holds higher keys. Appending to such a node leaves
+    /// it full instead of halving it, since more appends are likely to follow.
+    fn put(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        is_last: bool,
+        see: impl FnOnce(Option<&[u8]>),
+    ) -> Vec<Sibling> {
+        match self {
+            Node::Leaf(leaf) => leaf.put(key, value, is_last, see),
+            Node::Branch(branch) => {
+                let branch = Arc::make_mut(branch);
+                let index = branch.route(key);
+                let is_last = is_last && index + 1 == branch.len();
+                let siblings = branch.child_mut(index).put(key, value, is_last, see);
+                if siblings.is_empty() {
+                    return siblings;
+                }
+                branch.adopt(index, siblings);
+                branch.split_if_overfull(is_last).into_iter().collect()
+            }
+        }
+    }
+
+    /// May leave this node empty, for its parent to drop.
+    fn remove(&mut self, key: &[u8], see: impl FnOnce(&[u8])) {
+        match self {
+            Node::Leaf(leaf) => leaf.remove(key, see),
+            Node::Branch(branch) => {
+                let branch = Arc::make_mut(branch);
+                let index = branch.route(key);
+                branch.child_mut(index).remove(key, see);
+                branch.tidy(index);
+            }
+        }
+    }
+}
+
+impl PartialEq for Tree {
+    fn eq(&self, other: &Tree) -> bool {
+        self.len == other.len && self.range(&[], None).eq(other.range(&[], None))
+    }
+}
+
+impl Eq for Tree {}
+
+impl fmt::Debug for Tree {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_map().entries(self.range(&[], None)).finish()
+    }
+}

@@ -1,0 +1,88 @@
+//! The log's directory: the names of its files, and the lock that keeps a second process out.
+//!
+//! Files with other names are left alone.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use crate::error::{Context, Error, Result};
+
+const MANIFEST: &str = "manifest";
+const SEGMENT_PREFIX: &str = "segment-";
+
+/// Holds the lock until it is dropped, or the process ends.
+pub struct Directory {
+    path: PathBuf,
+    handle: File,
+}
+
+/// Moves a log's files into a new subdirectory, which it returns, so that the next `open` starts an
+/// empty log. If a crash interrupts it, the log is still refused as damaged.
+pub fn set_aside(directory: &Path) -> Result<PathBuf> {
+    let directory = Directory::lock(directory)?;
+    let mut names = (1..).map(|number| directory.path.join(format!("set-aside-{number}")));
+    let aside = names.find(|path| !path.exists()).expect("the names never end");
+    fs::create_dir(&aside).context("create", &aside)?;
+    let segments = directory.segments()?.into_iter().map(|number| directory.segment(number));
+    for path in [directory.manifest()].into_iter().chain(segments).filter(|path| path.exists()) {
+        let name = path.file_name().expect("a file of the directory");
+        fs::rename(&path, aside.join(name)).context("move", &path)?;
+    }
+    sync_directory(&aside)?;
+    directory.sync()?;
+    Ok(aside)
+}
+
+impl Directory {
+    /// Creates the directory if need be.
+    pub fn lock(path: &Path) -> Result<Directory> {
+        create_durably(&std::path::absolute(path).context("find", path)?)?;
+        let handle = File::open(path).context("open", path)?;
+        match handle.try_lock() {
+            Ok(()) => Ok(Directory { path: path.to_owned(), handle }),
+            Err(TryLockError::WouldBlock) => Err(Error::Locked { directory: path.to_owned() }),
+            Err(TryLockError::Error(cause)) => Err(cause).context("lock", path),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn manifest(&self) -> PathBuf {
+        self.path.join(MANIFEST)
+    }
+
+    pub fn segment(&self, number: u64) -> PathBuf {
+        self.path.join(format!("{SEGMENT_PREFIX}{number:010}"))
+    }
+
+    /// The numbers of the segment files that exist, in order.
+    pub fn segments(&self) -> Result<Vec<u64>> {
+        let mut numbers = Vec::new();
+        for entry in fs::read_dir(&self.path).context("list", &self.path)? {
+            let name = entry.context("list", &self.path)?.file_name();
+            let number = name.to_str().and_then(|name| name.strip_prefix(SEGMENT_PREFIX));
+            let number = number.and_then(|number| number.parse().ok());
+            numbers.extend(number.filter(|&number| self.segment(number).ends_with(&name)));
+        }
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.handle.sync_all().context("sync", &self.path)
+    }
+}
+
+/// A directory survives a power cut only once its parent is synced.
+fn create_durably(path: &Path) -> Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.exists()) else { return Ok(()) };
+    create_durably(parent)?;
+    fs::create_dir_all(path).context("create", path)?;
+    sync_directory(parent)
+}
+
+fn sync_directory(path: &Path) -> Result<()> {
+    File::open(path).and_then(|handle| handle.sync_all()).context("sync", path)
+}

@@ -1,0 +1,151 @@
+//! The keeper: a thread that makes segments ahead of need and disposes of trimmed ones.
+//!
+//! It alone changes the directory and the manifest, so a commit never waits for either.
+//!
+//! A trimmed segment stays for a while as a **spare**, to be renamed and used again as it is: its
+//! old frames have another salt. In a steady state, then, no byte of the log is written twice.
+
+use std::collections::VecDeque;
+use std::fs;
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::thread::{self, JoinHandle};
+
+use crate::Position;
+use crate::directory::Directory;
+use crate::error::{Context, Error, Result};
+use crate::manifest::Manifest;
+use crate::segment::Segment;
+
+/// Small, so that a thousand idle nodes start quickly on one disk. Each next one is twice as long.
+pub const FIRST_LENGTH: u64 = 256 << 10;
+const FULL_LENGTH: u64 = 16 << 20;
+const MAX_SPARES: usize = 64;
+
+pub struct Keeper {
+    directory: Directory,
+    manifest: Manifest,
+    spares: VecDeque<u64>,
+}
+
+pub enum Request {
+    /// Make the next segment.
+    Prepare,
+    /// Drop the segments before this one, whose first group is at `position`.
+    StartAt { segment: u64, position: Position },
+}
+
+/// Dropping it waits for the keeper to finish what it was asked, and to unlock the directory.
+pub struct KeeperHandle {
+    requests: Option<Sender<Request>>,
+    prepared: Receiver<Result<Segment>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Keeper {
+    pub fn new(directory: Directory, manifest: Manifest) -> Result<Keeper> {
+        let listed = manifest.segments();
+        let mut keeper = Keeper { directory, manifest, spares: VecDeque::new() };
+        for number in keeper.directory.segments()? {
+            if number < listed.start {
+                keeper.retire(number)?;
+            } else if number >= listed.end {
+                keeper.delete(number)?; // Its making was interrupted.
+            }
+        }
+        Ok(keeper)
+    }
+
+    pub fn prepare(&mut self) -> Result<Segment> {
+        let number = self.manifest.segments().end;
+        let path = self.directory.segment(number);
+        if let Some(spare) = self.spares.pop_front() {
+            let spare = self.directory.segment(spare);
+            fs::rename(&spare, &path).context("rename", &spare)?;
+        }
+        let mut segment = Segment::open(path, number, self.manifest.salt(number))?;
+        if segment.length == 0 {
+            let length = self.manifest.lengths.last().map_or(FIRST_LENGTH, |last| last * 2);
+            segment.zero(0, length.min(FULL_LENGTH))?;
+        }
+        self.directory.sync()?;
+        self.manifest.lengths.push(segment.length);
+        self.manifest.save(&self.directory)?;
+        Ok(segment)
+    }
+
+    pub fn spawn(self) -> Result<KeeperHandle> {
+        let path = self.directory.path().to_owned();
+        let (requests, inbox) = mpsc::channel();
+        let (outbox, prepared) = mpsc::channel();
+        let thread = thread::Builder::new().name("log keeper".into());
+        let thread = thread.spawn(|| self.serve(inbox, outbox)).context("start work on", &path)?;
+        Ok(KeeperHandle { requests: Some(requests), prepared, thread: Some(thread) })
+    }
+
+    fn serve(mut self, inbox: Receiver<Request>, outbox: Sender<Result<Segment>>) {
+        let mut has_failed = false;
+        // After a failure it does nothing more, but holds the lock for as long as the log is open.
+        for request in inbox {
+            let reply = match request {
+                _ if has_failed => None,
+                Request::Prepare => Some(self.prepare()),
+                Request::StartAt { segment, position } => {
+                    self.start_at(segment, position).err().map(Err)
+                }
+            };
+            if let Some(reply) = reply {
+                has_failed = reply.is_err();
+                outbox.send(reply).expect("the handle outlives the thread");
+            }
+        }
+    }
+
+    fn start_at(&mut self, segment: u64, position: Position) -> Result<()> {
+        let trimmed = self.manifest.segments().start..segment;
+        self.manifest.start_at(segment, position);
+        self.manifest.save(&self.directory)?;
+        // What one round of trimming frees is about what the log needs before the next.
+        let unused = std::mem::take(&mut self.spares);
+        trimmed.into_iter().try_for_each(|number| self.retire(number))?;
+        unused.into_iter().try_for_each(|number| self.delete(number))
+    }
+
+    /// Keeps an unlisted segment as a spare if it is wanted and of about the usual length.
+    fn retire(&mut self, number: u64) -> Result<()> {
+        let path = self.directory.segment(number);
+        let length = fs::metadata(&path).context("examine", &path)?.len();
+        if self.spares.len() < MAX_SPARES && (FULL_LENGTH..=2 * FULL_LENGTH).contains(&length) {
+            self.spares.push_back(number);
+            return Ok(());
+        }
+        self.delete(number)
+    }
+
+    fn delete(&self, number: u64) -> Result<()> {
+        let path = self.directory.segment(number);
+        fs::remove_file(&path).context("delete", &path)
+    }
+}
+
+impl KeeperHandle {
+    pub fn request(&self, request: Request) {
+        // Had the thread died, the next `poll` would say so.
+        _ = self.requests.as_ref().map(|requests| requests.send(request));
+    }
+
+    /// A segment that has become ready, or the failure of any request.
+    pub fn poll(&self) -> Result<Option<Segment>> {
+        match self.prepared.try_recv() {
+            Ok(reply) => reply.map(Some),
+            Err(TryRecvError::Empty) => Ok(None),
+            Err(TryRecvError::Disconnected) => Err(Error::Stopped),
+        }
+    }
+}
+
+impl Drop for KeeperHandle {
+    fn drop(&mut self) {
+        self.requests = None;
+        _ = self.thread.take().map(JoinHandle::join);
+    }
+}

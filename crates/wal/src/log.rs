@@ -1,0 +1,136 @@
+//! The open log: appending groups, and trimming old ones.
+
+use std::collections::VecDeque;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::directory::Directory;
+use crate::error::{Error, Result};
+use crate::frame::{BLOCK, Header};
+use crate::keeper::{FIRST_LENGTH, Keeper, KeeperHandle, Request};
+use crate::manifest::Manifest;
+use crate::recovery::{self, Extent};
+use crate::segment::{Buffer, Segment};
+
+/// A group's place in the log. Groups are numbered without gaps, across restarts.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Position(pub(crate) u64);
+
+pub struct Log {
+    /// What is used of each untrimmed segment. The last is `current`'s.
+    extents: VecDeque<Extent>,
+    current: Segment,
+    /// Empty segments to follow `current`, in order.
+    ready: VecDeque<Segment>,
+    is_preparing: bool,
+    next_position: Position,
+    buffer: Buffer,
+    has_failed: bool,
+    keeper: KeeperHandle,
+}
+
+impl Log {
+    /// Opens the log in `directory`, or starts one there, and gives `replay` each batch in order.
+    ///
+    /// Damage may come to light after some batches were replayed: on any error, discard them.
+    pub fn open(directory: &Path, mut replay: impl FnMut(&[u8])) -> Result<Log> {
+        let directory = Directory::lock(directory)?;
+        let manifest = Manifest::open(&directory)?;
+        let (mut extents, next_position) = recovery::replay(&directory, &manifest, &mut replay)?;
+
+        let last_used = extents.iter().rposition(|extent| extent.length > 0).unwrap_or(0);
+        let mut ready = VecDeque::new();
+        for extent in &extents[last_used..] {
+            let number = extent.segment;
+            let path = directory.segment(number);
+            let mut segment = Segment::open(path, number, manifest.salt(number))?;
+            // A torn frame may start here. If its header stayed, another torn write could supply
+            // the blocks that it lacks, and a group that we have just denied would come back.
+            segment.zero(extent.length, BLOCK as u64)?;
+            ready.push_back(segment);
+        }
+        extents.truncate(last_used + 1);
+
+        let mut keeper = Keeper::new(directory, manifest)?;
+        let current = ready.pop_front().map_or_else(|| keeper.prepare(), Ok)?;
+        if extents.is_empty() {
+            extents.push(Extent::empty(current.number, next_position));
+        }
+        Ok(Log {
+            extents: extents.into(),
+            current,
+            ready,
+            is_preparing: false,
+            next_position,
+            buffer: Buffer::default(),
+            has_failed: false,
+            keeper: keeper.spawn()?,
+        })
+    }
+
+    /// Adds batches of under 4 GiB each as one group, and returns once it is on disk.
+    ///
+    /// An error is final. The group may or may not be found when the log is next opened.
+    pub fn append(&mut self, batches: &[impl AsRef<[u8]>]) -> Result<Position> {
+        if self.has_failed {
+            return Err(Error::Stopped);
+        }
+        self.commit(batches).inspect_err(|_| self.has_failed = true)
+    }
+
+    /// The position that the next group will get.
+    pub fn next_position(&self) -> Position {
+        self.next_position
+    }
+
+    /// Lets go of the groups before `position`. Only whole segments go, and in the background, so
+    /// some of those groups may still be replayed. A failure shows in a later `append`.
+    pub fn trim(&mut self, position: Position) {
+        let begun = self.extents.partition_point(|extent| extent.first_position <= position);
+        if begun > 1 && !self.has_failed {
+            self.extents.drain(..begun - 1);
+            let Extent { segment, first_position, .. } = self.extents[0];
+            self.keeper.request(Request::StartAt { segment, position: first_position });
+        }
+    }
+
+    /// How much a restart would have to read, padding included.
+    pub fn bytes(&self) -> u64 {
+        self.extents.iter().map(|extent| extent.length).sum()
+    }
+
+    fn commit(&mut self, batches: &[impl AsRef<[u8]>]) -> Result<Position> {
+        let header = Header::new(self.next_position, batches);
+        self.make_room(header.frame_len())?;
+        let extent = self.extents.back_mut().expect("the current segment has one");
+        self.current.commit(extent.length, &header, batches, &mut self.buffer)?;
+        extent.length += header.frame_len();
+        self.next_position.0 += 1;
+
+        // Not at once, or every idle node would hold two segments.
+        if extent.length >= FIRST_LENGTH / 4 && self.ready.is_empty() && !self.is_preparing {
+            self.is_preparing = true;
+            self.keeper.request(Request::Prepare);
+        }
+        Ok(header.position)
+    }
+
+    /// Moves to the next segment if the frame does not fit this one. If none is ready, the frame
+    /// lengthens this one instead of waiting.
+    fn make_room(&mut self, frame_len: u64) -> Result<()> {
+        if let Some(segment) = self.keeper.poll()? {
+            self.is_preparing = false;
+            self.ready.push_back(segment);
+        }
+        let used = self.extents.back().map_or(0, |extent| extent.length);
+        if used > 0
+            && used + frame_len > self.current.length
+            && let Some(next) = self.ready.pop_front()
+        {
+            self.extents.push_back(Extent::empty(next.number, self.next_position));
+            self.current = next;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! The manifest: which segments make up the log.
+//!
+//! A segment is listed before its first frame is written, and unlisted before it is recycled. So a
+//! listed segment that is missing or short is damage, be it the first, the last or one between.
+//!
+//! In every format, the file is a magic string, the format's number, a body, and a checksum of all
+//! three. That tells another version's log from a damaged one.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Read, Write};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+use crate::directory::Directory;
+use crate::error::{Context, Error, Result};
+use crate::frame::Salt;
+
+const MAGIC: &[u8] = b"Shardline log\n";
+/// Of the manifest and the frames alike.
+const FORMAT: u32 = 1;
+/// Enough to list a log of many terabytes.
+const MAX_BYTES: u64 = 16 << 20;
+
+#[derive(Deserialize, Serialize)]
+pub struct Manifest {
+    /// Random, so that no other log's frames pass for this one's.
+    identity: u64,
+    first_segment: u64,
+    /// Of the first group in the first segment.
+    pub first_position: Position,
+    /// How long each segment was when it was listed. It may have grown since.
+    pub lengths: Vec<u64>,
+}
+
+impl Manifest {
+    /// Reads the manifest, or writes the first one if the directory holds no log.
+    pub fn open(directory: &Directory) -> Result<Manifest> {
+        let path = directory.manifest();
+        let mut bytes = Vec::new();
+        match File::open(&path).and_then(|file| file.take(MAX_BYTES).read_to_end(&mut bytes)) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => {
+                return Manifest::create(directory);
+            }
+            result => result.context("read", &path)?,
+        };
+        let unreadable = || Error::damaged(&path, "is not a valid manifest");
+        let (format, body) = unwrap(&bytes).ok_or_else(unreadable)?;
+        if format != FORMAT {
+            let directory = directory.path().to_owned();
+            return Err(Error::Version { directory, found: format, supported: FORMAT });
+        }
+        // The last process may have died between replacing the manifest and syncing its name.
+        directory.sync()?;
+        postcard::from_bytes(body).map_err(|_| unreadable())
+    }
+
+    /// Replaces the file in one step.
+    pub fn save(&self, directory: &Directory) -> Result<()> {
+        let body = postcard::to_stdvec(self).expect("plain numbers");
+        let mut bytes = [MAGIC, &FORMAT.to_le_bytes(), &body].concat();
+        bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+
+        let path = directory.manifest();
+        let draft = path.with_extension("new");
+        let mut file = File::create(&draft).context("create", &draft)?;
+        file.write_all(&bytes).context("write", &draft)?;
+        file.sync_all().context("sync", &draft)?;
+        fs::rename(&draft, &path).context("replace", &path)?;
+        directory.sync()
+    }
+
+    /// The numbers of the listed segments.
+    pub fn segments(&self) -> std::ops::Range<u64> {
+        self.first_segment..self.first_segment + self.lengths.len() as u64
+    }
+
+    pub fn salt(&self, segment: u64) -> Salt {
+        Salt(self.identity.wrapping_add(segment))
+    }
+
+    /// Makes `segment`, whose first group is at `position`, the first.
+    pub fn start_at(&mut self, segment: u64, position: Position) {
+        self.lengths.drain(..(segment - self.first_segment) as usize);
+        (self.first_segment, self.first_position) = (segment, position);
+    }
+
+    fn create(directory: &Directory) -> Result<Manifest> {
+        let path = directory.manifest();
+        if !directory.segments()?.is_empty() {
+            return Err(Error::damaged(&path, "is missing"));
+        }
+        let identity = getrandom::u64().map_err(std::io::Error::from).context("create", &path)?;
+        let manifest =
+            Manifest { identity, first_segment: 1, first_position: Position(0), lengths: vec![] };
+        manifest.save(directory)?;
+        Ok(manifest)
+    }
+}
+
+/// The format's number and the body, if the checksum is right.
+fn unwrap(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let (covered, checksum) = bytes.split_last_chunk()?;
+    let (format, body) = covered.strip_prefix(MAGIC)?.split_first_chunk()?;
+    (crc_fast::crc32_iscsi(covered) == u32::from_le_bytes(*checksum))
+        .then(|| (u32::from_le_bytes(*format), body))
+}

@@ -1,0 +1,84 @@
+//! Sends one transaction in its form, and names its outcome as the promises define it.
+
+use crate::history::{Answer, Ending, Form, Outcome, Transaction, now};
+use crate::plan::Planned;
+use crate::statements::{NO_ROW, Step};
+use crate::wire::{Connection, Failure};
+
+/// Leaves `connection` empty if the transaction hangs up.
+pub fn run(connection: &mut Option<Connection>, node: usize, planned: Planned) -> Transaction {
+    let Planned { id, form, steps } = planned;
+    let open = connection.as_mut().expect("the caller connects first");
+    let start = now();
+    let result = match form {
+        Form::Message => open
+            .query(&steps.iter().map(Step::sql).collect::<Vec<_>>().join("; "))
+            .map_err(at_commit),
+        Form::Pipeline => pipeline(open, &steps).map_err(at_commit),
+        Form::Call(number) => call(open, number, &steps).map_err(at_commit),
+        Form::Block(ending) => block(open, &steps, ending),
+    };
+    let end = now();
+    match form {
+        Form::Block(Ending::HangUp) => *connection = None,
+        Form::Block(_) if result.is_err() && open.is_open() => drop(open.query("ROLLBACK")),
+        _ => {}
+    }
+    let (answers, outcome) = match result {
+        Ok(answers) => (answers, Outcome::Acknowledged),
+        Err(outcome) => (Vec::new(), outcome),
+    };
+    Transaction { id, node, form, start, end, steps, answers, outcome }
+}
+
+fn pipeline(connection: &mut Connection, steps: &[Step]) -> Result<Vec<Answer>, Failure> {
+    let statements: Vec<_> = steps.iter().map(|Step(verb, args)| (verb.sql(), &args[..])).collect();
+    connection.pipeline(&statements)
+}
+
+fn call(
+    connection: &mut Connection,
+    number: usize,
+    steps: &[Step],
+) -> Result<Vec<Answer>, Failure> {
+    let arguments: Vec<i64> = steps.iter().flat_map(|step| step.1.clone()).collect();
+    let parameters: Vec<_> = (1..=arguments.len()).map(|i| format!("${i}")).collect();
+    let sql = format!("SELECT steps_{number}({})", parameters.join(", "));
+    let returned = connection.pipeline(&[(sql, &arguments)])?.concat().concat();
+    let answer = |text: &str| if text == NO_ROW { Vec::new() } else { vec![text.to_owned()] };
+    Ok(returned.split('|').map(answer).collect())
+}
+
+fn block(
+    connection: &mut Connection,
+    steps: &[Step],
+    ending: Ending,
+) -> Result<Vec<Answer>, Outcome> {
+    connection.query("BEGIN").map_err(before_commit)?;
+    let mut answers = Vec::new();
+    for step in steps {
+        answers.extend(pipeline(connection, std::slice::from_ref(step)).map_err(before_commit)?);
+    }
+    match ending {
+        Ending::Commit if connection.query("COMMIT").map_err(at_commit)? == [["COMMIT"]] => {
+            Ok(answers)
+        }
+        _ => Err(Outcome::Refused { code: String::new(), message: "rolled back".into() }),
+    }
+}
+
+fn before_commit(failure: Failure) -> Outcome {
+    match failure {
+        Failure::Error { code, message } => Outcome::Refused { code, message },
+        Failure::Broken(error) => {
+            Outcome::Refused { code: String::new(), message: error.to_string() }
+        }
+    }
+}
+
+fn at_commit(failure: Failure) -> Outcome {
+    match failure {
+        Failure::Error { code, message } if code != "08007" => Outcome::Refused { code, message },
+        doubt => Outcome::Unknown { reason: doubt.to_string() },
+    }
+}

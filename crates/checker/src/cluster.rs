@@ -1,0 +1,119 @@
+//! A local cluster, handled as an operator would: by `shardline cluster`, signals and files.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+
+const SETTLING_SECONDS: &str = "90";
+
+pub struct Cluster {
+    binary: PathBuf,
+    directory: PathBuf,
+    /// The nodes that have been added and not removed.
+    pub members: Vec<usize>,
+    /// How many nodes there have ever been.
+    pub numbered: usize,
+}
+
+impl Cluster {
+    pub fn start(
+        binary: &Path,
+        directory: PathBuf,
+        nodes: usize,
+        base_port: u16,
+    ) -> Result<Cluster> {
+        let cluster = Cluster {
+            binary: binary.into(),
+            directory,
+            members: (0..nodes).collect(),
+            numbered: nodes,
+        };
+        cluster.command(&[
+            "start",
+            "--nodes",
+            &nodes.to_string(),
+            "--base-port",
+            &base_port.to_string(),
+        ])?;
+        cluster.wait()?;
+        Ok(cluster)
+    }
+
+    /// Returns once redundancy is whole again.
+    pub fn wait(&self) -> Result<()> {
+        self.command(&["wait", "--timeout", SETTLING_SECONDS])
+    }
+
+    pub fn restart(&self, node: usize) -> Result<()> {
+        self.command(&["restart", "--node", &node.to_string()])
+    }
+
+    pub fn restart_all(&self) -> Result<()> {
+        self.command(&["start"])
+    }
+
+    pub fn add_while(&mut self, meanwhile: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+        self.members.push(self.numbered);
+        self.numbered += 1;
+        std::thread::scope(|scope| {
+            let adding = scope.spawn(|| self.command(&["add"]));
+            meanwhile(self).and(adding.join().expect("a command does not panic"))
+        })
+    }
+
+    pub fn remove(&mut self, node: usize) -> Result<()> {
+        self.members.retain(|&member| member != node);
+        self.command(&["remove", "--node", &node.to_string()])
+    }
+
+    pub fn signal(&self, node: usize, signal: Signal) -> Result<()> {
+        let pid = self.running(node).with_context(|| format!("node {node} has died by itself"))?;
+        Ok(kill_process(pid, signal)?)
+    }
+
+    /// Kills the nodes together, and returns when they are dead.
+    pub fn kill(&self, nodes: &[usize]) -> Result<()> {
+        nodes.iter().try_for_each(|&node| self.signal(node, Signal::KILL))?;
+        while nodes.iter().any(|&node| self.running(node).is_some()) {
+            sleep(Duration::from_millis(5));
+        }
+        Ok(())
+    }
+
+    /// The node's process, unless it has ended. Without a parent to reap it, it may linger.
+    pub fn running(&self, node: usize) -> Option<Pid> {
+        let pid = fs::read_to_string(self.disk(node).join("pid")).ok()?.trim().parse().ok()?;
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+        let is_live = |stat: String| !stat.contains(") Z ");
+        threads
+            .any(|thread| fs::read_to_string(thread.path().join("stat")).is_ok_and(is_live))
+            .then(|| Pid::from_raw(pid))?
+    }
+
+    pub fn disk(&self, node: usize) -> PathBuf {
+        self.directory.join(format!("node-{node}"))
+    }
+
+    fn command(&self, arguments: &[&str]) -> Result<()> {
+        let mut command = Command::new(&self.binary);
+        command.arg("cluster").args(arguments).arg("--dir").arg(&self.directory);
+        let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+        let said = [output.stdout, output.stderr].concat();
+        ensure!(output.status.success(), "{command:?} failed:\n{}", String::from_utf8_lossy(&said));
+        Ok(())
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for node in 0..self.numbered {
+            // It is no fault if the node is dead already.
+            let _ = self.signal(node, Signal::KILL);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! What clients sent and got. On disk a history is one JSON value a line, the closing state last.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::sync::LazyLock;
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::statements::Step;
+
+/// Microseconds since 1970.
+pub type Micros = u64;
+
+/// The wall clock is read only once, so setting it cannot reorder a history.
+pub fn now() -> Micros {
+    static ORIGIN: LazyLock<(SystemTime, Instant)> =
+        LazyLock::new(|| (SystemTime::now(), Instant::now()));
+    let (wall, steady) = *ORIGIN;
+    (wall.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default() + steady.elapsed()).as_micros()
+        as Micros
+}
+
+/// How a transaction's steps travel.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Form {
+    /// One simple query, of one statement or several.
+    Message,
+    /// Prepared statements, one or several, and then one Sync.
+    Pipeline,
+    /// One call of the PL/pgSQL function with this number, whose body is the steps.
+    Call(usize),
+    /// `BEGIN`, then a round trip for each step.
+    Block(Ending),
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Ending {
+    Commit,
+    Rollback,
+    HangUp,
+}
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Outcome {
+    Acknowledged,
+    /// The code is a SQLSTATE, or empty if the client never asked to commit.
+    Refused {
+        code: String,
+        message: String,
+    },
+    Unknown {
+        reason: String,
+    },
+}
+
+/// One string for each row that a step returned or changed, with commas between the columns.
+pub type Answer = Vec<String>;
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Transaction {
+    pub id: i64,
+    pub node: usize,
+    pub form: Form,
+    pub start: Micros,
+    pub end: Micros,
+    pub steps: Vec<Step>,
+    /// One for each step if the transaction was acknowledged, and otherwise none.
+    pub answers: Vec<Answer>,
+    pub outcome: Outcome,
+}
+
+impl Transaction {
+    pub fn acknowledged(&self) -> bool {
+        self.outcome == Outcome::Acknowledged
+    }
+
+    pub fn refused(&self) -> bool {
+        matches!(self.outcome, Outcome::Refused { .. })
+    }
+
+    /// The error's message, if the transaction was refused with this SQLSTATE.
+    pub fn refused_with(&self, sqlstate: &str) -> Option<&str> {
+        match &self.outcome {
+            Outcome::Refused { code, message } if code == sqlstate => Some(message),
+            _ => None,
+        }
+    }
+
+    /// The latest time at which it can have taken effect. An unknown outcome has no such bound.
+    pub fn deadline(&self) -> Micros {
+        if matches!(self.outcome, Outcome::Unknown { .. }) { Micros::MAX } else { self.end }
+    }
+}
+
+/// Every table, as read in one transaction after the load and the faults have ended.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Closing {
+    /// Shelf, slot and items.
+    pub lists: Vec<(i64, i64, String)>,
+    pub counters: BTreeMap<i64, i64>,
+    pub accounts: BTreeMap<i64, i64>,
+    /// Request, payer, payee and amount.
+    pub payments: Vec<[i64; 4]>,
+}
+
+#[derive(Deserialize, Serialize)]
+pub enum Line {
+    /// How many shelves and counters the set-up stocked.
+    Stock(Stock),
+    Transaction(Transaction),
+    Closing(Closing),
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct Stock {
+    pub shelves: i64,
+    pub pairs: i64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    pub stock: Stock,
+    pub transactions: Vec<Transaction>,
+    pub closing: Closing,
+}
+
+impl History {
+    pub fn read(path: &Path) -> Result<History> {
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let (mut stock, mut transactions, mut closing) = (Stock::default(), Vec::new(), None);
+        for line in BufReader::new(file).lines() {
+            match serde_json::from_str(&line?)? {
+                Line::Stock(line) => stock = line,
+                Line::Transaction(line) => transactions.push(line),
+                Line::Closing(line) => closing = Some(line),
+            }
+        }
+        let closing = closing.context("the history has no closing state")?;
+        Ok(History { stock, transactions, closing })
+    }
+}

@@ -1,0 +1,19 @@
+//! A black-box check of `docs/promises.md`. It shares no code with the database, and knows only
+//! what a client can know: what it sent, what came back, and when.
+//!
+//! [`record`] drives any server that speaks PostgreSQL's protocol and writes a [`history`].
+//! [`check`] holds a history against the promises, and [`waits`] says what each fault cost. Neither
+//! cares who causes the faults: [`faults`] does on one machine, and anything else may on several.
+//! [`reread`] covers the one case in which no history can be closed, the loss of both copies.
+
+pub mod check;
+mod client;
+mod cluster;
+pub mod faults;
+pub mod history;
+mod plan;
+pub mod record;
+pub mod reread;
+pub mod statements;
+pub mod waits;
+pub mod wire;

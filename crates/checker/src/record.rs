@@ -1,0 +1,187 @@
+//! Stocks the tables, runs the clients, and writes down everything that they send and get.
+//!
+//! A client keeps to its node whatever happens to it, since a node in trouble is the one that might
+//! lie. Its requests block while that node is paused, so they all date from before the failover and
+//! may rightly see old rows. Hence the probes: clients that are mostly idle, so that some send a
+//! read after the failover, for the node to find when it wakes.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{scope, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+
+use crate::client;
+use crate::history::{Answer, Closing, Line};
+use crate::plan::Plan;
+use crate::statements::{ACCOUNTS, OPENING_BALANCE, OPENING_COUNTER, SLOTS, Step, Verb, schema};
+use crate::wire::Connection;
+
+const PROBES_A_NODE: usize = 8;
+const PATIENCE: Duration = Duration::from_secs(20);
+const CLOSING_PATIENCE: Duration = Duration::from_secs(90);
+
+#[derive(Clone, clap::Args)]
+pub struct Load {
+    /// How long the load runs.
+    #[arg(long, default_value_t = 120)]
+    pub seconds: u64,
+    #[arg(long, default_value_t = 4)]
+    pub clients_a_node: usize,
+    /// The most transactions a second, from all clients together.
+    #[arg(long, default_value_t = 5000)]
+    pub rate: u32,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The SQL type of the hot counters.
+    #[arg(long, default_value = "bigint", value_parser = ["bigint", "numeric"])]
+    pub counter_type: String,
+}
+
+pub struct Recorder {
+    nodes: Vec<String>,
+    load: Load,
+    plan: Mutex<Plan>,
+    /// Payments for any client to send again: those of unknown outcome, and a few others.
+    resends: Mutex<Vec<Vec<Step>>>,
+    file: Mutex<BufWriter<File>>,
+    stopping: AtomicBool,
+}
+
+impl Recorder {
+    /// Creates and stocks the tables through the first node. The others need not exist yet.
+    pub fn set_up(nodes: Vec<String>, load: Load, history: &Path) -> Result<Recorder> {
+        let plan = Plan::new(load.seed, load.seconds as i64 * i64::from(load.rate));
+        let stock = plan.stock();
+        let mortal =
+            |shelf| (1..SLOTS).step_by(2).map(move |slot| format!("({shelf}, {slot}, '')"));
+        let counters = (0..2 * stock.pairs).map(|id| format!("({id}, {OPENING_COUNTER})"));
+        let statements = [
+            schema(&load.counter_type),
+            plan.functions().collect(),
+            inserts("lists", (0..stock.shelves).flat_map(mortal)),
+            inserts("counters", counters),
+            inserts("accounts", (0..ACCOUNTS).map(|id| format!("({id}, {OPENING_BALANCE})"))),
+        ];
+        let mut connection = Connection::open(&nodes[0], PATIENCE)
+            .with_context(|| format!("cannot connect to {}", nodes[0]))?;
+        for sql in statements.concat() {
+            connection.query(&sql).with_context(|| format!("the set-up failed at: {sql:.400}"))?;
+        }
+        let recorder = Recorder {
+            nodes,
+            load,
+            plan: Mutex::new(plan),
+            resends: Mutex::default(),
+            file: Mutex::new(BufWriter::new(File::create(history)?)),
+            stopping: AtomicBool::new(false),
+        };
+        recorder.write(&Line::Stock(stock))?;
+        Ok(recorder)
+    }
+
+    /// Runs the load for as long as `meanwhile` takes.
+    pub fn run<T>(&self, meanwhile: impl FnOnce() -> T) -> Result<T> {
+        scope(|scope| {
+            let mut clients = Vec::new();
+            for node in 0..self.nodes.len() {
+                for i in 0..self.load.clients_a_node + PROBES_A_NODE {
+                    clients.push(scope.spawn(move || self.client(node, i < PROBES_A_NODE)));
+                }
+            }
+            let result = meanwhile();
+            self.stopping.store(true, Ordering::Relaxed);
+            clients.into_iter().try_for_each(|client| client.join().expect("a client panicked"))?;
+            Ok(result)
+        })
+    }
+
+    /// Ends the history with the contents of every table. The faults must be over.
+    pub fn close(self) -> Result<()> {
+        let started = Instant::now();
+        let mut nodes = self.nodes.iter().cycle();
+        let tables = loop {
+            let node = nodes.next().expect("there is a node");
+            let sql = "SELECT shelf, slot, items FROM lists; SELECT id, amount FROM counters; \
+                SELECT id, balance FROM accounts; SELECT request, payer, payee, amount FROM payments";
+            match Connection::open(node, PATIENCE).and_then(|mut open| open.query(sql)) {
+                Ok(tables) => break tables,
+                Err(_) if started.elapsed() < CLOSING_PATIENCE => sleep(Duration::from_millis(200)),
+                Err(failure) => bail!("the tables cannot be read after the faults: {failure}"),
+            }
+        };
+        self.write(&Line::Closing(closing(&tables).context("the closing rows are malformed")?))?;
+        Ok(self.file.lock().unwrap().flush()?)
+    }
+
+    fn client(&self, node: usize, is_probe: bool) -> Result<()> {
+        let clients = (self.nodes.len() * self.load.clients_a_node) as u32;
+        let period = Duration::from_secs(1) * clients / self.load.rate;
+        let mut connection: Option<Connection> = None;
+        while !self.stopping.load(Ordering::Relaxed) {
+            if !connection.as_ref().is_some_and(Connection::is_open) {
+                connection = Connection::open(&self.nodes[node], PATIENCE).ok();
+                if connection.is_none() {
+                    sleep(Duration::from_millis(20));
+                    continue;
+                }
+            }
+            let started = Instant::now();
+            let planned = {
+                let mut plan = self.plan.lock().unwrap();
+                if is_probe {
+                    plan.probe()
+                } else if let Some(steps) = self.resends.lock().unwrap().pop() {
+                    plan.resend(steps)
+                } else {
+                    plan.transaction()
+                }
+            };
+            let transaction = client::run(&mut connection, node, planned);
+            let in_doubt = !transaction.acknowledged() && !transaction.refused();
+            if transaction.steps[0].0 == Verb::Pay && (in_doubt || transaction.id % 16 == 0) {
+                self.resends.lock().unwrap().push(transaction.steps.clone());
+            }
+            self.write(&Line::Transaction(transaction))?;
+            sleep(match is_probe {
+                true => Duration::from_millis(fastrand::u64(..2000)),
+                false => period.saturating_sub(started.elapsed()),
+            });
+        }
+        Ok(())
+    }
+
+    fn write(&self, line: &Line) -> Result<()> {
+        let text = serde_json::to_string(line)?;
+        Ok(writeln!(self.file.lock().unwrap(), "{text}")?)
+    }
+}
+
+fn inserts(table: &str, rows: impl Iterator<Item = String>) -> Vec<String> {
+    let rows: Vec<_> = rows.collect();
+    rows.chunks(500).map(|rows| format!("INSERT INTO {table} VALUES {}", rows.join(", "))).collect()
+}
+
+fn closing(tables: &[Answer]) -> Option<Closing> {
+    fn numbers<const N: usize>(row: &str) -> Option<[i64; N]> {
+        row.split(',').map(|n| n.parse().ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
+    }
+    let [lists, counters, accounts, payments] = tables else { return None };
+    let by_id = |rows: &Answer| {
+        rows.iter().map(|row| numbers(row).map(<(_, _)>::from)).collect::<Option<_>>()
+    };
+    let list = |row: &String| {
+        let (key, items) = row.rsplit_once(',')?;
+        numbers(key).map(|[shelf, slot]| (shelf, slot, items.to_owned()))
+    };
+    Some(Closing {
+        lists: lists.iter().map(list).collect::<Option<_>>()?,
+        counters: by_id(counters)?,
+        accounts: by_id(accounts)?,
+        payments: payments.iter().map(|row| numbers(row)).collect::<Option<_>>()?,
+    })
+}

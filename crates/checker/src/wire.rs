@@ -1,0 +1,173 @@
+//! A blocking PostgreSQL connection. Drivers hide what matters here: where the Sync falls, and
+//! whether an error or a broken connection came first.
+
+use std::collections::HashMap;
+use std::io::{self, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use fallible_iterator::FallibleIterator;
+use postgres_protocol::IsNull;
+use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Message};
+use postgres_protocol::message::frontend;
+
+use crate::history::Answer;
+
+const BIGINT: u32 = 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("{code}: {message}")]
+    Error { code: String, message: String },
+    #[error("{0}")]
+    Broken(#[from] io::Error),
+}
+
+pub struct Connection {
+    stream: TcpStream,
+    input: BytesMut,
+    output: BytesMut,
+    /// The names of the statements that the server has prepared, by their text.
+    prepared: HashMap<String, String>,
+    next_name: usize,
+    broken: bool,
+}
+
+impl Connection {
+    /// Connects as `shardline`. The connection breaks when the server is silent for `patience`.
+    pub fn open(address: &str, patience: Duration) -> Result<Connection, Failure> {
+        let address = address.to_socket_addrs()?.next().ok_or(io::Error::other("no address"))?;
+        let stream = TcpStream::connect_timeout(&address, Duration::from_secs(1))?;
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(patience))?;
+        stream.set_write_timeout(Some(patience))?;
+        let mut connection = Connection {
+            stream,
+            input: BytesMut::new(),
+            output: BytesMut::new(),
+            prepared: HashMap::new(),
+            next_name: 0,
+            broken: false,
+        };
+        let parameters = [("user", "shardline"), ("database", "shardline")];
+        frontend::startup_message(parameters, &mut connection.output)?;
+        connection.exchange()?;
+        Ok(connection)
+    }
+
+    /// False once it has failed, or the server has closed it while it was idle.
+    pub fn is_open(&self) -> bool {
+        let idle = || {
+            self.stream.set_nonblocking(true)?;
+            let peeked = self.stream.peek(&mut [0]);
+            self.stream.set_nonblocking(false)?;
+            io::Result::Ok(peeked.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock))
+        };
+        !self.broken && idle().unwrap_or(false)
+    }
+
+    /// Sends one simple query, and returns an answer for each of its statements.
+    pub fn query(&mut self, sql: &str) -> Result<Vec<Answer>, Failure> {
+        frontend::query(sql, &mut self.output)?;
+        self.exchange()
+    }
+
+    /// Executes statements with `bigint` parameters, and sends one Sync after the last.
+    pub fn pipeline(&mut self, statements: &[(String, &[i64])]) -> Result<Vec<Answer>, Failure> {
+        let mut parsed = HashMap::new();
+        for (sql, arguments) in statements {
+            let name = match self.prepared.get(sql).or(parsed.get(sql)) {
+                Some(name) => String::clone(name),
+                None => {
+                    self.next_name += 1;
+                    let name = format!("s{}", self.next_name);
+                    frontend::parse(
+                        &name,
+                        sql,
+                        arguments.iter().map(|_| BIGINT),
+                        &mut self.output,
+                    )?;
+                    parsed.insert(sql.clone(), name.clone());
+                    name
+                }
+            };
+            let as_text = |argument: &i64, out: &mut BytesMut| {
+                out.extend_from_slice(argument.to_string().as_bytes());
+                Ok(IsNull::No)
+            };
+            frontend::bind("", &name, [], *arguments, as_text, [], &mut self.output)
+                .map_err(|_| io::Error::other("too many parameters"))?;
+            frontend::execute("", 0, &mut self.output)?;
+        }
+        frontend::sync(&mut self.output);
+        let answers = self.exchange()?;
+        // After an error the server skips messages, so only success proves that it parsed them.
+        self.prepared.extend(parsed);
+        Ok(answers)
+    }
+
+    /// An error counts even if the connection breaks after it. Success counts only when complete.
+    fn exchange(&mut self) -> Result<Vec<Answer>, Failure> {
+        let mut error = None;
+        let answers = self.send_and_receive(&mut error);
+        self.broken |= answers.is_err();
+        error.map_or(answers.map_err(Failure::Broken), Err)
+    }
+
+    fn send_and_receive(&mut self, error: &mut Option<Failure>) -> io::Result<Vec<Answer>> {
+        self.stream.write_all(&self.output.split())?;
+        let (mut answers, mut rows) = (Vec::new(), Vec::new());
+        loop {
+            match self.receive()? {
+                Message::DataRow(row) => rows.push(columns(&row)?),
+                Message::CommandComplete(complete) => {
+                    let tag = complete.tag()?;
+                    match tag.rsplit(' ').next().and_then(|count| count.parse().ok()) {
+                        Some(count) if rows.is_empty() => rows.resize(count, String::new()),
+                        Some(_) => {}
+                        None => rows.push(tag.to_owned()),
+                    }
+                    answers.push(std::mem::take(&mut rows));
+                }
+                Message::ErrorResponse(body) if error.is_none() => *error = Some(failure(&body)?),
+                Message::ReadyForQuery(_) => return Ok(answers),
+                _ => {}
+            }
+        }
+    }
+
+    fn receive(&mut self) -> io::Result<Message> {
+        loop {
+            if let Some(message) = Message::parse(&mut self.input)? {
+                return Ok(message);
+            }
+            let mut chunk = [0; 8192];
+            match self.stream.read(&mut chunk) {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Ok(length) => self.input.extend_from_slice(&chunk[..length]),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+fn columns(row: &DataRowBody) -> io::Result<String> {
+    let text = |range| String::from_utf8_lossy(&row.buffer()[range]);
+    let columns: Vec<_> =
+        row.ranges().map(|range| Ok(range.map_or("NULL".into(), text))).collect()?;
+    Ok(columns.join(","))
+}
+
+fn failure(body: &ErrorResponseBody) -> io::Result<Failure> {
+    let field = |kind| {
+        let found = body.fields().find(|field| Ok(field.type_() == kind))?;
+        io::Result::Ok(found.map(|field| String::from_utf8_lossy(field.value_bytes()).into_owned()))
+    };
+    let (code, message) = (field(b'C')?.unwrap_or_default(), field(b'M')?.unwrap_or_default());
+    Ok(Failure::Error { code, message })
+}

@@ -1,0 +1,104 @@
+//! Checks a run's history against the promises.
+//!
+//! The run ends with an audit: one transaction that reads every row. Each writing transaction
+//! leaves a receipt, so the audit tells which of those with an unknown outcome committed.
+
+mod history;
+mod model;
+mod order;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+pub use history::{Entry, EntryId, History, Kind, Outcome};
+use order::Claimed;
+use shardline_transaction::{Abort, Failure};
+
+use crate::Violation;
+use crate::workload::program::{
+    MAX_BALANCE, OPENING_BALANCE, Receipt, Report, Seen, Slot, Step, Table,
+};
+
+/// What the audit does in each partition.
+pub const AUDIT: [Step; 3] = [
+    Step::Scan(Table::Accounts, 0..Slot::MAX),
+    Step::Scan(Table::Lists, 0..Slot::MAX),
+    Step::CollectReceipts,
+];
+
+pub fn check(history: &History, audit: EntryId) -> Result<(), Violation> {
+    let audit = history.get(audit);
+    let (Outcome::Committed(found), Some(end)) = (&audit.outcome, audit.ended) else {
+        return Err(format!("the audit failed: {audit}"));
+    };
+    let receipts: BTreeMap<_, _> = found.receipts.iter().map(|(id, it)| (*id, it)).collect();
+    let mut claims = Vec::new();
+    for entry in &history.entries {
+        let receipt = receipts.get(&entry.job.id).copied().filter(|_| entry.kind != Kind::Step);
+        check_outcome(entry, receipt)?;
+        let (seen, by) = match (&entry.outcome, receipt) {
+            (Outcome::Committed(report) | Outcome::Observed(report), _) => {
+                (&report.seen, entry.ended.unwrap_or(end))
+            }
+            (_, Some(receipt)) => {
+                (entry.before_commit.as_ref().map_or(&receipt.seen, |block| &block.seen), end)
+            }
+            (_, None) => continue,
+        };
+        claims.push(Claimed { entry, by, seen, wrote: receipt.map(|receipt| receipt.filed) });
+    }
+    check_sequence(history)?;
+    check_books(found)?;
+    order::find_order(claims)
+}
+
+fn check_outcome(entry: &Entry, receipt: Option<&Receipt>) -> Result<(), Violation> {
+    let broken = match (&entry.outcome, receipt) {
+        (_, Some(Receipt { times: 2.., .. })) => "a transaction took effect more than once",
+        (Outcome::Committed(_), None) if entry.signs() => "an acknowledged transaction was lost",
+        (Outcome::Refused(_) | Outcome::Observed(_), Some(_)) => "a refused transaction was saved",
+        (_, Some(_)) if !entry.signs() => "a block that never asked to commit was saved",
+        (Outcome::Refused(Failure::Aborted(abort)), None)
+            if entry.kind == Kind::Whole && *abort != Abort::Canceled =>
+        {
+            "a whole transaction was aborted instead of retried"
+        }
+        _ => return Ok(()),
+    };
+    Err(format!("{broken}: {entry}"))
+}
+
+/// No number is handed out twice, even to transactions that were then rolled back.
+fn check_sequence(history: &History) -> Result<(), Violation> {
+    let mut owners = BTreeMap::new();
+    for entry in &history.entries {
+        let (Outcome::Committed(report) | Outcome::Observed(report)) = &entry.outcome else {
+            continue;
+        };
+        for (place, numbers) in report.reserved.iter().enumerate() {
+            for number in numbers.clone() {
+                let owner = (entry.job.id, place);
+                if let Some((other, _)) = owners.insert(number, owner).filter(|it| *it != owner) {
+                    return Err(format!("number {number} went to {other:?} and to {entry}"));
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn check_books(audit: &Report) -> Result<(), Violation> {
+    let mut surplus = 0;
+    // The audit's scans alternate between accounts and lists.
+    for seen in audit.seen.iter().step_by(2) {
+        let Seen::Rows(accounts) = seen else { return Err(format!("the audit saw {seen:?}")) };
+        for (_, account) in accounts {
+            if !(0..=MAX_BALANCE).contains(&account.0) {
+                return Err(format!("an account is out of bounds, at {}", account.0));
+            }
+            surplus += account.0 - OPENING_BALANCE;
+        }
+    }
+    if surplus == 0 { Ok(()) } else { Err(format!("the books are off by {surplus}")) }
+}

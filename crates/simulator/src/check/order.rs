@@ -1,0 +1,130 @@
+//! Strict serializability, checked by its definition: searches for one order of the transactions
+//! that respects real time and in which the [`Model`] sees just what each client saw.
+//!
+//! This is the search of Wing and Gong, with Lowe's memory of the states already tried. Unlike a
+//! check for dependency cycles it needs no special case for ranges, absent rows, escrow or errors.
+//! It stays fast because a transaction that changes nothing is placed as soon as it fits, and the
+//! others are tried in the order in which they ran.
+
+use std::collections::BTreeSet;
+use std::fmt::Write;
+use std::time::Duration;
+
+use super::history::{Entry, Moment};
+use super::model::{Mark, Model};
+use crate::Violation;
+use crate::workload::program::Seen;
+
+/// A history that needs more tries than this is reported, not passed.
+const MAX_DEAD_ENDS: usize = 200_000;
+
+/// Something that must have happened at one instant between two moments.
+pub struct Claimed<'a> {
+    pub entry: &'a Entry,
+    pub by: Moment,
+    pub seen: &'a [Seen],
+    /// If it changed anything, about when.
+    pub wrote: Option<Duration>,
+}
+
+/// What is left to place: the transactions that may come next, and all from `later` on.
+#[derive(Clone, Eq, Ord, PartialEq, PartialOrd)]
+struct Frontier {
+    open: Vec<usize>,
+    later: usize,
+}
+
+struct Choice {
+    frontier: Frontier,
+    state: Mark,
+    /// The writers not yet tried here, the likeliest last.
+    untried: Vec<usize>,
+}
+
+struct Search<'a> {
+    claims: Vec<Claimed<'a>>,
+    model: Model,
+}
+
+pub fn find_order(mut claims: Vec<Claimed>) -> Result<(), Violation> {
+    claims.sort_by_key(|claim| claim.entry.began);
+    let mut search = Search { claims, model: Model::default() };
+    let mut path = vec![search.choice(Frontier { open: Vec::new(), later: 0 })];
+    let mut dead_ends = BTreeSet::new();
+    let mut furthest = (0, String::new());
+    while let Some(choice) = path.last_mut() {
+        if choice.frontier.open.is_empty() {
+            return Ok(());
+        }
+        search.model.return_to(choice.state);
+        let Some(writer) = choice.untried.pop() else {
+            let placed = choice.frontier.later - choice.frontier.open.len();
+            if placed >= furthest.0 {
+                furthest = (placed + 1, search.explain(&choice.frontier));
+            }
+            dead_ends.insert((search.model.digest(), choice.frontier.clone()));
+            if dead_ends.len() > MAX_DEAD_ENDS {
+                break;
+            }
+            path.pop();
+            continue;
+        };
+        if search.fits(writer) {
+            let mut frontier = choice.frontier.clone();
+            frontier.open.retain(|&other| other != writer);
+            let next = search.choice(frontier);
+            if !dead_ends.contains(&(search.model.digest(), next.frontier.clone())) {
+                path.push(next);
+            }
+        }
+    }
+    Err(format!("no order explains the results; the best gets stuck at:{}", furthest.1))
+}
+
+impl Search<'_> {
+    fn fits(&mut self, index: usize) -> bool {
+        self.model.run(&self.claims[index].entry.job) == self.claims[index].seen
+    }
+
+    /// Places every reader that fits, and lists the writers that could come next.
+    fn choice(&mut self, mut frontier: Frontier) -> Choice {
+        let state = self.model.mark();
+        let mut tried = 0;
+        loop {
+            while tried < frontier.open.len() {
+                let index = frontier.open[tried];
+                if self.claims[index].wrote.is_none() && self.fits(index) {
+                    frontier.open.remove(tried);
+                } else {
+                    tried += 1;
+                }
+                self.model.return_to(state);
+            }
+            let first_end = frontier.open.iter().map(|&index| self.claims[index].by).min();
+            match self.claims.get(frontier.later) {
+                Some(next) if first_end.is_none_or(|end| next.entry.began < end) => {
+                    frontier.open.push(frontier.later);
+                    frontier.later += 1;
+                }
+                _ => break,
+            }
+        }
+        let mut untried = frontier.open.clone();
+        untried.retain(|&index| self.claims[index].wrote.is_some());
+        untried.sort_by_key(|&index| std::cmp::Reverse(self.claims[index].wrote));
+        Choice { frontier, state, untried }
+    }
+
+    fn explain(&mut self, frontier: &Frontier) -> String {
+        let mut open = frontier.open.clone();
+        open.sort_by_key(|&index| self.claims[index].by);
+        let mut text = String::new();
+        for index in open.into_iter().take(4) {
+            let (Claimed { entry, seen, .. }, state) = (&self.claims[index], self.model.mark());
+            let expected = self.model.run(&entry.job);
+            self.model.return_to(state);
+            let _ = write!(text, "\n  {entry}\n    saw      {seen:?}\n    expected {expected:?}");
+        }
+        text
+    }
+}

@@ -1,0 +1,53 @@
+//! A deterministic simulator for whole clusters.
+//!
+//! It runs the very [`Node`](shardline_transaction::Node) that the server runs, but on simulated
+//! networks, disks and clocks, all on one thread. A seed decides the cluster, the workload and the
+//! faults, so a failure can be replayed exactly, with as much tracing as it takes.
+//!
+//! - `world`: machines, connections, disks and clocks.
+//! - `workload`: clients, and a small engine in the place of SQL.
+//! - `story`: what fails when, and what is demanded afterwards.
+//! - `check`: the clients' history against the promises.
+//!
+//! It does not cover SQL, sockets or files; `shardline-checker` does, on real processes.
+
+mod campaign;
+mod check;
+mod dice;
+mod story;
+mod workload;
+mod world;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use campaign::{Campaign, Run, run};
+pub use story::{ScaleReport, scale};
+
+/// Says, for a person, which promise was broken and how.
+pub type Violation = String;
+
+/// How often each notable thing has happened.
+#[derive(Clone, Debug, Default)]
+pub struct Counts(pub BTreeMap<&'static str, u64>);
+
+impl Counts {
+    pub fn get(&self, what: &str) -> u64 {
+        self.0.get(what).copied().unwrap_or(0)
+    }
+
+    fn add(&mut self, what: &'static str) {
+        self.add_all([(what, 1)]);
+    }
+
+    fn add_all(&mut self, counts: impl IntoIterator<Item = (&'static str, u64)>) {
+        for (what, count) in counts {
+            *self.0.entry(what).or_default() += count;
+        }
+    }
+}
+
+/// The time in the run that this thread is simulating.
+pub fn simulated_time() -> Duration {
+    world::TRACE_TIME.get()
+}

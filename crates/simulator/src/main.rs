@@ -1,0 +1,87 @@
+//! The simulator's command line.
+
+use std::fmt;
+use std::num::NonZero;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use shardline_simulator::{Campaign, run, scale, simulated_time};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
+
+/// Runs whole clusters under simulated faults, and checks the promises.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds.
+    Run {
+        #[arg(long, default_value_t = 2000)]
+        seeds: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        /// By default, one for each core.
+        #[arg(long)]
+        threads: Option<NonZero<usize>>,
+        /// Stop after this many seeds have failed.
+        #[arg(long, default_value_t = 20)]
+        max_failures: usize,
+        /// Also print how often each path ran.
+        #[arg(long)]
+        counts: bool,
+    },
+    /// Replays one seed and prints what happens.
+    Trace {
+        seed: u64,
+        /// `info` for faults and epochs, `debug` for transactions too, `trace` for every message.
+        #[arg(long, default_value = "info")]
+        filter: String,
+    },
+    /// Measures the traffic of the median and the busiest node in a large cluster.
+    Scale {
+        #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(3..))]
+        nodes: u16,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+}
+
+fn main() -> ExitCode {
+    let verdict = match Command::parse() {
+        Command::Run { seeds, first, threads, max_failures, counts } => {
+            let threads = threads.or(std::thread::available_parallelism().ok());
+            let (began, seeds) = (Instant::now(), first..first.saturating_add(seeds));
+            let campaign = Campaign::run(seeds, threads.map_or(1, NonZero::get), max_failures);
+            summarize(&campaign, counts, began)
+        }
+        Command::Trace { seed, filter } => {
+            let timer: fn(&mut Writer) -> fmt::Result =
+                |line| write!(line, "{:10.6}", simulated_time().as_secs_f64());
+            let lines = tracing_subscriber::fmt().with_timer(timer).with_target(false);
+            lines.with_ansi(false).with_env_filter(EnvFilter::new(filter)).init();
+            run(seed).verdict
+        }
+        Command::Scale { nodes, seed } => scale(nodes.into(), seed).map(|it| print!("{it}")),
+    };
+    verdict.map_or_else(
+        |violation| {
+            println!("FAILED: {violation}");
+            ExitCode::FAILURE
+        },
+        |()| ExitCode::SUCCESS,
+    )
+}
+
+fn summarize(campaign: &Campaign, counts: bool, began: Instant) -> Result<(), String> {
+    if counts {
+        campaign.counts.0.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
+    }
+    for (seed, violation) in &campaign.failures {
+        println!("seed {seed}: {}", violation.lines().next().unwrap_or_default());
+    }
+    let (hours, took) = (campaign.simulated.as_secs_f64() / 3600.0, began.elapsed());
+    println!("{} seeds, {hours:.1} simulated hours, in {took:.1?}", campaign.seeds);
+    match campaign.failures.len() {
+        0 => Ok(()),
+        failed => Err(format!("{failed} seeds; `trace SEED` replays one")),
+    }
+}

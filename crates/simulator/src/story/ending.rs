@@ -1,0 +1,155 @@
+//! After the trouble: the cluster must recover by itself, keep the promises and tidy up.
+
+use shardline_transaction::PartitionId;
+use shardline_transaction::replication::MemberState;
+
+use super::faults::Fault;
+use super::{PATIENCE, Story};
+use crate::Violation;
+use crate::check::{self, AUDIT, EntryId, Outcome};
+use crate::dice::{millis, seconds};
+use crate::workload::program::{Step, Write};
+use crate::world::{Contents, HostId, World};
+
+/// What a partition without tables may hold, and a disk besides two rounds of checkpoints.
+const MAX_IDLE_PARTITION_BYTES: u64 = 4000;
+const MAX_IDLE_LOG_BYTES: usize = 200_000;
+
+impl Story {
+    /// With every fault over, demands a whole cluster that serves, and then checks the history.
+    pub(super) async fn heal(&self) -> Result<(), Violation> {
+        tracing::info!("the trouble is over");
+        let declared = self.declared.borrow().clone();
+        for (host, state) in declared {
+            // Nodes that have since lost their disks or their last writes must hear it again.
+            self.declare(host, state).await?;
+        }
+        self.until_whole(PATIENCE).await?;
+        self.world().workload.closed.set(true);
+        self.rush();
+        self.wait_out(PATIENCE, unfinished_business).await?;
+        let gateways = self.world().present();
+        for gateway in gateways {
+            self.write_everywhere(gateway).await?;
+        }
+        self.audit().await.map(drop)
+    }
+
+    pub(super) async fn audit(&self) -> Result<EntryId, Violation> {
+        let audit = self.must_commit(self.any_host(), vec![self.everywhere(&AUDIT)]).await?;
+        check::check(&self.world().workload.history.borrow(), audit)?;
+        Ok(audit)
+    }
+
+    /// An audit reads only the primaries. Most endings go on to prove the other copies too.
+    pub(super) async fn epilogue(&self) -> Result<(), Violation> {
+        self.until_whole(PATIENCE).await?;
+        let ending = self.dice().below(10);
+        match ending {
+            0..=3 => {
+                let fault = self.dice().pick(&[Fault::EmptyDisk, Fault::OldDisk]);
+                let victim = self.any_host();
+                let victims = self.world().machine_of(victim);
+                self.spoil_disks(&victims, fault);
+                self.blackout(millis(500)).await;
+                self.heal().await
+            }
+            4 if self.world().machines_without(&[]) >= 3 => self.lose_both_copies().await,
+            5 => self.check_tidiness().await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Beyond one backup: the partition must be refused until an operator accepts the loss.
+    async fn lose_both_copies(&self) -> Result<(), Violation> {
+        let statuses = self.world().statuses();
+        let copies: Vec<_> = statuses.iter().flat_map(|status| &status.copies).collect();
+        let partition = self.dice().pick(&copies).partition;
+        let holders: Vec<HostId> = (statuses.iter())
+            .filter(|status| status.copies.iter().any(|copy| copy.partition == partition))
+            .map(|status| self.world().host_of(status.profile.id()))
+            .collect();
+        if self.world().machines_without(&holders) == 0 {
+            return Ok(());
+        }
+        tracing::info!("fault: {holders:?} lose every copy of partition {partition}");
+        self.count("every copy lost");
+        if self.chance(0.5) {
+            holders.iter().for_each(|&host| self.replace_disk(host, Contents::default()));
+            holders.iter().for_each(|&host| self.world().start(host));
+        } else {
+            self.lose(&holders);
+            for &host in &holders {
+                self.declare(host, MemberState::Lost).await?;
+            }
+        }
+        self.sleep_between(millis(10), seconds(3)).await;
+        let read = vec![Step::Visit(vec![(partition, AUDIT.to_vec())])];
+        if let Some(entry) = self.transact(self.any_host(), partition, read, seconds(3)).await {
+            let workload = self.world().workload.clone();
+            let entry = workload.history.borrow().get(entry).clone();
+            if !matches!(entry.outcome, Outcome::Refused(_) | Outcome::Unknown) {
+                return Err(format!("a partition with no copy left was served: {entry}"));
+            }
+        }
+        self.lose(&holders);
+        for &host in &holders {
+            self.declare(host, MemberState::LostWithData).await?;
+        }
+        self.until_whole(PATIENCE).await?;
+        self.write_everywhere(self.any_host()).await
+    }
+
+    /// With the tables dropped, next to nothing may be left: no decisions, replies or old log.
+    async fn check_tidiness(&self) -> Result<(), Violation> {
+        self.must_commit(self.any_host(), vec![Step::DropTables]).await?;
+        let leftovers = |world: &World| {
+            let mut copies = world.statuses().into_iter().flat_map(|status| status.copies);
+            let copy = copies.find(|copy| copy.bytes > MAX_IDLE_PARTITION_BYTES)?;
+            Some(format!("with no tables left there is still {copy:?}"))
+        };
+        self.wait_out(PATIENCE, leftovers).await?;
+        let world = self.world();
+        let limit = MAX_IDLE_LOG_BYTES + 2 * world.climate.checkpoint_bytes as usize;
+        let log_bytes = |host: HostId| world.hosts[host.0].disk.contents.bytes();
+        match world.present().into_iter().find(|&host| log_bytes(host) > limit) {
+            Some(host) => Err(format!("{host} keeps {} bytes of log", log_bytes(host))),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) async fn write_everywhere(&self, gateway: HostId) -> Result<(), Violation> {
+        let append = self.everywhere(&[Step::Write(0, Write::Append)]);
+        self.must_commit(gateway, vec![append, Step::Sign(PartitionId::SYSTEM)]).await.map(drop)
+    }
+
+    fn everywhere(&self, steps: &[Step]) -> Step {
+        self.world().workload.repertoire.everywhere(steps)
+    }
+
+    pub(super) async fn must_commit(
+        &self,
+        gateway: HostId,
+        steps: Vec<Step>,
+    ) -> Result<EntryId, Violation> {
+        let entry = self.transact(gateway, PartitionId::SYSTEM, steps, PATIENCE).await;
+        let world = self.world();
+        let Some(entry) = entry else {
+            return Err(format!("a whole cluster is stuck: {:?}", unfinished_business(&world)));
+        };
+        match world.workload.history.borrow().get(entry) {
+            done if matches!(done.outcome, Outcome::Committed(_)) => Ok(entry),
+            failed => Err(format!("a whole cluster failed a transaction: {failed}")),
+        }
+    }
+}
+
+pub(super) fn unfinished_business(world: &World) -> Option<String> {
+    let mut activities = world.nodes().flat_map(|node| node.activity());
+    let busy = activities.find(|it| !it.lock_waits.is_empty() || !it.in_doubt.is_empty());
+    match (world.workload.history.borrow().awaited().next(), busy) {
+        (None, None) => None,
+        (None, Some(busy)) => Some(format!("there is still {busy:?}")),
+        (Some(entry), busy) => Some(format!("a client still awaits {entry}\n    {busy:?}")),
+    }
+}

@@ -1,0 +1,239 @@
+//! The faults, and the saboteur that chooses among them. Every fault ends by itself.
+
+use std::time::Duration;
+
+use super::{Plan, Story};
+use crate::dice::{micros, millis, seconds};
+use crate::world::{Bait, Contents, Death, Effect, HostId, Obstacle};
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Fault {
+    Kill,
+    PowerLoss,
+    /// Every machine loses power, and they come back one by one.
+    Blackout,
+    Pause,
+    /// No packet passes between the victim and any other host.
+    Isolate,
+    /// Packets pass only to the victim, or only from it.
+    OneWayCut,
+    /// The victim loses touch with some hosts and not with others.
+    PartialCut,
+    /// The cluster falls into two sides.
+    Split,
+    LossyNetwork,
+    SlowNetwork,
+    Resets,
+    FalseHints,
+    SlowDisk,
+    StalledDisk,
+    ClockJump,
+    EmptyDisk,
+    OldDisk,
+}
+
+impl Fault {
+    pub const ALL: [Fault; 17] = {
+        use Fault::*;
+        [
+            Kill,
+            PowerLoss,
+            Blackout,
+            Pause,
+            Isolate,
+            OneWayCut,
+            PartialCut,
+            Split,
+            LossyNetwork,
+            SlowNetwork,
+            Resets,
+            FalseHints,
+            SlowDisk,
+            StalledDisk,
+            ClockJump,
+            EmptyDisk,
+            OldDisk,
+        ]
+    };
+}
+
+impl Story {
+    pub(super) async fn sabotage(&self, plan: &Plan) {
+        for _ in 0..plan.rounds {
+            let fault = self.dice().pick(&plan.faults);
+            if matches!(fault, Fault::EmptyDisk | Fault::OldDisk) && !self.redundant.get() {
+                let _ = self.until_whole(seconds(3)).await;
+            }
+            self.copy_a_disk();
+            let victim = self.choose_victim(plan).await;
+            let victims =
+                if self.chance(0.7) { self.world().machine_of(victim) } else { vec![victim] };
+            let span = self.span(plan.fault_span / 50, plan.fault_span);
+            self.inflict(fault, &victims, span).await;
+        }
+    }
+
+    /// Waits for a bad moment, and says for whom it is worst.
+    async fn choose_victim(&self, plan: &Plan) -> HostId {
+        if !self.chance(plan.aimed) {
+            self.sleep_between(millis(1), plan.fault_span).await;
+            self.rush();
+            self.sleep_between(micros(100), millis(10)).await;
+            return self.any_host();
+        }
+        let mut bait = self.dice().pick(&[Bait::RareStep, Bait::RareStep, Bait::Write]);
+        if plan.membership_changes > 0 && self.chance(0.3) {
+            self.lie_in_wait(Bait::Move, plan.fault_span).await;
+            bait = Bait::CommitDuringMove;
+        }
+        self.rush();
+        let caught = self.lie_in_wait(bait, plan.fault_span).await;
+        if self.chance(0.3) {
+            self.sleep_between(micros(20), millis(5)).await;
+        }
+        // Another node may be the other end of the step.
+        caught.filter(|_| self.chance(0.7)).unwrap_or_else(|| self.any_host())
+    }
+
+    async fn lie_in_wait(&self, bait: Bait, patience: Duration) -> Option<HostId> {
+        let trap = self.world().set_trap(bait);
+        self.within(patience, trap).await
+    }
+
+    /// Returns when the fault is over. The victims are on one machine.
+    pub(super) async fn inflict(&self, fault: Fault, victims: &[HostId], span: Duration) {
+        tracing::info!("fault: {fault:?} of {victims:?} for {span:?}");
+        let until = self.now() + span;
+        let mut others = self.world().present();
+        others.retain(|host| !victims.contains(host));
+        match fault {
+            Fault::Kill => return self.outage(victims, Death::Kill, span).await,
+            Fault::PowerLoss => return self.outage(victims, Death::PowerLoss, span).await,
+            Fault::Blackout => return self.blackout(span).await,
+            Fault::EmptyDisk | Fault::OldDisk => {
+                self.spoil_disks(victims, fault);
+                return self.outage(victims, Death::PowerLoss, span).await;
+            }
+            Fault::Pause => victims.iter().for_each(|&host| self.world().pause(host, span)),
+            Fault::Isolate => self.obstruct_both_ways(victims, &others, self.cut(), until),
+            Fault::OneWayCut if self.chance(0.5) => {
+                self.obstruct(victims, &others, self.cut(), until);
+            }
+            Fault::OneWayCut => self.obstruct(&others, victims, self.cut(), until),
+            Fault::PartialCut => {
+                let one = self.dice().pick_any(&others);
+                others.retain(|&host| Some(host) == one || self.chance(0.2));
+                self.obstruct_both_ways(victims, &others, self.cut(), until);
+            }
+            Fault::Split => {
+                let (near, far): (Vec<_>, Vec<_>) = others.iter().partition(|_| self.chance(0.4));
+                self.obstruct_both_ways(&[victims, &near].concat(), &far, self.cut(), until);
+            }
+            Fault::LossyNetwork | Fault::SlowNetwork => {
+                let effect = match fault {
+                    Fault::LossyNetwork => Effect::Loses(self.dice().pick(&[0.02, 0.1, 0.4])),
+                    _ => Effect::Delays(self.span(millis(10), seconds(1))),
+                };
+                let all = self.world().present();
+                let near = if self.chance(0.5) { victims } else { &all };
+                self.obstruct_both_ways(near, &all, effect, until);
+            }
+            Fault::Resets | Fault::FalseHints => {
+                return self.harass(fault, victims, &others, span).await;
+            }
+            Fault::SlowDisk => {
+                let slow = (until, self.span(millis(20), seconds(1)));
+                victims.iter().for_each(|host| self.world().hosts[host.0].disk.slow = slow);
+            }
+            Fault::StalledDisk => {
+                for host in victims {
+                    let disk = &mut self.world().hosts[host.0].disk;
+                    disk.stalled_until = disk.stalled_until.max(until);
+                }
+            }
+            Fault::ClockJump => {
+                let jump = self.span(millis(100), seconds(100_000));
+                return victims.iter().for_each(|&host| self.world().jump_clock(host, jump));
+            }
+        }
+        self.sleep(span).await;
+    }
+
+    async fn outage(&self, victims: &[HostId], death: Death, span: Duration) {
+        victims.iter().for_each(|&host| self.world().stop(host, death));
+        self.sleep(span).await;
+        victims.iter().for_each(|&host| self.world().start(host));
+    }
+
+    pub(super) async fn blackout(&self, span: Duration) {
+        let hosts = self.world().present();
+        let spread = self.span(millis(1), span.max(millis(2)));
+        let outages = hosts.chunks(1).map(|host| {
+            self.outage(host, Death::PowerLoss, span / 4 + self.span(spread / 100, spread))
+        });
+        futures::future::join_all(outages).await;
+    }
+
+    /// Keeps a copy of some disk, for a later `Fault::OldDisk`.
+    pub(super) fn copy_a_disk(&self) {
+        // A node that was the whole cluster when its disk was copied has nobody to correct it.
+        if self.redundant.get() {
+            let host = self.any_host();
+            let contents = self.world().hosts[host.0].disk.contents.clone();
+            let mut old_disks = self.old_disks.borrow_mut();
+            if !old_disks.contains_key(&host) || self.chance(0.3) {
+                old_disks.insert(host, contents);
+            }
+        }
+    }
+
+    /// Stops the victims and spoils their disks, if the promises allow it.
+    pub(super) fn spoil_disks(&self, victims: &[HostId], fault: Fault) {
+        if victims.is_empty() || !self.redundant.replace(false) {
+            return;
+        }
+        for &host in victims {
+            let old = self.old_disks.borrow().get(&host).cloned();
+            let old = old.filter(|_| fault == Fault::OldDisk);
+            let what = if old.is_some() { "disk replaced by an old copy" } else { "disk emptied" };
+            tracing::info!("{host}: {what}");
+            self.count(what);
+            self.replace_disk(host, old.unwrap_or_default());
+        }
+    }
+
+    pub(super) fn replace_disk(&self, host: HostId, contents: Contents) {
+        let mut world = self.world();
+        world.stop(host, Death::PowerLoss);
+        world.hosts[host.0].disk.contents = contents;
+    }
+
+    /// Breaks connections again and again, or only says that they broke.
+    async fn harass(&self, fault: Fault, victims: &[HostId], others: &[HostId], span: Duration) {
+        for _ in 0..8 {
+            let ends = [victims, others].map(|side| self.dice().pick_any(side));
+            let [Some(one), Some(other)] = ends else { return };
+            let (from, to) = if self.chance(0.5) { (one, other) } else { (other, one) };
+            match fault {
+                Fault::Resets => self.world().reset(from, to),
+                _ => self.world().mislead(from, to),
+            }
+            self.sleep_between(span / 1000, span / 4).await;
+        }
+    }
+
+    fn cut(&self) -> Effect {
+        self.dice().pick(&[Effect::Loses(1.0), Effect::Holds])
+    }
+
+    fn obstruct(&self, from: &[HostId], to: &[HostId], effect: Effect, until: Duration) {
+        tracing::info!("from {from:?} to {to:?}, the network {effect:?}");
+        let obstacle = Obstacle { from: from.to_vec(), to: to.to_vec(), until, effect };
+        self.world().obstacles.push(obstacle);
+    }
+
+    fn obstruct_both_ways(&self, a: &[HostId], b: &[HostId], effect: Effect, until: Duration) {
+        self.obstruct(a, b, effect, until);
+        self.obstruct(b, a, effect, until);
+    }
+}

@@ -1,0 +1,212 @@
+//! What happens in a run, told from start to end: found a cluster, put it through trouble, heal
+//! everything, and demand that it recovers and that its history keeps the promises.
+//!
+//! A story is an async function that runs between the world's events. It never holds the world
+//! across an await.
+
+mod ending;
+mod faults;
+mod membership;
+mod plan;
+mod scale;
+mod service;
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::{join, join_all};
+pub use plan::Plan;
+use plan::Theme;
+pub use scale::{ScaleReport, scale};
+use shardline_transaction::PartitionId;
+use shardline_transaction::replication::{MemberState, Status};
+
+use crate::Violation;
+use crate::check::EntryId;
+use crate::dice::{Dice, millis, seconds};
+use crate::workload::program::Step;
+use crate::world::{Contents, Flag, HostId, World};
+
+/// How long a cluster with no fault left may take to do what it must.
+const PATIENCE: Duration = seconds(60);
+/// Far more events for each host than any run needs, so that a node that spins is caught.
+const MAX_EVENTS: u64 = 2_000_000;
+
+pub struct Story {
+    world: RefCell<World>,
+    dice: RefCell<Dice>,
+    /// Whether the cluster has been whole, on several machines, since it last lost a disk.
+    /// Only then do the promises allow it to lose another.
+    redundant: Cell<bool>,
+    /// Whether an operator is taking away all machines but one, and with them the second copy.
+    draining_to_one: Cell<bool>,
+    old_disks: RefCell<BTreeMap<HostId, Contents>>,
+    /// What an operator has said of the nodes that are lost for good.
+    declared: RefCell<BTreeMap<HostId, MemberState>>,
+}
+
+impl Story {
+    pub fn new(mut world: World) -> Story {
+        Story {
+            dice: world.dice.fork().into(),
+            world: world.into(),
+            redundant: Cell::new(false),
+            draining_to_one: Cell::new(false),
+            old_disks: RefCell::default(),
+            declared: RefCell::default(),
+        }
+    }
+
+    pub fn world(&self) -> RefMut<'_, World> {
+        self.world.borrow_mut()
+    }
+
+    /// Lets events happen until the plot ends.
+    pub fn play<T>(
+        &self,
+        plot: impl Future<Output = Result<T, Violation>>,
+    ) -> Result<T, Violation> {
+        let woken = Arc::new(Flag::default());
+        let waker = Waker::from(woken.clone());
+        let mut plot = pin!(plot);
+        let mut events = 0;
+        loop {
+            if let Poll::Ready(result) = plot.as_mut().poll(&mut Context::from_waker(&waker)) {
+                return result;
+            }
+            let mut world = self.world();
+            while !woken.take() {
+                world.step();
+                events += 1;
+                if events > MAX_EVENTS * world.hosts.len() as u64 {
+                    return Err(format!("still busy after {events} events"));
+                }
+            }
+        }
+    }
+
+    pub async fn tell(&self, plan: &Plan) -> Result<(), Violation> {
+        self.found(&plan.machines).await?;
+        self.rush();
+        match plan.theme {
+            Theme::Calm => self.calm(plan).await?,
+            Theme::OneFault => self.single_faults().await?,
+            Theme::Storm => {
+                let saboteurs = join_all((0..plan.saboteurs).map(|_| self.sabotage(plan)));
+                join(saboteurs, self.change_members(plan)).await;
+            }
+        }
+        self.heal().await?;
+        self.epilogue().await
+    }
+
+    async fn found(&self, machines: &[usize]) -> Result<(), Violation> {
+        let hosts: Vec<_> = machines.iter().map(|&it| self.world().add_host(it)).collect();
+        hosts.iter().for_each(|&host| self.world().start(host));
+        let greeted = |world: &World| {
+            let greeted = world.node(hosts[0]).map_or(0, |node| node.status().members.len());
+            (greeted < hosts.len()).then(|| format!("{greeted} nodes have greeted the founder"))
+        };
+        self.wait_out(PATIENCE, greeted).await?;
+        let partitions = self.world().workload.repertoire.partitions;
+        let founded = self.world().command(hosts[0], |node| node.found(partitions));
+        founded.expect("the founder is running").map_err(|refusal| refusal.to_string())?;
+        self.until_whole(PATIENCE).await
+    }
+
+    /// Waits as `shardline cluster wait` does.
+    async fn until_whole(&self, patience: Duration) -> Result<(), Violation> {
+        let shortcomings = |world: &World| {
+            let mut shortcomings = Status::shortcomings(&world.statuses());
+            let down = world.present().into_iter().filter(|&host| world.node(host).is_none());
+            shortcomings.extend(down.map(|host| format!("{host} is not running")));
+            (!shortcomings.is_empty()).then(|| format!("not whole: {shortcomings:?}"))
+        };
+        self.wait_out(patience, shortcomings).await?;
+        self.redundant.set(self.world().machines_without(&[]) > 1 && !self.draining_to_one.get());
+        Ok(())
+    }
+
+    /// Waits until there is nothing to complain of, or else gives the last complaint.
+    async fn wait_out(
+        &self,
+        patience: Duration,
+        complaint: impl Fn(&World) -> Option<String>,
+    ) -> Result<(), Violation> {
+        let began = self.now();
+        loop {
+            let Some(complaint) = complaint(&self.world()) else { return Ok(()) };
+            let waited = self.now() - began;
+            if waited >= patience {
+                return Err(format!("after {patience:?} of waiting, {complaint}"));
+            }
+            self.sleep((waited / 8).clamp(millis(5), millis(200))).await;
+        }
+    }
+
+    /// Runs a transaction of the story's own. None if it has not ended in time.
+    async fn transact(
+        &self,
+        gateway: HostId,
+        home: PartitionId,
+        steps: Vec<Step>,
+        patience: Duration,
+    ) -> Option<EntryId> {
+        let (reply, replied) = oneshot::channel();
+        self.world().spawn(gateway, |mut session| {
+            Box::pin(async move {
+                let _ = reply.send(session.whole(home, steps, None).await);
+            })
+        });
+        self.within(patience, replied).await
+    }
+
+    async fn within<T>(&self, patience: Duration, answer: oneshot::Receiver<T>) -> Option<T> {
+        match futures::future::select(answer, pin!(self.sleep(patience))).await {
+            futures::future::Either::Left((answer, _)) => answer.ok(),
+            futures::future::Either::Right(_) => None,
+        }
+    }
+
+    fn rush(&self) {
+        let transactions = self.dice().within(5..=30);
+        self.world().rush(transactions);
+    }
+
+    fn now(&self) -> Duration {
+        self.world().agenda.now()
+    }
+
+    fn sleep(&self, span: Duration) -> impl Future<Output = ()> + use<> {
+        self.world().agenda.sleep(None, span)
+    }
+
+    fn sleep_between(&self, least: Duration, most: Duration) -> impl Future<Output = ()> + use<> {
+        self.sleep(self.span(least, most))
+    }
+
+    fn dice(&self) -> RefMut<'_, Dice> {
+        self.dice.borrow_mut()
+    }
+
+    fn chance(&self, probability: f64) -> bool {
+        self.dice().chance(probability)
+    }
+
+    fn span(&self, least: Duration, most: Duration) -> Duration {
+        self.dice().span(least, most)
+    }
+
+    fn any_host(&self) -> HostId {
+        self.dice().pick(&self.world().present())
+    }
+
+    fn count(&self, what: &'static str) {
+        self.world().counts.add(what);
+    }
+}

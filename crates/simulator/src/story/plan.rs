@@ -1,0 +1,90 @@
+//! What one seed is about: its cluster, its workload and its faults.
+
+use std::time::Duration;
+
+use super::faults::Fault;
+use crate::dice::{Dice, micros, millis};
+use crate::workload::{Motif, Repertoire, Workload};
+use crate::world::{Climate, World};
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Theme {
+    /// Nodes come and go as planned, and nothing fails. No takeover may happen.
+    Calm,
+    /// A whole cluster suffers one fault at a time. Clients must see no more than a short delay.
+    OneFault,
+    /// Faults overlap. Only safety is demanded until they end.
+    Storm,
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    pub theme: Theme,
+    /// The machine of each founding node.
+    pub machines: Vec<usize>,
+    pub faults: Vec<Fault>,
+    /// How many faults can be under way at once, and how many follow each other.
+    pub saboteurs: u32,
+    pub rounds: u32,
+    /// The share of faults that wait for a protocol step.
+    pub aimed: f64,
+    /// The longest that a fault lasts, or that passes between two.
+    pub fault_span: Duration,
+    pub membership_changes: u32,
+}
+
+impl Plan {
+    pub fn draw(mut dice: Dice) -> (Plan, World) {
+        let theme = match dice.below(10) {
+            0 => Theme::Calm,
+            1 | 2 => Theme::OneFault,
+            _ => Theme::Storm,
+        };
+        let stormy = theme == Theme::Storm;
+        let count = match theme {
+            Theme::OneFault => dice.pick(&[3, 4, 4, 5, 6]),
+            Theme::Calm | Theme::Storm => dice.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6]),
+        };
+        let mut machines: Vec<usize> = (0..count).collect();
+        for _ in 0..dice.pick(&[0, 0, 0, 0, 1, 2]) {
+            machines.push(dice.below(count));
+        }
+        let plan = Plan {
+            theme,
+            faults: dice.taste(&Fault::ALL),
+            saboteurs: dice.pick(&[1, 2, 2, 3]),
+            rounds: dice.within(2..=8),
+            aimed: dice.pick(&[0.0, 0.5, 0.9]),
+            fault_span: millis(dice.pick(&[100, 1000, 2000, 4000])),
+            membership_changes: match theme {
+                Theme::Calm => dice.within(2..=5),
+                Theme::OneFault => 0,
+                Theme::Storm => dice.pick(&[0, 0, 1, 2, 4]) + u32::from(count == 1),
+            },
+            machines,
+        };
+        let climate = Climate {
+            delay: micros(dice.pick(if stormy { &[100, 1000, 8000] } else { &[100, 1000] })),
+            sync: micros(dice.pick(if stormy { &[200, 2000, 20_000] } else { &[200, 2000] })),
+            turn: micros(dice.pick(&[10, 100, 500])),
+            drift: dice.pick(if stormy { &[0, 1, 300] } else { &[0, 1] }),
+            hints: dice.pick(if stormy { &[0.0, 0.5, 1.0, 1.0] } else { &[1.0] }),
+            checkpoint_bytes: dice.pick(&[500, 4000, 4000, 30_000]),
+            chunk_bytes: dice.pick(&[40, 200, 200, 2000]),
+        };
+        let repertoire = Repertoire {
+            partitions: dice.pick(&[1, 2, 2, 3, 3, 4, 6, 8]),
+            slots: dice.pick(&[1, 2, 4, 8]),
+            motifs: dice.taste(&Motif::ALL),
+            length: dice.within(1..=3),
+            blocks: dice.pick(&[0.0, 0.1, 0.5]),
+            frozen: dice.pick(&[0.0, 0.03, 0.2]),
+            impatient: dice.pick(&[0.0, 0.0, 0.1]),
+        };
+        let clients = dice.within(1..=(12 / plan.machines.len() as u32).clamp(1, 4));
+        let rest = millis(dice.pick(&[200, 600]) * u64::from(clients));
+        let think = millis(dice.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));
+        tracing::info!("{plan:?}\n{climate:?}\n{repertoire:?}, {clients} clients a node");
+        (plan, World::new(dice, climate, Workload::new(repertoire, clients, rest, think)))
+    }
+}

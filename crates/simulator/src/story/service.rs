@@ -1,0 +1,97 @@
+//! The promises about service: what clients may notice when nothing fails, or one machine does.
+
+use std::time::Duration;
+
+use shardline_transaction::Failure;
+
+use super::faults::Fault;
+use super::{PATIENCE, Plan, Story};
+use crate::Violation;
+use crate::check::{Entry, Kind, Outcome};
+use crate::dice::{micros, millis, seconds};
+use crate::world::HostId;
+
+const LIMIT_AFTER_KILL: Duration = millis(500);
+const LIMIT_AFTER_SILENCE: Duration = seconds(1);
+const LIMIT_WHILE_MOVING: Duration = millis(500);
+
+impl Story {
+    pub(super) async fn calm(&self, plan: &Plan) -> Result<(), Violation> {
+        for _ in 0..plan.membership_changes {
+            self.change_member(plan.theme).await?;
+            self.rush();
+            self.until_whole(PATIENCE).await?;
+        }
+        self.check_no_takeover()?;
+        self.check_service(Duration::ZERO, &[], LIMIT_WHILE_MOVING)
+    }
+
+    pub(super) async fn single_faults(&self) -> Result<(), Violation> {
+        use Fault::*;
+        self.sleep_between(millis(100), seconds(2)).await;
+        self.check_no_takeover()?;
+        for _ in 0..2 {
+            self.copy_a_disk();
+            let since = self.now();
+            self.rush();
+            self.sleep_between(micros(100), millis(10)).await;
+            let faults = [
+                Kill,
+                Kill,
+                Kill,
+                PowerLoss,
+                Pause,
+                Isolate,
+                OneWayCut,
+                PartialCut,
+                StalledDisk,
+                EmptyDisk,
+                OldDisk,
+            ];
+            let (fault, victim) = (self.dice().pick(&faults), self.any_host());
+            let victims = self.world().machine_of(victim);
+            self.inflict(fault, &victims, self.span(millis(50), seconds(3))).await;
+            self.rush();
+            self.until_whole(PATIENCE).await?;
+            let limit = if fault == Kill { LIMIT_AFTER_KILL } else { LIMIT_AFTER_SILENCE };
+            self.sleep(limit).await;
+            let served = self.check_service(since, &victims, limit);
+            served.map_err(|broken| format!("under {fault:?} of {victims:?}, {broken}"))?;
+            self.until_whole(PATIENCE).await?;
+        }
+        Ok(())
+    }
+
+    fn check_no_takeover(&self) -> Result<(), Violation> {
+        match self.world().all_counts().get("takeovers") {
+            0 => Ok(()),
+            takeovers => Err(format!("{takeovers} takeovers without a fault")),
+        }
+    }
+
+    /// Whole transactions sent to other hosts than these must have met nothing worse than a delay.
+    fn check_service(
+        &self,
+        since: Duration,
+        except: &[HostId],
+        limit: Duration,
+    ) -> Result<(), Violation> {
+        let (now, workload) = (self.now(), self.world().workload.clone());
+        let history = workload.history.borrow();
+        let promised = |entry: &&Entry| {
+            entry.kind == Kind::Whole && entry.began.0 >= since && !except.contains(&entry.gateway)
+        };
+        for entry in history.entries.iter().filter(promised) {
+            let took = entry.ended.map_or(now, |ended| ended.0) - entry.began.0;
+            match entry.outcome {
+                Outcome::Abandoned => {}
+                Outcome::Unknown | Outcome::Refused(Failure::Unavailable { .. }) => {
+                    return Err(format!("a client saw more than a delay: {entry}"));
+                }
+                _ if took > limit => return Err(format!("a client waited {took:?}: {entry}")),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,257 @@
+//! Makes up programs. There are few rows, so that transactions meet all the time.
+
+use std::ops::Range;
+
+use shardline_transaction::PartitionId;
+
+use super::program::{Slot, Step, Table, Write};
+use crate::dice::Dice;
+
+/// What a part of a program does.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Motif {
+    Transfer,
+    /// A transfer to or from the one account that everyone uses.
+    HotTransfer,
+    Sweep,
+    ReadBalances,
+    /// Appends, inserts and deletes.
+    EditLists,
+    /// Reads in one partition and writes in another, which is how write skew arises.
+    ReadThenWrite,
+    ReadLists,
+    Purge,
+    /// Reads every partition.
+    Survey,
+    Try,
+    Raise,
+    Alter,
+    Reserve,
+}
+
+impl Motif {
+    pub const ALL: [Motif; 13] = {
+        use Motif::*;
+        [
+            Transfer,
+            HotTransfer,
+            Sweep,
+            ReadBalances,
+            EditLists,
+            ReadThenWrite,
+            ReadLists,
+            Purge,
+            Survey,
+            Try,
+            Raise,
+            Alter,
+            Reserve,
+        ]
+    };
+}
+
+/// The kinds of transaction that one run has.
+#[derive(Debug)]
+pub struct Repertoire {
+    pub partitions: u32,
+    /// Rows in each table of each partition, at most.
+    pub slots: Slot,
+    pub motifs: Vec<Motif>,
+    /// The most motifs in one transaction.
+    pub length: u32,
+    /// The shares of transactions that are blocks, that are frozen reads, and that are given up.
+    pub blocks: f64,
+    pub frozen: f64,
+    pub impatient: f64,
+}
+
+/// A transaction, in the parts that a block sends one by one.
+pub struct Draft {
+    pub parts: Vec<Vec<Step>>,
+    pub home: Option<PartitionId>,
+    pub frozen: bool,
+}
+
+pub struct Author<'a> {
+    repertoire: &'a Repertoire,
+    dice: &'a mut Dice,
+    touched: Vec<PartitionId>,
+    written: Vec<PartitionId>,
+    /// A deferred job would run under a later catalog, so no program has both.
+    alters: bool,
+    defers: bool,
+}
+
+impl Repertoire {
+    pub fn draft(&self, dice: &mut Dice) -> Draft {
+        let (touched, written) = (Vec::new(), Vec::new());
+        let mut author =
+            Author { repertoire: self, dice, touched, written, alters: false, defers: false };
+        let frozen = author.dice.chance(self.frozen);
+        let mut parts = if frozen {
+            vec![vec![Step::Freeze], author.motif(Motif::Survey), author.motif(Motif::ReadLists)]
+        } else {
+            (0..author.dice.within(1..=self.length)).map(|_| author.any_motif()).collect()
+        };
+        if let Some(partition) = author.dice.pick_any(&author.written) {
+            parts.push(vec![Step::Sign(partition)]);
+        }
+        let home = author.dice.pick_any(&author.touched).filter(|_| author.dice.chance(0.9));
+        Draft { parts, home, frozen }
+    }
+
+    /// Runs the same steps in every partition.
+    pub fn everywhere(&self, steps: &[Step]) -> Step {
+        Step::Visit((0..self.partitions).map(|it| (PartitionId(it), steps.to_vec())).collect())
+    }
+}
+
+impl Author<'_> {
+    fn any_motif(&mut self) -> Vec<Step> {
+        let motif = self.dice.pick(&self.repertoire.motifs);
+        self.motif(motif)
+    }
+
+    fn motif(&mut self, motif: Motif) -> Vec<Step> {
+        match motif {
+            Motif::Transfer => {
+                let accounts = [self.account(), self.account()];
+                self.transfer(accounts, 12)
+            }
+            Motif::HotTransfer => {
+                let mut accounts =
+                    [self.account(), (PartitionId(self.repertoire.partitions / 2), 0)];
+                accounts.rotate_left(self.dice.below(2));
+                self.transfer(accounts, 4)
+            }
+            Motif::Sweep => {
+                let (from, to) = (self.account(), self.account());
+                self.written.extend([from.0, to.0]);
+                vec![Step::Sweep { from, to }]
+            }
+            Motif::ReadBalances => self.several(false, Self::read_balance),
+            Motif::EditLists => self.several(true, Self::edit_list),
+            Motif::ReadThenWrite => {
+                let (read, written) = (self.partition(), self.partition());
+                self.written.push(written);
+                let require = Step::Require { slot: self.slot(), exists: self.dice.chance(0.5) };
+                let check = if self.dice.chance(0.5) { require } else { self.read_list() };
+                let pieces = vec![(read, vec![check]), (written, vec![self.edit_list()])];
+                self.arrange(pieces)
+            }
+            Motif::ReadLists => self.several(false, Self::read_list),
+            Motif::Purge => self.several(true, |author| Step::Purge(author.slots())),
+            Motif::Survey => {
+                let table = self.dice.pick(&[Table::Accounts, Table::Lists]);
+                self.partition();
+                vec![self.repertoire.everywhere(&[Step::Scan(table, 0..Slot::MAX)])]
+            }
+            Motif::Try if self.dice.chance(0.7) => {
+                let (written, undo) = (self.written.len(), self.dice.chance(0.3));
+                let steps = [self.any_motif(), self.any_motif()].concat();
+                if undo {
+                    self.written.truncate(written);
+                }
+                vec![Step::Try { steps, undo }]
+            }
+            Motif::Try => self.several(true, |author| {
+                let steps = vec![author.edit_list(), author.edit_list()];
+                Step::Try { steps, undo: author.dice.chance(0.3) }
+            }),
+            Motif::Raise if self.dice.chance(0.3) => vec![Step::Raise],
+            Motif::Alter if !self.alters && !self.defers && self.dice.chance(0.2) => {
+                self.alters = true;
+                let partition = self.partition();
+                self.written.push(partition);
+                vec![Step::ReadCatalog, Step::Alter { truncate: self.dice.chance(0.5) }]
+            }
+            Motif::Alter if self.dice.chance(0.3) => vec![Step::ReadCatalog],
+            Motif::Alter => self.several(false, |_| Step::ReadCatalog),
+            Motif::Raise => self.motif(Motif::EditLists),
+            Motif::Reserve => vec![Step::Reserve(self.dice.within(1..=3).into())],
+        }
+    }
+
+    fn transfer(&mut self, [from, to]: [(PartitionId, Slot); 2], most: u32) -> Vec<Step> {
+        let amount = i64::from(self.dice.within(1..=most));
+        let mut leg = |(partition, slot), delta| {
+            self.written.push(partition);
+            let exact = Step::Write(slot, Write::Add(delta));
+            (partition, vec![if self.dice.chance(0.8) { Step::Claim(slot, delta) } else { exact }])
+        };
+        let legs = vec![leg(from, -amount), leg(to, amount)];
+        self.arrange(legs)
+    }
+
+    /// Does one or two things in each of up to three partitions.
+    fn several(&mut self, writes: bool, step: impl Fn(&mut Self) -> Step) -> Vec<Step> {
+        let mut pieces = Vec::new();
+        for _ in 0..self.dice.pick(&[1, 1, 2, 2, 3]) {
+            let partition = self.partition();
+            self.written.extend(writes.then_some(partition));
+            let mut steps = vec![step(self)];
+            if self.dice.chance(0.3) {
+                steps.extend([Step::Pause, step(self)]);
+            }
+            pieces.push((partition, steps));
+        }
+        self.arrange(pieces)
+    }
+
+    /// Sends pieces of work all at once, or one by one with some deferred.
+    fn arrange(&mut self, pieces: Vec<(PartitionId, Vec<Step>)>) -> Vec<Step> {
+        if self.dice.chance(0.3) {
+            return vec![Step::Visit(pieces)];
+        }
+        let send = |(partition, steps)| {
+            let defer = !self.alters && self.dice.chance(0.4);
+            self.defers |= defer;
+            if defer {
+                Step::Defer(partition, steps)
+            } else {
+                Step::Visit(vec![(partition, steps)])
+            }
+        };
+        pieces.into_iter().map(send).collect()
+    }
+
+    fn read_balance(&mut self) -> Step {
+        match self.dice.below(3) {
+            0 => Step::Pin(self.slot()),
+            1 => Step::Scan(Table::Accounts, self.slots()),
+            _ => Step::Read(Table::Accounts, self.slot()),
+        }
+    }
+
+    fn read_list(&mut self) -> Step {
+        if self.dice.chance(0.5) {
+            Step::Read(Table::Lists, self.slot())
+        } else {
+            Step::Scan(Table::Lists, self.slots())
+        }
+    }
+
+    fn edit_list(&mut self) -> Step {
+        use Write::*;
+        Step::Write(self.slot(), self.dice.pick(&[Append, Append, Append, Insert, Delete, Delete]))
+    }
+
+    fn partition(&mut self) -> PartitionId {
+        let partition = PartitionId(self.dice.within(0..=self.repertoire.partitions - 1));
+        self.touched.push(partition);
+        partition
+    }
+
+    fn account(&mut self) -> (PartitionId, Slot) {
+        (self.partition(), self.slot())
+    }
+
+    fn slot(&mut self) -> Slot {
+        self.dice.below(self.repertoire.slots.into()) as Slot
+    }
+
+    fn slots(&mut self) -> Range<Slot> {
+        let (a, b) = (self.slot(), self.slot());
+        a.min(b)..if self.dice.chance(0.2) { Slot::MAX } else { a.max(b) + 1 }
+    }
+}

@@ -1,0 +1,294 @@
+//! The simulator's [`Engine`]: runs programs on a real node's transactions, as SQL does in the server.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use shardline_store::{Batch, Space};
+use shardline_transaction::{
+    Abort, Catalog, Claim, Engine, FIRST_ENGINE_SPACE, Halt, Mode, PartitionId, Task, Txn,
+};
+
+use super::program::*;
+use crate::world::Agenda;
+
+const ACCOUNTS: Space = FIRST_ENGINE_SPACE;
+const RECEIPTS: Space = Space(FIRST_ENGINE_SPACE.0 + 1);
+/// Each truncation moves the lists to a new space above this one.
+const FIRST_LISTS: Space = Space(FIRST_ENGINE_SPACE.0 + 2);
+const SETTINGS: (Space, &[u8]) = (FIRST_ENGINE_SPACE, b"settings");
+const SEQUENCE: u64 = 1;
+
+pub struct Interpreter(pub Rc<Agenda>);
+
+impl Engine for Interpreter {
+    fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
+        let Job { id, steps } = decode(&job);
+        let agenda = self.0.clone();
+        Box::pin(async move {
+            let mut run = Run { txn, id, agenda, report: Report::default(), tries: 0 };
+            match run.steps(&steps).await {
+                Ok(()) => Ok(encode(&run.report)),
+                Err(Stop::Error) => Err(Halt::Error(encode(&run.report))),
+                Err(Stop::Abort(abort)) => Err(Halt::Abort(abort)),
+            }
+        })
+    }
+
+    fn counter(&self, row: &[u8], column: u16) -> Option<i128> {
+        let Row(balance, changes) = decode(row);
+        [balance, changes].get(usize::from(column)).map(|&value| value.into())
+    }
+
+    fn add_to_counter(&self, row: &[u8], column: u16, delta: i128) -> Vec<u8> {
+        let mut row: Row = decode(row);
+        *if column == 0 { &mut row.0 } else { &mut row.1 } += delta as i64;
+        encode(&row)
+    }
+}
+
+pub fn settings(catalog: &Catalog) -> Row {
+    catalog.rows.get(SETTINGS.0, SETTINGS.1).map(decode).unwrap_or_default()
+}
+
+enum Stop {
+    /// The report ends with the fact.
+    Error,
+    Abort(Abort),
+}
+
+impl From<Abort> for Stop {
+    fn from(abort: Abort) -> Stop {
+        Stop::Abort(abort)
+    }
+}
+
+struct Run {
+    txn: Txn,
+    id: TxnId,
+    agenda: Rc<Agenda>,
+    report: Report,
+    /// How many `Step::Try` enclose the current step.
+    tries: u32,
+}
+
+impl Run {
+    fn steps<'a>(&'a mut self, steps: &'a [Step]) -> LocalBoxFuture<'a, Result<(), Stop>> {
+        async move {
+            for step in steps {
+                self.step(step).await?;
+            }
+            Ok(())
+        }
+        .boxed_local()
+    }
+
+    async fn step(&mut self, step: &Step) -> Result<(), Stop> {
+        match step {
+            &Step::Read(table, slot) => {
+                let row = self.get(table, slot, Mode::Shared).await?;
+                self.report.seen.push(Seen::Row(row));
+            }
+            Step::Scan(table, slots) => drop(self.scan(*table, slots, Mode::Shared).await?),
+            &Step::Require { slot, exists } => {
+                if self.get(Table::Lists, slot, Mode::Shared).await?.is_some() != exists {
+                    return Err(self.fail(Fact::Unmet));
+                }
+            }
+            &Step::Write(slot, write) => self.write(slot, write).await?,
+            Step::Purge(slots) => {
+                for (slot, _) in self.scan(Table::Lists, slots, Mode::Exclusive).await? {
+                    self.txn.delete(self.space(Table::Lists), &[slot]);
+                }
+            }
+            &Step::Claim(slot, delta) => self.claim(slot, delta).await?,
+            &Step::Pin(slot) => self.pin(slot).await?,
+            Step::ReadCatalog => {
+                self.report.seen.push(Seen::Catalog(settings(&self.txn.catalog())));
+            }
+            Step::Try { steps, undo } => self.attempt(steps, *undo).await?,
+            Step::Raise => return Err(self.fail(Fact::Raised)),
+            Step::Pause => self.txn.pause().await?,
+            Step::Visit(visits) => self.visit(visits).await?,
+            Step::Defer(partition, steps) => self.defer(*partition, steps).await?,
+            &Step::Sweep { from, to } => {
+                self.visit(&[(from.0, vec![Step::Write(from.1, Write::Withdraw)])]).await?;
+                let amount = Report::withdrawn(&self.report.seen);
+                self.visit(&[(to.0, vec![Step::Claim(to.1, amount)])]).await?;
+            }
+            Step::Freeze => self.txn.freeze(&self.spaces()).await?,
+            &Step::Alter { truncate } => {
+                let dropped = truncate.then(|| self.space(Table::Lists));
+                self.alter(truncate, dropped.as_slice()).await?;
+            }
+            &Step::Reserve(count) => {
+                let first = self.txn.reserve(SEQUENCE, count).await?;
+                self.report.reserved.push(first..first + count);
+            }
+            &Step::Sign(partition) => {
+                self.defer(partition, &[Step::FileReceipt(self.report.seen.clone())]).await?;
+            }
+            Step::FileReceipt(seen) => self.file_receipt(seen).await?,
+            Step::CollectReceipts => {
+                let tree = self.txn.scan(RECEIPTS, &[], None, Mode::Shared).await?;
+                let receipts = tree.range(&[], None).map(|(id, row)| (decode(id), decode(row)));
+                self.report.receipts.extend(receipts);
+            }
+            Step::DropTables => self.alter(true, &self.spaces()).await?,
+        }
+        Ok(())
+    }
+
+    fn space(&self, table: Table) -> Space {
+        match table {
+            Table::Accounts => ACCOUNTS,
+            Table::Lists => Space(FIRST_LISTS.0 + settings(&self.txn.catalog()).1 as u32),
+        }
+    }
+
+    fn spaces(&self) -> [Space; 3] {
+        [ACCOUNTS, RECEIPTS, self.space(Table::Lists)]
+    }
+
+    fn fail(&mut self, fact: Fact) -> Stop {
+        self.report.seen.push(Seen::Error(fact));
+        Stop::Error
+    }
+
+    async fn get(&self, table: Table, slot: Slot, mode: Mode) -> Result<Option<Row>, Abort> {
+        Ok(self.txn.get(self.space(table), &[slot], mode).await?.map(|row| decode(&row)))
+    }
+
+    async fn scan(
+        &mut self,
+        table: Table,
+        slots: &Range<Slot>,
+        mode: Mode,
+    ) -> Result<Vec<(Slot, Row)>, Abort> {
+        let (from, to) = ([slots.start], [slots.end]);
+        let from = if slots.start == 0 { &[][..] } else { &from };
+        let to = (slots.end < Slot::MAX).then_some(&to[..]);
+        let tree = self.txn.scan(self.space(table), from, to, mode).await?;
+        let rows: Vec<_> = tree.range(from, to).map(|(key, row)| (key[0], decode(row))).collect();
+        self.report.seen.push(Seen::Rows(rows.clone()));
+        Ok(rows)
+    }
+
+    async fn write(&mut self, slot: Slot, write: Write) -> Result<(), Stop> {
+        let old = self.get(write.table(), slot, Mode::Exclusive).await?;
+        let space = self.space(write.table());
+        match write.apply(self.id, old, &mut self.report.seen) {
+            Ok(Some(row)) => self.txn.put(space, &[slot], &encode(&row)),
+            Ok(None) => self.txn.delete(space, &[slot]),
+            Err(fact) => return Err(self.fail(fact)),
+        }
+        Ok(())
+    }
+
+    async fn claim(&mut self, slot: Slot, delta: i64) -> Result<(), Stop> {
+        let claims = [
+            Claim { column: 0, delta: delta.into(), min: 0, max: MAX_BALANCE.into() },
+            Claim { column: 1, delta: 1, min: 0, max: i64::MAX.into() },
+        ];
+        let exists = self.get(Table::Accounts, slot, Mode::Escrow).await?.is_some();
+        if exists && self.txn.claim(ACCOUNTS, &[slot], &claims) {
+            return Ok(());
+        }
+        self.write(slot, Write::Add(delta)).await
+    }
+
+    async fn pin(&mut self, slot: Slot) -> Result<(), Abort> {
+        let mut row = self.get(Table::Accounts, slot, Mode::Escrow).await?;
+        let pin = |Row(balance, _)| {
+            let claim = Claim { column: 0, delta: 0, min: balance.into(), max: balance.into() };
+            self.txn.claim(ACCOUNTS, &[slot], &[claim])
+        };
+        if !row.is_some_and(pin) {
+            row = self.get(Table::Accounts, slot, Mode::Exclusive).await?;
+        }
+        self.report.seen.push(Seen::Balance(row.unwrap_or(Row::NEW_ACCOUNT).0));
+        Ok(())
+    }
+
+    async fn attempt(&mut self, steps: &[Step], undo: bool) -> Result<(), Stop> {
+        let savepoint = self.txn.savepoint();
+        self.tries += 1;
+        let result = self.steps(steps).await;
+        self.tries -= 1;
+        match result {
+            Err(Stop::Abort(abort)) => return Err(abort.into()),
+            Ok(()) if !undo => {}
+            Ok(()) | Err(Stop::Error) => self.txn.roll_back(&savepoint),
+        }
+        Ok(())
+    }
+
+    fn job(&self, steps: &[Step]) -> Vec<u8> {
+        encode(&Job { id: self.id, steps: steps.to_vec() })
+    }
+
+    async fn visit(&mut self, visits: &[(PartitionId, Vec<Step>)]) -> Result<(), Stop> {
+        let send = |(partition, steps): &(PartitionId, Vec<Step>)| {
+            (Some(*partition) != self.txn.here())
+                .then(|| self.txn.call(*partition, self.job(steps)))
+        };
+        let mut calls = visits.iter().map(send).collect::<Vec<_>>().into_iter();
+        let mut result = Ok(());
+        for (_, steps) in visits {
+            result = match calls.next().flatten() {
+                Some(call) => self.absorb(call.await),
+                None => self.steps(steps).await,
+            };
+            if result.is_err() {
+                break;
+            }
+        }
+        // Only a rollback needs every call to have ended; an error may leave them running.
+        if matches!(result, Err(Stop::Error)) && (self.tries > 0 || self.txn.here().is_none()) {
+            for call in calls.flatten() {
+                if let Err(Halt::Abort(abort)) = call.await {
+                    return Err(abort.into());
+                }
+            }
+        }
+        result
+    }
+
+    fn absorb(&mut self, reply: Result<Vec<u8>, Halt>) -> Result<(), Stop> {
+        let (report, result) = match reply {
+            Ok(report) => (report, Ok(())),
+            Err(Halt::Error(report)) => (report, Err(Stop::Error)),
+            Err(Halt::Abort(abort)) => return Err(abort.into()),
+        };
+        self.report.extend(decode(&report));
+        result
+    }
+
+    async fn defer(&mut self, partition: PartitionId, steps: &[Step]) -> Result<(), Stop> {
+        if self.txn.may_defer() && self.tries == 0 && self.txn.here() != Some(partition) {
+            self.txn.defer(partition, self.job(steps));
+            return Ok(());
+        }
+        let seen = self.report.seen.len();
+        self.visit(&[(partition, steps.to_vec())]).await?;
+        self.report.seen.truncate(seen);
+        Ok(())
+    }
+
+    async fn alter(&self, truncate: bool, dropped: &[Space]) -> Result<(), Abort> {
+        let altered = settings(&self.txn.catalog()).altered(self.id, truncate);
+        let mut changes = Batch::new();
+        changes.put(SETTINGS.0, SETTINGS.1, &encode(&altered));
+        self.txn.change_catalog(changes, dropped).await
+    }
+
+    async fn file_receipt(&self, seen: &[Seen]) -> Result<(), Abort> {
+        let key = encode(&self.id);
+        let earlier = self.txn.get(RECEIPTS, &key, Mode::Exclusive).await?;
+        let times = earlier.map_or(0, |row| decode::<Receipt>(&row).times) + 1;
+        let receipt = Receipt { times, filed: self.agenda.now(), seen: seen.to_vec() };
+        self.txn.put(RECEIPTS, &key, &encode(&receipt));
+        Ok(())
+    }
+}

@@ -1,0 +1,199 @@
+//! The little language in which simulated transactions are written.
+//!
+//! A program reports everything that it sees, and every write leaves a trace of what it replaced,
+//! so hardly any two orders of the same transactions give the same reports.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardline_transaction::PartitionId;
+
+/// An account without a row has this balance. Money only moves, so it is also the average.
+pub const OPENING_BALANCE: i64 = 20;
+pub const MAX_BALANCE: i64 = 70;
+
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub struct TxnId(pub u32);
+
+/// A row's key within its table and partition.
+pub type Slot = u8;
+
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub enum Table {
+    Lists,
+    Accounts,
+}
+
+/// Of a list: the last transaction appended, and a digest of all.
+/// Of an account: the balance, and how often it was changed.
+/// Of the catalog: the last transaction to alter it, and the last to truncate the lists.
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq, Deserialize, Serialize)]
+pub struct Row(pub i64, pub i64);
+
+impl Row {
+    pub const NEW_ACCOUNT: Row = Row(OPENING_BALANCE, 0);
+
+    pub fn altered(self, by: TxnId, truncate: bool) -> Row {
+        Row(by.0.into(), if truncate { by.0.into() } else { self.1 })
+    }
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Job {
+    pub id: TxnId,
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Step {
+    Read(Table, Slot),
+    Scan(Table, Range<Slot>),
+    /// A read that tells something even when it is deferred, by not failing.
+    Require {
+        slot: Slot,
+        exists: bool,
+    },
+    Write(Slot, Write),
+    /// Deletes a range of lists.
+    Purge(Range<Slot>),
+    /// As `Write::Add`, by an escrow claim if that is granted.
+    Claim(Slot, i64),
+    /// Reads a balance by pinning it with an escrow claim if that is granted.
+    Pin(Slot),
+    ReadCatalog,
+    /// Undoes its steps if one fails, or in any case, and carries on.
+    Try {
+        steps: Vec<Step>,
+        undo: bool,
+    },
+    Raise,
+    Pause,
+
+    // The steps below are not for a job that was sent on.
+    /// Runs steps in several partitions at once.
+    Visit(Vec<(PartitionId, Vec<Step>)>),
+    /// Runs steps in a partition without waiting for them, if it may, and ignores what they see.
+    Defer(PartitionId, Vec<Step>),
+    /// Moves all that one account holds into another.
+    Sweep {
+        from: (PartitionId, Slot),
+        to: (PartitionId, Slot),
+    },
+    Freeze,
+    Alter {
+        truncate: bool,
+    },
+    Reserve(u64),
+    /// Leaves a receipt in a partition. Every transaction that may write ends with this.
+    Sign(PartitionId),
+
+    // The steps below are the simulator's own bookkeeping.
+    FileReceipt(Vec<Seen>),
+    CollectReceipts,
+    DropTables,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub enum Write {
+    Append,
+    Insert,
+    Delete,
+    Add(i64),
+    Withdraw,
+}
+
+impl Write {
+    pub fn table(self) -> Table {
+        match self {
+            Write::Append | Write::Insert | Write::Delete => Table::Lists,
+            Write::Add(_) | Write::Withdraw => Table::Accounts,
+        }
+    }
+
+    /// Returns the new row, or the fact that forbids it.
+    pub fn apply(
+        self,
+        by: TxnId,
+        old: Option<Row>,
+        seen: &mut Vec<Seen>,
+    ) -> Result<Option<Row>, Fact> {
+        let id = i64::from(by.0);
+        let Row(balance, changes) = old.unwrap_or(Row::NEW_ACCOUNT);
+        if !matches!(self, Write::Add(_)) {
+            seen.push(Seen::Row(old));
+        }
+        match self {
+            Write::Insert if old.is_some() => Err(Fact::Duplicate),
+            Write::Append | Write::Insert => {
+                Ok(Some(Row(id, (old.unwrap_or_default().1 * 31 + id) % 1_000_003)))
+            }
+            Write::Delete => Ok(None),
+            Write::Add(delta) if (0..=MAX_BALANCE).contains(&(balance + delta)) => {
+                Ok(Some(Row(balance + delta, changes + 1)))
+            }
+            Write::Add(_) => Err(Fact::OutOfBounds { balance }),
+            Write::Withdraw => Ok(Some(Row(0, changes + 1))),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub enum Seen {
+    Row(Option<Row>),
+    Rows(Vec<(Slot, Row)>),
+    Balance(i64),
+    Catalog(Row),
+    Error(Fact),
+}
+
+/// What an error states.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub enum Fact {
+    Duplicate,
+    OutOfBounds { balance: i64 },
+    Unmet,
+    Raised,
+}
+
+/// A job's reply, and also its error.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Report {
+    pub seen: Vec<Seen>,
+    pub reserved: Vec<Range<u64>>,
+    pub receipts: Vec<(TxnId, Receipt)>,
+}
+
+impl Report {
+    pub fn extend(&mut self, later: Report) {
+        self.seen.extend(later.seen);
+        self.reserved.extend(later.reserved);
+        self.receipts.extend(later.receipts);
+    }
+
+    /// The balance that the last step, a withdrawal, found.
+    pub fn withdrawn(seen: &[Seen]) -> i64 {
+        match seen.last() {
+            Some(Seen::Row(row)) => row.unwrap_or(Row::NEW_ACCOUNT).0,
+            other => panic!("a withdrawal reported {other:?}"),
+        }
+    }
+}
+
+/// Proof that a transaction committed, for when its client never heard.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Receipt {
+    /// How often the transaction has taken effect.
+    pub times: u32,
+    /// Only a hint, which tells the checker what order to try first.
+    pub filed: Duration,
+    pub seen: Vec<Seen>,
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data can be encoded")
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
+    postcard::from_bytes(bytes).expect("the node gave back the bytes that it was given")
+}

@@ -1,0 +1,187 @@
+//! A client of one node. It writes down what it sends before sending it, and what it hears after.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use shardline_transaction::{Abort, Age, Block, Client, Failure, PartitionId};
+
+use super::Workload;
+use super::author::Draft;
+use super::interpreter::settings;
+use super::program::{Job, Report, Seen, Step, decode, encode};
+use crate::check::{EntryId, Kind, Outcome};
+use crate::dice::{Dice, micros, millis};
+use crate::world::HostId;
+
+pub struct Session {
+    pub(super) workload: Rc<Workload>,
+    pub(super) host: HostId,
+    pub(super) client: Client,
+    pub(super) dice: Dice,
+    /// The age of the last block, if it was aborted.
+    pub(super) age: Option<Age>,
+}
+
+impl Session {
+    /// Sends transactions until the workload closes.
+    pub async fn work(mut self) {
+        let workload = self.workload.clone();
+        let repertoire = &workload.repertoire;
+        while workload.next_turn(self.host, &mut self.dice).await {
+            if self.client.partition_count() == 0 {
+                continue;
+            }
+            let draft = repertoire.draft(&mut self.dice);
+            if matches!(&draft.parts[..], [part] if matches!(part[..], [Step::ReadCatalog])) {
+                self.read_catalog().await;
+            } else if self.dice.chance(repertoire.blocks) {
+                self.block(draft).await;
+            } else {
+                let home = draft.home.unwrap_or_else(|| self.client.nearby());
+                let patience = self.patience();
+                self.whole(home, draft.parts.concat(), patience).await;
+            }
+        }
+    }
+
+    /// Runs one transaction. When its patience runs out it cancels it, or just walks away.
+    pub async fn whole(
+        &mut self,
+        home: PartitionId,
+        steps: Vec<Step>,
+        patience: Option<Duration>,
+    ) -> EntryId {
+        let job = Job { id: self.workload.new_id(), steps };
+        let mut request = pin!(self.client.submit(home, encode(&job)));
+        let entry = self.begin(Kind::Whole, job);
+        let result = match self.within(patience, &mut request).await {
+            Some(result) => Some(result),
+            None if self.dice.chance(0.3) => None,
+            None => {
+                request.cancel();
+                Some(request.await)
+            }
+        };
+        let outcome = match result {
+            Some(Ok(reply)) => Outcome::Committed(decode(&reply)),
+            Some(Err(failure)) => failed(failure),
+            None => Outcome::Abandoned,
+        };
+        self.end(entry, outcome);
+        entry
+    }
+
+    async fn read_catalog(&mut self) {
+        let job = Job { id: self.workload.new_id(), steps: vec![Step::ReadCatalog] };
+        let entry = self.begin(Kind::Whole, job);
+        let outcome = self.client.fresh_catalog().await.map_or_else(failed, |catalog| {
+            let seen = vec![Seen::Catalog(settings(&catalog))];
+            Outcome::Observed(Report { seen, ..Report::default() })
+        });
+        self.end(entry, outcome);
+    }
+
+    async fn block(&mut self, draft: Draft) {
+        let mut block = self.client.begin(self.age.take());
+        let mut done = Job { id: self.workload.new_id(), steps: Vec::new() };
+        let whole = self.begin(Kind::Block, done.clone());
+        let mut report = Report::default();
+        for part in draft.parts {
+            // A part that the program would undo is undone by the client instead.
+            let (steps, undo) = match &part[..] {
+                [Step::Try { steps, undo }] => (steps.clone(), *undo),
+                _ => (part, false),
+            };
+            let job = encode(&Job { id: done.id, steps: steps.clone() });
+            done.steps.push(Step::Try { steps, undo });
+            // The block still holds its locks, so all that it has seen must be true now.
+            let entry = self.begin(Kind::Step, done.clone());
+            if draft.frozen {
+                self.workload.history.borrow_mut().backdate(entry, whole);
+            }
+            match self.step(&mut block, job, undo).await {
+                Ok(seen) => report.extend(seen),
+                Err(failure) => {
+                    self.age = Some(block.age());
+                    self.end(entry, Outcome::Refused(failure.clone()));
+                    return self.end(whole, Outcome::Refused(failure));
+                }
+            }
+            self.end(entry, Outcome::Observed(report.clone()));
+            self.sleep_up_to(self.workload.think).await;
+        }
+        self.workload.history.borrow_mut().ask_to_commit(whole, done, report.clone());
+        if self.dice.chance(0.05) {
+            return self.end(whole, Outcome::Refused(Failure::Aborted(Abort::Canceled)));
+        }
+        let patience = self.patience();
+        let outcome = match self.within(patience, block.commit()).await {
+            Some(Ok(())) => Outcome::Committed(report),
+            Some(Err(failure)) => failed(failure),
+            None => Outcome::Abandoned,
+        };
+        self.end(whole, outcome);
+    }
+
+    /// Runs a step under a savepoint, as `Step::Try` would.
+    async fn step(
+        &mut self,
+        block: &mut Block,
+        job: Vec<u8>,
+        undo: bool,
+    ) -> Result<Report, Failure> {
+        let savepoint = block.savepoint();
+        let patience = self.patience();
+        let (reply, undo) = match self.within(patience, block.step(job)).await {
+            Some(Ok(reply)) => (reply, undo),
+            Some(Err(Failure::Error(reply))) => (reply, true),
+            Some(Err(failure)) => return Err(failure),
+            None => return Err(Failure::Aborted(Abort::Canceled)),
+        };
+        if undo {
+            block.roll_back(&savepoint);
+        }
+        Ok(decode(&reply))
+    }
+
+    fn patience(&mut self) -> Option<Duration> {
+        let impatient = self.dice.chance(self.workload.repertoire.impatient);
+        impatient.then(|| self.dice.span(micros(20), millis(50)))
+    }
+
+    async fn within<T>(
+        &self,
+        patience: Option<Duration>,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        let Some(patience) = patience else { return Some(work.await) };
+        let alarm = self.workload.agenda.sleep(Some(self.host), patience);
+        match select(pin!(work), pin!(alarm)).await {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
+        }
+    }
+
+    async fn sleep_up_to(&mut self, most: Duration) {
+        self.workload.agenda.sleep(Some(self.host), self.dice.span(micros(10), most)).await;
+    }
+
+    fn begin(&self, kind: Kind, job: Job) -> EntryId {
+        let now = self.workload.agenda.now();
+        self.workload.history.borrow_mut().begin(now, self.host, kind, job)
+    }
+
+    fn end(&self, entry: EntryId, outcome: Outcome) {
+        self.workload.history.borrow_mut().end(self.workload.agenda.now(), entry, outcome);
+    }
+}
+
+fn failed(failure: Failure) -> Outcome {
+    match failure {
+        Failure::Error(report) => Outcome::Observed(decode(&report)),
+        Failure::Unknown { .. } => Outcome::Unknown,
+        Failure::Aborted(_) | Failure::Unavailable { .. } => Outcome::Refused(failure),
+    }
+}

@@ -1,0 +1,111 @@
+//! A node's log on its disk: group commit, trimming, and what is left after a crash.
+//!
+//! It keeps the promise that the real log makes and no more: after a crash it holds a prefix of
+//! the writes, which includes all that were reported synced.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shardline_transaction::replication::{CheckpointMark, LogWrite, WriteNumber};
+
+use super::agenda::Event;
+use super::process::Input;
+use super::{HostId, World};
+use crate::dice::Dice;
+
+/// What a disk holds for certain. A clone is a copy that a careless operator may put back later.
+#[derive(Clone, Default)]
+pub struct Contents {
+    writes: Vec<Rc<[u8]>>,
+    last_checkpoint_begins: usize,
+}
+
+impl Contents {
+    pub fn writes(&self) -> impl Iterator<Item = &[u8]> {
+        self.writes.iter().map(|write| &write[..])
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.writes().map(<[u8]>::len).sum()
+    }
+
+    fn keep(&mut self, write: LogWrite, dice: &mut Dice) {
+        match write.mark {
+            Some(CheckpointMark::Begins) => self.last_checkpoint_begins = self.writes.len(),
+            Some(CheckpointMark::Ends) => {
+                // The real log drops whole files, so what it keeps may start at any earlier write.
+                let all = self.last_checkpoint_begins;
+                let dropped = if dice.chance(0.7) { all } else { dice.below(all + 1) };
+                self.writes.drain(..dropped);
+                self.last_checkpoint_begins -= dropped;
+            }
+            None => {}
+        }
+        self.writes.push(write.bytes.into());
+    }
+}
+
+#[derive(Default)]
+pub struct Disk {
+    pub contents: Contents,
+    /// Until this time, each sync takes up to this much longer.
+    pub slow: (Duration, Duration),
+    pub stalled_until: Duration,
+    unsynced: VecDeque<LogWrite>,
+    /// How many of the unsynced writes the sync in progress covers.
+    syncing: usize,
+    /// Numbers the syncs, so that one cut short by a crash never reports.
+    syncs: u64,
+}
+
+impl Disk {
+    pub(super) fn crash(&mut self, dice: &mut Dice) {
+        let all = self.unsynced.len();
+        let some = dice.below(all + 1);
+        let survivors = dice.pick(&[0, 0, some, all]);
+        for write in std::mem::take(&mut self.unsynced).into_iter().take(survivors) {
+            self.contents.keep(write, dice);
+        }
+        self.syncing = 0;
+        self.syncs += 1;
+    }
+}
+
+impl World {
+    pub(super) fn append(&mut self, host: HostId, write: LogWrite) {
+        self.hosts[host.0].disk.unsynced.push_back(write);
+        self.begin_sync(host);
+    }
+
+    fn begin_sync(&mut self, host: HostId) {
+        let disk = &mut self.hosts[host.0].disk;
+        if disk.syncing > 0 || disk.unsynced.is_empty() {
+            return;
+        }
+        disk.syncing = disk.unsynced.len();
+        disk.syncs += 1;
+        let now = self.agenda.now();
+        let (slow_until, extra) = disk.slow;
+        let most = self.climate.sync + if now < slow_until { extra } else { Duration::ZERO };
+        let done = now + self.dice.span(most / 8, most);
+        self.agenda.schedule(done, Event::SyncDone { host, sync: disk.syncs });
+    }
+
+    pub(super) fn finish_sync(&mut self, host: HostId, sync: u64) {
+        let disk = &mut self.hosts[host.0].disk;
+        if sync != disk.syncs {
+            return;
+        }
+        if self.agenda.now() < disk.stalled_until {
+            return self.agenda.schedule(disk.stalled_until, Event::SyncDone { host, sync });
+        }
+        let mut last = WriteNumber::default();
+        for write in disk.unsynced.drain(..std::mem::take(&mut disk.syncing)) {
+            last = write.number;
+            disk.contents.keep(write, &mut self.dice);
+        }
+        self.feed(host, Input::Synced(last));
+        self.begin_sync(host);
+    }
+}

@@ -1,0 +1,218 @@
+//! The simulated machines: everything that a real node would get from its operating system.
+//!
+//! One thread takes events in order of time, and all chance comes from the seed, so a run replays
+//! exactly. The world does nothing bad by itself; a [story](crate::story) decides what fails when.
+
+mod agenda;
+mod disk;
+mod network;
+mod process;
+mod trap;
+
+use std::fmt;
+use std::hash::Hasher;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub use agenda::{Agenda, TRACE_TIME};
+pub use disk::{Contents, Disk};
+pub use network::{Effect, Obstacle, Traffic};
+pub use process::{Death, Flag};
+use rustc_hash::{FxHashMap, FxHasher};
+use shardline_transaction::Node;
+use shardline_transaction::replication::{NodeId, Profile, Status};
+pub use trap::Bait;
+
+use crate::Counts;
+use crate::dice::Dice;
+use crate::workload::Workload;
+use agenda::Event;
+use process::Process;
+
+/// The place where one node runs, through all its restarts.
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+pub struct HostId(pub usize);
+
+impl fmt::Display for HostId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "h{}", self.0)
+    }
+}
+
+impl fmt::Debug for HostId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// How the machines behave when nothing is wrong. Spans are the longest that are drawn.
+#[derive(Clone, Copy, Debug)]
+pub struct Climate {
+    pub delay: Duration,
+    pub sync: Duration,
+    /// From an input to the turn that takes it.
+    pub turn: Duration,
+    /// How far a clock's rate may be off, in thousandths.
+    pub drift: u32,
+    /// The share of broken connections that a node is told about.
+    pub hints: f64,
+    pub checkpoint_bytes: u64,
+    pub chunk_bytes: usize,
+}
+
+pub struct Host {
+    pub id: NodeId,
+    pub machine: usize,
+    pub disk: Disk,
+    pub traffic: Traffic,
+    /// Removed or lost, and never started again.
+    pub gone: bool,
+    profile: Profile,
+    process: Option<Process>,
+    powered: bool,
+    died: Duration,
+}
+
+pub struct World {
+    pub agenda: Rc<Agenda>,
+    pub dice: Dice,
+    pub climate: Climate,
+    pub workload: Rc<Workload>,
+    pub hosts: Vec<Host>,
+    pub obstacles: Vec<Obstacle>,
+    /// The counts of the processes that have ended, and the simulator's own.
+    pub counts: Counts,
+    directory: FxHashMap<NodeId, HostId>,
+    traps: trap::Traps,
+    links_dialed: u64,
+    /// Of every packet and write, with its time.
+    fingerprint: FxHasher,
+}
+
+impl World {
+    pub fn new(dice: Dice, climate: Climate, workload: Workload) -> World {
+        World {
+            agenda: workload.agenda.clone(),
+            dice,
+            climate,
+            workload: Rc::new(workload),
+            hosts: Vec::new(),
+            obstacles: Vec::new(),
+            counts: Counts::default(),
+            directory: FxHashMap::default(),
+            traps: trap::Traps::default(),
+            links_dialed: 0,
+            fingerprint: FxHasher::default(),
+        }
+    }
+
+    /// Sets up a node with an empty disk, and leaves it to the caller to start it.
+    pub fn add_host(&mut self, machine: usize) -> HostId {
+        let host = HostId(self.hosts.len());
+        let profile = Profile {
+            name: host.to_string(),
+            machine: format!("m{machine}"),
+            peer_address: host.to_string(),
+            ..Profile::default()
+        };
+        self.directory.insert(profile.id(), host);
+        self.hosts.push(Host {
+            id: profile.id(),
+            machine,
+            disk: Disk::default(),
+            traffic: Traffic::default(),
+            gone: false,
+            profile,
+            process: None,
+            powered: true,
+            died: Duration::ZERO,
+        });
+        host
+    }
+
+    /// Lets the next event happen.
+    pub fn step(&mut self) {
+        match self.agenda.advance() {
+            Event::Turn(host) => self.take_turn(host),
+            Event::Arrival(flight) => self.arrive(flight),
+            Event::SyncDone { host, sync } => self.finish_sync(host, sync),
+            Event::Alarm { host, bell } => {
+                if let (Ok(()), Some(host)) = (bell.send(()), host) {
+                    self.prod(host);
+                }
+            }
+        }
+    }
+
+    /// Makes the clients send this many transactions as fast as they can.
+    pub fn rush(&mut self, transactions: u32) {
+        self.workload.rush(transactions);
+        for host in self.running() {
+            self.prod(host);
+        }
+    }
+
+    pub fn node(&self, host: HostId) -> Option<&Node> {
+        self.hosts[host.0].process.as_ref().map(|process| &process.node)
+    }
+
+    pub fn host_of(&self, node: NodeId) -> HostId {
+        self.directory[&node]
+    }
+
+    /// The hosts that are not gone for good.
+    pub fn present(&self) -> Vec<HostId> {
+        self.hosts_where(|host| !host.gone)
+    }
+
+    pub fn running(&self) -> Vec<HostId> {
+        self.hosts_where(|host| host.process.is_some())
+    }
+
+    /// A host and those that share its machine.
+    pub fn machine_of(&self, host: HostId) -> Vec<HostId> {
+        self.hosts_where(|other| !other.gone && other.machine == self.hosts[host.0].machine)
+    }
+
+    /// How many machines the cluster would have without these hosts.
+    pub fn machines_without(&self, hosts: &[HostId]) -> usize {
+        let others = self.present().into_iter().filter(|host| !hosts.contains(host));
+        let mut machines: Vec<usize> = others.map(|host| self.hosts[host.0].machine).collect();
+        machines.sort_unstable();
+        machines.dedup();
+        machines.len()
+    }
+
+    pub fn statuses(&self) -> Vec<Status> {
+        self.nodes().map(Node::status).collect()
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.hosts.iter().filter_map(|host| Some(&host.process.as_ref()?.node))
+    }
+
+    /// The counts of all processes so far, dead or alive.
+    pub fn all_counts(&self) -> Counts {
+        let mut counts = self.counts.clone();
+        self.nodes().for_each(|node| counts.add_all(node.counts()));
+        counts
+    }
+
+    /// Equal in two runs only if every node sent and wrote the same bytes at the same times.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint.finish()
+    }
+
+    fn hosts_where(&self, wanted: impl Fn(&Host) -> bool) -> Vec<HostId> {
+        (0..self.hosts.len()).filter(|&index| wanted(&self.hosts[index])).map(HostId).collect()
+    }
+
+    /// An operator lists a few nodes of the cluster on every node's command line.
+    fn join_addresses(&self, host: HostId) -> Vec<HostId> {
+        self.present().into_iter().filter(|&other| other != host).take(3).collect()
+    }
+
+    fn process_mut(&mut self, host: HostId) -> &mut Process {
+        self.hosts[host.0].process.as_mut().expect("only a running host takes a turn")
+    }
+}

@@ -1,0 +1,201 @@
+//! Connections between nodes, and the ways in which they fail.
+//!
+//! A node dials whoever it has a packet for, and the two exchange greetings. On one connection
+//! packets arrive in order, but those of a broken connection may still land after those of its
+//! successor. A killed process closes its connections; a machine without power says nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shardline_transaction::replication::{Greeting, Incarnation, Peer};
+
+use super::agenda::Event;
+use super::process::Input;
+use super::{HostId, World};
+use crate::dice::{micros, millis};
+
+const DIAL_TIMEOUT: Duration = millis(300);
+const REDIAL_PAUSE: Duration = millis(20);
+
+/// Something wrong with what some hosts send to others, for a time.
+pub struct Obstacle {
+    pub from: Vec<HostId>,
+    pub to: Vec<HostId>,
+    pub until: Duration,
+    pub effect: Effect,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Effect {
+    /// Loses this share of the packets.
+    Loses(f64),
+    /// Delivers everything when it ends, as TCP does after a short outage.
+    Holds,
+    Delays(Duration),
+}
+
+/// A connection as the process that dialed it knows it.
+pub(super) struct Link {
+    number: u64,
+    state: LinkState,
+    /// When the last packet sent will arrive; the next comes no sooner.
+    busy_until: Duration,
+}
+
+enum LinkState {
+    Dialing { since: Duration, waiting: Vec<Vec<u8>> },
+    Open(Incarnation),
+    Closed { since: Duration },
+}
+
+pub(super) type Links = BTreeMap<HostId, Link>;
+
+pub(super) struct Flight {
+    from: HostId,
+    to: HostId,
+    link: u64,
+    sent: Duration,
+    cargo: Cargo,
+}
+
+enum Cargo {
+    Hello(Box<Greeting>),
+    Welcome(Box<Greeting>),
+    Packet { from: Peer, to: Incarnation, bytes: Vec<u8> },
+    Reset,
+}
+
+impl World {
+    pub(super) fn send(&mut self, from: HostId, to: HostId, bytes: Vec<u8>) {
+        let now = self.agenda.now();
+        let process = self.process_mut(from);
+        match process.links.get_mut(&to).map(|link| (link.number, &mut link.state)) {
+            Some((number, LinkState::Open(incarnation))) => {
+                let cargo = Cargo::Packet { from: process.peer, to: *incarnation, bytes };
+                self.hosts[from.0].traffic.count(&cargo);
+                self.launch(from, to, number, cargo);
+            }
+            Some((number, LinkState::Dialing { since, waiting })) => {
+                waiting.push(bytes);
+                if now > *since + DIAL_TIMEOUT {
+                    self.close(from, to, number);
+                }
+            }
+            Some((_, LinkState::Closed { since })) if now < *since + REDIAL_PAUSE => {}
+            Some((_, LinkState::Closed { .. })) | None => self.dial(from, to, vec![bytes]),
+        }
+    }
+
+    pub(super) fn dial(&mut self, from: HostId, to: HostId, waiting: Vec<Vec<u8>>) {
+        self.links_dialed += 1;
+        let (number, now) = (self.links_dialed, self.agenda.now());
+        let process = self.process_mut(from);
+        let state = LinkState::Dialing { since: now, waiting };
+        process.links.insert(to, Link { number, state, busy_until: now });
+        let hello = Cargo::Hello(Box::new(process.node.greeting()));
+        self.launch(from, to, number, hello);
+    }
+
+    /// Breaks the connection that one host has dialed to another, if there is one.
+    pub fn reset(&mut self, from: HostId, to: HostId) {
+        let link = self.hosts[from.0].process.as_ref().and_then(|process| process.links.get(&to));
+        if let Some(&Link { number, state: LinkState::Open(_), .. }) = link {
+            self.launch(to, from, number, Cargo::Reset);
+        }
+    }
+
+    pub(super) fn on_hello(&mut self, host: HostId, from: HostId, link: u64, greeting: Greeting) {
+        let node = &self.process_mut(host).node;
+        let answer = Box::new(node.greeting());
+        let cargo = node.greet(greeting).map_or(Cargo::Reset, |()| Cargo::Welcome(answer));
+        self.launch(host, from, link, cargo);
+    }
+
+    pub(super) fn on_welcome(&mut self, host: HostId, from: HostId, link: u64, greeting: Greeting) {
+        let process = self.process_mut(host);
+        let Some(current) = process.links.get_mut(&from).filter(|it| it.number == link) else {
+            return;
+        };
+        let LinkState::Dialing { waiting, .. } = &mut current.state else { return };
+        let waiting = std::mem::take(waiting);
+        current.state = LinkState::Open(greeting.incarnation);
+        if process.node.greet(greeting).is_err() {
+            return self.close(host, from, link);
+        }
+        for bytes in waiting {
+            self.send(host, from, bytes);
+        }
+    }
+
+    pub(super) fn close(&mut self, host: HostId, to: HostId, link: u64) {
+        let (since, other) = (self.agenda.now(), self.hosts[to.0].id);
+        let hinted = self.dice.chance(self.climate.hints);
+        let process = self.process_mut(host);
+        if let Some(current) = process.links.get_mut(&to).filter(|it| it.number == link) {
+            current.state = LinkState::Closed { since };
+            if hinted {
+                process.node.link_broken(other);
+            }
+        }
+    }
+
+    fn launch(&mut self, from: HostId, to: HostId, link: u64, cargo: Cargo) {
+        let now = self.agenda.now();
+        let mut arrival = now + self.dice.span(self.climate.delay / 4, self.climate.delay);
+        self.obstacles.retain(|obstacle| now < obstacle.until);
+        for obstacle in self.obstacles.iter().filter(|it| it.from.contains(&from)) {
+            match obstacle.effect {
+                _ if !obstacle.to.contains(&to) => {}
+                Effect::Loses(share) if self.dice.chance(share) => return,
+                Effect::Loses(_) => {}
+                Effect::Holds => arrival = arrival.max(obstacle.until),
+                Effect::Delays(most) => arrival += self.dice.span(most / 16, most),
+            }
+        }
+        if let Cargo::Packet { .. } = cargo {
+            let link = self.process_mut(from).links.get_mut(&to).expect("packets go on links");
+            arrival = arrival.max(link.busy_until);
+            link.busy_until = arrival;
+        }
+        self.agenda.schedule(arrival, Event::Arrival(Flight { from, to, link, sent: now, cargo }));
+    }
+
+    pub(super) fn arrive(&mut self, Flight { from, to, link, sent, cargo }: Flight) {
+        // What a process sent just before it died may never have left its machine.
+        let died = self.hosts[from.0].died;
+        let unsent = sent <= died && died < sent + micros(200) && self.dice.chance(0.5);
+        let host = &mut self.hosts[to.0];
+        if !host.powered || unsent && !matches!(cargo, Cargo::Reset) {
+            return;
+        }
+        host.traffic.count(&cargo);
+        let running = host.process.as_ref().map(|process| process.peer.incarnation);
+        match cargo {
+            Cargo::Packet { from, to: meant, bytes } if running == Some(meant) => {
+                self.feed(to, Input::Packet(from, bytes));
+            }
+            Cargo::Hello(greeting) if running.is_some() => {
+                self.feed(to, Input::Hello { from, link, greeting });
+            }
+            Cargo::Packet { .. } | Cargo::Hello(_) => self.launch(to, from, link, Cargo::Reset),
+            Cargo::Welcome(greeting) => self.feed(to, Input::Welcome { from, link, greeting }),
+            Cargo::Reset => self.feed(to, Input::Reset { from, link }),
+        }
+    }
+}
+
+/// What a host has sent and received, together.
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    pub packets: u64,
+    pub bytes: u64,
+}
+
+impl Traffic {
+    fn count(&mut self, cargo: &Cargo) {
+        if let Cargo::Packet { bytes, .. } = cargo {
+            self.packets += 1;
+            self.bytes += bytes.len() as u64;
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! Aggregates, in a form that can be worked out in pieces.
+//!
+//! Each partition folds its own rows into an [`Accumulator`]; those are sent to one node and merged.
+//! Integers and numerics are summed exactly, so the answer does not depend on how the rows were
+//! split. Sums of floats do, as they do in PostgreSQL's parallel plans.
+
+use serde::{Deserialize, Serialize};
+
+use crate::cast::{check_float, narrow};
+use crate::overload::{Parameter, choose, shared_element};
+use crate::{Interval, Numeric, Resolved, Result, SqlError, Type, Value};
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Aggregate {
+    operation: Operation,
+    result: Type,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+enum Operation {
+    Count,
+    Sum,
+    Average,
+    Min,
+    Max,
+    BitAnd,
+    BitOr,
+    BitXor,
+    Join,
+    Collect,
+    Spread { of_sample: bool, root: bool },
+}
+
+fn operation(name: &str) -> Option<Operation> {
+    Some(match name {
+        "count" => Operation::Count,
+        "sum" => Operation::Sum,
+        "avg" => Operation::Average,
+        "min" | "bool_and" | "every" => Operation::Min,
+        "max" | "bool_or" => Operation::Max,
+        "bit_and" => Operation::BitAnd,
+        "bit_or" => Operation::BitOr,
+        "bit_xor" => Operation::BitXor,
+        "string_agg" => Operation::Join,
+        "array_agg" => Operation::Collect,
+        "variance" | "var_samp" => Operation::Spread { of_sample: true, root: false },
+        "var_pop" => Operation::Spread { of_sample: false, root: false },
+        "stddev" | "stddev_samp" => Operation::Spread { of_sample: true, root: true },
+        "stddev_pop" => Operation::Spread { of_sample: false, root: true },
+        _ => return None,
+    })
+}
+
+pub fn is_aggregate(name: &str) -> bool {
+    operation(name).is_some()
+}
+
+/// `count(*)` is `count` with no arguments.
+pub fn resolve_aggregate(name: &str, arguments: &[Type]) -> Result<Resolved<Aggregate>> {
+    let missing = || crate::NoOverload::Missing.for_function(name, arguments);
+    let operation = operation(name).ok_or_else(missing)?;
+    if operation == Operation::Collect && arguments.iter().any(|t| t.element().is_some()) {
+        return Err(SqlError::unsupported("an array of arrays"));
+    }
+    let overloads = overloads(name, operation);
+    let candidates = overloads.iter().map(|overload| (overload, &overload.0[..])).collect();
+    let (parameters, result) =
+        choose(candidates, arguments).map_err(|problem| problem.for_function(name, arguments))?;
+    let element = shared_element(parameters, arguments).ok_or_else(missing)?;
+    let result = result.bind(element, element);
+    let arguments = parameters.iter().zip(arguments).map(|(p, &t)| p.bind(t, element)).collect();
+    Ok(Resolved { routine: Aggregate { operation, result }, arguments, result })
+}
+
+/// The parameters and the result of each overload.
+fn overloads(name: &str, operation: Operation) -> Vec<(Vec<Parameter>, Parameter)> {
+    use Parameter::Of;
+    const INTEGERS: [Type; 3] = [Type::INT2, Type::INT4, Type::INT8];
+    const FRACTIONS: [Type; 3] = [Type::NUMERIC, Type::FLOAT4, Type::FLOAT8];
+    const TIMES: [Type; 4] = [Type::DATE, Type::TIMESTAMP, Type::TIMESTAMPTZ, Type::INTERVAL];
+    let each = |types: &[&[Type]], result: fn(Type) -> Type| -> Vec<_> {
+        types.concat().into_iter().map(|of| (vec![Of(of)], Of(result(of)))).collect()
+    };
+    let mean = |of| match of {
+        Type::FLOAT4 | Type::FLOAT8 => Type::FLOAT8,
+        Type::INTERVAL => of,
+        _ => Type::NUMERIC,
+    };
+    match operation {
+        Operation::Count => vec![(vec![], Of(Type::INT8)), (vec![Parameter::Any], Of(Type::INT8))],
+        Operation::Sum => each(&[&INTEGERS, &FRACTIONS, &[Type::INTERVAL]], |of| match of {
+            Type::INT2 | Type::INT4 => Type::INT8,
+            Type::INT8 => Type::NUMERIC,
+            _ => of,
+        }),
+        Operation::Average => each(&[&INTEGERS, &FRACTIONS, &[Type::INTERVAL]], mean),
+        Operation::Spread { .. } => each(&[&INTEGERS, &FRACTIONS], mean),
+        Operation::Min | Operation::Max if matches!(name, "min" | "max") => {
+            let others = [Type::TEXT, Type::BPCHAR, Type::OID];
+            let mut overloads = each(&[&INTEGERS, &FRACTIONS, &TIMES, &others], |of| of);
+            overloads.push((vec![Parameter::Array], Parameter::Array));
+            overloads
+        }
+        Operation::Min | Operation::Max => each(&[&[Type::BOOL]], |of| of),
+        Operation::BitAnd | Operation::BitOr | Operation::BitXor => each(&[&INTEGERS], |of| of),
+        Operation::Join => [Type::TEXT, Type::BYTEA].map(|of| (vec![Of(of); 2], Of(of))).into(),
+        Operation::Collect => vec![(vec![Parameter::Element], Parameter::Array)],
+    }
+}
+
+impl Aggregate {
+    /// The state before any row.
+    pub fn start(self) -> Accumulator {
+        Accumulator { aggregate: self, count: 0, state: State::Empty }
+    }
+}
+
+/// An aggregate of some of the rows.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Accumulator {
+    aggregate: Aggregate,
+    /// The rows that were not ignored for being NULL.
+    count: i64,
+    state: State,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+enum State {
+    Empty,
+    /// A sum of integers, which no possible number of rows can overflow.
+    Whole(i128),
+    /// Any other sum, an extreme, or bits.
+    Running(Value),
+    ExactMoments {
+        sum: Numeric,
+        squares: Numeric,
+    },
+    /// `squares` are of distances from the mean, which loses less precision (Youngs and Cramer).
+    FloatMoments {
+        sum: f64,
+        squares: f64,
+    },
+    /// Each piece follows its separator, because it is not yet known which piece is first.
+    Joined {
+        bytes: Vec<u8>,
+        first_separator: usize,
+    },
+    Collected(Vec<Value>),
+}
+
+impl Accumulator {
+    /// Takes in one row's arguments.
+    #[inline]
+    pub fn add(&mut self, arguments: &[Value]) -> Result<()> {
+        match (self.aggregate.operation, arguments, &mut self.state) {
+            (Operation::Collect, [value], State::Collected(values)) => values.push(value.clone()),
+            (Operation::Collect, _, _) => self.state = State::Collected(arguments.to_vec()),
+            (_, [Value::Null, ..], _) => return Ok(()),
+            (Operation::Count, _, _) => {}
+            (_, [Value::Int(int)], State::Whole(sum)) => *sum += i128::from(*int),
+            _ => return self.absorb(1, self.state_of_one(arguments)?),
+        }
+        self.count += 1;
+        Ok(())
+    }
+
+    /// Takes in the rows that `other` has seen, as if they came after this one's.
+    pub fn merge(&mut self, other: Self) -> Result<()> {
+        self.absorb(other.count, other.state)
+    }
+
+    fn state_of_one(&self, arguments: &[Value]) -> Result<State> {
+        fn bytes(value: &Value) -> &[u8] {
+            match value {
+                Value::Bytes(bytes) => bytes,
+                _ => value.as_str().unwrap_or_default().as_bytes(),
+            }
+        }
+
+        use Operation::{Average, Join, Spread, Sum};
+        let exact = |sum: Numeric| Ok(State::ExactMoments { squares: sum.multiply(&sum)?, sum });
+        let float = |sum: f64| State::FloatMoments { sum, squares: sum * 0.0 };
+        Ok(match (self.aggregate.operation, arguments) {
+            (Sum | Average, &[Value::Int(int)]) => State::Whole(int.into()),
+            (Average, &[Value::Real(real)]) => State::Running(Value::Float(real.into())),
+            (Spread { .. }, &[Value::Int(int)]) => return exact(int.into()),
+            (Spread { .. }, [Value::Numeric(number)]) => return exact(number.clone()),
+            (Spread { .. }, &[Value::Real(real)]) => float(real.into()),
+            (Spread { .. }, &[Value::Float(sum)]) => float(sum),
+            (Join, [piece, separator]) => State::Joined {
+                bytes: [bytes(separator), bytes(piece)].concat(),
+                first_separator: bytes(separator).len(),
+            },
+            (_, [value]) => State::Running(value.clone()),
+            _ => return Err(SqlError::mistyped()),
+        })
+    }
+
+    fn absorb(&mut self, count: i64, state: State) -> Result<()> {
+        match (&mut self.state, state) {
+            (_, State::Empty) => {}
+            (State::Empty, state) => self.state = state,
+            (State::Whole(sum), State::Whole(more)) => *sum += more,
+            (State::Running(running), State::Running(next)) => {
+                combine(self.aggregate.operation, running, next)?;
+            }
+            (State::ExactMoments { sum, squares }, State::ExactMoments { sum: s, squares: q }) => {
+                (*sum, *squares) = (sum.add(&s)?, squares.add(&q)?);
+            }
+            (State::FloatMoments { sum, squares }, State::FloatMoments { sum: s, squares: q }) => {
+                let (ours, theirs) = (self.count as f64, count as f64);
+                let distance = s * (ours + theirs) - (*sum + s) * theirs;
+                let finite = sum.is_finite() && s.is_finite();
+                let between = distance * distance / (ours * theirs * (ours + theirs));
+                *squares = check_float(*squares + q + between, !finite, true)?;
+                *sum = check_float(*sum + s, !finite, true)?;
+            }
+            (State::Joined { bytes, .. }, State::Joined { bytes: more, .. }) => bytes.extend(more),
+            (State::Collected(values), State::Collected(more)) => values.extend(more),
+            _ => return Err(SqlError::mistyped()),
+        }
+        self.count += count;
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<Value> {
+        let Self { aggregate: Aggregate { operation, result }, count, state } = self;
+        let average = operation == Operation::Average;
+        Ok(match (state, operation) {
+            (_, Operation::Count) => count.into(),
+            (State::Empty, _) => Value::Null,
+            (State::Whole(sum), _) if average => Numeric::new(sum, 0).divide(&count.into())?.into(),
+            (State::Whole(sum), _) if result == Type::NUMERIC => Numeric::new(sum, 0).into(),
+            (State::Whole(sum), _) => narrow(sum.try_into().ok(), result)?,
+            (State::Running(Value::Numeric(sum)), _) if average => {
+                sum.divide(&count.into())?.into()
+            }
+            (State::Running(Value::Float(sum)), _) if average => (sum / count as f64).into(),
+            (State::Running(Value::Interval(sum)), _) if average => {
+                sum.divided(count as f64)?.into()
+            }
+            (State::Running(value), _) => value,
+            (_, Operation::Spread { of_sample: true, .. }) if count == 1 => Value::Null,
+            (State::ExactMoments { sum, squares }, Operation::Spread { of_sample, root }) => {
+                exact_spread(count, &sum, &squares, of_sample, root)?.into()
+            }
+            (State::FloatMoments { squares, .. }, Operation::Spread { of_sample, root }) => {
+                let variance = squares / (count - i64::from(of_sample)) as f64;
+                Value::Float(if root { variance.sqrt() } else { variance })
+            }
+            (State::Joined { bytes, first_separator }, _) => match &bytes[first_separator..] {
+                joined if result == Type::BYTEA => joined.into(),
+                joined => crate::utf8(joined)?.into(),
+            },
+            (State::Collected(values), _) => values.into(),
+            _ => return Err(SqlError::mistyped()),
+        })
+    }
+
+    /// Roughly the memory that this state holds beyond its own size, to budget queries.
+    pub fn heap_size(&self) -> usize {
+        match &self.state {
+            State::Joined { bytes, .. } => bytes.len(),
+            State::Collected(values) => size_of_val(&values[..]),
+            _ => 0,
+        }
+    }
+}
+
+fn combine(operation: Operation, running: &mut Value, next: Value) -> Result<()> {
+    let sum = |a: f64, b: f64, sum: f64| check_float(sum, a.is_infinite() || b.is_infinite(), true);
+    *running = match (operation, &*running, next) {
+        (Operation::Min, least, next) if next > *least => return Ok(()),
+        (Operation::Max, greatest, next) if next < *greatest => return Ok(()),
+        (Operation::Min | Operation::Max, _, next) => next,
+        (Operation::BitAnd, Value::Int(a), Value::Int(b)) => (a & b).into(),
+        (Operation::BitOr, Value::Int(a), Value::Int(b)) => (a | b).into(),
+        (Operation::BitXor, Value::Int(a), Value::Int(b)) => (a ^ b).into(),
+        (_, Value::Numeric(a), Value::Numeric(b)) => a.add(&b)?.into(),
+        (_, &Value::Float(a), Value::Float(b)) => sum(a, b, a + b)?.into(),
+        (_, &Value::Real(a), Value::Real(b)) => {
+            (sum(a.into(), b.into(), (a + b).into())? as f32).into()
+        }
+        (_, &Value::Interval(a), Value::Interval(b)) => Interval::plus(a, b)?.into(),
+        _ => return Err(SqlError::mistyped()),
+    };
+    Ok(())
+}
+
+fn exact_spread(
+    count: i64,
+    sum: &Numeric,
+    squares: &Numeric,
+    of_sample: bool,
+    root: bool,
+) -> Result<Numeric> {
+    let numerator = squares.multiply(&count.into())?.subtract(&sum.multiply(sum)?)?;
+    if numerator.is_zero() {
+        return Ok(Numeric::ZERO);
+    }
+    let denominator = i128::from(count) * i128::from(count - i64::from(of_sample));
+    let variance = numerator.divide(&Numeric::new(denominator, 0))?;
+    if root { variance.sqrt_to(variance.scale()) } else { Ok(variance) }
+}

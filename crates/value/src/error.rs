@@ -1,0 +1,138 @@
+//! The error that a client sees.
+
+use std::fmt;
+use std::ops::{Deref, DerefMut};
+
+use serde::{Deserialize, Serialize};
+
+use crate::SqlState;
+
+pub type Result<T, E = SqlError> = std::result::Result<T, E>;
+
+/// One pointer wide, so that a `Result` costs no more than the value in it.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct SqlError(Box<ErrorFields>);
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ErrorFields {
+    pub code: SqlState,
+    /// What failed, as one lower-case line.
+    pub message: String,
+    /// Facts, in whole sentences.
+    pub detail: Option<String>,
+    /// Advice, in whole sentences.
+    pub hint: Option<String>,
+    /// The character of the statement at fault, counted from 1.
+    pub position: Option<u32>,
+    /// Where it happened, such as a line of a function or of `COPY` data.
+    pub context: Option<String>,
+    pub table: Option<String>,
+    pub column: Option<String>,
+    pub constraint: Option<String>,
+}
+
+impl SqlError {
+    #[cold]
+    pub fn new(code: SqlState, message: impl Into<String>) -> Self {
+        Self(Box::new(ErrorFields {
+            code,
+            message: message.into(),
+            detail: None,
+            hint: None,
+            position: None,
+            context: None,
+            table: None,
+            column: None,
+            constraint: None,
+        }))
+    }
+
+    /// Refuses something that PostgreSQL would do.
+    pub fn unsupported(what: impl fmt::Display) -> Self {
+        Self::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
+    }
+
+    /// Reports a bug of ours that need not stop the node.
+    pub fn internal(message: impl Into<String>) -> Self {
+        Self::new(SqlState::INTERNAL_ERROR, message)
+    }
+
+    pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
+        self.detail = Some(detail.into());
+        self
+    }
+
+    pub fn with_hint(mut self, hint: impl Into<String>) -> Self {
+        self.hint = Some(hint.into());
+        self
+    }
+
+    pub fn with_position(mut self, position: u32) -> Self {
+        self.position = Some(position);
+        self
+    }
+
+    pub fn with_context(mut self, context: impl Into<String>) -> Self {
+        self.context = Some(context.into());
+        self
+    }
+
+    pub fn with_table(mut self, table: impl Into<String>) -> Self {
+        self.table = Some(table.into());
+        self
+    }
+
+    pub fn with_column(mut self, column: impl Into<String>) -> Self {
+        self.column = Some(column.into());
+        self
+    }
+
+    pub fn with_constraint(mut self, constraint: impl Into<String>) -> Self {
+        self.constraint = Some(constraint.into());
+        self
+    }
+
+    pub(crate) fn out_of_range(message: impl Into<String>) -> Self {
+        Self::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
+    }
+
+    pub(crate) fn invalid_parameter(message: impl Into<String>) -> Self {
+        Self::new(SqlState::INVALID_PARAMETER_VALUE, message)
+    }
+
+    pub(crate) fn invalid_syntax(type_name: impl fmt::Display, input: &str) -> Self {
+        let message = format!("invalid input syntax for type {type_name}: \"{input}\"");
+        Self::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+    }
+
+    pub(crate) fn division_by_zero() -> Self {
+        Self::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+    }
+
+    /// A routine was given a value of a type other than the one that it was resolved for.
+    pub(crate) fn mistyped() -> Self {
+        Self::internal("a value does not have the type that was planned for it")
+    }
+}
+
+impl Deref for SqlError {
+    type Target = ErrorFields;
+
+    fn deref(&self) -> &ErrorFields {
+        &self.0
+    }
+}
+
+impl DerefMut for SqlError {
+    fn deref_mut(&mut self) -> &mut ErrorFields {
+        &mut self.0
+    }
+}
+
+impl fmt::Display for SqlError {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} ({})", self.message, self.code)
+    }
+}
+
+impl std::error::Error for SqlError {}

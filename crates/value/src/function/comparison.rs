@@ -1,0 +1,54 @@
+//! The six comparisons. Operands of two types are cast to the wider, so each is `Value`'s order.
+
+use super::define::{Body, Definition, Table};
+use crate::Type;
+use crate::overload::Parameter;
+
+/// Any two types of a family can be compared. The wider come later.
+const FAMILIES: [&[Type]; 12] = [
+    &[Type::INT2, Type::INT4, Type::INT8],
+    &[Type::FLOAT4, Type::FLOAT8],
+    &[Type::NAME, Type::TEXT],
+    &[Type::DATE, Type::TIMESTAMP, Type::TIMESTAMPTZ],
+    &[Type::BOOL],
+    &[Type::NUMERIC],
+    &[Type::BPCHAR],
+    &[Type::BYTEA],
+    &[Type::UUID],
+    &[Type::INTERVAL],
+    &[Type::OID],
+    &[Type::CHAR],
+];
+
+const COMPARISONS: [(&str, Body); 6] = [
+    ("=", |sides, _| Ok((sides.first() == sides.last()).into())),
+    ("<>", |sides, _| Ok((sides.first() != sides.last()).into())),
+    ("<", |sides, _| Ok((sides.first() < sides.last()).into())),
+    ("<=", |sides, _| Ok((sides.first() <= sides.last()).into())),
+    (">", |sides, _| Ok((sides.first() > sides.last()).into())),
+    (">=", |sides, _| Ok((sides.first() >= sides.last()).into())),
+];
+
+pub(super) fn define(table: &mut Table) {
+    for (name, body) in COMPARISONS {
+        for (operands, wider) in FAMILIES.into_iter().flat_map(pairs) {
+            table.add(Definition::widening(name, operands, wider, Type::BOOL, body));
+        }
+        table.add(Definition::new(name, &[Parameter::Array; 2], Parameter::Of(Type::BOOL), body));
+    }
+    functions! {
+        table, values, _;
+        lenient variadic "num_nulls"(_: any) -> int4 =
+            values.iter().filter(|value| value.is_null()).count() as i64;
+        lenient variadic "num_nonnulls"(_: any) -> int4 =
+            values.iter().filter(|value| !value.is_null()).count() as i64;
+    }
+}
+
+/// Every pair of types in a family, with the wider of the two.
+pub(super) fn pairs(family: &[Type]) -> impl Iterator<Item = ([Type; 2], Type)> {
+    let indexes = 0..family.len();
+    indexes.clone().flat_map(move |left| {
+        indexes.clone().map(move |right| ([family[left], family[right]], family[left.max(right)]))
+    })
+}

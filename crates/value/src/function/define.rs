@@ -1,0 +1,192 @@
+//! The notation in which built-in functions are written, and the table that collects them.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::overload::Parameter;
+use crate::{Context, Result, Type, Value, Volatility};
+
+pub(super) type Body = fn(&[Value], &Context) -> Result<Value>;
+
+/// Adds functions to a table. Each is written as
+///
+/// ```text
+/// [flags] "name" | "alias"(parameter: sql_type, ...) -> sql_type = expression;
+/// ```
+///
+/// The SQL types are those of [`sql`], and the flags are methods of [`Definition`]. The expression
+/// sees each parameter as a Rust value, may use `?`, and gives anything that converts to a `Value`.
+/// It can also see the raw arguments and the context, under the names that the first line gives.
+macro_rules! functions {
+    (
+        $table:ident, $arguments:tt, $context:tt;
+        $($($flag:ident)* $($name:literal)|+ ($($parameter:tt: $sql:ty),*) -> $result:ty
+            = $body:expr;)*
+    ) => {$({
+        #[allow(unused_imports)]
+        use $crate::function::define::{Definition, SqlType, sql::*};
+        let body: $crate::function::define::Body = |values, context| {
+            #[allow(unused_variables)]
+            let ($arguments, $context) = (values, context);
+            let _rest = &mut values.iter();
+            $(let $parameter = (_rest.next().and_then(<$sql>::unwrap))
+                .ok_or_else($crate::SqlError::mistyped)?;)*
+            Ok($crate::Value::from($body))
+        };
+        for name in [$($name),+] {
+            let definition = Definition::new(name, &[$(<$sql>::PARAMETER),*], <$result>::PARAMETER, body);
+            $table.add(definition$(.$flag())*);
+        }
+    })*};
+}
+
+/// A SQL type as a function's body sees it.
+pub(super) trait SqlType {
+    const PARAMETER: Parameter;
+    type Rust<'a>;
+
+    fn unwrap(value: &Value) -> Option<Self::Rust<'_>>;
+}
+
+/// The types, under their SQL names so that definitions read like PostgreSQL's.
+#[expect(non_camel_case_types)]
+pub(super) mod sql {
+    use super::SqlType;
+    use crate::overload::Parameter::{self, Of};
+    use crate::{Interval, Numeric, Type, Value};
+
+    macro_rules! sql_types {
+        ($($name:ident = $parameter:expr, $pattern:pat => $unwrapped:expr, $rust:ty;)*) => {$(
+            pub enum $name {}
+
+            impl SqlType for $name {
+                const PARAMETER: Parameter = $parameter;
+                type Rust<'a> = $rust;
+
+                #[inline]
+                fn unwrap(value: &Value) -> Option<Self::Rust<'_>> {
+                    #[allow(unreachable_patterns)]
+                    match value {
+                        $pattern => Some($unwrapped),
+                        _ => None,
+                    }
+                }
+            }
+        )*};
+    }
+
+    sql_types! {
+        boolean = Of(Type::BOOL), Value::Bool(x) => *x, bool;
+        int2 = Of(Type::INT2), Value::Int(x) => *x, i64;
+        int4 = Of(Type::INT4), Value::Int(x) => *x, i64;
+        int8 = Of(Type::INT8), Value::Int(x) => *x, i64;
+        numeric = Of(Type::NUMERIC), Value::Numeric(x) => x, &'a Numeric;
+        float4 = Of(Type::FLOAT4), Value::Real(x) => *x, f32;
+        float8 = Of(Type::FLOAT8), Value::Float(x) => *x, f64;
+        text = Of(Type::TEXT), Value::Text(x) => x, &'a str;
+        name = Of(Type::NAME), Value::Text(x) => x, &'a str;
+        bpchar = Of(Type::BPCHAR), Value::Char(x) => x, &'a str;
+        date = Of(Type::DATE), Value::Date(x) => *x, i32;
+        timestamp = Of(Type::TIMESTAMP), Value::Timestamp(x) => *x, i64;
+        timestamptz = Of(Type::TIMESTAMPTZ), Value::TimestampTz(x) => *x, i64;
+        interval = Of(Type::INTERVAL), Value::Interval(x) => *x, Interval;
+        any = Parameter::Any, x => x, &'a Value;
+        anynonarray = Parameter::NonArray, x => x, &'a Value;
+    }
+}
+
+pub(super) struct Definition {
+    /// Names this overload between nodes. It depends on the signature alone, not on the build.
+    pub id: u32,
+    pub name: &'static str,
+    pub parameters: Vec<Parameter>,
+    /// For an operator between two types, the one to which both sides are cast.
+    pub widened: Option<Type>,
+    pub result: Parameter,
+    pub strict: bool,
+    pub volatility: Volatility,
+    pub body: Body,
+    variadic: bool,
+}
+
+impl Definition {
+    /// An immutable, strict function.
+    pub fn new(
+        name: &'static str,
+        parameters: &[Parameter],
+        result: Parameter,
+        body: Body,
+    ) -> Self {
+        Self {
+            id: xxh3_64(format!("{name}{parameters:?}").as_bytes()) as u32,
+            name,
+            parameters: parameters.to_vec(),
+            widened: None,
+            result,
+            strict: true,
+            volatility: Volatility::Immutable,
+            body,
+            variadic: false,
+        }
+    }
+
+    /// An operator whose operands are both cast to `wider` first.
+    pub fn widening(
+        name: &'static str,
+        operands: [Type; 2],
+        wider: Type,
+        result: Type,
+        body: Body,
+    ) -> Self {
+        let definition = Self::new(name, &operands.map(Parameter::Of), Parameter::Of(result), body);
+        Self { widened: Some(wider), ..definition }
+    }
+
+    pub fn stable(self) -> Self {
+        Self { volatility: Volatility::Stable, ..self }
+    }
+
+    pub fn volatile(self) -> Self {
+        Self { volatility: Volatility::Volatile, ..self }
+    }
+
+    /// The body is called even with NULL arguments.
+    pub fn lenient(self) -> Self {
+        Self { strict: false, ..self }
+    }
+
+    /// The last parameter may be repeated.
+    pub fn variadic(self) -> Self {
+        Self { variadic: true, ..self }
+    }
+
+    pub fn parameters_for(&self, argument_count: usize) -> Cow<'_, [Parameter]> {
+        let mut parameters = Cow::from(&self.parameters);
+        if let Some(&last) = self.parameters.last()
+            && self.variadic
+            && argument_count > parameters.len()
+        {
+            parameters.to_mut().resize(argument_count, last);
+        }
+        parameters
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Table(HashMap<&'static str, Vec<Definition>>);
+
+impl Table {
+    pub fn add(&mut self, definition: Definition) {
+        self.0.entry(definition.name).or_default().push(definition);
+    }
+
+    pub fn named(&self, name: &str) -> &[Definition] {
+        self.0.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Definition> {
+        self.0.values().flatten()
+    }
+}

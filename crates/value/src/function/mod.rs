@@ -1,0 +1,148 @@
+//! The built-in functions and operators: one table, searched once, when a statement is planned.
+//!
+//! The table mirrors PostgreSQL's overloads, even those that look redundant, because which one a
+//! call resolves to decides its result's type. An operator is a function whose name is a symbol.
+
+#[macro_use]
+mod define;
+
+mod comparison;
+mod datetime;
+mod number;
+mod pattern;
+mod string;
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use self::define::{Definition, Table};
+use crate::overload::{Parameter, choose, shared_element};
+use crate::{Context, NoOverload, Resolved, Result, Type, Value};
+
+/// When a function's result may change, for the same arguments.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum Volatility {
+    /// Never, so it can be worked out when planning.
+    Immutable,
+    /// Between statements, because it depends on the [`Context`].
+    Stable,
+    /// On every call.
+    Volatile,
+}
+
+/// One overload of a built-in function or operator.
+#[derive(Clone, Copy)]
+pub struct Function(&'static Definition);
+
+impl Function {
+    /// The arguments must have the types that resolution asked for, or be NULL.
+    #[inline]
+    pub fn call(self, arguments: &[Value], context: &Context) -> Result<Value> {
+        if self.0.strict && arguments.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        (self.0.body)(arguments, context)
+    }
+
+    pub fn name(self) -> &'static str {
+        self.0.name
+    }
+
+    /// Whether any NULL argument makes the result NULL.
+    pub fn is_strict(self) -> bool {
+        self.0.strict
+    }
+
+    pub fn volatility(self) -> Volatility {
+        self.0.volatility
+    }
+}
+
+static TABLE: LazyLock<Table> = LazyLock::new(|| {
+    let mut table = Table::default();
+    comparison::define(&mut table);
+    datetime::define(&mut table);
+    number::define(&mut table);
+    pattern::define(&mut table);
+    string::define(&mut table);
+    table
+});
+
+static BY_ID: LazyLock<HashMap<u32, Function>> = LazyLock::new(|| {
+    let mut by_id = HashMap::new();
+    for definition in TABLE.all() {
+        let clash = by_id.insert(definition.id, Function(definition));
+        assert!(clash.is_none(), "{} shares its id with {clash:?}", definition.name);
+    }
+    by_id
+});
+
+pub fn is_function(name: &str) -> bool {
+    !TABLE.named(name).is_empty()
+}
+
+pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Resolved<Function>> {
+    resolve(name, arguments).map_err(|problem| problem.for_function(name, arguments))
+}
+
+/// A prefix operator has no `left`.
+pub fn resolve_operator(name: &str, left: Option<Type>, right: Type) -> Result<Resolved<Function>> {
+    let mut arguments: Vec<Type> = left.into_iter().chain([right]).map(Type::base).collect();
+    // An unknown literal has the type of the other side, if there is such an operator.
+    if let [Type::UNKNOWN, known] | [known, Type::UNKNOWN] = arguments[..]
+        && TABLE
+            .named(name)
+            .iter()
+            .any(|candidate| candidate.parameters == [Parameter::Of(known); 2])
+    {
+        arguments = vec![known; 2];
+    }
+    resolve(name, &arguments).map_err(|problem| problem.for_operator(name, left, right))
+}
+
+fn resolve(name: &str, arguments: &[Type]) -> Result<Resolved<Function>, NoOverload> {
+    let definitions = TABLE.named(name);
+    let signatures: Vec<_> =
+        definitions.iter().map(|d| d.parameters_for(arguments.len())).collect();
+    let chosen = choose(signatures.iter().map(AsRef::as_ref).enumerate().collect(), arguments)?;
+    let (definition, parameters) = (&definitions[chosen], &signatures[chosen]);
+    let element = shared_element(parameters, arguments).ok_or(NoOverload::Missing)?;
+    let bind = |(parameter, &argument): (&Parameter, &Type)| {
+        definition.widened.unwrap_or(parameter.bind(argument, element))
+    };
+    Ok(Resolved {
+        routine: Function(definition),
+        arguments: parameters.iter().zip(arguments).map(bind).collect(),
+        result: definition.result.bind(element, element),
+    })
+}
+
+impl PartialEq for Function {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.id == other.0.id
+    }
+}
+
+impl Eq for Function {}
+
+impl fmt::Debug for Function {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl Serialize for Function {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.id.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Function {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let id = u32::deserialize(deserializer)?;
+        BY_ID.get(&id).copied().ok_or_else(|| de::Error::custom("unknown function"))
+    }
+}

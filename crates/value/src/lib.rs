@@ -1,0 +1,41 @@
+//! Single SQL values, as PostgreSQL 15 has them: the same results, SQLSTATEs and messages.
+//!
+//! The work is split between planning and running. A planner reasons about [`Type`]s: it asks
+//! [`resolve_operator`], [`resolve_function`], [`resolve_aggregate`] and [`Cast::find`] once, and
+//! keeps the small handles that they return. An executor applies those handles to [`Value`]s, and
+//! looks nothing up. Handles and values can both be sent to another node.
+//!
+//! Nothing here reads a clock or the operating system: time, the time zone and randomness come
+//! from a [`Context`]. Text is UTF-8 and sorts by its bytes, which is the C collation.
+//!
+//! Values are stored in two forms: [`key`], whose bytes sort as the values do, and [`row`], which
+//! is compact and can be read without a schema.
+
+mod aggregate;
+mod cast;
+mod context;
+pub mod copy;
+mod error;
+mod function;
+pub mod key;
+mod numeric;
+mod overload;
+pub mod row;
+mod sql_state;
+mod time;
+mod types;
+mod value;
+mod wire;
+
+pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
+pub use cast::{Cast, Coercion};
+pub use context::Context;
+pub use error::{ErrorFields, Result, SqlError};
+pub use function::{Function, Volatility, is_function, resolve_function, resolve_operator};
+pub use numeric::Numeric;
+pub use overload::{NoOverload, Resolved, choose_overload, common_type};
+pub use sql_state::SqlState;
+pub use time::{Interval, TimeZone};
+pub use types::{Kind, Type};
+pub use value::{Text, Value};
+pub use wire::utf8;

@@ -1,0 +1,306 @@
+//! SQL types, with PostgreSQL's names, OIDs and modifiers.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Result, SqlError, SqlState};
+
+/// A scalar type, or a one-dimensional array of one, with a modifier such as `varchar`'s length.
+#[derive(Clone, Copy, Deserialize, Eq, Hash, PartialEq, Serialize)]
+pub struct Type {
+    scalar: Kind,
+    is_array: bool,
+    /// Packed as PostgreSQL packs it, because clients read it.
+    modifier: i32,
+}
+
+/// Overload resolution prefers to keep a value within its category.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum Category {
+    Array,
+    Boolean,
+    DateTime,
+    Number,
+    String,
+    Timespan,
+    Other,
+}
+
+struct Facts {
+    name: &'static str,
+    sql_name: &'static str,
+    oid: u32,
+    array_oid: u32,
+    size: i16,
+    category: Category,
+}
+
+macro_rules! scalars {
+    ($($kind:ident $constant:ident $name:literal $sql_name:literal
+        $oid:literal $array_oid:literal ($size:expr) $category:ident)*) => {
+        /// A type without its modifier. Schemas store these by position: add new ones at the end.
+        #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
+        pub enum Kind {
+            Array,
+            $($kind),*
+        }
+
+        impl Type {
+            $(pub const $constant: Self =
+                Self { scalar: Kind::$kind, is_array: false, modifier: NO_MODIFIER };)*
+
+            /// Every type but the arrays.
+            pub fn scalars() -> impl Iterator<Item = Self> {
+                [$(Self::$constant),*].into_iter()
+            }
+
+            fn facts(self) -> &'static Facts {
+                match self.scalar {
+                    $(Kind::$kind => &Facts {
+                        name: $name,
+                        sql_name: $sql_name,
+                        oid: $oid,
+                        array_oid: $array_oid,
+                        size: $size,
+                        category: Category::$category,
+                    },)*
+                    Kind::Array => Self::UNKNOWN.facts(),
+                }
+            }
+        }
+    };
+}
+
+scalars! {
+    Bool         BOOL         "bool"         "boolean"                     16   1000 (1)  Boolean
+    Int2         INT2         "int2"         "smallint"                    21   1005 (2)  Number
+    Int4         INT4         "int4"         "integer"                     23   1007 (4)  Number
+    Int8         INT8         "int8"         "bigint"                      20   1016 (8)  Number
+    Numeric      NUMERIC      "numeric"      "numeric"                     1700 1231 (-1) Number
+    Float4       FLOAT4       "float4"       "real"                        700  1021 (4)  Number
+    Float8       FLOAT8       "float8"       "double precision"            701  1022 (8)  Number
+    Text         TEXT         "text"         "text"                        25   1009 (-1) String
+    Varchar      VARCHAR      "varchar"      "character varying"           1043 1015 (-1) String
+    Bpchar       BPCHAR       "bpchar"       "character"                   1042 1014 (-1) String
+    Bytea        BYTEA        "bytea"        "bytea"                       17   1001 (-1) Other
+    Uuid         UUID         "uuid"         "uuid"                        2950 2951 (16) Other
+    Date         DATE         "date"         "date"                        1082 1182 (4)  DateTime
+    Timestamp    TIMESTAMP    "timestamp"    "timestamp without time zone" 1114 1115 (8)  DateTime
+    TimestampTz  TIMESTAMPTZ  "timestamptz"  "timestamp with time zone"    1184 1185 (8)  DateTime
+    Interval     INTERVAL     "interval"     "interval"                    1186 1187 (16) Timespan
+    Oid          OID          "oid"          "oid"                         26   1028 (4)  Number
+    Name         NAME         "name"         "name"                        19   1003 (64) String
+    Char         CHAR         "char"         "\"char\""                    18   1002 (1)  Other
+    RegClass     REGCLASS     "regclass"     "regclass"                    2205 2210 (4)  Number
+    RegType      REGTYPE      "regtype"      "regtype"                     2206 2211 (4)  Number
+    RegProc      REGPROC      "regproc"      "regproc"                     24   1008 (4)  Number
+    RegNamespace REGNAMESPACE "regnamespace" "regnamespace"                4089 4090 (4)  Number
+    Void         VOID         "void"         "void"                        2278 0    (4)  Other
+    Unknown      UNKNOWN      "unknown"      "unknown"                     705  0    (-2) Other
+}
+
+const NO_MODIFIER: i32 = -1;
+
+/// PostgreSQL adds the size of its length header to the modifiers of strings and numerics.
+const HEADER: i32 = 4;
+
+/// In an interval's modifier, the precision that keeps every digit.
+const FULL_PRECISION: i32 = 0xFFFF;
+
+/// Types that PostgreSQL has and we lack. They are refused, rather than reported as misspelt.
+const UNSUPPORTED: &str = "bit box cid cidr circle daterange inet int4range int8range json jsonb \
+    jsonpath line lseg macaddr macaddr8 money numrange path pg_lsn point polygon record refcursor \
+    tid time timetz trigger tsquery tsrange tstzrange tsvector varbit xid xid8 xml";
+
+impl Type {
+    /// Finds a type by its name in `pg_type`, to which the parser reduces the other spellings.
+    pub fn from_name(name: &str, modifiers: &[i32]) -> Result<Self> {
+        let (scalar_name, is_array) = name.strip_prefix('_').map_or((name, false), |n| (n, true));
+        match Self::scalars().find(|scalar| scalar.facts().name == scalar_name) {
+            Some(scalar) => Ok(Self { is_array, modifier: scalar.pack(modifiers)?, ..scalar }),
+            None if UNSUPPORTED.split(' ').any(|known| known == scalar_name) => {
+                Err(SqlError::unsupported(format_args!("type {name}")))
+            }
+            None => Err(SqlError::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("type \"{name}\" does not exist"),
+            )),
+        }
+    }
+
+    fn pack(self, modifiers: &[i32]) -> Result<i32> {
+        let invalid = |message: String| Err(SqlError::invalid_parameter(message));
+        match (self.scalar, modifiers) {
+            (_, []) => Ok(NO_MODIFIER),
+            (Kind::Numeric, &[precision]) => self.pack(&[precision, 0]),
+            (Kind::Numeric, &[precision, _]) if !(1..=1000).contains(&precision) => {
+                invalid(format!("NUMERIC precision {precision} must be between 1 and 1000"))
+            }
+            (Kind::Numeric, &[_, scale]) if !(-1000..=1000).contains(&scale) => {
+                invalid(format!("NUMERIC scale {scale} must be between -1000 and 1000"))
+            }
+            (Kind::Numeric, &[precision, scale]) => Ok((precision << 16 | scale & 0x7FF) + HEADER),
+            (Kind::Varchar | Kind::Bpchar, &[length]) => {
+                let name = if self.scalar == Kind::Varchar { "varchar" } else { "char" };
+                match length {
+                    ..1 => invalid(format!("length for type {name} must be at least 1")),
+                    1..=10_485_760 => Ok(length + HEADER),
+                    _ => invalid(format!("length for type {name} cannot exceed 10485760")),
+                }
+            }
+            (Kind::Timestamp | Kind::TimestampTz, &[digits @ (0..)]) => Ok(digits.min(6)),
+            (Kind::Interval, &[fields @ 0..=0x7FFF]) => Ok(fields << 16 | FULL_PRECISION),
+            (Kind::Interval, &[fields @ 0..=0x7FFF, digits @ (0..)]) => {
+                Ok(fields << 16 | digits.min(6))
+            }
+            (Kind::Numeric, _) => invalid("invalid NUMERIC type modifier".into()),
+            (
+                Kind::Varchar | Kind::Bpchar | Kind::Timestamp | Kind::TimestampTz | Kind::Interval,
+                _,
+            ) => invalid("invalid type modifier".into()),
+            _ => Err(SqlError::new(
+                SqlState::SYNTAX_ERROR,
+                format!("type modifier is not allowed for type \"{}\"", self.name()),
+            )),
+        }
+    }
+
+    pub fn from_oid(oid: u32) -> Option<Self> {
+        let mut all = Self::scalars().flat_map(|scalar| [scalar, scalar.array()]);
+        all.find(|candidate| oid != 0 && candidate.oid() == oid)
+    }
+
+    pub fn oid(self) -> u32 {
+        if self.is_array { self.facts().array_oid } else { self.facts().oid }
+    }
+
+    /// The name in `pg_type`; for an array, its element's.
+    pub fn name(self) -> &'static str {
+        self.facts().name
+    }
+
+    /// `pg_type.typlen`: a size in bytes, or negative when it varies.
+    pub fn size(self) -> i16 {
+        if self.is_array { -1 } else { self.facts().size }
+    }
+
+    #[inline]
+    pub const fn kind(self) -> Kind {
+        if self.is_array { Kind::Array } else { self.scalar }
+    }
+
+    /// The array of this type. An array's is itself.
+    pub const fn array(self) -> Self {
+        Self { is_array: true, ..self }
+    }
+
+    pub fn element(self) -> Option<Self> {
+        self.is_array.then_some(Self { is_array: false, ..self })
+    }
+
+    /// The same type without its modifier.
+    pub const fn base(self) -> Self {
+        self.with_modifier(NO_MODIFIER)
+    }
+
+    /// `pg_attribute.atttypmod`: -1 for none.
+    pub const fn modifier(self) -> i32 {
+        self.modifier
+    }
+
+    /// The inverse of [`Type::modifier`].
+    pub const fn with_modifier(self, modifier: i32) -> Self {
+        Self { modifier, ..self }
+    }
+
+    pub fn is_integer(self) -> bool {
+        matches!(self.kind(), Kind::Int2 | Kind::Int4 | Kind::Int8)
+    }
+
+    /// Whether this is `oid`, or one of the types that give an OID a name.
+    pub fn is_oid(self) -> bool {
+        use Kind::*;
+        matches!(self.kind(), Oid | RegClass | RegType | RegProc | RegNamespace)
+    }
+
+    pub fn is_string(self) -> bool {
+        self.category() == Category::String
+    }
+
+    /// The precision and scale of `numeric(p, s)`.
+    pub fn numeric_limits(self) -> Option<(i32, i32)> {
+        (self.scalar == Kind::Numeric && self.modifier >= HEADER).then(|| {
+            let packed = self.modifier - HEADER;
+            (packed >> 16, ((packed & 0x7FF) ^ 0x400) - 0x400)
+        })
+    }
+
+    /// The `n` of `varchar(n)` or `char(n)`.
+    pub fn length_limit(self) -> Option<usize> {
+        let limited =
+            matches!(self.scalar, Kind::Varchar | Kind::Bpchar) && self.modifier >= HEADER;
+        limited.then(|| (self.modifier - HEADER) as usize)
+    }
+
+    /// How many digits of a second a timestamp or interval keeps.
+    pub(crate) fn second_digits(self) -> Option<u32> {
+        let timed = matches!(self.scalar, Kind::Timestamp | Kind::TimestampTz | Kind::Interval);
+        let digits = self.modifier & FULL_PRECISION;
+        (timed && digits <= 6).then_some(digits as u32)
+    }
+
+    /// The coarsest and finest fields of a type such as `interval day to minute`.
+    pub(crate) fn interval_fields(self) -> Option<(&'static str, &'static str)> {
+        const BITS: [(i32, &str); 6] =
+            [(2, "year"), (1, "month"), (3, "day"), (10, "hour"), (11, "minute"), (12, "second")];
+        let mask = self.modifier >> 16;
+        if self.scalar != Kind::Interval || !(0..0x7FFF).contains(&mask) {
+            return None;
+        }
+        let mut fields = BITS.iter().filter(|(bit, _)| mask >> bit & 1 == 1).map(|&(_, name)| name);
+        let coarsest = fields.next()?;
+        Some((coarsest, fields.next_back().unwrap_or(coarsest)))
+    }
+
+    pub(crate) fn category(self) -> Category {
+        if self.is_array { Category::Array } else { self.facts().category }
+    }
+
+    /// Whether this type wins ties within its category.
+    pub(crate) fn is_preferred(self) -> bool {
+        use Kind::*;
+        matches!(self.kind(), Bool | Float8 | Oid | Text | TimestampTz | Interval)
+    }
+}
+
+/// As `format_type` spells it.
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let name = self.facts().sql_name;
+        if let Some((precision, scale)) = self.numeric_limits() {
+            write!(f, "{name}({precision},{scale})")?;
+        } else if let Some(length) = self.length_limit() {
+            write!(f, "{name}({length})")?;
+        } else {
+            let (first_word, rest) = name.split_at(name.find(' ').unwrap_or(name.len()));
+            f.write_str(first_word)?;
+            match self.interval_fields() {
+                Some((coarsest, finest)) if coarsest == finest => write!(f, " {finest}")?,
+                Some((coarsest, finest)) => write!(f, " {coarsest} to {finest}")?,
+                None => {}
+            }
+            if let Some(digits) = self.second_digits() {
+                write!(f, "({digits})")?;
+            }
+            f.write_str(rest)?;
+        }
+        f.write_str(if self.is_array { "[]" } else { "" })
+    }
+}
+
+impl fmt::Debug for Type {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}

@@ -1,0 +1,214 @@
+//! A value of any SQL type.
+//!
+//! A value says enough about itself to be compared, stored and printed without its `Type`. Only
+//! the width of an integer is left out, so that widening one is free and keys of different widths
+//! meet in the same partition.
+
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Interval, Numeric, Result, Type};
+
+/// A string that holds up to 15 bytes inline and shares longer ones. It never contains NUL.
+pub type Text = ecow::EcoString;
+
+/// Ordered as `ORDER BY` orders it, with NULL last; equal as `GROUP BY` sees it, so NULL equals
+/// NULL, and 1.0 equals 1.00. Values of different variants are never equal: cast them first.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub enum Value {
+    #[default]
+    Null,
+    Bool(bool),
+    /// `smallint`, `integer`, `bigint` and the OID types.
+    Int(i64),
+    Real(f32),
+    Float(f64),
+    Numeric(Numeric),
+    /// `text`, `varchar`, `name`, `"char"`, `void` and literals of unknown type.
+    Text(Text),
+    /// `char(n)`: padded with spaces, which comparisons ignore.
+    Char(Text),
+    Bytes(Arc<[u8]>),
+    Uuid([u8; 16]),
+    /// Days since 2000-01-01. The extremes stand for the infinities.
+    Date(i32),
+    /// Microseconds since 2000-01-01 on the wall clock. The extremes stand for the infinities.
+    Timestamp(i64),
+    /// The same, in UTC.
+    TimestampTz(i64),
+    Interval(Interval),
+    /// One dimension, indexed from 1.
+    Array(Arc<[Value]>),
+}
+
+const _: () = assert!(size_of::<Result<Value>>() == 24);
+
+impl Value {
+    /// Reads a number written in SQL: the narrowest of `integer`, `bigint` and `numeric` that fits.
+    pub fn number_literal(literal: &str) -> Result<(Self, Type)> {
+        Ok(match literal.parse::<i64>() {
+            Ok(int) if i32::try_from(int).is_ok() => (Self::Int(int), Type::INT4),
+            Ok(int) => (Self::Int(int), Type::INT8),
+            Err(_) => (Self::Numeric(literal.parse()?), Type::NUMERIC),
+        })
+    }
+
+    #[inline]
+    pub fn is_null(&self) -> bool {
+        matches!(self, Self::Null)
+    }
+
+    #[inline]
+    pub fn as_bool(&self) -> Option<bool> {
+        if let Self::Bool(bool) = self { Some(*bool) } else { None }
+    }
+
+    #[inline]
+    pub fn as_int(&self) -> Option<i64> {
+        if let Self::Int(int) = self { Some(*int) } else { None }
+    }
+
+    #[inline]
+    pub fn as_str(&self) -> Option<&str> {
+        if let Self::Text(text) | Self::Char(text) = self { Some(text) } else { None }
+    }
+
+    pub fn as_array(&self) -> Option<&[Value]> {
+        if let Self::Array(elements) = self { Some(elements) } else { None }
+    }
+
+    /// Roughly the memory that this value keeps alive beyond its own size, to budget queries.
+    pub fn heap_size(&self) -> usize {
+        match self {
+            Self::Text(text) | Self::Char(text) if text.len() > Text::INLINE_LIMIT => text.len(),
+            Self::Bytes(bytes) => bytes.len(),
+            Self::Numeric(number) => number.heap_size(),
+            Self::Array(elements) => {
+                elements.iter().map(|e| size_of::<Self>() + e.heap_size()).sum()
+            }
+            _ => 0,
+        }
+    }
+
+    fn rank(&self) -> u8 {
+        match self {
+            Self::Bool(_) => 0,
+            Self::Int(_) => 1,
+            Self::Real(_) => 2,
+            Self::Float(_) => 3,
+            Self::Numeric(_) => 4,
+            Self::Text(_) => 5,
+            Self::Char(_) => 6,
+            Self::Bytes(_) => 7,
+            Self::Uuid(_) => 8,
+            Self::Date(_) => 9,
+            Self::Timestamp(_) => 10,
+            Self::TimestampTz(_) => 11,
+            Self::Interval(_) => 12,
+            Self::Array(_) => 13,
+            Self::Null => 14,
+        }
+    }
+}
+
+/// Maps floats to integers in PostgreSQL's order: the zeros are equal, and NaN is greatest.
+pub(crate) fn float_order(float: f64) -> u64 {
+    if float.is_nan() {
+        u64::MAX
+    } else if float >= 0.0 {
+        float.to_bits() | 1 << 63
+    } else {
+        !float.to_bits()
+    }
+}
+
+/// The part of a `char(n)` that counts.
+pub(crate) fn unpadded(text: &str) -> &str {
+    text.trim_end_matches(' ')
+}
+
+impl Ord for Value {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        use Value::*;
+        match (self, other) {
+            (Int(a), Int(b)) | (Timestamp(a), Timestamp(b)) | (TimestampTz(a), TimestampTz(b)) => {
+                a.cmp(b)
+            }
+            (Text(a), Text(b)) => a.as_str().cmp(b),
+            (Numeric(a), Numeric(b)) => a.cmp(b),
+            (Bool(a), Bool(b)) => a.cmp(b),
+            (Real(a), Real(b)) => float_order((*a).into()).cmp(&float_order((*b).into())),
+            (Float(a), Float(b)) => float_order(*a).cmp(&float_order(*b)),
+            (Char(a), Char(b)) => unpadded(a).cmp(unpadded(b)),
+            (Bytes(a), Bytes(b)) => a.cmp(b),
+            (Uuid(a), Uuid(b)) => a.cmp(b),
+            (Date(a), Date(b)) => a.cmp(b),
+            (Interval(a), Interval(b)) => a.span().cmp(&b.span()),
+            (Array(a), Array(b)) => a.cmp(b),
+            _ => self.rank().cmp(&other.rank()),
+        }
+    }
+}
+
+impl PartialOrd for Value {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Value {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Value {}
+
+impl Hash for Value {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        match self {
+            Self::Null => state.write_u8(0),
+            Self::Bool(bool) => bool.hash(state),
+            Self::Int(int) | Self::Timestamp(int) | Self::TimestampTz(int) => int.hash(state),
+            Self::Real(real) => float_order((*real).into()).hash(state),
+            Self::Float(float) => float_order(*float).hash(state),
+            Self::Numeric(number) => number.hash(state),
+            Self::Text(text) => text.as_str().hash(state),
+            Self::Char(text) => unpadded(text).hash(state),
+            Self::Bytes(bytes) => bytes.hash(state),
+            Self::Uuid(uuid) => uuid.hash(state),
+            Self::Date(days) => days.hash(state),
+            Self::Interval(interval) => interval.span().hash(state),
+            Self::Array(elements) => elements.hash(state),
+        }
+    }
+}
+
+macro_rules! conversions {
+    ($($source:ty => $variant:ident),*) => {$(
+        impl From<$source> for Value {
+            #[inline]
+            fn from(source: $source) -> Self {
+                Self::$variant(source.into())
+            }
+        }
+    )*};
+}
+
+conversions! {
+    bool => Bool, i32 => Int, u32 => Int, i64 => Int, f32 => Real, f64 => Float,
+    Numeric => Numeric, &str => Text, String => Text, Text => Text, &[u8] => Bytes,
+    Vec<u8> => Bytes, Interval => Interval, Vec<Value> => Array
+}
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(option: Option<T>) -> Self {
+        option.map_or(Self::Null, Into::into)
+    }
+}

@@ -1,0 +1,69 @@
+//! A connection for the work around a run, loading and checking, which waits out faults.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use shardline_client::{Cluster, Connection, Failure};
+use tokio_postgres::SimpleQueryMessage;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Patient {
+    cluster: Cluster,
+    node: usize,
+    connection: Option<Connection>,
+    failing_since: Option<Instant>,
+}
+
+impl Patient {
+    /// Fails at once if no node answers: that is more often a wrong address than a fault.
+    pub async fn connect(cluster: &Cluster, node: usize) -> Result<Self> {
+        let connection = Some(cluster.connect(node).await?);
+        Ok(Self { cluster: cluster.clone(), node, connection, failing_since: None })
+    }
+
+    pub async fn connection(&mut self) -> Result<&Connection, Failure> {
+        let connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => self.cluster.connect_to(self.node).await?,
+        };
+        Ok(self.connection.insert(connection))
+    }
+
+    /// Returns when the request is worth sending again, or else fails.
+    pub async fn recover(&mut self, failure: Failure) -> Result<()> {
+        let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
+        if failure.is_final() || failing_for > PATIENCE {
+            bail!(failure);
+        }
+        if let Failure::Lost(_) = failure {
+            self.connection = None;
+            self.node += 1;
+        }
+        tokio::time::sleep(PAUSE).await;
+        Ok(())
+    }
+
+    pub fn succeeded(&mut self) {
+        self.failing_since = None;
+    }
+
+    /// Returns the rows as text, with null as the empty string.
+    pub async fn query(&mut self, sql: &str) -> Result<Vec<Vec<String>>> {
+        let messages = loop {
+            match async { Ok(self.connection().await?.simple_query(sql).await?) }.await {
+                Ok(messages) => break messages,
+                Err(failure) => self.recover(failure).await?,
+            }
+        };
+        self.succeeded();
+        let rows = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => {
+                Some((0..row.len()).map(|i| row.get(i).unwrap_or_default().to_owned()).collect())
+            }
+            _ => None,
+        });
+        Ok(rows.collect())
+    }
+}

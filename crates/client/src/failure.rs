@@ -1,0 +1,73 @@
+//! What an error tells a client about its request, and so what the client may do next.
+
+use std::error::Error;
+use std::fmt;
+
+use tokio_postgres::error::SqlState;
+
+#[derive(Debug)]
+pub enum Failure {
+    /// The request was refused for a passing reason. It did not commit, and may be sent again.
+    Transient(String),
+    /// No verdict came. If the request asked to commit, it may have. Try another node.
+    Lost(String),
+    /// A key is already there. After `Lost`, that is the proof that the first try committed.
+    Duplicate(String),
+    /// Sending the request again would only bring the same answer.
+    Rejected(String),
+}
+
+impl Failure {
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Duplicate(_) | Self::Rejected(_))
+    }
+
+    /// Says what was being done, ahead of the message.
+    pub fn during(mut self, doing: &str) -> Self {
+        let (Self::Transient(text)
+        | Self::Lost(text)
+        | Self::Duplicate(text)
+        | Self::Rejected(text)) = &mut self;
+        *text = format!("{doing}: {text}");
+        self
+    }
+}
+
+impl From<tokio_postgres::Error> for Failure {
+    fn from(error: tokio_postgres::Error) -> Self {
+        let Some(reply) = error.as_db_error() else {
+            let cause = error.source();
+            let text = cause.map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"));
+            let broken = error.is_closed() || cause.is_some_and(|e| e.is::<std::io::Error>());
+            return if broken { Self::Lost(text) } else { Self::Rejected(text) };
+        };
+        let code = reply.code();
+        let text = format!("{} (SQLSTATE {})", reply.message(), code.code());
+        match *code {
+            SqlState::UNIQUE_VIOLATION => Self::Duplicate(text),
+            SqlState::T_R_SERIALIZATION_FAILURE
+            | SqlState::T_R_DEADLOCK_DETECTED
+            | SqlState::LOCK_NOT_AVAILABLE
+            | SqlState::INSUFFICIENT_RESOURCES
+            | SqlState::TOO_MANY_CONNECTIONS => Self::Transient(text),
+            SqlState::PROTOCOL_VIOLATION => Self::Rejected(text),
+            // Connection exceptions, 08007 among them, and a server that is stopping or starting.
+            _ if ["08", "57P"].iter().any(|class| code.code().starts_with(class)) => {
+                Self::Lost(text)
+            }
+            _ => Self::Rejected(text),
+        }
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self::Transient(text)
+        | Self::Lost(text)
+        | Self::Duplicate(text)
+        | Self::Rejected(text)) = self;
+        f.write_str(text)
+    }
+}
+
+impl Error for Failure {}

@@ -1,0 +1,152 @@
+//! How Shardline's own tools reach a cluster: as ordinary PostgreSQL clients.
+//!
+//! They have no private way in, so they need the same credentials as anyone else, and the
+//! benchmark measures PostgreSQL with the very code that measures Shardline.
+
+mod failure;
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use tokio::task::AbortHandle;
+use tokio_postgres::config::SslMode;
+use tokio_postgres::{Client, Config};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+pub use failure::Failure;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The command-line options that name a cluster.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Target {
+    /// Nodes to connect to; 127.0.0.1:5433-5436 names four
+    #[arg(value_name = "HOST:PORT", default_value = "127.0.0.1:5433")]
+    endpoints: Vec<Endpoints>,
+    /// The role to connect as; its password, if any, is read from PGPASSWORD
+    #[arg(long, env = "PGUSER", default_value = "shardline")]
+    user: String,
+    /// The database to connect to
+    #[arg(long, env = "PGDATABASE", default_value = "shardline")]
+    database: String,
+    /// Require TLS, and trust the certificates signed by this authority
+    #[arg(long, env = "PGSSLROOTCERT", value_name = "FILE")]
+    ca: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug)]
+struct Endpoints {
+    host: String,
+    ports: std::ops::RangeInclusive<u16>,
+}
+
+impl FromStr for Endpoints {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (host, ports) = text.rsplit_once(':').context("expected HOST:PORT")?;
+        let (first, last) = ports.split_once('-').unwrap_or((ports, ports));
+        let ports = first.parse()?..=last.parse()?;
+        ensure!(!ports.is_empty(), "the range of ports is empty");
+        Ok(Self { host: host.trim_matches(['[', ']']).to_owned(), ports })
+    }
+}
+
+/// The nodes of a cluster, and all that is needed to log in to them.
+#[derive(Clone)]
+pub struct Cluster {
+    nodes: Vec<(String, Config)>,
+    tls: MakeRustlsConnect,
+}
+
+impl Cluster {
+    pub fn new(target: &Target) -> Result<Self> {
+        let mut common = Config::new();
+        common.user(&target.user).dbname(&target.database).ssl_mode(SslMode::Disable);
+        if let Ok(password) = std::env::var("PGPASSWORD") {
+            common.password(password);
+        }
+        let mut roots = rustls::RootCertStore::empty();
+        if let Some(path) = &target.ca {
+            common.ssl_mode(SslMode::Require);
+            let certificates = CertificateDer::pem_file_iter(path)
+                .with_context(|| format!("could not read {}", path.display()))?;
+            for certificate in certificates {
+                roots.add(certificate?)?;
+            }
+        }
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+        let provider = rustls::crypto::ring::default_provider().into();
+        let tls = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+
+        let mut nodes = Vec::new();
+        for Endpoints { host, ports } in &target.endpoints {
+            for port in ports.clone() {
+                let mut config = common.clone();
+                config.host(host).port(port);
+                nodes.push((format!("{host}:{port}"), config));
+            }
+        }
+        Ok(Self { nodes, tls: MakeRustlsConnect::new(tls) })
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// Connects to one node. Numbers wrap around, so counting up visits them all in turn.
+    pub async fn connect_to(&self, node: usize) -> Result<Connection, Failure> {
+        let (name, config) = &self.nodes[node % self.nodes.len()];
+        let connecting = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(self.tls.clone()));
+        match connecting.await {
+            Ok(Ok((client, driver))) => {
+                Ok(Connection { client, driver: tokio::spawn(driver).abort_handle() })
+            }
+            Ok(Err(error)) => {
+                Err(Failure::from(error).during(&format!("could not connect to {name}")))
+            }
+            Err(_) => Err(Failure::Lost(format!("could not connect to {name} in time"))),
+        }
+    }
+
+    /// Connects to the first node that answers, starting at `first`.
+    pub async fn connect(&self, first: usize) -> Result<Connection> {
+        let mut node = first;
+        loop {
+            match self.connect_to(node).await {
+                Ok(connection) => return Ok(connection),
+                Err(failure) if failure.is_final() || node + 1 == first + self.nodes.len() => {
+                    bail!(failure)
+                }
+                Err(_) => node += 1,
+            }
+        }
+    }
+}
+
+/// A connection whose socket closes when it is dropped, even while the server owes a reply.
+/// That is what frees the locks of an abandoned transaction.
+pub struct Connection {
+    client: Client,
+    driver: AbortHandle,
+}
+
+impl std::ops::Deref for Connection {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.client
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}

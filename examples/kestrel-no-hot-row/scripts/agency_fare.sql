@@ -1,0 +1,5 @@
+\set request random(1, 9000000000000000000)
+\set rider case when random(1, 100) <= 5 then random(1, 1000) else random(1, :riders) end
+\set amount random(150, 600)
+\set account random(1, 10000)
+SELECT pay(:rider, :request, :account, :amount);

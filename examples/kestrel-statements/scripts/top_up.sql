@@ -1,0 +1,8 @@
+\set request random(1, 9000000000000000000)
+\set rider case when random(1, 100) <= 5 then random(1, 1000) else random(1, :riders) end
+\set amount random(500, 5000)
+BEGIN;
+UPDATE wallets SET balance = balance + :amount, last_used_at = now()
+ WHERE rider_id = :rider AND status = 'active' RETURNING balance AS after \gset
+INSERT INTO wallet_entries VALUES (:rider, :request, 'top_up', :amount, :after, now());
+COMMIT;

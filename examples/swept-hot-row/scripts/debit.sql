@@ -1,0 +1,4 @@
+\set request random(1, 9000000000000000000)
+\set member random(1, :members)
+\set amount random(100, 3000)
+SELECT debit_pool(:member, :request, :amount) AS granted \gset

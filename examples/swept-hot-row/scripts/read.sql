@@ -1,0 +1,1 @@
+SELECT balance AS balance FROM pools WHERE pool_id = 1 \gset

@@ -1,0 +1,1 @@
+SELECT create_reference_table('items');

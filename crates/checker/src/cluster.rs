@@ -10,6 +10,13 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 const SETTLING_SECONDS: &str = "90";
+pub const PEER_OFFSET: u16 = 2000;
+/// How far a node's SQL, peer and HTTP ports lie above its SQL port.
+pub const PORT_OFFSETS: [u16; 3] = [0, PEER_OFFSET, 4000];
+
+pub fn pid_of(directory: &Path, node: usize) -> Option<i32> {
+    fs::read_to_string(directory.join(format!("node-{node}/pid"))).ok()?.trim().parse().ok()
+}
 
 pub struct Cluster {
     binary: PathBuf,
@@ -26,6 +33,7 @@ impl Cluster {
         directory: PathBuf,
         nodes: usize,
         base_port: u16,
+        node_flags: &[&str],
     ) -> Result<Cluster> {
         let cluster = Cluster {
             binary: binary.into(),
@@ -33,13 +41,9 @@ impl Cluster {
             members: (0..nodes).collect(),
             numbered: nodes,
         };
-        cluster.command(&[
-            "start",
-            "--nodes",
-            &nodes.to_string(),
-            "--base-port",
-            &base_port.to_string(),
-        ])?;
+        let start =
+            ["start", "--nodes", &nodes.to_string(), "--base-port", &base_port.to_string(), "--"];
+        cluster.command(&[&start, node_flags].concat())?;
         cluster.wait()?;
         Ok(cluster)
     }
@@ -87,7 +91,7 @@ impl Cluster {
 
     /// The node's process, unless it has ended. Without a parent to reap it, it may linger.
     pub fn running(&self, node: usize) -> Option<Pid> {
-        let pid = fs::read_to_string(self.disk(node).join("pid")).ok()?.trim().parse().ok()?;
+        let pid = pid_of(&self.directory, node)?;
         let mut threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
         let is_live = |stat: String| !stat.contains(") Z ");
         threads
@@ -101,7 +105,7 @@ impl Cluster {
 
     fn command(&self, arguments: &[&str]) -> Result<()> {
         let mut command = Command::new(&self.binary);
-        command.arg("cluster").args(arguments).arg("--dir").arg(&self.directory);
+        command.args(["cluster", arguments[0], "--dir"]).arg(&self.directory).args(&arguments[1..]);
         let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
         let said = [output.stdout, output.stderr].concat();
         ensure!(output.status.success(), "{command:?} failed:\n{}", String::from_utf8_lossy(&said));

@@ -3,17 +3,19 @@
 //!
 //! [`record`] drives any server that speaks PostgreSQL's protocol and writes a [`history`].
 //! [`check`] holds a history against the promises, and [`waits`] says what each fault cost. Neither
-//! cares who causes the faults: [`faults`] does on one machine, and anything else may on several.
+//! cares who causes the faults: [`trial`] does on one machine, and anything else may on several.
 //! [`reread`] covers the one case in which no history can be closed, the loss of both copies.
 
 pub mod check;
 mod client;
 mod cluster;
-pub mod faults;
 pub mod history;
+mod network;
 mod plan;
 pub mod record;
 pub mod reread;
+mod saboteur;
 pub mod statements;
+pub mod trial;
 pub mod waits;
 pub mod wire;

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Parser;
 use shardline_checker::check::check;
-use shardline_checker::faults::Trial;
 use shardline_checker::history::History;
 use shardline_checker::record::{Load, Recorder};
 use shardline_checker::reread::reread;
+use shardline_checker::trial::Trial;
 use shardline_checker::waits::{self, Event};
 
 /// Checks Shardline's promises from the outside.

@@ -38,7 +38,7 @@ pub struct Load {
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// The SQL type of the hot counters.
-    #[arg(long, default_value = "bigint", value_parser = ["bigint", "numeric"])]
+    #[arg(long, default_value = "bigint", value_parser = ["bigint", "numeric(20,0)"])]
     pub counter_type: String,
 }
 

@@ -1,16 +1,13 @@
-//! A whole check on one machine: a real cluster under load, and one fault after another.
+//! The faults of a local trial.
 //!
-//! Each fault is healed, and `cluster wait` succeeds, before the next, so the promises allow no loss
-//! at any point. Only the last act goes beyond one backup, after the history is closed.
-//!
-//! A kill leaves the page cache intact, and loopback cannot be cut between two processes. Missing
-//! syncs and network cuts therefore need separate machines, with `record` and `check`.
+//! Each is healed, and `cluster wait` succeeds, before the next, so the promises allow no loss at
+//! any point. Only the last act goes beyond one backup, after the history is closed.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::Write;
-use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -19,15 +16,10 @@ use clap::ValueEnum;
 use fastrand::Rng;
 use rustix::process::Signal;
 
-use crate::check::check;
 use crate::cluster::Cluster;
-use crate::history::{History, now};
-use crate::record::{Load, Recorder};
-use crate::reread::reread;
-use crate::waits::{self, Event};
-
-/// Clients stand ready for this many nodes to be added.
-const SPARE_NODES: usize = 3;
+use crate::history::now;
+use crate::network::Network;
+use crate::waits::Event;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, ValueEnum)]
 pub enum Fault {
@@ -40,6 +32,18 @@ pub enum Fault {
     Pause,
     /// Pauses of about the length at which a node is suspected, on one node after another.
     Stutter,
+    /// Cuts a node off from its peers, but not from its clients.
+    Isolate,
+    /// A node can send but not receive, or the reverse.
+    OneWay,
+    /// Two nodes lose each other, and both still reach the rest.
+    PartialCut,
+    /// Cuts the cluster into halves.
+    Split,
+    /// Random cuts that change faster than failovers finish.
+    Flap,
+    /// Connections between nodes break, again and again.
+    Resets,
     EmptyDisk,
     OldDisk,
     FlippedBits,
@@ -53,92 +57,41 @@ pub enum Fault {
     Remove,
 }
 
-#[derive(clap::Args)]
-pub struct Trial {
-    /// The `shardline` program.
-    #[arg(long, default_value = "target/release/shardline")]
-    binary: PathBuf,
-    /// A new directory for the cluster and the history. It is kept only if the check fails.
-    #[arg(long)]
-    dir: PathBuf,
-    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(3..100))]
-    nodes: u16,
-    /// The first node's SQL port [default: a free one].
-    #[arg(long)]
-    base_port: Option<u16>,
-    /// The faults to take turns [default: all]. Each happens at least once, however long that takes.
-    #[arg(long, value_delimiter = ',')]
-    faults: Vec<Fault>,
-    #[command(flatten)]
-    load: Load,
-}
-
-impl Trial {
-    /// Prints what it does and finds, and fails unless every promise held.
-    pub fn run(self) -> Result<()> {
-        ensure!(!self.dir.exists(), "{} exists already", self.dir.display());
-        fs::create_dir_all(&self.dir)?;
-        self.run_in_directory()
-            .with_context(|| format!("the evidence is in {}", self.dir.display()))?;
-        Ok(fs::remove_dir_all(&self.dir)?)
-    }
-
-    fn run_in_directory(&self) -> Result<()> {
-        let ports = self.nodes + SPARE_NODES as u16;
-        let base_port = self.base_port.map_or_else(|| free_ports(ports), Ok)?;
-        let addresses: Vec<_> =
-            (0..ports).map(|i| format!("127.0.0.1:{}", base_port + i)).collect();
-        let mut saboteur = Saboteur {
-            cluster: Cluster::start(
-                &self.binary,
-                self.dir.join("cluster"),
-                self.nodes.into(),
-                base_port,
-            )?,
-            most_nodes: ports.into(),
-            old_disk: self.dir.join("old-disk"),
-            rng: Rng::with_seed(self.load.seed),
-            journal: File::create(self.dir.join("events"))?,
-            events: Vec::new(),
-        };
-        let path = self.dir.join("history");
-        let recorder = Recorder::set_up(addresses.clone(), self.load.clone(), &path)?;
-        let faults = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
-        let duration = Duration::from_secs(self.load.seconds);
-        // A cluster that did not heal may still be readable, and its history is worth checking.
-        let healed = recorder.run(|| saboteur.run(faults, duration))?;
-        if let Err(error) = &healed {
-            println!("{error:#}");
-        }
-        recorder.close()?;
-
-        let history = History::read(&path)?;
-        let verdict = check(&history);
-        println!("\n{}\n{verdict}", waits::report(&history, &saboteur.events));
-        healed?;
-        ensure!(verdict.passed(), "promises were broken");
-
-        saboteur.destroy_both_copies()?;
-        let tally = reread(&addresses, &history.closing, Duration::from_secs(5))?;
-        println!("Beyond one backup: {tally}.");
-        Ok(())
+impl Fault {
+    pub fn needs_relays(self) -> bool {
+        use Fault::*;
+        matches!(self, Isolate | OneWay | PartialCut | Split | Flap | Resets)
     }
 }
 
-struct Saboteur {
+pub struct Saboteur {
     cluster: Cluster,
+    network: Option<Arc<Network>>,
     most_nodes: usize,
     old_disk: PathBuf,
     rng: Rng,
     journal: File,
-    events: Vec<Event>,
+    pub events: Vec<Event>,
 }
 
 impl Saboteur {
-    fn run(&mut self, faults: &[Fault], duration: Duration) -> Result<()> {
+    pub fn new(
+        cluster: Cluster,
+        network: Option<Arc<Network>>,
+        most_nodes: usize,
+        directory: &Path,
+        seed: u64,
+    ) -> Result<Saboteur> {
+        let (old_disk, journal) =
+            (directory.join("old-disk"), File::create(directory.join("events"))?);
+        let (rng, events) = (Rng::with_seed(seed), Vec::new());
+        Ok(Saboteur { cluster, network, most_nodes, old_disk, rng, journal, events })
+    }
+
+    pub fn run(&mut self, faults: &[Fault], duration: Duration) -> Result<()> {
         let started = Instant::now();
         for (done, &fault) in faults.iter().cycle().enumerate() {
-            self.linger(1000..2000);
+            self.linger(500..1500);
             if done >= faults.len() && started.elapsed() > duration {
                 break;
             }
@@ -183,6 +136,35 @@ impl Saboteur {
                 self.note("short pauses", &all)?;
                 all.iter().cycle().take(8).try_for_each(|&node| self.pause(node, 100..900))
             }
+            Fault::Isolate => self.cut("cut off", &[node], both_ways(&[node], &all)),
+            Fault::OneWay if self.rng.bool() => {
+                self.cut("cut what it sends", &[node], one_way(&[node], &all))
+            }
+            Fault::OneWay => self.cut("cut what it receives", &[node], one_way(&all, &[node])),
+            Fault::PartialCut => self.cut("cut one link", &[], both_ways(&[node], &[other])),
+            Fault::Split => {
+                let (left, right) = all.split_at(all.len() / 2);
+                self.cut("split off", left, both_ways(left, right))
+            }
+            Fault::Flap => {
+                self.note("flapping cuts", &all)?;
+                for _ in 0..10 {
+                    let mut cuts = one_way(&all, &all);
+                    cuts.retain(|_| self.rng.u32(..5) == 0);
+                    self.network().cut(cuts);
+                    self.linger(100..700);
+                }
+                self.network().heal();
+                Ok(())
+            }
+            Fault::Resets => {
+                self.note("reset connections", &[])?;
+                for _ in 0..15 {
+                    self.network().reset_links();
+                    self.linger(10..300);
+                }
+                Ok(())
+            }
             Fault::EmptyDisk => {
                 self.crash("kill, empty the disk", &[node], |this| this.empty(node))
             }
@@ -224,7 +206,7 @@ impl Saboteur {
     }
 
     /// Empties all disks but two at once, which leaves some rows without any copy.
-    fn destroy_both_copies(&mut self) -> Result<()> {
+    pub fn destroy_both_copies(&mut self) -> Result<()> {
         let members = self.cluster.members.clone();
         let victims = &members[..(members.len() - 2).max(2)];
         self.kill("kill, empty the disks", victims)?;
@@ -270,6 +252,18 @@ impl Saboteur {
         self.cluster.signal(node, Signal::STOP)?;
         self.linger(milliseconds);
         self.cluster.signal(node, Signal::CONT)
+    }
+
+    fn cut(&mut self, what: &str, nodes: &[usize], cuts: Vec<(usize, usize)>) -> Result<()> {
+        self.note(what, nodes)?;
+        self.network().cut(cuts);
+        self.linger(2000..3000);
+        self.network().heal();
+        self.note("heal", nodes)
+    }
+
+    fn network(&self) -> &Network {
+        self.network.as_ref().expect("a trial with network faults has relays")
     }
 
     /// Keeps a copy of a disk as of one instant, and lets it grow old.
@@ -326,6 +320,14 @@ impl Saboteur {
     }
 }
 
+fn one_way(senders: &[usize], receivers: &[usize]) -> Vec<(usize, usize)> {
+    senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to))).collect()
+}
+
+fn both_ways(some: &[usize], others: &[usize]) -> Vec<(usize, usize)> {
+    [one_way(some, others), one_way(others, some)].concat()
+}
+
 fn files_under(directory: &Path) -> Result<Vec<PathBuf>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(directory)? {
@@ -334,15 +336,4 @@ fn files_under(directory: &Path) -> Result<Vec<PathBuf>> {
     }
     files.sort();
     Ok(files)
-}
-
-/// A base port from which this many nodes find their three ports free, below the ephemeral range.
-fn free_ports(nodes: u16) -> Result<u16> {
-    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    std::iter::repeat_with(|| fastrand::u16(20_000..27_000))
-        .take(100)
-        .find(|base| {
-            (0..nodes).all(|i| [0, 2000, 4000].iter().all(|offset| is_free(base + i + offset)))
-        })
-        .context("no free ports")
 }

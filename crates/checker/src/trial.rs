@@ -1,0 +1,109 @@
+//! A whole check on one machine: a real cluster under load, and one fault after another.
+//!
+//! A kill leaves the page cache intact, so this cannot reveal a missing sync. That takes separate
+//! machines that lose power, with `record` and `check`.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+
+use crate::check::check;
+use crate::cluster::{Cluster, PORT_OFFSETS};
+use crate::history::History;
+use crate::network::{HIDDEN_HOST, Network, PUBLIC_HOST};
+use crate::record::{Load, Recorder};
+use crate::reread::reread;
+use crate::saboteur::{Fault, Saboteur};
+use crate::waits;
+
+/// Clients stand ready for this many nodes to be added.
+const SPARE_NODES: u16 = 3;
+
+#[derive(clap::Args)]
+pub struct Trial {
+    /// The `shardline` program.
+    #[arg(long, default_value = "target/release/shardline")]
+    binary: PathBuf,
+    /// A new directory for the cluster and the history. It is kept only if the check fails.
+    #[arg(long)]
+    dir: PathBuf,
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(3..100))]
+    nodes: u16,
+    /// The first node's SQL port [default: a free one].
+    #[arg(long)]
+    base_port: Option<u16>,
+    /// The faults to take turns [default: all]. Each happens at least once, however long that takes.
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    #[command(flatten)]
+    load: Load,
+    /// Flags for every node, after `--`.
+    #[arg(last = true)]
+    node_flags: Vec<String>,
+}
+
+impl Trial {
+    /// Prints what it does and finds, and fails unless every promise held.
+    pub fn run(self) -> Result<()> {
+        ensure!(!self.dir.exists(), "{} exists already", self.dir.display());
+        fs::create_dir_all(&self.dir)?;
+        self.run_in_directory()
+            .with_context(|| format!("the evidence is in {}", self.dir.display()))?;
+        Ok(fs::remove_dir_all(&self.dir)?)
+    }
+
+    fn run_in_directory(&self) -> Result<()> {
+        let faults = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
+        let ports = self.nodes + SPARE_NODES;
+        let base_port = self.base_port.map_or_else(|| free_ports(ports), Ok)?;
+        let directory = self.dir.join("cluster");
+        let mut node_flags: Vec<_> = self.node_flags.iter().map(String::as_str).collect();
+        let (mut host, mut network) = (PUBLIC_HOST, None);
+        if faults.iter().any(|fault| fault.needs_relays()) {
+            (host, network) =
+                (HIDDEN_HOST, Some(Network::start(directory.clone(), base_port, ports)?));
+            node_flags.extend(["--listen", HIDDEN_HOST, "--advertise", PUBLIC_HOST]);
+        }
+        let cluster =
+            Cluster::start(&self.binary, directory, self.nodes.into(), base_port, &node_flags)?;
+        let mut saboteur =
+            Saboteur::new(cluster, network, ports.into(), &self.dir, self.load.seed)?;
+
+        let addresses: Vec<_> = (0..ports).map(|i| format!("{host}:{}", base_port + i)).collect();
+        let path = self.dir.join("history");
+        let recorder = Recorder::set_up(addresses.clone(), self.load.clone(), &path)?;
+        let duration = Duration::from_secs(self.load.seconds);
+        // A cluster that did not heal may still be readable, and its history is worth checking.
+        let healed = recorder.run(|| saboteur.run(faults, duration))?;
+        if let Err(error) = &healed {
+            println!("{error:#}");
+        }
+        recorder.close()?;
+
+        let history = History::read(&path)?;
+        let verdict = check(&history);
+        println!("\n{}\n{verdict}", waits::report(&history, &saboteur.events));
+        healed?;
+        ensure!(verdict.passed(), "promises were broken");
+
+        saboteur.destroy_both_copies()?;
+        let tally = reread(&addresses, &history.closing, Duration::from_secs(5))?;
+        println!("Beyond one backup: {tally}.");
+        Ok(())
+    }
+}
+
+/// A base port from which this many nodes find their three ports free, below the ephemeral range.
+fn free_ports(nodes: u16) -> Result<u16> {
+    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    std::iter::repeat_with(|| fastrand::u16(20_000..27_000))
+        .take(100)
+        .find(|base| {
+            (0..nodes).all(|i| PORT_OFFSETS.iter().all(|offset| is_free(base + i + offset)))
+        })
+        .context("no free ports")
+}

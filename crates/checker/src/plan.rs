@@ -8,12 +8,17 @@ use crate::statements::{ACCOUNTS, MAX_STEPS, SLOTS, Step, TAGS, UNIT, Verb, func
 
 const BUSY_SHELVES: i64 = 10;
 const TRANSACTIONS_A_SHELF: i64 = 100;
+/// Writing a reference table stops everyone, so it is rare.
+const TRANSACTIONS_A_NOTICE: u32 = 4000;
 const FUNCTIONS: usize = 48;
 /// The search for a pair's order keeps its transactions in one `u128`.
 const TRANSACTIONS_A_PAIR: u32 = 120;
 
 const LIST_VERBS: &[(Verb, u32)] = &[
     (Verb::Read, 50),
+    (Verb::ReadByLabel, 10),
+    (Verb::ReadNotice, 3),
+    (Verb::Upsert, 4),
     (Verb::ReadShelf, 16),
     (Verb::ReadShelves, 1),
     (Verb::Complain, 4),
@@ -40,6 +45,7 @@ pub struct Planned {
 
 pub struct Plan {
     rng: Rng,
+    plain: bool,
     stock: Stock,
     /// The body of each function.
     functions: Vec<Vec<Verb>>,
@@ -51,15 +57,15 @@ pub struct Plan {
 
 impl Plan {
     /// A plan with rows enough for about this many transactions.
-    pub fn new(seed: u64, transactions: i64) -> Plan {
+    pub fn new(seed: u64, transactions: i64, plain: bool) -> Plan {
         let mut rng = Rng::with_seed(seed);
-        let functions = std::iter::repeat_with(|| draw_verbs(&mut rng))
+        let functions = std::iter::repeat_with(|| draw_verbs(&mut rng, plain))
             .filter(|verbs| verbs.iter().all(|verb| verb.is_scalar()))
             .take(FUNCTIONS)
             .collect();
         let shelves = transactions / TRANSACTIONS_A_SHELF + 2 * BUSY_SHELVES;
         let stock = Stock { shelves, pairs: transactions / 70 + 1 };
-        Plan { rng, stock, functions, id: 0, pair: 0, pair_tags: 0, pair_transactions: 0 }
+        Plan { rng, plain, stock, functions, id: 0, pair: 0, pair_tags: 0, pair_transactions: 0 }
     }
 
     pub fn stock(&self) -> Stock {
@@ -73,13 +79,16 @@ impl Plan {
     pub fn transaction(&mut self) -> Planned {
         loop {
             let (form, verbs) = match self.rng.u32(..100) {
+                _ if !self.plain && self.rng.u32(..TRANSACTIONS_A_NOTICE) == 0 => {
+                    (self.form(), vec![Verb::Append, Verb::AppendNotice])
+                }
                 0 => (self.form(), vec![Verb::Total]),
                 1..15 => (self.form(), vec![Verb::Pay]),
                 15..40 => {
                     let number = self.rng.usize(..FUNCTIONS);
                     (Form::Call(number), self.functions[number].clone())
                 }
-                _ => (self.form(), draw_verbs(&mut self.rng)),
+                _ => (self.form(), draw_verbs(&mut self.rng, self.plain)),
             };
             let counts = verbs.iter().any(|verb| COUNTER_VERBS.iter().any(|(v, _)| v == verb));
             if !counts || self.reserve_pair() {
@@ -136,10 +145,10 @@ impl Plan {
         let counter = 2 * self.pair + i64::from(self.rng.u32(..4) == 0);
         let units = self.rng.i64(1..=3) * UNIT;
         let arguments = match verb {
-            Verb::Read | Verb::Complain => vec![shelf, slot],
+            Verb::Read | Verb::ReadByLabel | Verb::Complain => vec![shelf, slot],
             Verb::ReadShelf => vec![shelf, self.rng.i64(0..=slot), slot],
             Verb::ReadShelves => vec![shelf.min(further), further],
-            Verb::Insert => vec![shelf, slot & !1, token],
+            Verb::Insert | Verb::Upsert => vec![shelf, slot & !1, token],
             Verb::Append => vec![shelf, slot, token],
             Verb::AppendTwice => vec![shelf, further, slot, token],
             Verb::Delete => vec![shelf, slot | 1],
@@ -152,7 +161,8 @@ impl Plan {
                 let payee = if self.rng.bool() { 0 } else { self.rng.i64(0..ACCOUNTS) };
                 vec![self.id, self.rng.i64(1..ACCOUNTS), payee, self.rng.i64(1..100)]
             }
-            Verb::Total => vec![],
+            Verb::AppendNotice => vec![token],
+            Verb::Total | Verb::ReadNotice => vec![],
         };
         Step(verb, arguments)
     }
@@ -170,14 +180,17 @@ impl Plan {
     }
 }
 
-fn draw_verbs(rng: &mut Rng) -> Vec<Verb> {
+fn draw_verbs(rng: &mut Rng, plain: bool) -> Vec<Verb> {
     let choices = match rng.u32(..10) {
         0..5 => LIST_VERBS.to_vec(),
         5..8 => COUNTER_VERBS.to_vec(),
         _ => [LIST_VERBS, COUNTER_VERBS].concat(),
     };
-    let urn: Vec<Verb> =
-        choices.iter().flat_map(|&(verb, weight)| (0..weight).map(move |_| verb)).collect();
+    let urn: Vec<Verb> = choices
+        .iter()
+        .filter(|(verb, _)| !(plain && verb.is_fancy()))
+        .flat_map(|&(verb, weight)| (0..weight).map(move |_| verb))
+        .collect();
     let length = if rng.u32(..3) == 0 { 1 } else { rng.usize(2..=MAX_STEPS) };
     let mut verbs: Vec<Verb> = Vec::new();
     while verbs.len() < length {

@@ -18,9 +18,12 @@ use anyhow::{Context, Result, bail};
 use crate::client;
 use crate::history::{Answer, Closing, Line};
 use crate::plan::Plan;
-use crate::statements::{ACCOUNTS, OPENING_BALANCE, OPENING_COUNTER, SLOTS, Step, Verb, schema};
-use crate::wire::Connection;
+use crate::statements::{
+    ACCOUNTS, NOTICE, OPENING_BALANCE, OPENING_COUNTER, SLOTS, Step, Verb, schema,
+};
+use crate::wire::{Connection, Failure};
 
+const UNDEFINED_FUNCTION: &str = "42883";
 const PROBES_A_NODE: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(20);
 const CLOSING_PATIENCE: Duration = Duration::from_secs(90);
@@ -40,6 +43,9 @@ pub struct Load {
     /// The SQL type of the hot counters.
     #[arg(long, default_value = "bigint", value_parser = ["bigint", "numeric(20,0)"])]
     pub counter_type: String,
+    /// Leave out the secondary index, upserts and the reference table.
+    #[arg(long)]
+    pub plain: bool,
 }
 
 pub struct Recorder {
@@ -55,14 +61,18 @@ pub struct Recorder {
 impl Recorder {
     /// Creates and stocks the tables through the first node. The others need not exist yet.
     pub fn set_up(nodes: Vec<String>, load: Load, history: &Path) -> Result<Recorder> {
-        let plan = Plan::new(load.seed, load.seconds as i64 * i64::from(load.rate));
+        let plan = Plan::new(load.seed, load.seconds as i64 * i64::from(load.rate), load.plain);
         let stock = plan.stock();
-        let mortal =
-            |shelf| (1..SLOTS).step_by(2).map(move |slot| format!("({shelf}, {slot}, '')"));
+        let mortal = |shelf| {
+            (1..SLOTS)
+                .step_by(2)
+                .map(move |slot| format!("({shelf}, {slot}, {}, '')", shelf * SLOTS + slot))
+        };
         let counters = (0..2 * stock.pairs).map(|id| format!("({id}, {OPENING_COUNTER})"));
         let statements = [
             schema(&load.counter_type),
             plan.functions().collect(),
+            inserts("notices", ["(0, '')".into()].into_iter()),
             inserts("lists", (0..stock.shelves).flat_map(mortal)),
             inserts("counters", counters),
             inserts("accounts", (0..ACCOUNTS).map(|id| format!("({id}, {OPENING_BALANCE})"))),
@@ -71,6 +81,14 @@ impl Recorder {
             .with_context(|| format!("cannot connect to {}", nodes[0]))?;
         for sql in statements.concat() {
             connection.query(&sql).with_context(|| format!("the set-up failed at: {sql:.400}"))?;
+        }
+        if !load.plain {
+            connection.query("CREATE INDEX lists_by_label ON lists (label)")?;
+            match connection.query("SELECT create_reference_table('notices')") {
+                // PostgreSQL has no such function, and needs none.
+                Err(Failure::Error { code, .. }) if code == UNDEFINED_FUNCTION => {}
+                result => drop(result?),
+            }
         }
         let recorder = Recorder {
             nodes,
@@ -107,7 +125,8 @@ impl Recorder {
         let tables = loop {
             let node = nodes.next().expect("there is a node");
             let sql = "SELECT shelf, slot, items FROM lists; SELECT id, amount FROM counters; \
-                SELECT id, balance FROM accounts; SELECT request, payer, payee, amount FROM payments";
+                SELECT id, balance FROM accounts; SELECT request, payer, payee, amount FROM payments; \
+                SELECT items FROM notices";
             match Connection::open(node, PATIENCE).and_then(|mut open| open.query(sql)) {
                 Ok(tables) => break tables,
                 Err(_) if started.elapsed() < CLOSING_PATIENCE => sleep(Duration::from_millis(200)),
@@ -170,7 +189,7 @@ fn closing(tables: &[Answer]) -> Option<Closing> {
     fn numbers<const N: usize>(row: &str) -> Option<[i64; N]> {
         row.split(',').map(|n| n.parse().ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
     }
-    let [lists, counters, accounts, payments] = tables else { return None };
+    let [lists, counters, accounts, payments, notices] = tables else { return None };
     let by_id = |rows: &Answer| {
         rows.iter().map(|row| numbers(row).map(<(_, _)>::from)).collect::<Option<_>>()
     };
@@ -178,8 +197,9 @@ fn closing(tables: &[Answer]) -> Option<Closing> {
         let (key, items) = row.rsplit_once(',')?;
         numbers(key).map(|[shelf, slot]| (shelf, slot, items.to_owned()))
     };
+    let notice = |items: &String| Some((NOTICE.0, NOTICE.1, items.clone()));
     Some(Closing {
-        lists: lists.iter().map(list).collect::<Option<_>>()?,
+        lists: lists.iter().map(list).chain(notices.iter().map(notice)).collect::<Option<_>>()?,
         counters: by_id(counters)?,
         accounts: by_id(accounts)?,
         payments: payments.iter().map(|row| numbers(row)).collect::<Option<_>>()?,

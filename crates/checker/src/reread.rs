@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 
 use crate::history::{Answer, Closing};
-use crate::statements::{DUPLICATE_KEY, Step, Verb};
+use crate::statements::{DUPLICATE_KEY, NOTICE, Step, Verb};
 use crate::wire::{Connection, Failure};
 
 const CLIENTS_A_NODE: usize = 8;
@@ -63,7 +63,7 @@ fn question(closing: &Closing) -> (String, Option<Answer>) {
     let list = fastrand::choice(&closing.lists);
     let payment = fastrand::choice(&closing.payments);
     match (fastrand::u32(..10), list, payment) {
-        (0..6, Some((shelf, slot, items)), _) => {
+        (0..6, Some((shelf, slot, items)), _) if (*shelf, *slot) != NOTICE => {
             (Step(Verb::Read, vec![*shelf, *slot]).sql(), Some(vec![items.clone()]))
         }
         (6..9, _, Some([request, ..])) => {

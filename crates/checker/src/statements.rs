@@ -3,6 +3,7 @@
 //! **Lists.** A write appends a token that names its transaction, so a list spells out its own past.
 //! Rows in even slots start absent and are born by `INSERT`; rows in odd slots start empty and die
 //! by `DELETE`. Neither happens twice, so an absent row also has one place in that past.
+//! One more list, the notice, is the only row of a reference table, which every node holds.
 //!
 //! **Counters** come in pairs. Each write adds or takes whole [`UNIT`]s, and sets one bit below the
 //! unit, its tag, that no other write to the pair uses. The writes commute and meet real floors and
@@ -13,6 +14,8 @@
 use serde::{Deserialize, Serialize};
 
 pub const SLOTS: i64 = 4;
+/// The shelf and slot that stand for the notice.
+pub const NOTICE: (i64, i64) = (-1, 1);
 pub const MAX_STEPS: usize = 4;
 pub const TAGS: u32 = 52;
 pub const UNIT: i64 = 1 << TAGS;
@@ -31,6 +34,8 @@ pub const COMPLAINT: &str = "the list is:";
 pub enum Verb {
     /// Shelf, slot.
     Read,
+    /// Shelf, slot. Finds the row through an index that lives in other partitions.
+    ReadByLabel,
     /// Shelf, first slot, last slot: a range in one partition.
     ReadShelf,
     /// First shelf, last shelf: a range over all partitions.
@@ -41,10 +46,15 @@ pub enum Verb {
     Insert,
     /// Shelf, slot, token.
     Append,
+    /// Shelf, slot, token.
+    Upsert,
     /// Shelf, another shelf, slot, token: one statement that writes two partitions.
     AppendTwice,
     /// Shelf, slot.
     Delete,
+    ReadNotice,
+    /// Token.
+    AppendNotice,
     /// Counter.
     Peek,
     /// Both counters of a pair.
@@ -71,15 +81,26 @@ impl Verb {
         const SET: &str = "UPDATE counters SET amount = amount";
         match self {
             Verb::Read => format!("SELECT items FROM lists {ROW}"),
+            Verb::ReadByLabel => format!("SELECT items FROM lists WHERE label = $1 * {SLOTS} + $2"),
             Verb::ReadShelf => format!("{ROWS} WHERE shelf = $1 AND slot >= $2 AND slot <= $3"),
             Verb::ReadShelves => format!("{ROWS} WHERE shelf >= $1 AND shelf <= $2"),
             Verb::Complain => "SELECT complain($1, $2)".into(),
-            Verb::Insert => "INSERT INTO lists VALUES ($1, $2, ' ' || $3)".into(),
+            Verb::Insert => {
+                format!("INSERT INTO lists VALUES ($1, $2, $1 * {SLOTS} + $2, ' ' || $3)")
+            }
+            Verb::Upsert => {
+                Verb::Insert.sql()
+                    + " ON CONFLICT (shelf, slot) DO UPDATE SET items = lists.items || excluded.items"
+            }
             Verb::Append => format!("UPDATE lists SET items = items || ' ' || $3 {ROW}"),
             Verb::AppendTwice => "UPDATE lists SET items = items || ' ' || $4 \
                  WHERE shelf IN ($1, $2) AND slot = $3 RETURNING shelf"
                 .into(),
             Verb::Delete => format!("DELETE FROM lists {ROW} RETURNING items"),
+            Verb::ReadNotice => "SELECT items FROM notices WHERE id = 0".into(),
+            Verb::AppendNotice => {
+                "UPDATE notices SET items = items || ' ' || $1 WHERE id = 0".into()
+            }
             Verb::Peek => "SELECT amount FROM counters WHERE id = $1".into(),
             Verb::Sum => "SELECT sum(amount) FROM counters WHERE id IN ($1, $2)".into(),
             Verb::Credit => format!("{SET} + $2 WHERE id = $1"),
@@ -96,6 +117,11 @@ impl Verb {
     /// most, so the error needs no position.
     pub fn can_fail(self) -> bool {
         matches!(self, Verb::Complain | Verb::Insert | Verb::Debit | Verb::Pay)
+    }
+
+    /// Whether it needs an index, an upsert or a reference table.
+    pub fn is_fancy(self) -> bool {
+        matches!(self, Verb::ReadByLabel | Verb::Upsert | Verb::ReadNotice | Verb::AppendNotice)
     }
 
     /// Whether its answer fits in one PL/pgSQL variable.
@@ -124,7 +150,7 @@ impl Step {
 
 pub fn schema(counter_type: &str) -> Vec<String> {
     vec![
-        "CREATE TABLE lists (shelf bigint, slot bigint, items text NOT NULL, \
+        "CREATE TABLE lists (shelf bigint, slot bigint, label bigint, items text NOT NULL, \
          PRIMARY KEY (shelf, slot))"
             .into(),
         format!(
@@ -133,6 +159,7 @@ pub fn schema(counter_type: &str) -> Vec<String> {
         ),
         "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0))"
             .into(),
+        "CREATE TABLE notices (id bigint PRIMARY KEY, items text NOT NULL)".into(),
         "CREATE TABLE payments (request bigint PRIMARY KEY, payer bigint NOT NULL, \
          payee bigint NOT NULL, amount bigint NOT NULL)"
             .into(),

@@ -87,6 +87,7 @@ impl Postgres {
             rate: 3000,
             seed: 1,
             counter_type: "bigint".into(),
+            plain: false,
         };
         let recorder = Recorder::set_up(nodes, load, &path).unwrap();
         let grow_to = |bytes| {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 use super::graph::{Place, Reason};
 use super::{Inquiry, Promise};
 use crate::history::{Answer, Micros, Transaction};
-use crate::statements::{COMPLAINT, DUPLICATE_KEY, EXCEPTION, NO_ROW, SLOTS, Step, Verb};
+use crate::statements::{COMPLAINT, DUPLICATE_KEY, EXCEPTION, NO_ROW, NOTICE, SLOTS, Step, Verb};
 
 /// Shelf and slot.
 type Row = (i64, i64);
@@ -72,7 +72,7 @@ pub fn trace(inquiry: &mut Inquiry) -> Lists {
             Vec::new()
         }));
     }
-    let mut by_row: BTreeMap<Row, Vec<(usize, &Access)>> = BTreeMap::new();
+    let mut by_row: BTreeMap<Row, Vec<(usize, &Access)>> = BTreeMap::from([(NOTICE, Vec::new())]);
     for shelf in 0..history.stock.shelves {
         by_row.extend((0..SLOTS).map(|slot| ((shelf, slot), Vec::new())));
     }
@@ -274,7 +274,7 @@ impl Lists {
 
 fn writes(Step(verb, arguments): &Step, row: Row) -> bool {
     match (verb, &arguments[..]) {
-        (Verb::Append | Verb::Delete, &[shelf, slot, ..]) => (shelf, slot) == row,
+        (Verb::Append | Verb::Upsert | Verb::Delete, &[shelf, slot, ..]) => (shelf, slot) == row,
         (Verb::AppendTwice, &[one, other, slot, _]) => [(one, slot), (other, slot)].contains(&row),
         _ => false,
     }
@@ -294,7 +294,7 @@ fn accesses_of(transaction: &Transaction) -> Option<Vec<(Row, Access)>> {
             _ => Access::Wrote { token, certain: found.is_some() },
         };
         match (verb, &arguments[..], answer) {
-            (Verb::Read, &[shelf, slot], Some(answer)) => {
+            (Verb::Read | Verb::ReadByLabel, &[shelf, slot], Some(answer)) => {
                 all.push(((shelf, slot), Access::Saw(contents(answer)?)));
             }
             (Verb::ReadShelf, &[shelf, first, last], Some(answer)) => {
@@ -331,6 +331,13 @@ fn accesses_of(transaction: &Transaction) -> Option<Vec<(Row, Access)>> {
             (Verb::Delete, &[shelf, slot], None) if !transaction.refused() => {
                 all.push(((shelf, slot), Access::MayHaveDeleted));
             }
+            (Verb::Upsert, &[shelf, slot, token], _) => {
+                all.push(((shelf, slot), append(token, Some(true))))
+            }
+            (Verb::ReadNotice, _, Some(answer)) => {
+                all.push((NOTICE, Access::Saw(contents(answer)?)))
+            }
+            (Verb::AppendNotice, &[token], _) => all.push((NOTICE, append(token, Some(true)))),
             (Verb::Complain, _, Some(_)) => return None,
             _ => {}
         }

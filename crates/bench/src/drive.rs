@@ -260,7 +260,7 @@ impl Driver {
         }
         let wait = ended - due;
         outcomes.acknowledged += 1;
-        if due.as_secs() >= self.load.warmup.into() {
+        if ended.as_secs() >= self.load.warmup.into() {
             outcomes.waits.record(wait);
         }
         interval.groups.resize_with(self.workload.groups.len(), Waits::default);

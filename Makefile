@@ -1,0 +1,36 @@
+# `make demo` and `make test` need only Debian and Rust. They install whatever else they need.
+
+NODES   ?= 4
+PORT    ?= 5433
+RIDERS  ?= 200000
+DEMO    := data/demo
+BINARY  := target/release/shardline
+
+.PHONY: build demo stop test packages
+
+build: packages
+	cargo build --release --locked
+
+# Starts a fresh cluster, runs Kestrel's payments on it, and leaves it running to be explored.
+demo: build stop
+	rm -rf $(DEMO)
+	$(BINARY) cluster start --dir $(DEMO) --nodes $(NODES) --base-port $(PORT)
+	$(BINARY) bench 127.0.0.1:$(PORT)-$$(($(PORT) + $(NODES) - 1)) --riders $(RIDERS) --seconds 10
+	@echo
+	@echo "The cluster is still running."
+	@echo "  SQL:      psql -h 127.0.0.1 -p $(PORT) -U shardline shardline"
+	@echo "  Console:  http://127.0.0.1:$$(($(PORT) + 4000))/"
+	@echo "  Stop it:  make stop"
+
+stop: build
+	@if [ -d $(DEMO) ]; then $(BINARY) cluster stop --dir $(DEMO); fi
+
+test: build
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo test --workspace --locked --no-fail-fast
+	rm -rf target/tmp/checker
+	target/release/shardline-checker local --dir target/tmp/checker
+
+packages:
+	@scripts/install-packages

@@ -1,0 +1,167 @@
+//! A cluster's credentials: making them, and loading them.
+//!
+//! Each cluster has a certificate authority of its own, and holding a key that it has certified is
+//! what makes a process one of the cluster's nodes. Nodes trust each other fully, so they share one
+//! certificate, and a node that is added needs no more than a copy of the files.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use base64::prelude::*;
+use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair, KeyUsagePurpose};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+const AUTHORITY: &str = "ca.pem";
+const AUTHORITY_KEY: &str = "ca.key";
+const NODE: &str = "node.pem";
+const NODE_KEY: &str = "node.key";
+const TOKEN: &str = "admin.token";
+
+/// The name that nodes expect of each other, whatever address they dial.
+pub const PEER_NAME: &str = "node.shardline.internal";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to write the files. An authority and a token that are there already are kept.
+    #[arg(long, default_value = "certs")]
+    dir: PathBuf,
+    /// The names and IP addresses by which clients and operators reach the nodes. Wildcards such
+    /// as *.db.example.com leave room to grow.
+    #[arg(long = "host", value_name = "HOST", value_delimiter = ',')]
+    hosts: Vec<String>,
+}
+
+pub fn run(Args { dir, hosts }: Args) -> Result<()> {
+    make(&dir, hosts)?;
+    println!("Wrote {}. Who needs what:", dir.display());
+    println!("  each node    {AUTHORITY} {NODE} {NODE_KEY} {TOKEN}  (shardline node --certs DIR)");
+    println!("  operators    {AUTHORITY} {TOKEN}  (shardline cluster ... --certs DIR)");
+    println!("  SQL clients  {AUTHORITY}  (sslmode=verify-full sslrootcert={AUTHORITY})");
+    println!("  nobody       {AUTHORITY_KEY}  (keep it safe, to certify more hosts later)");
+    Ok(())
+}
+
+pub fn make(dir: &Path, mut hosts: Vec<String>) -> Result<()> {
+    fs::create_dir_all(dir).with_context(|| format!("could not create {}", dir.display()))?;
+    let authority = authority(dir)?;
+
+    hosts.extend([PEER_NAME, "localhost", "127.0.0.1", "::1"].map(String::from));
+    let mut params = CertificateParams::new(hosts).context("not a host name or an address")?;
+    params.distinguished_name.push(DnType::CommonName, "Shardline node");
+    params.use_authority_key_identifier_extension = true;
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    let key = KeyPair::generate()?;
+    write(dir, NODE, &params.signed_by(&key, &authority)?.pem(), PUBLIC)?;
+    write(dir, NODE_KEY, &key.serialize_pem(), SECRET)?;
+
+    if !dir.join(TOKEN).exists() {
+        let mut secret = [0; 32];
+        getrandom::fill(&mut secret)?;
+        write(dir, TOKEN, &(BASE64_URL_SAFE_NO_PAD.encode(secret) + "\n"), SECRET)?;
+    }
+    Ok(())
+}
+
+/// The directory's authority, which is made if it has none.
+fn authority(dir: &Path) -> Result<Issuer<'static, KeyPair>> {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "Shardline cluster authority");
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    if dir.join(AUTHORITY).exists() {
+        return Ok(Issuer::new(params, KeyPair::from_pem(&read(dir, AUTHORITY_KEY)?)?));
+    }
+    let key = KeyPair::generate()?;
+    write(dir, AUTHORITY_KEY, &key.serialize_pem(), SECRET)?;
+    write(dir, AUTHORITY, &params.self_signed(&key)?.pem(), PUBLIC)?;
+    Ok(Issuer::new(params, key))
+}
+
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+fn write(dir: &Path, name: &str, text: &str, mode: u32) -> Result<()> {
+    let path = dir.join(name);
+    let file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(&path);
+    file.and_then(|mut file| file.write_all(text.as_bytes()))
+        .with_context(|| format!("could not write {}", path.display()))
+}
+
+fn read(dir: &Path, name: &str) -> Result<String> {
+    let path = dir.join(name);
+    fs::read_to_string(&path).with_context(|| format!("could not read {}", path.display()))
+}
+
+fn read_pem<T: PemObject>(dir: &Path, name: &str) -> Result<T> {
+    // The parser's own message may quote the file, which may be a key.
+    T::from_pem_slice(read(dir, name)?.as_bytes())
+        .ok()
+        .with_context(|| format!("{} is not in PEM form", dir.join(name).display()))
+}
+
+#[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds in seconds")]
+pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+/// What an operator's command needs in order to reach a node's HTTP port.
+pub struct OperatorCredentials {
+    pub authority: CertificateDer<'static>,
+    pub token: String,
+}
+
+impl OperatorCredentials {
+    pub fn load(dir: &Path) -> Result<OperatorCredentials> {
+        let token = read(dir, TOKEN)?.trim().to_owned();
+        ensure!(token.len() >= 16, "{} is too short to be a secret", dir.join(TOKEN).display());
+        Ok(OperatorCredentials { authority: read_pem(dir, AUTHORITY)?, token })
+    }
+}
+
+/// What a node needs for its three ports.
+pub struct NodeCredentials {
+    /// For SQL and HTTP, whose callers prove themselves by a password or the token.
+    pub public: Arc<ServerConfig>,
+    pub peer_server: Arc<ServerConfig>,
+    pub peer_client: Arc<ClientConfig>,
+    pub token: String,
+}
+
+impl NodeCredentials {
+    pub fn load(dir: &Path) -> Result<NodeCredentials> {
+        let OperatorCredentials { authority, token } = OperatorCredentials::load(dir)?;
+        let chain = vec![read_pem::<CertificateDer>(dir, NODE)?];
+        let key: PrivateKeyDer = read_pem(dir, NODE_KEY)?;
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let roots = Arc::new(roots);
+
+        let public = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
+        let peer_server = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(verifier.build()?)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        let peer_client = ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
+        Ok(NodeCredentials {
+            public: Arc::new(public),
+            peer_server: Arc::new(peer_server),
+            peer_client: Arc::new(peer_client),
+            token,
+        })
+    }
+}

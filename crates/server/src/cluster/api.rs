@@ -1,0 +1,96 @@
+//! The caller's side of the nodes' HTTP interface.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use shardline_replication::Status;
+use ureq::http::Response;
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::{Agent, Body, RequestBuilder};
+
+use crate::certs::{self, OperatorCredentials};
+use crate::http::admin::{self, Order};
+
+/// A node that takes longer is counted as down, this time.
+const TIMEOUT: Duration = Duration::from_secs(3);
+const CALLS_AT_ONCE: usize = 32;
+
+pub struct Api {
+    agent: Agent,
+    token: Option<String>,
+}
+
+impl Api {
+    pub fn new(certs: Option<&Path>) -> Result<Api> {
+        let mut config = Agent::config_builder()
+            .timeout_global(Some(TIMEOUT))
+            .http_status_as_error(false)
+            .max_redirects(0)
+            .proxy(None);
+        let credentials = certs.map(OperatorCredentials::load).transpose()?;
+        if let Some(OperatorCredentials { authority, .. }) = &credentials {
+            let tls = TlsConfig::builder()
+                .root_certs(RootCerts::new_with_certs(&[
+                    Certificate::from_der(authority).to_owned()
+                ]))
+                .unversioned_rustls_crypto_provider(certs::provider());
+            config = config.tls_config(tls.build());
+        }
+        Ok(Api { agent: config.build().into(), token: credentials.map(|given| given.token) })
+    }
+
+    pub fn status(&self, address: &str) -> Result<Status> {
+        let request = self.authorize(self.agent.get(self.url(address, admin::STATUS)));
+        let json = accepted(request.call()?)?.with_config().limit(256 << 20).read_to_vec()?;
+        serde_json::from_slice(&json).context("its answer is not a Shardline node's")
+    }
+
+    pub fn order(&self, address: &str, order: &Order) -> Result<()> {
+        let request = self.authorize(self.agent.post(self.url(address, admin::ORDER)));
+        let json = serde_json::to_vec(order)?;
+        accepted(request.content_type("application/json").send(json)?).map(drop)
+    }
+
+    fn url(&self, address: &str, path: &str) -> String {
+        let scheme = if self.token.is_some() { "https" } else { "http" };
+        format!("{scheme}://{address}{path}")
+    }
+
+    fn authorize<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
+        match &self.token {
+            Some(token) => request.header("Authorization", format!("Bearer {token}")),
+            None => request,
+        }
+    }
+}
+
+/// A node's own answer that it will not do something, as opposed to a failure to reach it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(String);
+
+fn accepted(response: Response<Body>) -> Result<Body> {
+    let (head, mut body) = response.into_parts();
+    if !head.status.is_success() {
+        let reason = body.read_to_string()?;
+        bail!(Refused(if reason.is_empty() {
+            head.status.to_string()
+        } else {
+            reason.trim().into()
+        }));
+    }
+    Ok(body)
+}
+
+/// Maps on several threads, so that a node that hangs holds up few others.
+pub fn for_all<T: Sync, R: Send>(items: &[T], call: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    let share = items.len().div_ceil(CALLS_AT_ONCE).max(1);
+    std::thread::scope(|scope| {
+        let callers: Vec<_> = items
+            .chunks(share)
+            .map(|items| scope.spawn(|| items.iter().map(&call).collect::<Vec<R>>()))
+            .collect();
+        callers.into_iter().flat_map(|caller| caller.join().expect("a call panicked")).collect()
+    })
+}

@@ -1,0 +1,188 @@
+//! Founding, starting and stopping.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use shardline_replication::MemberState;
+
+use super::api::for_all;
+use super::local::{self, Local};
+use super::report;
+use super::survey::Survey;
+use super::target::{CommonArgs, DEFAULT_DIR, Target};
+use crate::http::admin::{MAX_PARTITIONS, Order};
+
+const DEFAULT_NODES: u16 = 4;
+
+#[derive(clap::Args)]
+pub struct StartArgs {
+    /// How many nodes a new cluster has [default: 4]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
+    /// Where the cluster is kept. Node i has its data and its pid file in DIR/node-i.
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// Node i serves SQL on PORT+i, peers on PORT+2000+i and HTTP on PORT+4000+i [default: 5433]
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+    #[command(flatten)]
+    partitions: Partitions,
+    #[command(flatten)]
+    common: CommonArgs,
+    /// Flags for every `shardline node`. They are remembered for later starts.
+    #[arg(last = true)]
+    node_flags: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Partitions {
+    /// How many partitions a new cluster has, for life [default: 16 a node, and at least 256]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_PARTITIONS)))]
+    partitions: Option<u32>,
+}
+
+pub fn start(args: StartArgs) -> Result<()> {
+    let mut target = Target::local(lay_out(&args)?, args.common.timeout)?;
+    let local = target.local.as_ref().expect("it was made so");
+    let nodes = local.layout.nodes.clone();
+    local.start(&target.api, &nodes, target.deadline)?;
+
+    if local.layout.founded {
+        target.wait("waiting for the partitions", Survey::until_serving)?;
+    } else {
+        // An earlier start may have been interrupted after it founded the cluster.
+        if target.survey().answers.iter().all(|status| status.cluster.is_none()) {
+            found(&target, nodes.len(), &args.partitions)?;
+        }
+        target.wait("founding the cluster", Survey::until_whole)?;
+    }
+    let local = target.local.as_mut().expect("it was made so");
+    local.layout.founded = true;
+    local.save()?;
+
+    let port = local.sql_port(*nodes.first().expect("a cluster has a node"));
+    println!("{} serving, in {}.", report::count(nodes.len(), "node"), args.dir.display());
+    report::warn_of_few_machines(nodes.len());
+    println!("Connect with: psql -h 127.0.0.1 -p {port} -U shardline shardline");
+    Ok(())
+}
+
+/// The cluster in the directory, with the flags that were given, or else a new one.
+fn lay_out(args: &StartArgs) -> Result<Local> {
+    let mut local = Local::find(&args.dir)?.map_or_else(|| Local::create(&args.dir), Ok)?;
+    let existing = local.layout.nodes.len();
+    if existing == 0 {
+        local.grow(args.nodes.unwrap_or(DEFAULT_NODES));
+    } else if args.nodes.is_some_and(|nodes| usize::from(nodes) != existing) {
+        let nodes = report::count(existing, "node");
+        eprintln!("This cluster has {nodes}; `cluster add` and `cluster remove` change that.");
+    }
+    if let Some(port) = args.base_port.filter(|&port| port != local.layout.base_port) {
+        let is_running = local.layout.nodes.iter().any(|&index| local.is_running(index));
+        ensure!(!is_running, "the cluster is running from port {}", local.layout.base_port);
+        local.layout.base_port = port;
+    }
+    if let Some(certs) = &args.common.certs {
+        local.layout.certs = Some(std::path::absolute(certs)?);
+    }
+    if !args.node_flags.is_empty() {
+        local.layout.node_flags.clone_from(&args.node_flags);
+    }
+    local.save()?;
+    Ok(local)
+}
+
+pub fn init(target: &Target, nodes: usize, partitions: &Partitions) -> Result<()> {
+    ensure!(target.local.is_none(), "give the --address of a node; `cluster start` founds its own");
+    found(target, nodes, partitions)?;
+    target.wait("founding the cluster", Survey::until_whole)?;
+    let members = target.survey().members;
+    println!("Founded a cluster of {}.", report::count(members.len(), "node"));
+    let machines: BTreeSet<_> = members.values().map(|member| &member.profile.machine).collect();
+    report::warn_of_few_machines(machines.len());
+    Ok(())
+}
+
+fn found(target: &Target, nodes: usize, Partitions { partitions }: &Partitions) -> Result<()> {
+    let mut survey = Survey::default();
+    target.deadline.wait("gathering the nodes", || {
+        survey = target.survey();
+        if let Some(member) = survey.answers.iter().find(|status| status.cluster.is_some()) {
+            bail!("{} already belongs to a cluster", member.profile.name);
+        }
+        Ok(survey.until_gathered(nodes))
+    })?;
+    let founder = &survey.answers[0];
+    let by_size = (16 * founder.members.len() as u32).clamp(256, MAX_PARTITIONS);
+    let address = survey.address_of(&founder.profile.name).expect("it answered");
+    let order = Order::Found { partitions: partitions.unwrap_or(by_size) };
+    target.api.order(address, &order).context("could not found the cluster")
+}
+
+pub fn stop(target: &Target, node: Option<&str>) -> Result<()> {
+    let stopped = match (&target.local, node) {
+        (Some(local), None) => local.stop(0..local.layout.next_index)?,
+        (Some(local), Some(node)) => local.stop([local_index(local, node)?].into_iter())?,
+        (None, _) => {
+            let survey = target.survey().require_answer()?;
+            let addresses = match node.map(|node| target.member_named(&survey, node)).transpose()? {
+                Some(name) => survey.address_of(&name).into_iter().cloned().collect(),
+                None => survey.addresses(),
+            };
+            stop_by_address(target, &addresses)?
+        }
+    };
+    println!("Stopped {}.", report::count(stopped, "node"));
+    Ok(())
+}
+
+pub fn stop_by_address(target: &Target, addresses: &[String]) -> Result<usize> {
+    let stop = |address: &String| {
+        target.api.order(address, &Order::Stop).with_context(|| format!("could not stop {address}"))
+    };
+    for_all(addresses, stop).into_iter().collect::<Result<()>>()?;
+    target.deadline.wait("stopping", || {
+        let running = addresses.iter().filter(|address| target.api.status(address).is_ok());
+        Ok(running.map(|address| format!("{address} still answers")).collect())
+    })?;
+    Ok(addresses.len())
+}
+
+pub fn restart(mut target: Target, node: &str) -> Result<()> {
+    let Some(local) = &mut target.local else {
+        bail!("a node on another machine is started there, by `shardline node` or its service");
+    };
+    let index = local_index(local, node)?;
+    if local.layout.nodes.insert(index) {
+        local.save()?;
+    }
+    // Restarting is what ends a drain, and a drained node can be stopped without harm.
+    let name = local::name(index);
+    let is_drained = target.api.status(&local.http_address(index)).is_ok_and(|status| {
+        status.members.iter().any(|m| m.profile.name == name && m.state != MemberState::Active)
+    });
+    if is_drained {
+        local.stop([index].into_iter())?;
+    }
+    local.start(&target.api, &[index].into(), target.deadline)?;
+    println!("{name} is running. `shardline cluster wait` returns when it has caught up.");
+    Ok(())
+}
+
+pub fn wait(mut target: Target) -> Result<()> {
+    target.wait("waiting for the cluster to be whole", Survey::until_whole)?;
+    if let Some(local) = target.local.as_mut().filter(|local| !local.layout.joining.is_empty()) {
+        local.layout.joining.clear();
+        local.save()?;
+    }
+    println!("The cluster is whole.");
+    Ok(())
+}
+
+fn local_index(local: &Local, node: &str) -> Result<u16> {
+    let index = node.parse().ok().or_else(|| local::index(node));
+    index.filter(|&index| index < local.layout.next_index).with_context(|| {
+        format!("the cluster has no node {node}; `shardline cluster status` lists them")
+    })
+}

@@ -1,0 +1,169 @@
+//! Adding nodes and taking them away. The balancer does the moving; these commands watch it.
+
+use anyhow::{Context, Result, bail, ensure};
+use shardline_replication::MemberState;
+
+use super::api::{Refused, for_all};
+use super::survey::Survey;
+use super::target::Target;
+use super::{lifecycle, local};
+use crate::http::admin::Order;
+
+/// Starts new nodes on this machine. Those of an interrupted `add` count towards `count`.
+pub fn add_local(mut target: Target, count: u16) -> Result<()> {
+    target.survey().require_answer()?;
+    let Some(local) = &mut target.local else {
+        bail!("start `shardline node` on the new machine, and give its HTTP address as --node");
+    };
+    let added = local.grow(count.saturating_sub(local.layout.joining.len() as u16));
+    local.layout.joining.extend(added);
+    local.save()?;
+    local.start(&target.api, &local.layout.joining, target.deadline)?;
+
+    let names: Vec<_> = local.layout.joining.iter().map(|&index| local::name(index)).collect();
+    await_shares(&target, &names)?;
+    let local = target.local.as_mut().expect("it was a moment ago");
+    for index in std::mem::take(&mut local.layout.joining) {
+        println!("Added {}, with SQL on port {}.", local::name(index), local.sql_port(index));
+    }
+    local.save()
+}
+
+/// Has running nodes join, if their own --join has not made them.
+pub fn add_running(target: &Target, addresses: &[String]) -> Result<()> {
+    let survey = target.survey().require_answer()?;
+    let member = survey.answers.iter().find(|status| status.cluster.is_some());
+    let member = member.context("there is no cluster yet; `shardline cluster init` founds one")?;
+    let mut names = Vec::new();
+    for address in addresses {
+        let new =
+            target.api.status(address).with_context(|| format!("{address} does not answer"))?;
+        match new.cluster {
+            None => {
+                let peer_address = member.profile.peer_address.clone();
+                target.api.order(address, &Order::Join { peer_address })?;
+            }
+            cluster => ensure!(cluster == member.cluster, "{address} belongs to another cluster"),
+        }
+        names.push(new.profile.name);
+    }
+    await_shares(target, &names)?;
+    println!("Added {}.", names.join(", "));
+    Ok(())
+}
+
+fn await_shares(target: &Target, names: &[String]) -> Result<()> {
+    target.wait("moving partitions to the new nodes", |survey| {
+        let outside = names
+            .iter()
+            .filter(|name| survey.answer_of(name).is_none_or(|status| status.cluster.is_none()));
+        let outside: Vec<_> = outside.map(|name| format!("{name} has yet to join")).collect();
+        if outside.is_empty() { survey.until_settled() } else { outside }
+    })
+}
+
+pub fn drain(target: &Target, node: &str) -> Result<()> {
+    let name = target.member_named(&target.survey().require_answer()?, node)?;
+    await_drained(target, &name)?;
+    println!("{name} is drained. It takes partitions again when it is restarted.");
+    Ok(())
+}
+
+fn await_drained(target: &Target, name: &str) -> Result<()> {
+    target.deadline.wait(&format!("draining {name}"), || {
+        let survey = target.survey();
+        // Asked each time, because a node that crashes and restarts is active again.
+        if survey.state_of(name) != Some(MemberState::Active) {
+            return Ok(survey.until_unused(name));
+        }
+        tell_one(target, &survey, name, MemberState::Draining)?;
+        Ok(vec![format!("{name} has yet to begin")])
+    })
+}
+
+pub fn remove(mut target: Target, node: &str) -> Result<()> {
+    let name = target.member_named(&target.survey().require_answer()?, node)?;
+    await_drained(&target, &name)?;
+    target.deadline.wait(&format!("removing {name}"), || {
+        let survey = target.survey();
+        if survey.members.get(&name).is_none_or(|member| member.is_present()) {
+            tell_one(&target, &survey, &name, MemberState::Removed)?;
+        }
+        Ok(survey.until_known_gone(&name))
+    })?;
+
+    if !drop_local(&mut target, &name)? {
+        let address = target.survey().members.get(&name).map(|m| m.profile.http_address.clone());
+        let is_it = |at: &String| target.api.status(at).is_ok_and(|node| node.profile.name == name);
+        lifecycle::stop_by_address(&target, address.filter(is_it).as_slice())?;
+    }
+    println!("Removed {name}. Its directory is no longer needed.");
+    Ok(())
+}
+
+pub fn forget(mut target: Target, node: &str, accept_data_loss: bool) -> Result<()> {
+    let survey = target.survey().require_answer()?;
+    let name = target.member_named(&survey, node)?;
+    let state = if accept_data_loss { MemberState::LostWithData } else { MemberState::Lost };
+    // A node with an empty disk may be running, and yet have lost the last good copy.
+    ensure!(
+        accept_data_loss || survey.answer_of(&name).is_none(),
+        "{name} is running; `shardline cluster remove` takes it out without any risk"
+    );
+    println!("{}", risk(&name, accept_data_loss));
+
+    // The partition that spreads such news may be among those that wait, so all are told.
+    let order = Order::SetState { node: name.clone(), state };
+    let mut told = for_all(&survey.addresses(), |address| target.api.order(address, &order));
+    let count = told.iter().filter(|told| told.is_ok()).count();
+    if count == 0 {
+        told.swap_remove(0).context("no node took the order")?;
+    }
+    if survey.answer_of(&name).is_none() {
+        drop_local(&mut target, &name)?;
+    }
+    println!("Told {count} of {} nodes. Watch them with `shardline cluster wait`.", told.len());
+    Ok(())
+}
+
+fn risk(name: &str, accept_data_loss: bool) -> String {
+    if accept_data_loss {
+        format!(
+            "Partitions whose last good copy was on {name} will serve the best rows that are left, \
+             or none.\nAcknowledged transactions may be gone, wholly or in part. Check the data, \
+             or restore a backup."
+        )
+    } else {
+        format!(
+            "Partitions will go on without {name}, from their other copy.\nThe risk: if {name} is \
+             in fact running, or another disk has been put back from an old copy, acknowledged \
+             transactions can be lost.\nPartitions with no other copy stay refused, until this is \
+             repeated with --accept-data-loss."
+        )
+    }
+}
+
+/// Tells a node, best the one concerned. If that one cannot be reached, the caller will try again.
+fn tell_one(target: &Target, survey: &Survey, name: &str, state: MemberState) -> Result<()> {
+    let members = || survey.answers.iter().filter(|status| status.cluster.is_some());
+    let teller = members().find(|status| status.profile.name == name).or_else(|| members().next());
+    let Some(address) = teller.and_then(|status| survey.address_of(&status.profile.name)) else {
+        return Ok(());
+    };
+    match target.api.order(address, &Order::SetState { node: name.into(), state }) {
+        Err(error) if error.is::<Refused>() => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Stops a node and starts it no more, if it is one of this machine's. Returns whether it is.
+fn drop_local(target: &mut Target, name: &str) -> Result<bool> {
+    let (Some(local), Some(index)) = (&mut target.local, local::index(name)) else {
+        return Ok(false);
+    };
+    local.layout.nodes.remove(&index);
+    local.layout.joining.remove(&index);
+    local.save()?;
+    local.stop([index].into_iter())?;
+    Ok(true)
+}

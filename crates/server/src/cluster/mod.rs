@@ -1,0 +1,114 @@
+//! `shardline cluster`: the operator's commands.
+//!
+//! None of them does the work. A command states a wish to the nodes and watches until it has come
+//! true, so it can be interrupted and repeated, and the cluster never depends on it.
+
+mod api;
+mod lifecycle;
+mod local;
+mod membership;
+mod progress;
+mod report;
+mod survey;
+mod target;
+
+use anyhow::Result;
+
+use target::{Target, TargetArgs};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Starts a cluster of processes on this machine, or starts it again, and waits until it serves.
+    Start(lifecycle::StartArgs),
+    /// Founds a cluster of running nodes: the one at --address, and those that --join it.
+    Init {
+        #[command(flatten)]
+        target: TargetArgs,
+        /// Waits until this many nodes have gathered.
+        #[arg(long, default_value_t = 1)]
+        nodes: usize,
+        #[command(flatten)]
+        partitions: lifecycle::Partitions,
+    },
+    /// Stops every node, or just one. Nothing that was acknowledged is lost.
+    Stop {
+        #[command(flatten)]
+        target: TargetArgs,
+        /// The index or name of the one node to stop.
+        #[arg(long)]
+        node: Option<String>,
+    },
+    /// Shows the nodes, and what keeps the cluster from being whole.
+    Status {
+        #[command(flatten)]
+        target: TargetArgs,
+        /// Prints all that the nodes report, as JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Starts a dead or drained node on this machine, from whatever its directory holds.
+    Restart {
+        #[command(flatten)]
+        target: TargetArgs,
+        /// The node's index.
+        #[arg(long, default_value = "0")]
+        node: String,
+    },
+    /// Waits until every node is up, every partition has all its copies, and nothing is moving.
+    Wait(TargetArgs),
+    /// Adds nodes, and waits until they have their share of the partitions.
+    Add {
+        #[command(flatten)]
+        target: TargetArgs,
+        /// How many nodes to start on this machine.
+        #[arg(long, default_value_t = 1, conflicts_with = "address")]
+        count: u16,
+        /// In place of --count: the HTTP addresses of nodes that are running, in no cluster.
+        #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "count")]
+        node: Vec<String>,
+    },
+    /// Moves every partition off a node, so that it can be restarted without a pause.
+    Drain(NodeArgs),
+    /// Drains a node, takes it out of the cluster and stops it.
+    Remove(NodeArgs),
+    /// Declares a dead node gone for good, so that partitions stop waiting for it.
+    Forget {
+        #[command(flatten)]
+        node: NodeArgs,
+        /// Serves old or empty rows where that node held the last good copy.
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    #[command(flatten)]
+    target: TargetArgs,
+    /// The node's index or name.
+    #[arg(long)]
+    node: String,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    let open = Target::open;
+    match command {
+        Command::Start(args) => lifecycle::start(args),
+        Command::Init { target, nodes, partitions } => {
+            lifecycle::init(&open(target)?, nodes, &partitions)
+        }
+        Command::Stop { target, node } => lifecycle::stop(&open(target)?, node.as_deref()),
+        Command::Status { target, json } => report::status(&open(target)?, json),
+        Command::Restart { target, node } => lifecycle::restart(open(target)?, &node),
+        Command::Wait(target) => lifecycle::wait(open(target)?),
+        Command::Add { target, count, node } if node.is_empty() => {
+            membership::add_local(open(target)?, count)
+        }
+        Command::Add { target, node, .. } => membership::add_running(&open(target)?, &node),
+        Command::Drain(NodeArgs { target, node }) => membership::drain(&open(target)?, &node),
+        Command::Remove(NodeArgs { target, node }) => membership::remove(open(target)?, &node),
+        Command::Forget { node: NodeArgs { target, node }, accept_data_loss } => {
+            membership::forget(open(target)?, &node, accept_data_loss)
+        }
+    }
+}

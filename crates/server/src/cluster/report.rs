@@ -1,0 +1,90 @@
+//! `shardline cluster status`, and the words that the other commands share with it.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use shardline_replication::{CopyState, Member, MemberState, Status};
+
+use super::target::Target;
+
+pub fn status(target: &Target, json: bool) -> Result<()> {
+    let survey = target.survey().require_answer()?;
+    let shortcomings = survey.until_whole();
+    let mut out = std::io::stdout().lock();
+    if json {
+        let mut report = serde_json::to_value(&survey)?;
+        report["shortcomings"] = shortcomings.into();
+        return Ok(writeln!(out, "{report:#}")?);
+    }
+
+    let mut members: Vec<_> = survey.members.values().collect();
+    // Shorter names first, which puts node-9 before node-10.
+    members.sort_by_key(|member| member.profile.name.len());
+    let heading = ["NODE", "MACHINE", "STATE", "SQL", "PRIMARIES", "BACKUPS", "ROWS", "LOAD/S"];
+    let mut rows = vec![heading.map(String::from)];
+    rows.extend(members.iter().map(|member| row(member, survey.answer_of(&member.profile.name))));
+    let widths: [usize; 8] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    for row in rows {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        writeln!(out, "{}", cells.collect::<String>().trim_end())?;
+    }
+
+    if shortcomings.is_empty() {
+        let partitions = count(survey.answers[0].partition_count as usize, "partition");
+        writeln!(out, "\nThe cluster is whole, with {partitions}.")?;
+    } else {
+        writeln!(out, "\nThe cluster is not whole:\n  {}", shortcomings.join("\n  "))?;
+    }
+    let present = members.iter().filter(|member| member.is_present());
+    warn_of_few_machines(present.map(|m| &m.profile.machine).collect::<BTreeSet<_>>().len());
+    Ok(())
+}
+
+fn row(member: &Member, status: Option<&Status>) -> [String; 8] {
+    let state = match (member.state, status) {
+        (MemberState::Active | MemberState::Draining, None) => "down",
+        (MemberState::Active, Some(Status { cluster: None, .. })) => "joining",
+        (MemberState::Active, Some(_)) => "up",
+        (MemberState::Draining, Some(_)) => "draining",
+        (MemberState::Removed, _) => "removed",
+        (MemberState::Lost | MemberState::LostWithData, _) => "forgotten",
+    };
+    let (mut primaries, mut backups, mut bytes, mut load) = (0, 0, 0, 0);
+    for copy in status.iter().flat_map(|status| &status.copies) {
+        bytes += copy.bytes;
+        match copy.state {
+            CopyState::Primary | CopyState::Copying { .. } | CopyState::Changing => {
+                (primaries, load) = (primaries + 1, load + u64::from(copy.load));
+            }
+            CopyState::Backup => backups += 1,
+            CopyState::Learning | CopyState::Retired | CopyState::Stalled { .. } => {}
+        }
+    }
+    let known = |value: &dyn ToString| status.map_or("-".into(), |_| value.to_string());
+    let profile = member.profile.clone();
+    [
+        profile.name,
+        profile.machine,
+        state.into(),
+        profile.sql_address,
+        known(&primaries),
+        known(&backups),
+        known(&ByteSize(bytes)),
+        known(&load),
+    ]
+}
+
+pub fn warn_of_few_machines(machines: usize) {
+    match machines {
+        1 => println!("One machine alone has no backup: use it only for development."),
+        2 => println!("Two machines have a backup, but automatic failover needs a third."),
+        _ => {}
+    }
+}
+
+pub fn count(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}

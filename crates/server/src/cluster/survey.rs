@@ -1,0 +1,208 @@
+//! What all the nodes of a cluster say at about one moment, and what follows from it.
+//!
+//! Each test of a goal returns what still stands in its way, in words for the operator who waits.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+use serde::Serialize;
+use shardline_replication::{CopyState, CopyStatus, Member, MemberState, NodeId, Status};
+
+use super::api::{Api, for_all};
+
+#[derive(Default, Serialize)]
+pub struct Survey {
+    /// The latest account of each member that any node has, by name.
+    pub members: BTreeMap<String, Member>,
+    pub answers: Vec<Status>,
+    /// Why each of these HTTP addresses gave no answer.
+    pub silent: BTreeMap<String, String>,
+    /// The address at which each answer was got. It need not be the one that its node advertises.
+    #[serde(skip)]
+    reached_at: BTreeMap<String, String>,
+}
+
+impl Survey {
+    /// Asks the nodes at these addresses, and then the other members that they name.
+    pub fn take(api: &Api, addresses: &[String]) -> Survey {
+        let mut survey = Survey::default();
+        survey.ask(api, addresses);
+        let others: Vec<String> = survey
+            .members
+            .values()
+            .filter(|member| {
+                member.is_present() && survey.answer_of(&member.profile.name).is_none()
+            })
+            .map(|member| member.profile.http_address.clone())
+            .filter(|address| !addresses.contains(address))
+            .collect();
+        survey.ask(api, &others);
+        survey
+    }
+
+    fn ask(&mut self, api: &Api, addresses: &[String]) {
+        for (address, answer) in addresses.iter().zip(for_all(addresses, |at| api.status(at))) {
+            match answer {
+                Err(error) => drop(self.silent.insert(address.clone(), format!("{error:#}"))),
+                Ok(status) if self.reached_at.contains_key(&status.profile.name) => {}
+                Ok(status) => {
+                    self.learn_members(&status);
+                    self.reached_at.insert(status.profile.name.clone(), address.clone());
+                    self.answers.push(status);
+                }
+            }
+        }
+    }
+
+    fn learn_members(&mut self, status: &Status) {
+        for member in &status.members {
+            if self.members.get(&member.profile.name).is_none_or(|known| known < member) {
+                self.members.insert(member.profile.name.clone(), member.clone());
+            }
+        }
+    }
+
+    pub fn require_answer(self) -> Result<Survey> {
+        match self.silent.first_key_value() {
+            _ if !self.answers.is_empty() => Ok(self),
+            Some((address, why)) => bail!("no node answers; {address}: {why}"),
+            None => bail!("no node is running"),
+        }
+    }
+
+    pub fn answer_of(&self, name: &str) -> Option<&Status> {
+        self.answers.iter().find(|status| status.profile.name == name)
+    }
+
+    pub fn address_of(&self, name: &str) -> Option<&String> {
+        self.reached_at.get(name)
+    }
+
+    /// Where the nodes that answered are.
+    pub fn addresses(&self) -> Vec<String> {
+        self.reached_at.values().cloned().collect()
+    }
+
+    pub fn state_of(&self, name: &str) -> Option<MemberState> {
+        self.members.get(name).map(|member| member.state)
+    }
+
+    fn copies(&self) -> impl Iterator<Item = &CopyStatus> {
+        self.answers.iter().flat_map(|status| &status.copies)
+    }
+
+    fn silences(&self) -> Vec<String> {
+        if self.answers.is_empty() && self.silent.is_empty() {
+            return vec!["no node is running".into()];
+        }
+        let name = |address: &String| {
+            let member = self.members.values().find(|m| m.profile.http_address == *address);
+            member.map_or(address, |member| &member.profile.name).clone()
+        };
+        self.silent.iter().map(|(at, why)| format!("{} does not answer: {why}", name(at))).collect()
+    }
+
+    /// The goal: these many nodes have greeted the one that was asked first.
+    pub fn until_gathered(&self, nodes: usize) -> Vec<String> {
+        match self.answers.first().map(|founder| founder.members.len()) {
+            None => self.silences(),
+            Some(count) if count < nodes => vec![format!("{count} of {nodes} nodes have gathered")],
+            Some(_) => Vec::new(),
+        }
+    }
+
+    /// The goal: any node that answers can run any transaction.
+    pub fn until_serving(&self) -> Vec<String> {
+        if self.answers.is_empty() {
+            return self.silences();
+        }
+        let outside = self.answers.iter().filter(|status| status.partition_count == 0);
+        let mut obstacles: Vec<_> =
+            outside.map(|status| format!("{} is in no cluster", status.profile.name)).collect();
+
+        let serving = self
+            .copies()
+            .filter(|copy| matches!(copy.state, CopyState::Primary | CopyState::Copying { .. }))
+            .map(|copy| copy.partition)
+            .collect::<BTreeSet<_>>();
+        let all = self.answers.iter().map(|status| status.partition_count).max().unwrap_or(0);
+        if serving.len() < all as usize {
+            obstacles.push(format!("{} of {all} partitions serve", serving.len()));
+            obstacles.extend(self.awaited().map(|name| format!("partitions wait for {name}")));
+        }
+        obstacles
+    }
+
+    /// The names of the nodes without which some partition cannot go on.
+    fn awaited(&self) -> impl Iterator<Item = &String> {
+        let mut missing = BTreeSet::new();
+        for copy in self.copies() {
+            if let CopyState::Stalled { missing: nodes } = &copy.state {
+                missing.extend(nodes.iter().copied());
+            }
+        }
+        self.members.keys().filter(move |name| missing.contains(&NodeId::named(name)))
+    }
+
+    /// The goal: every partition serves, and is where the balancer wants it. Nodes may be down.
+    pub fn until_settled(&self) -> Vec<String> {
+        let mut obstacles = self.until_serving();
+        match self.answers.iter().filter_map(|status| status.moves_wanted).max() {
+            None => obstacles.push("the balancer has no plan yet".into()),
+            Some(0) => {}
+            Some(moves) => obstacles.push(format!("{moves} partitions have yet to move")),
+        }
+        let (mut copying, mut sent) = (0, 0);
+        for copy in self.copies() {
+            if let CopyState::Copying { sent_bytes, .. } = copy.state {
+                (copying, sent) = (copying + 1, sent + sent_bytes);
+            }
+        }
+        if copying > 0 {
+            obstacles.push(format!("{copying} are being copied ({})", bytesize::ByteSize(sent)));
+        }
+        let digests: BTreeSet<_> = self.answers.iter().map(|s| s.directory_digest).collect();
+        if obstacles.is_empty() && (digests.len() > 1 || digests.contains(&None)) {
+            obstacles.push("some nodes have yet to learn where the partitions are".into());
+        }
+        obstacles
+    }
+
+    /// The goal: the cluster can lose any one disk, and nothing is moving.
+    pub fn until_whole(&self) -> Vec<String> {
+        let mut obstacles = self.silences();
+        if !self.answers.is_empty() {
+            obstacles.extend(Status::shortcomings(&self.answers));
+        }
+        obstacles
+    }
+
+    /// The goal: every other node knows that this one has left.
+    pub fn until_known_gone(&self, name: &str) -> Vec<String> {
+        if self.answers.is_empty() {
+            return self.silences();
+        }
+        let counts_on_it = |status: &&Status| {
+            status.members.iter().any(|member| member.profile.name == name && member.is_present())
+        };
+        let unaware = self.answers.iter().filter(counts_on_it);
+        unaware.map(|status| format!("{} has yet to hear of it", status.profile.name)).collect()
+    }
+
+    /// The goal: no partition has a role on this node.
+    pub fn until_unused(&self, name: &str) -> Vec<String> {
+        let id = Some(NodeId::named(name));
+        let in_use = self
+            .copies()
+            .filter(|copy| copy.state != CopyState::Retired)
+            .filter(|CopyStatus { placement: at, .. }| {
+                [Some(at.primary), at.backup, at.arbiter].contains(&id)
+            })
+            .map(|copy| copy.partition)
+            .collect::<BTreeSet<_>>();
+        match in_use.len() {
+            0 => self.until_settled(),
+            count => vec![format!("{count} partitions still use {name}")],
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The JSON interface behind `shardline cluster`. Each node speaks only for itself, and answers
+//! whether or not its cluster works; the caller puts the answers together.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::{MethodRouter, get, post};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use shardline_replication::{MemberState, NodeId, Refusal};
+use shardline_transaction::Node;
+
+use crate::node::{Handle, Server};
+
+pub const STATUS: &str = "/admin/status";
+pub const ORDER: &str = "/admin/order";
+
+/// Something that an operator tells one node to do.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(tag = "order", rename_all = "snake_case")]
+pub enum Order {
+    Found { partitions: u32 },
+    Join { peer_address: String },
+    SetState { node: String, state: MemberState },
+    Stop,
+}
+
+pub fn routes() -> Router<Handle> {
+    Router::new()
+        .route(STATUS, report(Node::status))
+        .route("/admin/placements", report(Node::placements))
+        .route("/admin/activity", report(Node::activity))
+        .route("/admin/counts", report(Node::counts))
+        .route(ORDER, post(obey))
+}
+
+fn report<T: Serialize + Send + 'static>(read: fn(&Node) -> T) -> MethodRouter<Handle> {
+    get(move |State(node): State<Handle>| async move {
+        Json(node.ask(move |server| read(&server.driver.node)).await)
+    })
+}
+
+async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCode, String) {
+    if let Order::Found { partitions } = order
+        && !(1..=MAX_PARTITIONS).contains(&partitions)
+    {
+        return (
+            StatusCode::BAD_REQUEST,
+            format!("a cluster has 1 to {MAX_PARTITIONS} partitions"),
+        );
+    }
+    tracing::info!(?order, "an operator's order");
+    match node.ask(|server| carry_out(server, order)).await {
+        Ok(()) => (StatusCode::OK, String::new()),
+        Err(refusal) => (StatusCode::CONFLICT, refusal.to_string()),
+    }
+}
+
+pub const MAX_PARTITIONS: u32 = 1 << 16;
+
+fn carry_out(server: &Server, order: Order) -> Result<(), Refusal> {
+    let node = &server.driver.node;
+    match order {
+        Order::Found { partitions } => node.found(partitions)?,
+        Order::Join { peer_address } => server.peers.join(peer_address),
+        Order::SetState { node: name, state } => {
+            node.set_member_state(NodeId::named(&name), state)?;
+        }
+        Order::Stop => {
+            tokio::task::spawn_local(async {
+                // Time for the reply to leave.
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                std::process::exit(0);
+            });
+        }
+    }
+    Ok(())
+}

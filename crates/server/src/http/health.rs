@@ -1,0 +1,47 @@
+//! What supervisors and load balancers ask.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use shardline_replication::{CopyState, MemberState, Status};
+use tokio::time::timeout;
+
+use crate::node::Handle;
+
+type Verdict = Result<&'static str, (StatusCode, String)>;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+const STUCK: &str = "the node's thread does not answer";
+
+/// Fails only if restarting the node might help.
+pub async fn is_alive(State(node): State<Handle>) -> Verdict {
+    timeout(PATIENCE, node.ask(|_| ())).await.map_err(|_| unwell(STUCK))?;
+    Ok("ok\n")
+}
+
+/// Fails if clients would do better to connect to another node.
+pub async fn is_ready(State(node): State<Handle>) -> Verdict {
+    let status = timeout(PATIENCE, node.ask(|server| server.driver.node.status())).await;
+    match obstacle(&status.map_err(|_| unwell(STUCK))?) {
+        None => Ok("ok\n"),
+        Some(obstacle) => Err(unwell(obstacle)),
+    }
+}
+
+fn obstacle(status: &Status) -> Option<&'static str> {
+    let own = status.members.iter().find(|member| member.profile.name == status.profile.name);
+    if status.cluster.is_none() {
+        Some("the node is in no cluster")
+    } else if own.is_none_or(|member| member.state != MemberState::Active) {
+        Some("the node is not an active member")
+    } else if status.copies.iter().any(|copy| matches!(copy.state, CopyState::Stalled { .. })) {
+        Some("some of the node's partitions are waiting for other nodes")
+    } else {
+        None
+    }
+}
+
+fn unwell(reason: &str) -> (StatusCode, String) {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
+}

@@ -1,0 +1,43 @@
+//! A node's HTTP port: health checks, metrics and administration.
+//!
+//! It has a thread of its own, so that encoding answers and shaking hands never delay a payment.
+//! With credentials it speaks only TLS, and all but the health checks need the administrator's token.
+
+mod access;
+pub mod admin;
+mod health;
+mod metrics;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use axum::Router;
+use axum::routing::get;
+use tokio::net::TcpListener;
+
+use crate::certs::NodeCredentials;
+use crate::node::Handle;
+
+pub fn start(
+    listener: std::net::TcpListener,
+    node: Handle,
+    credentials: Option<Arc<NodeCredentials>>,
+) -> Result<()> {
+    let guarded = Router::new().route("/metrics", get(metrics::scrape)).merge(admin::routes());
+    let app = guarded
+        .layer(axum::middleware::from_fn_with_state(credentials.clone(), access::require_token))
+        .route("/healthz", get(health::is_alive))
+        .route("/readyz", get(health::is_ready))
+        .with_state(node);
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
+    let serve = async move {
+        match credentials {
+            None => axum::serve(listener, app).await,
+            Some(tls) => axum::serve(access::TlsListener::new(listener, &tls), app).await,
+        }
+    };
+    std::thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(serve))?;
+    Ok(())
+}

@@ -1,0 +1,44 @@
+//! The `shardline` command: a node, and the tools that run a cluster of them.
+
+mod certs;
+mod cluster;
+mod http;
+mod node;
+mod peers;
+mod ports;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A sharded in-memory SQL database that speaks the PostgreSQL protocol.
+#[derive(Parser)]
+#[command(name = "shardline", version)]
+enum Command {
+    /// Runs one node in the foreground.
+    Node(Box<node::Args>),
+    /// Starts, inspects and changes a cluster, on this machine or by address.
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Makes the certificates and the administrator's token for a cluster.
+    Certs(certs::Args),
+    /// Drives a cluster with Kestrel's payments or another workload, and checks the results.
+    Bench(Box<shardline_bench::Args>),
+}
+
+fn main() -> ExitCode {
+    ports::raise_file_limit();
+    let outcome = match Command::parse() {
+        Command::Node(args) => Ok(node::run(*args)),
+        Command::Cluster(command) => cluster::run(command).map(|()| ExitCode::SUCCESS),
+        Command::Certs(args) => certs::run(args).map(|()| ExitCode::SUCCESS),
+        Command::Bench(args) => shardline_bench::run(*args),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("shardline: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,146 @@
+//! The command line of `shardline node`, and the addresses that follow from it.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use bytesize::ByteSize;
+use shardline_replication::Profile;
+
+use crate::ports;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the node keeps its data. With an empty one it waits to join or to found a cluster.
+    #[arg(long, default_value = "data/node")]
+    pub dir: PathBuf,
+    /// The node's name, for life [default: the name in --dir, or else its advertised peer address]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// Nodes with one label never hold both copies of a partition [default: the advertised host]
+    #[arg(long, value_name = "LABEL")]
+    machine: Option<String>,
+    /// The peer addresses of some nodes of the cluster. The node's own may be among them.
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = host_and_port)]
+    pub join: Vec<String>,
+
+    /// The address to listen on.
+    #[arg(long, value_name = "IP", default_value = "127.0.0.1", help_heading = "Addresses")]
+    listen: IpAddr,
+    /// The port for SQL. Peers use the one 2000 above it, and HTTP the one 4000 above.
+    #[arg(long, default_value_t = ports::DEFAULT_SQL, help_heading = "Addresses")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(ports::HIGHEST_SQL)))]
+    port: u16,
+    /// The host by which others reach this node [default: the address it listens on]
+    #[arg(long, value_name = "HOST", help_heading = "Addresses")]
+    advertise: Option<String>,
+    /// Listens here for SQL, in place of --listen and --port.
+    #[arg(long, value_name = "IP:PORT", help_heading = "Addresses")]
+    sql_listen: Option<SocketAddr>,
+    /// Listens here for other nodes, in place of --listen and --port.
+    #[arg(long, value_name = "IP:PORT", help_heading = "Addresses")]
+    peer_listen: Option<SocketAddr>,
+    /// Listens here for HTTP, in place of --listen and --port.
+    #[arg(long, value_name = "IP:PORT", help_heading = "Addresses")]
+    http_listen: Option<SocketAddr>,
+    /// What other nodes dial, if a proxy or a translated address stands between.
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port, help_heading = "Addresses")]
+    advertise_peer: Option<String>,
+
+    /// The files of `shardline certs`. They turn on TLS and credentials on all three ports.
+    #[arg(long, value_name = "DIR", env = "SHARDLINE_CERTS", help_heading = "Security")]
+    pub certs: Option<PathBuf>,
+    /// Listens beyond loopback without --certs: whoever can connect has full control.
+    #[arg(long, conflicts_with = "certs", help_heading = "Security")]
+    pub insecure: bool,
+
+    /// Above this, writes that add data are refused [default: 80% of the machine's memory]
+    #[arg(long, value_name = "SIZE", help_heading = "Limits")]
+    pub memory_limit: Option<ByteSize>,
+    /// The most SQL connections at once.
+    #[arg(long, value_name = "COUNT", default_value_t = 10_000, help_heading = "Limits")]
+    pub max_connections: usize,
+    /// The log grows by at least this much between checkpoints.
+    #[arg(long, value_name = "SIZE", help_heading = "Limits")]
+    pub checkpoint_bytes: Option<ByteSize>,
+
+    /// How to write messages to standard error.
+    #[arg(long, value_enum, default_value_t = LogFormat::Text, help_heading = "Messages")]
+    pub log_format: LogFormat,
+    /// The least important messages to write: error, warn, info, debug or trace.
+    #[arg(long, env = "SHARDLINE_LOG", default_value = "info", help_heading = "Messages")]
+    pub log_level: tracing::Level,
+    /// Leaves the terminal's session, so that closing the terminal does not end the node.
+    #[arg(long, hide = true)]
+    pub detach: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum LogFormat {
+    /// A line of text with key=value fields.
+    Text,
+    /// A JSON object a line.
+    Json,
+}
+
+fn host_and_port(address: &str) -> Result<String> {
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(address.into()),
+        _ => bail!("expected HOST:PORT"),
+    }
+}
+
+/// Where a node listens.
+pub struct Sockets {
+    pub sql: SocketAddr,
+    pub peer: SocketAddr,
+    pub http: SocketAddr,
+}
+
+impl Args {
+    pub fn sockets(&self) -> Result<Sockets> {
+        let socket = |given: Option<SocketAddr>, offset| {
+            let socket = given.unwrap_or(SocketAddr::new(self.listen, self.port + offset));
+            if !socket.ip().is_loopback() && self.certs.is_none() && !self.insecure {
+                bail!(
+                    "refusing to listen on {socket}, where anyone could read and change the data. \
+                     Run `shardline certs` and give --certs, or give --insecure"
+                );
+            }
+            Ok(socket)
+        };
+        Ok(Sockets {
+            sql: socket(self.sql_listen, 0)?,
+            peer: socket(self.peer_listen, ports::PEER_OFFSET)?,
+            http: socket(self.http_listen, ports::HTTP_OFFSET)?,
+        })
+    }
+
+    /// `name` is the one that the node has been given, now or earlier.
+    pub fn profile(&self, name: Option<String>, sockets: &Sockets) -> Profile {
+        let peer_address =
+            self.advertise_peer.clone().unwrap_or_else(|| self.advertised(sockets.peer));
+        let (host, _) = peer_address.rsplit_once(':').expect("an address has a port");
+        Profile {
+            name: name.unwrap_or_else(|| peer_address.clone()),
+            machine: self.machine.clone().unwrap_or_else(|| host.to_owned()),
+            sql_address: self.advertised(sockets.sql),
+            http_address: self.advertised(sockets.http),
+            peer_address,
+        }
+    }
+
+    fn advertised(&self, socket: SocketAddr) -> String {
+        let host = match &self.advertise {
+            Some(host) => host.clone(),
+            None if socket.ip().is_unspecified() => {
+                rustix::system::uname().nodename().to_string_lossy().into_owned()
+            }
+            None => socket.ip().to_string(),
+        };
+        match host.parse() {
+            Ok(ip) => SocketAddr::new(ip, socket.port()).to_string(),
+            Err(_) => format!("{host}:{}", socket.port()),
+        }
+    }
+}

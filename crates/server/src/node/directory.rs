@@ -1,0 +1,77 @@
+//! A node's data directory: `log/` has all the data, `name` says whose it is, and `pid` who has it.
+//!
+//! A running node holds a lock on `pid`. The lock, not the number, tells whether it runs: the number
+//! may be stale, reused, a zombie's, or put back from an old copy.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::Errno;
+use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
+use shardline_replication::NodeId;
+
+/// A directory that this process alone may use.
+pub struct Directory {
+    path: PathBuf,
+    /// Closing any descriptor of this file would drop the lock, so the node opens it only once.
+    _pid: File,
+}
+
+impl Directory {
+    pub fn claim(path: &Path) -> Result<Directory> {
+        let open = || {
+            fs::create_dir_all(path)?;
+            File::options().write(true).create(true).truncate(false).open(path.join("pid"))
+        };
+        let mut pid = open().with_context(|| format!("could not use {}", path.display()))?;
+        // A node that was just killed takes a moment to let go.
+        let give_up = Instant::now() + Duration::from_secs(5);
+        while let Err(error) = fcntl_lock(&pid, FlockOperation::NonBlockingLockExclusive) {
+            if !matches!(error, Errno::AGAIN | Errno::ACCESS) {
+                return Err(error).with_context(|| format!("could not lock {}", path.display()));
+            } else if Instant::now() > give_up {
+                bail!("another node is running in {}", path.display());
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        pid.set_len(0)?;
+        pid.write_all(format!("{}\n", std::process::id()).as_bytes())
+            .with_context(|| format!("could not write to {}", path.display()))?;
+        Ok(Directory { path: path.to_owned(), _pid: pid })
+    }
+
+    /// The process that runs in a directory, if any does.
+    pub fn holder(path: &Path) -> Option<Pid> {
+        let pid = File::open(path.join("pid")).ok()?;
+        fcntl_getlk(&pid, &Flock::from(FlockType::WriteLock)).ok()??.pid
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.path.join("log")
+    }
+
+    /// Whose data this is. The id beside the name is its checksum, so that a damaged file reads as
+    /// none rather than as another node's.
+    pub fn name(&self) -> Option<String> {
+        let text = fs::read_to_string(self.path.join("name")).ok()?;
+        let (name, id) = text.strip_suffix('\n')?.rsplit_once('\n')?;
+        (NodeId::named(name).to_string() == id).then(|| name.to_owned())
+    }
+
+    pub fn set_name(&self, name: &str) -> Result<()> {
+        match self.name() {
+            Some(old) if old == name => Ok(()),
+            Some(old) => bail!("{} holds the data of node {old}, not {name}", self.path.display()),
+            None => {
+                let mut file = File::create(self.path.join("name"))?;
+                file.write_all(format!("{name}\n{}\n", NodeId::named(name)).as_bytes())?;
+                file.sync_all()?;
+                Ok(File::open(&self.path)?.sync_all()?)
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The log's side of a node: reading it at the start, and the thread that writes it from then on.
+//!
+//! The thread syncs whatever was queued while it synced the last group, so groups grow with the
+//! load and nothing ever waits on a timer.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::task::Waker;
+
+use anyhow::{Context, Result, bail};
+use shardline_replication::{CheckpointMark, Config, LogWrite, WriteNumber};
+use shardline_transaction::{Node, Recovery};
+use shardline_wal::{Error, Log};
+
+/// Rebuilds the node from its log; `start` finishes a recovery.
+///
+/// What lies before damage is not known to be the latest state, so none of it is used. The node
+/// starts empty and takes its data from the other copies, provided that there can be any.
+pub fn recover(
+    directory: &Path,
+    config: &Config,
+    has_nodes_to_join: bool,
+    start: impl Fn(Recovery) -> Node,
+) -> Result<(Node, Log)> {
+    let mut recovery = Recovery::new(config.clone());
+    let mut understood = Ok(());
+    let opened = Log::open(directory, |write| {
+        if understood.is_ok() {
+            understood = recovery.replay(write);
+        }
+    });
+    let damage = match opened {
+        Ok(log) => {
+            // Its checksums hold, so this is no accident of the disk, and it must not be set aside.
+            understood.with_context(|| {
+                format!("{} was written by another version of Shardline", directory.display())
+            })?;
+            return Ok((start(recovery), log));
+        }
+        Err(damage @ Error::Damaged { .. }) => damage,
+        Err(error) => return Err(error.into()),
+    };
+
+    let members = start(recovery).status().members;
+    let has_company =
+        members.iter().any(|m| m.is_present() && m.profile.id() != config.profile.id());
+    if !has_company && !has_nodes_to_join {
+        bail!(
+            "{damage}. This node knows of no other to catch up from, so it has changed nothing. If \
+             it belongs to a cluster, start it with --join; otherwise restore a backup"
+        );
+    }
+    let kept_in = shardline_wal::set_aside(directory)?;
+    tracing::error!(
+        %damage, kept_in = %kept_in.display(),
+        "the log is damaged; starting empty, to catch up from the other copies"
+    );
+    Ok((start(Recovery::new(config.clone())), Log::open(directory, |_| {})?))
+}
+
+/// The node's end of the disk thread. The queue has no limit of its own: a transaction waits for its
+/// write, and checkpoints and copies pace themselves by what has been synced.
+pub struct Disk {
+    queue: mpsc::Sender<Vec<LogWrite>>,
+    progress: Arc<Progress>,
+}
+
+#[derive(Default)]
+pub struct Progress {
+    synced: AtomicU64,
+    pub syncs: AtomicU64,
+    pub sync_micros: AtomicU64,
+    pub bytes_written: AtomicU64,
+    pub log_bytes: AtomicU64,
+}
+
+impl Disk {
+    /// `waker` is woken after each sync.
+    pub fn start(log: Log, waker: Waker) -> Result<Disk> {
+        let (queue, queued) = mpsc::channel();
+        let disk = Disk { queue, progress: Arc::default() };
+        let progress = disk.progress.clone();
+        std::thread::Builder::new().name("disk".into()).spawn(move || {
+            // After a failed sync the kernel may have dropped the pages, so trying again proves nothing.
+            if let Err(error) = write_groups(log, &queued, &progress, &waker) {
+                tracing::error!(%error, "the log cannot be written, so this node stops");
+                std::process::exit(1);
+            }
+        })?;
+        Ok(disk)
+    }
+
+    pub fn write(&self, writes: Vec<LogWrite>) {
+        self.queue.send(writes).expect("the disk thread ends only with the process");
+    }
+
+    pub fn synced(&self) -> WriteNumber {
+        WriteNumber(self.progress.synced.load(Ordering::Acquire))
+    }
+
+    pub fn progress(&self) -> &Progress {
+        &self.progress
+    }
+}
+
+fn write_groups(
+    mut log: Log,
+    queued: &mpsc::Receiver<Vec<LogWrite>>,
+    progress: &Progress,
+    waker: &Waker,
+) -> Result<(), Error> {
+    let mut checkpoint_began = None;
+    progress.log_bytes.store(log.bytes(), Ordering::Relaxed);
+    while let Ok(mut group) = queued.recv() {
+        group.extend(queued.try_iter().flatten());
+        let Some(last) = group.last() else { continue };
+        let batches: Vec<&[u8]> = group.iter().map(|write| &write.bytes[..]).collect();
+        let began = std::time::Instant::now();
+        let position = log.append(&batches)?;
+        progress.synced.store(last.number.0, Ordering::Release);
+        waker.wake_by_ref();
+
+        for mark in group.iter().filter_map(|write| write.mark) {
+            match (mark, checkpoint_began) {
+                (CheckpointMark::Begins, _) => checkpoint_began = Some(position),
+                (CheckpointMark::Ends, Some(began)) => log.trim(began),
+                (CheckpointMark::Ends, None) => panic!("a checkpoint ended that never began"),
+            }
+        }
+        let bytes = batches.iter().map(|batch| batch.len() as u64).sum();
+        progress.syncs.fetch_add(1, Ordering::Relaxed);
+        progress.sync_micros.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);
+        progress.bytes_written.fetch_add(bytes, Ordering::Relaxed);
+        progress.log_bytes.store(log.bytes(), Ordering::Relaxed);
+    }
+    Ok(())
+}

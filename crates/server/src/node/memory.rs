@@ -1,0 +1,76 @@
+//! Tells the node when it is at its memory limit, so that it refuses to grow instead of being killed.
+//!
+//! The limit is on resident memory, since that is what the kernel kills for. But deleted rows leave
+//! holes that the allocator reuses and seldom returns, so a node over its limit may grow again once
+//! its rows have shrunk by a tenth.
+
+use std::cell::Cell;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use shardline_transaction::Node;
+use tracing::{info, warn};
+
+pub struct MemoryWatch {
+    pub limit: u64,
+    statm: Option<File>,
+    /// While resident memory is over the limit: the size of the rows when it got there.
+    rows_at_limit: Cell<Option<u64>>,
+    short: Cell<bool>,
+}
+
+impl MemoryWatch {
+    pub fn new(limit: Option<u64>) -> MemoryWatch {
+        MemoryWatch {
+            limit: limit.or_else(|| Some(available()? / 5 * 4)).unwrap_or(u64::MAX),
+            statm: File::open("/proc/self/statm").ok(),
+            rows_at_limit: Cell::new(None),
+            short: Cell::new(false),
+        }
+    }
+
+    pub fn check(&self, node: &Node) {
+        let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
+        let short = if resident > limit {
+            let rows: u64 = node.status().copies.iter().map(|copy| copy.bytes).sum();
+            let rows_at_limit = self.rows_at_limit.get().unwrap_or(rows);
+            self.rows_at_limit.set(Some(rows_at_limit));
+            rows >= rows_at_limit / 10 * 9
+        } else {
+            self.rows_at_limit.set(None);
+            false
+        };
+        if self.short.replace(short) != short {
+            node.set_memory_short(short);
+            if short {
+                warn!(resident, limit, "at the memory limit; refusing writes that add data");
+            } else {
+                info!(resident, limit, "there is room again; taking writes that add data");
+            }
+        }
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.short.get()
+    }
+
+    pub fn resident(&self) -> Option<u64> {
+        let mut text = [0; 128];
+        let length = self.statm.as_ref()?.read_at(&mut text, 0).ok()?;
+        let pages: u64 = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+        Some(pages * rustix::param::page_size() as u64)
+    }
+}
+
+/// The machine's memory, or less if a control group says so, as in a container or under systemd.
+fn available() -> Option<u64> {
+    let meminfo = fs::read_to_string("/proc/meminfo").ok()?;
+    let kib: u64 = meminfo.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse().ok()?;
+    Some((kib << 10).min(control_group_limit().unwrap_or(u64::MAX)))
+}
+
+fn control_group_limit() -> Option<u64> {
+    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::"))?;
+    fs::read_to_string(format!("/sys/fs/cgroup{group}/memory.max")).ok()?.trim().parse().ok()
+}

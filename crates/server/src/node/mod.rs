@@ -1,0 +1,176 @@
+//! `shardline node`: one process, whose one busy thread owns the rows and all the SQL and peer
+//! sockets. The disk and HTTP have a thread each, and reach that one only through queues.
+//!
+//! There is no orderly shutdown. A node must survive a power cut anyway, so every stop is one, and
+//! recovery is tested each time that it starts.
+
+mod args;
+mod directory;
+mod disk;
+mod driver;
+mod memory;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Result;
+use shardline_postgres::Frontend;
+use shardline_replication::{Config, Incarnation};
+use shardline_transaction::Recovery;
+use tokio::net::TcpListener;
+use tokio::runtime::LocalRuntime;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_local;
+use tracing::{error, info, warn};
+
+pub use args::Args;
+pub use directory::Directory;
+
+use crate::certs::NodeCredentials;
+use crate::peers::Peers;
+use crate::{http, ports};
+use args::LogFormat;
+use disk::Disk;
+use driver::{Clock, Driver};
+use memory::MemoryWatch;
+
+/// SQL is parsed, planned and run by recursion. Only the pages that it reaches take memory.
+const STACK_BYTES: usize = 512 << 20;
+
+pub fn run(args: Args) -> ExitCode {
+    let log = tracing_subscriber::fmt()
+        .with_max_level(args.log_level)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .log_internal_errors(false)
+        .with_target(false);
+    match args.log_format {
+        LogFormat::Text => log.init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+    // A node with one thread fewer must not go on answering as if it were well.
+    std::panic::set_hook(Box::new(|panic| {
+        error!(backtrace = %std::backtrace::Backtrace::force_capture(), "{panic}");
+        std::process::abort();
+    }));
+
+    let thread = std::thread::Builder::new().name("node".into()).stack_size(STACK_BYTES);
+    let ended = thread.spawn(move || LocalRuntime::new()?.block_on(serve(args)));
+    let Err(error) =
+        ended.map_err(Into::into).and_then(|node| node.join().expect("a panic aborts"));
+    error!("{error:#}");
+    ExitCode::FAILURE
+}
+
+/// The parts of a running node. They never leave its thread.
+pub struct Server {
+    pub driver: Rc<Driver>,
+    pub peers: Rc<Peers>,
+    pub frontend: Rc<Frontend>,
+    pub disk: Disk,
+    pub memory: MemoryWatch,
+}
+
+async fn serve(args: Args) -> Result<std::convert::Infallible> {
+    if args.detach {
+        rustix::process::setsid()?;
+    }
+    let sockets = args.sockets()?;
+    let credentials = args.certs.as_deref().map(NodeCredentials::load).transpose()?.map(Arc::new);
+    let directory = Directory::claim(&args.dir)?;
+    let profile = args.profile(args.name.clone().or_else(|| directory.name()), &sockets);
+    directory.set_name(&profile.name)?;
+
+    let mut config = Config::new(profile.clone(), Incarnation(getrandom::u64()?));
+    if let Some(bytes) = args.checkpoint_bytes {
+        config.checkpoint_bytes = bytes.as_u64();
+    }
+    let (began, clock) = (Instant::now(), Clock::start());
+    let start = |recovery: Recovery| recovery.finish(engine(), clock.time(Instant::now()));
+    let has_nodes_to_join = args.join.iter().any(|address| *address != profile.peer_address);
+    let (node, log) = disk::recover(&directory.log(), &config, has_nodes_to_join, start)?;
+    info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "read the log");
+
+    // Only now, because a refused connection tells peers and clients more than a silent one.
+    let peer_listener = TcpListener::from_std(ports::listen(sockets.peer)?)?;
+    let sql_listener = TcpListener::from_std(ports::listen(sockets.sql)?)?;
+    let http_listener = ports::listen(sockets.http)?;
+
+    let options = shardline_postgres::Options {
+        tls: credentials.as_ref().map(|credentials| credentials.public.clone()),
+        insecure: args.insecure,
+        max_connections: args.max_connections,
+    };
+    let driver = Rc::new(Driver::new(node, clock));
+    let server = Rc::new(Server {
+        peers: Peers::start(driver.clone(), peer_listener, credentials.clone()),
+        frontend: Rc::new(Frontend::new(driver.node.client(), options)),
+        disk: Disk::start(log, driver.waker())?,
+        memory: MemoryWatch::new(args.memory_limit.map(|limit| limit.as_u64())),
+        driver,
+    });
+    args.join.into_iter().for_each(|address| server.peers.join(address));
+    spawn_local(accept_clients(sql_listener, server.frontend.clone()));
+    http::start(http_listener, Handle::start(server.clone()), credentials)?;
+
+    info!(
+        name = profile.name, machine = profile.machine, sql = profile.sql_address,
+        peer = profile.peer_address, http = profile.http_address,
+        incarnation = %config.incarnation, version = env!("CARGO_PKG_VERSION"),
+        "listening"
+    );
+    if args.insecure {
+        warn!("--insecure: whoever can connect to this node has full control of the cluster");
+    }
+    if server.driver.node.greeting().cluster.is_none() {
+        info!("in no cluster yet; waiting to join one, or for `shardline cluster init`");
+    }
+    // As a task, so that it queues behind the input and does not run ahead of it.
+    let turns = async move { server.driver.run(&server.peers, &server.disk, &server.memory).await };
+    Ok(spawn_local(turns).await?)
+}
+
+fn engine() -> Rc<dyn shardline_transaction::Engine> {
+    todo!()
+}
+
+async fn accept_clients(listener: TcpListener, frontend: Rc<Frontend>) {
+    loop {
+        let (stream, _) = ports::accept(&listener).await;
+        spawn_local(shardline_postgres::serve(stream, frontend.clone()));
+    }
+}
+
+type Errand = Box<dyn FnOnce(&Server) + Send>;
+
+/// How other threads reach the node's.
+#[derive(Clone)]
+pub struct Handle(mpsc::Sender<Errand>);
+
+impl Handle {
+    fn start(server: Rc<Server>) -> Handle {
+        let (sender, mut errands) = mpsc::channel::<Errand>(64);
+        spawn_local(async move {
+            while let Some(errand) = errands.recv().await {
+                errand(&server);
+                server.driver.ring();
+                tokio::task::yield_now().await;
+            }
+        });
+        Handle(sender)
+    }
+
+    /// Runs `question` on the node's thread, where payments wait for it: it should only copy.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&Server) -> T + Send + 'static,
+    ) -> T {
+        let (reply, answer) = oneshot::channel();
+        let errand = Box::new(move |server: &Server| drop(reply.send(question(server))));
+        self.0.send(errand).await.expect("the node's thread ends only with the process");
+        answer.await.expect("every errand is run")
+    }
+}

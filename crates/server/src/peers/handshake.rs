@@ -1,0 +1,121 @@
+//! Opening a connection, up to the point where it is known who is at the other end.
+//!
+//! The end that accepts greets first, and the end that dialled answers only if it still wants the
+//! connection. So attempts that were given up, such as those that pile up before a paused process,
+//! never pass for a peer that came and went.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::ServerName;
+use shardline_replication::Greeting;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::frame::{self, Kind};
+use crate::certs::{NodeCredentials, PEER_NAME};
+
+/// TCP repeats a lost SYN after one second, then two, then four. A fresh attempt this often finds a
+/// healed network sooner, and the earlier ones go on in case it is only slow.
+const ATTEMPT_EVERY: Duration = Duration::from_millis(400);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
+
+/// With credentials, each end proves to the other that it is one of the cluster's nodes.
+pub type Tls = Option<Arc<NodeCredentials>>;
+
+/// A connection whose other end has greeted.
+pub struct Opened {
+    pub stream: Box<dyn Stream>,
+    pub greeting: Greeting,
+    /// Whether this end dialled, in which case it has yet to greet.
+    pub dialled: bool,
+}
+
+/// The first bytes that each end sends.
+pub fn hello(greeting: &Greeting) -> Vec<u8> {
+    let mut hello = frame::preamble();
+    frame::append(&mut hello, Kind::Greeting, &frame::encode_greeting(greeting));
+    hello
+}
+
+/// Fails with `TimedOut` if nothing answered, and otherwise as the first attempt to end did.
+pub async fn dial(address: &str, tls: &Tls) -> io::Result<Opened> {
+    let mut attempts = JoinSet::new();
+    let first_to_end = async {
+        loop {
+            attempts.spawn_local(attempt(address.to_owned(), tls.clone()));
+            tokio::select! {
+                Some(ended) = attempts.join_next() => return ended?,
+                () = sleep(ATTEMPT_EVERY) => {}
+            }
+        }
+    };
+    timeout(DIAL_TIMEOUT, first_to_end).await.map_err(|_| {
+        io::Error::new(io::ErrorKind::TimedOut, "it does not answer, or only it has --certs")
+    })?
+}
+
+async fn attempt(address: String, tls: Tls) -> io::Result<Opened> {
+    let mut connected = Err(io::Error::other("the name has no address"));
+    for address in tokio::net::lookup_host(address).await? {
+        connected = connect(address).await;
+        if connected.is_ok() {
+            break;
+        }
+    }
+    let mut stream: Box<dyn Stream> = match tls {
+        None => Box::new(connected?),
+        Some(tls) => {
+            let name = ServerName::try_from(PEER_NAME).expect("a valid name");
+            Box::new(TlsConnector::from(tls.peer_client.clone()).connect(name, connected?).await?)
+        }
+    };
+    let greeting = read_hello(&mut stream).await?;
+    Ok(Opened { stream, greeting, dialled: true })
+}
+
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    // The port that the kernel picks may be one that a node on this machine will want to listen on.
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    socket.connect(address).await
+}
+
+pub async fn answer(socket: TcpStream, tls: &Tls, own: Greeting) -> io::Result<Opened> {
+    let exchange = async {
+        socket.set_nodelay(true)?;
+        let mut stream: Box<dyn Stream> = match tls {
+            None => Box::new(socket),
+            Some(tls) => Box::new(TlsAcceptor::from(tls.peer_server.clone()).accept(socket).await?),
+        };
+        stream.write_all(&hello(&own)).await?;
+        stream.flush().await?;
+        let greeting = read_hello(&mut stream).await?;
+        Ok(Opened { stream, greeting, dialled: false })
+    };
+    timeout(ANSWER_TIMEOUT, exchange).await?
+}
+
+async fn read_hello(stream: &mut Box<dyn Stream>) -> io::Result<Greeting> {
+    let mut preamble = [0; frame::PREAMBLE_BYTES];
+    stream.read_exact(&mut preamble).await?;
+    frame::check_preamble(preamble)?;
+    let mut header = [0; frame::HEADER_BYTES];
+    stream.read_exact(&mut header).await?;
+    let (Kind::Greeting, length) = frame::parse_header(header)? else {
+        return Err(frame::invalid("it did not greet"));
+    };
+    let mut body = vec![0; length];
+    stream.read_exact(&mut body).await?;
+    frame::decode_greeting(&body)
+}

@@ -1,0 +1,64 @@
+//! Finding the cluster through the addresses that a node was given.
+//!
+//! Greeting is all that joining takes: a member that is greeted by a stranger admits it. A node that
+//! already belongs greets too, in case it has moved or the peers that it remembers are gone.
+
+use std::io;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use tracing::warn;
+
+use super::frame::{self, Kind};
+use super::{Peers, handshake};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const GREET_EVERY: Duration = Duration::from_millis(500);
+/// How long a member goes on trying an address, which may be that of a node long gone.
+const MEMBER_PATIENCE: Duration = Duration::from_secs(60);
+
+impl Peers {
+    pub fn join(self: &Rc<Self>, address: String) {
+        let (peers, began) = (self.clone(), Instant::now());
+        spawn_local(async move {
+            let (mut pause, mut reported) = (FIRST_PAUSE, None);
+            while let Err(error) = peers.greet_until_member(&address).await {
+                if peers.is_member() && began.elapsed() > MEMBER_PATIENCE {
+                    return;
+                }
+                if reported.replace(error.kind()) != Some(error.kind()) {
+                    warn!(address, %error, "could not greet a node to join; trying again");
+                }
+                sleep(pause).await;
+                pause = GREET_EVERY.min(2 * pause);
+            }
+        });
+    }
+
+    fn is_member(&self) -> bool {
+        self.endpoint.greeting().cluster.is_some()
+    }
+
+    async fn greet_until_member(self: &Rc<Self>, address: &str) -> io::Result<()> {
+        let opened = handshake::dial(address, &self.tls).await?;
+        let peer = opened.greeting.peer();
+        // All nodes may be given the same list.
+        if peer == self.endpoint.greeting().peer() {
+            return Ok(());
+        }
+        if self.working_link(peer.node).is_none_or(|link| link.peer != peer) {
+            self.adopt(opened)?;
+        }
+        loop {
+            sleep(GREET_EVERY).await;
+            if self.is_member() {
+                return Ok(());
+            }
+            let link = self.working_link(peer.node).ok_or(io::ErrorKind::ConnectionAborted)?;
+            let greeting = frame::encode_greeting(&self.endpoint.greeting());
+            link.send(Instant::now(), Kind::Greeting, &greeting);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Peers over real sockets, with a recorder in place of each node.
+
+use std::sync::Arc;
+
+use shardline_replication::{Incarnation, Profile};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::runtime::LocalRuntime;
+
+use super::*;
+use crate::certs::{self, NodeCredentials};
+
+#[derive(Default)]
+struct Recorder {
+    name: &'static str,
+    other_address: RefCell<String>,
+    received: RefCell<Vec<Vec<u8>>>,
+    broken: Cell<u32>,
+}
+
+impl Endpoint for Recorder {
+    fn greeting(&self) -> Greeting {
+        let profile = Profile { name: self.name.into(), ..Profile::default() };
+        Greeting { profile, incarnation: Incarnation(1), cluster: None }
+    }
+    fn greet(&self, _: Greeting) -> Result<(), Refusal> {
+        Ok(())
+    }
+    fn address_of(&self, _: NodeId) -> Option<String> {
+        Some(self.other_address.borrow().clone())
+    }
+    fn receive(&self, _: Instant, _: Peer, packet: &[u8]) -> Result<(), Malformed> {
+        self.received.borrow_mut().push(packet.to_vec());
+        Ok(())
+    }
+    fn link_broken(&self, _: NodeId) {
+        self.broken.update(|count| count + 1);
+    }
+}
+
+struct End {
+    node: Rc<Recorder>,
+    peers: Rc<Peers>,
+    address: String,
+}
+
+async fn listener() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+impl End {
+    async fn new(name: &'static str, tls: Tls) -> End {
+        let (listener, address) = listener().await;
+        let node = Rc::new(Recorder { name, ..Recorder::default() });
+        End { peers: Peers::start(node.clone(), listener, tls), node, address }
+    }
+
+    async fn pair(tls_a: Tls, tls_b: Tls) -> (End, End) {
+        let (a, b) = (End::new("a", tls_a).await, End::new("b", tls_b).await);
+        a.node.other_address.replace(b.address.clone());
+        b.node.other_address.replace(a.address.clone());
+        (a, b)
+    }
+
+    fn send(&self, to: &str, bytes: &[u8]) {
+        self.peers.send(Instant::now(), Packet { to: NodeId::named(to), bytes: bytes.to_vec() });
+    }
+
+    fn has(&self, packet: &[u8]) -> bool {
+        self.node.received.borrow().iter().any(|received| received == packet)
+    }
+}
+
+fn run(test: impl Future<Output = ()>) {
+    let test = async { tokio::time::timeout(Duration::from_secs(60), test).await };
+    LocalRuntime::new().unwrap().block_on(test).expect("the test never finished");
+}
+
+async fn until(mut condition: impl FnMut() -> bool) {
+    while !condition() {
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+fn credentials() -> Tls {
+    let dir = tempfile::tempdir().unwrap();
+    certs::make(dir.path(), Vec::new()).unwrap();
+    Some(Arc::new(NodeCredentials::load(dir.path()).unwrap()))
+}
+
+#[test]
+fn nodes_that_dial_each_other_at_once_lose_nothing_and_share_one_link() {
+    for tls in [None, credentials()] {
+        run(async {
+            let (a, b) = End::pair(tls.clone(), tls).await;
+            let long = vec![7; 20 << 20];
+            for packet in [&b"first"[..], &long, b"last"] {
+                a.send("b", packet);
+                b.send("a", packet);
+            }
+            until(|| [&a, &b].iter().all(|end| end.node.received.borrow().len() == 3)).await;
+            assert!(a.has(&long) && b.has(&long));
+            let dialled =
+                |end: &End, to| end.peers.working_link(NodeId::named(to)).map(|l| l.dialled);
+            until(|| {
+                a.send("b", b"again");
+                b.send("a", b"again");
+                matches!((dialled(&a, "b"), dialled(&b, "a")), (Some(a), Some(b)) if a != b)
+            })
+            .await;
+            assert_eq!((a.node.broken.get(), b.node.broken.get()), (0, 0));
+        });
+    }
+}
+
+#[test]
+fn a_refused_connection_is_reported() {
+    run(async {
+        let a = End::new("a", None).await;
+        a.node.other_address.replace("127.0.0.1:1".into());
+        a.send("b", b"anyone?");
+        until(|| a.node.broken.get() > 0).await;
+    });
+}
+
+#[test]
+fn a_node_certified_by_another_authority_is_kept_out() {
+    run(async {
+        let (a, b) = End::pair(credentials(), credentials()).await;
+        a.send("b", b"let me in");
+        until(|| a.node.broken.get() > 0).await;
+        assert!(b.node.received.borrow().is_empty());
+    });
+}
+
+#[test]
+fn a_silenced_link_is_replaced_without_being_reported() {
+    run(async {
+        let (a, b) = End::pair(None, None).await;
+        let (proxy, proxy_address) = listener().await;
+        a.node.other_address.replace(proxy_address);
+        a.send("b", b"before");
+        let (mut near, _) = proxy.accept().await.unwrap();
+        let mut far = TcpStream::connect(&b.address).await.unwrap();
+        tokio::select! {
+            _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the link ended"),
+            () = until(|| b.has(b"before")) => {}
+        }
+        // The old connection stays open, and never again carries a byte.
+        a.node.other_address.replace(b.address.clone());
+        until(|| {
+            a.send("b", b"after");
+            a.peers.tend(Instant::now());
+            b.has(b"after")
+        })
+        .await;
+        assert_eq!((a.node.broken.get(), b.node.broken.get()), (0, 0));
+    });
+}
+
+#[test]
+fn bad_bytes_close_only_their_own_connection() {
+    run(async {
+        let (a, b) = End::pair(None, None).await;
+        let hello = handshake::hello(&Recorder { name: "c", ..Recorder::default() }.greeting());
+        for valid in 0..=hello.len() {
+            let mut stream = TcpStream::connect(&b.address).await.unwrap();
+            stream.write_all(&[&hello[..valid], &[0xff; 5000]].concat()).await.unwrap();
+            // It ends with a close or a reset.
+            let _ = stream.read_to_end(&mut Vec::new()).await;
+        }
+        a.send("b", b"still there?");
+        until(|| b.has(b"still there?")).await;
+    });
+}

@@ -1,0 +1,55 @@
+//! Where a node listens, and how.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpStream;
+
+pub const DEFAULT_SQL: u16 = 5433;
+/// A node's other two ports lie this far above its SQL port, unless it is told otherwise.
+pub const PEER_OFFSET: u16 = 2000;
+pub const HTTP_OFFSET: u16 = 4000;
+pub const HIGHEST_SQL: u16 = u16::MAX - HTTP_OFFSET;
+
+/// A whole cluster may dial one node at once. The kernel lowers this to its own limit.
+const BACKLOG: i32 = 8192;
+
+/// Listens without blocking. A process that was just killed keeps its ports for a moment, so a
+/// port in use is tried again before it counts as taken.
+pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let give_up = Instant::now() + Duration::from_secs(5);
+    let listener = loop {
+        match TcpListener::bind(address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < give_up => {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            bound => break bound.with_context(|| format!("could not listen on {address}"))?,
+        }
+    };
+    rustix::net::listen(&listener, BACKLOG)?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+/// The next connection. Failures pass: the usual one is a shortage of file descriptors.
+pub async fn accept(listener: &tokio::net::TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => {
+                tracing::warn!(%error, "could not accept a connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// The usual soft limit of 1,024 descriptors is less than one socket for each node of a big cluster.
+pub fn raise_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    // If the system refuses, `accept` reports the shortage when it comes.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

@@ -1,0 +1,182 @@
+//! Real clusters for tests: processes of the built binary, on free ports, in a directory that goes
+//! when the test does. Everything is done through the operator's own commands.
+
+// Each test file is a crate of its own, and uses only some of this.
+#![allow(dead_code)]
+
+mod payments;
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+#[allow(unused_imports)]
+pub use payments::{Payments, Record};
+
+/// A cluster may grow to this many nodes.
+const MAX_NODES: u16 = 20;
+
+pub fn shardline() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_shardline"))
+}
+
+/// Runs a command that must succeed, and returns what it printed.
+#[track_caller]
+pub fn succeed(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().expect("could not run the command");
+    let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
+    assert!(status.success(), "{command:?} ended with {status}\n{stdout}{stderr}");
+    stdout.into_owned()
+}
+
+/// Runs a command that must fail, and returns why it did.
+#[track_caller]
+pub fn fail(command: &mut Command) -> String {
+    let output = command.output().expect("could not run the command");
+    assert!(!output.status.success(), "{command:?} succeeded");
+    String::from_utf8_lossy(&output.stderr).into_owned()
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < Duration::from_secs(120), "waited in vain until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// The ports of one cluster. They lie below those that the kernel hands out, and other tests are
+/// kept off them, even while nodes are down, by a listener on the port after the last.
+pub struct Ports {
+    pub base: u16,
+    _claim: TcpListener,
+}
+
+impl Ports {
+    pub fn free() -> Ports {
+        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        let claim = |base: u16| {
+            let claim = bind(base + MAX_NODES)?;
+            let mut ports = (base..base + MAX_NODES).flat_map(|p| [p, p + 2000, p + 4000]);
+            ports.all(|port| bind(port).is_some()).then_some(Ports { base, _claim: claim })
+        };
+        let mut bases = (26_000..28_000 - MAX_NODES).step_by(usize::from(MAX_NODES) + 1);
+        bases.find_map(claim).expect("no ports are free")
+    }
+}
+
+pub struct Cluster {
+    dir: TempDir,
+    ports: Ports,
+}
+
+impl Cluster {
+    pub fn start(nodes: u16) -> Cluster {
+        Cluster::start_with(nodes, &[])
+    }
+
+    /// `flags` are those of `cluster start`; the nodes' own go after a `--`.
+    pub fn start_with(nodes: u16, flags: &[&str]) -> Cluster {
+        let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let cluster = Cluster { dir, ports: Ports::free() };
+        let (nodes, port) = (nodes.to_string(), cluster.ports.base.to_string());
+        cluster.run(&[&["start", "--nodes", &nodes, "--base-port", &port], flags].concat());
+        cluster
+    }
+
+    /// `shardline cluster VERB --dir DIR FLAGS...`, given the verb and the flags.
+    pub fn command(&self, words: &[&str]) -> Command {
+        let mut command = shardline();
+        command.args(["cluster", words[0], "--dir"]).arg(self.dir());
+        if !words.contains(&"--timeout") {
+            command.args(["--timeout", "120"]);
+        }
+        command.args(&words[1..]);
+        command
+    }
+
+    #[track_caller]
+    pub fn run(&self, words: &[&str]) -> String {
+        succeed(&mut self.command(words))
+    }
+
+    #[track_caller]
+    pub fn wait(&self) {
+        self.run(&["wait"]);
+    }
+
+    #[track_caller]
+    pub fn restart(&self, node: u16) {
+        self.run(&["restart", "--node", &node.to_string()]);
+    }
+
+    /// Like `kill -9`.
+    pub fn kill(&self, node: u16) {
+        self.signal(node, Signal::KILL);
+        let port = ("127.0.0.1", self.http_port(node));
+        eventually("the node is gone", || std::net::TcpStream::connect(port).is_err());
+    }
+
+    pub fn signal(&self, node: u16, signal: Signal) {
+        let pid = fs::read_to_string(self.node_dir(node).join("pid")).unwrap();
+        kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), signal).unwrap();
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn node_dir(&self, node: u16) -> PathBuf {
+        self.dir().join(format!("node-{node}"))
+    }
+
+    /// All that a node has written to standard error.
+    pub fn messages(&self, node: u16) -> String {
+        fs::read_to_string(self.dir().join(format!("logs/node-{node}.log"))).unwrap_or_default()
+    }
+
+    pub fn sql_port(&self, node: u16) -> u16 {
+        self.ports.base + node
+    }
+
+    pub fn http_port(&self, node: u16) -> u16 {
+        self.sql_port(node) + 4000
+    }
+
+    pub fn sql_address(&self, node: u16) -> String {
+        format!("127.0.0.1:{}", self.sql_port(node))
+    }
+
+    #[track_caller]
+    pub fn connect(&self, node: u16) -> postgres::Client {
+        connect(self.sql_port(node))
+    }
+}
+
+#[track_caller]
+pub fn connect(port: u16) -> postgres::Client {
+    let config = format!("host=127.0.0.1 port={port} user=shardline dbname=shardline");
+    postgres::Client::connect(&config, postgres::NoTls).expect("could not connect")
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for node in 0..MAX_NODES {
+                let messages = self.messages(node);
+                let lines: Vec<_> = messages.lines().collect();
+                for line in &lines[lines.len().saturating_sub(40)..] {
+                    eprintln!("node-{node}: {line}");
+                }
+            }
+        }
+        let stopped = self.command(&["stop"]).output();
+        assert!(std::thread::panicking() || stopped.unwrap().status.success());
+    }
+}

@@ -1,0 +1,60 @@
+//! Growing, shrinking and restarting a cluster while it takes payments, none of which may fail.
+
+mod harness;
+
+use harness::{Cluster, Payments, fail};
+
+/// How many partitions each running node is the primary of.
+fn primaries(cluster: &Cluster) -> Vec<usize> {
+    let report = cluster.run(&["status", "--json"]);
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    let count = |node: &serde_json::Value| {
+        node["copies"].as_array().unwrap().iter().filter(|copy| copy["state"] == "primary").count()
+    };
+    report["answers"].as_array().unwrap().iter().map(count).collect()
+}
+
+#[test]
+fn a_cluster_grows_from_one_node_and_shrinks_again() {
+    let cluster = Cluster::start_with(1, &["--partitions", "32"]);
+    assert!(fail(&mut cluster.command(&["remove", "--node", "0"])).contains("without a node"));
+    Payments::create_tables(&cluster);
+
+    let payments = Payments::start(&cluster, &[0]);
+    cluster.run(&["add"]);
+    cluster.run(&["add", "--count", "2"]);
+    cluster.wait();
+    payments.finish().check_none_failed(&cluster, 3);
+    let shares = primaries(&cluster);
+    assert!(shares.len() == 4 && !shares.contains(&0), "{shares:?}");
+
+    let payments = Payments::start(&cluster, &[1, 3]);
+    cluster.run(&["remove", "--node", "0"]);
+    cluster.run(&["remove", "--node", "2"]);
+    cluster.run(&["remove", "--node", "2"]);
+    cluster.wait();
+    let record = payments.finish();
+    record.check_none_failed(&cluster, 1);
+
+    cluster.run(&["stop"]);
+    cluster.run(&["start"]);
+    assert_eq!(primaries(&cluster).len(), 2);
+    record.check(&cluster, 3);
+}
+
+#[test]
+fn a_rolling_restart_fails_no_payment_on_the_other_nodes() {
+    let cluster = Cluster::start_with(4, &["--partitions", "32"]);
+    Payments::create_tables(&cluster);
+    for node in 0..4 {
+        let others: Vec<u16> = (0..4).filter(|&other| other != node).collect();
+        let payments = Payments::start(&cluster, &others);
+        cluster.run(&["drain", "--node", &node.to_string()]);
+        assert_eq!(primaries(&cluster)[usize::from(node)], 0);
+        cluster.kill(node);
+        payments.await_more();
+        cluster.restart(node);
+        cluster.wait();
+        payments.finish().check_none_failed(&cluster, node);
+    }
+}

@@ -1,0 +1,125 @@
+//! Nodes that are killed, and that come back with their disks intact, damaged or empty.
+
+mod harness;
+
+use std::fs;
+
+use harness::{Cluster, Payments, Record, fail};
+use rustix::process::Signal;
+
+/// A cluster with some payments made, and none in flight.
+fn cluster_with_payments(nodes: u16) -> (Cluster, Record) {
+    let cluster = Cluster::start(nodes);
+    Payments::create_tables(&cluster);
+    let record = Payments::start(&cluster, &[0]).finish();
+    (cluster, record)
+}
+
+/// Flips bytes near the start of each of the log's segments, well before its last write.
+fn damage_log(cluster: &Cluster, node: u16) {
+    for file in fs::read_dir(cluster.node_dir(node).join("log")).unwrap() {
+        let path = file.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(middle) = bytes.get_mut(16 << 10..32 << 10) {
+            middle.iter_mut().for_each(|byte| *byte ^= 0x55);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+#[test]
+fn killing_every_node_under_load_loses_no_acknowledged_payment() {
+    for nodes in [1, 4] {
+        // Checkpoints are frequent, so that the log is trimmed and some kills land inside one.
+        let cluster = Cluster::start_with(nodes, &["--", "--checkpoint-bytes", "32KiB"]);
+        Payments::create_tables(&cluster);
+        let all: Vec<u16> = (0..nodes).collect();
+        for _ in 0..3 {
+            let payments = Payments::start(&cluster, &all);
+            payments.await_more();
+            all.iter().for_each(|&node| cluster.signal(node, Signal::KILL));
+            let record = payments.finish();
+            cluster.run(&["start"]);
+            record.check(&cluster, 0);
+        }
+        cluster.wait();
+    }
+}
+
+#[test]
+fn clients_of_other_nodes_see_no_error_when_one_is_killed_or_paused() {
+    let (cluster, _) = cluster_with_payments(4);
+    let payments = Payments::start(&cluster, &[1, 2]);
+    cluster.kill(0);
+    payments.await_more();
+    cluster.restart(0);
+    cluster.wait();
+
+    cluster.signal(3, Signal::STOP);
+    payments.await_more();
+    cluster.signal(3, Signal::CONT);
+    cluster.wait();
+    payments.finish().check_none_failed(&cluster, 3);
+}
+
+#[test]
+fn a_cluster_starts_again_with_one_disk_emptied() {
+    let (cluster, record) = cluster_with_payments(3);
+    cluster.run(&["stop"]);
+    fs::remove_dir_all(cluster.node_dir(0)).unwrap();
+    cluster.run(&["start"]);
+    record.check(&cluster, 0);
+    cluster.wait();
+}
+
+#[test]
+fn a_node_with_a_damaged_log_catches_up() {
+    let (cluster, record) = cluster_with_payments(3);
+    cluster.kill(1);
+    damage_log(&cluster, 1);
+    cluster.restart(1);
+    cluster.wait();
+    assert!(cluster.messages(1).contains("the log is damaged"));
+    record.check(&cluster, 1);
+}
+
+#[test]
+fn a_lone_node_with_a_damaged_log_refuses_to_start() {
+    let (cluster, _) = cluster_with_payments(1);
+    cluster.run(&["stop"]);
+    damage_log(&cluster, 0);
+    for _ in 0..2 {
+        assert!(fail(&mut cluster.command(&["start"])).contains("no other to catch up from"));
+    }
+}
+
+#[test]
+fn a_cluster_that_has_lost_all_its_data_is_not_founded_anew() {
+    let (cluster, _) = cluster_with_payments(1);
+    cluster.run(&["stop"]);
+    fs::remove_dir_all(cluster.node_dir(0)).unwrap();
+    assert!(fail(&mut cluster.command(&["start", "--timeout", "5"])).contains("in no cluster"));
+}
+
+#[test]
+fn a_node_that_never_returns_after_a_power_cut_can_be_forgotten() {
+    let (cluster, record) = cluster_with_payments(4);
+    cluster.wait();
+    cluster.run(&["stop"]);
+    (1..4).for_each(|node| cluster.restart(node));
+    fail(&mut cluster.command(&["wait", "--timeout", "1"]));
+    assert!(fail(&mut cluster.command(&["forget", "--node", "1"])).contains("is running"));
+
+    assert!(cluster.run(&["forget", "--node", "0"]).contains("The risk"));
+    cluster.wait();
+    record.check(&cluster, 1);
+}
+
+#[test]
+fn a_stale_pid_file_neither_blocks_a_start_nor_gets_a_stranger_killed() {
+    let cluster = Cluster::start(1);
+    cluster.kill(0);
+    fs::write(cluster.node_dir(0).join("pid"), std::process::id().to_string()).unwrap();
+    assert!(cluster.run(&["stop"]).contains("0 nodes"));
+    cluster.run(&["start"]);
+}

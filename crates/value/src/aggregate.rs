@@ -179,7 +179,7 @@ impl Accumulator {
 
         use Operation::{Average, Join, Spread, Sum};
         let exact = |sum: Numeric| Ok(State::ExactMoments { squares: sum.multiply(&sum)?, sum });
-        let float = |sum: f64| State::FloatMoments { sum, squares: sum * 0.0 };
+        let float = |sum: f64| State::FloatMoments { sum, squares: sum.abs() * 0.0 };
         Ok(match (self.aggregate.operation, arguments) {
             (Sum | Average, &[Value::Int(int)]) => State::Whole(int.into()),
             (Average, &[Value::Real(real)]) => State::Running(Value::Float(real.into())),
@@ -235,7 +235,9 @@ impl Accumulator {
             (State::Running(Value::Numeric(sum)), _) if average => {
                 sum.divide(&count.into())?.into()
             }
-            (State::Running(Value::Float(sum)), _) if average => (sum / count as f64).into(),
+            (State::Running(Value::Float(sum)), _) if average => {
+                ((sum + 0.0) / count as f64).into()
+            }
             (State::Running(Value::Interval(sum)), _) if average => {
                 sum.divided(count as f64)?.into()
             }

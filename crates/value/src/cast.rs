@@ -96,9 +96,15 @@ impl Cast {
                 Value::Int(text.bytes().next().map_or(0, |byte| (byte as i8).into()))
             }
             // Only an interval's modifier affects how it is read: `interval '1' day`.
-            (Value::Text(text), Kind::Interval) => Value::from_text(&text, to, context)?,
-            (Value::Text(text), _) => Value::from_text(&text, to.base(), context)?,
-            (Value::Char(text), _) => Value::from_text(unpadded(&text), to.base(), context)?,
+            (Value::Text(text), Kind::Interval) if from == Type::UNKNOWN => {
+                Value::from_text(&text, to, context)?
+            }
+            (Value::Char(text), _) if to.is_string() => {
+                Value::from_text(unpadded(&text), to.base(), context)?
+            }
+            (Value::Text(text) | Value::Char(text), _) => {
+                Value::from_text(&text, to.base(), context)?
+            }
             (Value::Bool(bool), Kind::Int4) => Value::Int(bool.into()),
             (Value::Bool(bool), Kind::Text | Kind::Varchar | Kind::Bpchar) => {
                 Value::from_text(if bool { "true" } else { "false" }, to.base(), context)?

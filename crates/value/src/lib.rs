@@ -31,7 +31,10 @@ pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
 pub use cast::{Cast, Coercion};
 pub use context::Context;
 pub use error::{ErrorFields, Result, SqlError};
-pub use function::{Function, Volatility, is_function, resolve_function, resolve_operator};
+pub use function::{
+    Function, Volatility, is_function, quote_identifier, quote_literal, resolve_function,
+    resolve_operator,
+};
 pub use numeric::Numeric;
 pub use overload::{NoOverload, Resolved, choose_overload, common_type};
 pub use sql_state::SqlState;

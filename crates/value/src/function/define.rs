@@ -31,7 +31,7 @@ macro_rules! functions {
             #[allow(unused_variables)]
             let ($arguments, $context) = (values, context);
             let _rest = &mut values.iter();
-            $(let $parameter = (_rest.next().and_then(<$sql>::unwrap))
+            $(let $parameter = (_rest.next().and_then(<$sql>::view))
                 .ok_or_else($crate::SqlError::mistyped)?;)*
             Ok($crate::Value::from($body))
         };
@@ -47,7 +47,17 @@ pub(super) trait SqlType {
     const PARAMETER: Parameter;
     type Rust<'a>;
 
-    fn unwrap(value: &Value) -> Option<Self::Rust<'_>>;
+    fn view(value: &Value) -> Option<Self::Rust<'_>>;
+}
+
+/// A parameter of a lenient function that may be NULL.
+impl<T: SqlType> SqlType for Option<T> {
+    const PARAMETER: Parameter = T::PARAMETER;
+    type Rust<'a> = Option<T::Rust<'a>>;
+
+    fn view(value: &Value) -> Option<Self::Rust<'_>> {
+        if value.is_null() { Some(None) } else { T::view(value).map(Some) }
+    }
 }
 
 /// The types, under their SQL names so that definitions read like PostgreSQL's.
@@ -66,7 +76,7 @@ pub(super) mod sql {
                 type Rust<'a> = $rust;
 
                 #[inline]
-                fn unwrap(value: &Value) -> Option<Self::Rust<'_>> {
+                fn view(value: &Value) -> Option<Self::Rust<'_>> {
                     #[allow(unreachable_patterns)]
                     match value {
                         $pattern => Some($unwrapped),
@@ -88,6 +98,11 @@ pub(super) mod sql {
         text = Of(Type::TEXT), Value::Text(x) => x, &'a str;
         name = Of(Type::NAME), Value::Text(x) => x, &'a str;
         bpchar = Of(Type::BPCHAR), Value::Char(x) => x, &'a str;
+        bytea = Of(Type::BYTEA), Value::Bytes(x) => x, &'a [u8];
+        uuid = Of(Type::UUID), Value::Uuid(x) => *x, [u8; 16];
+        text_array = Of(Type::TEXT.array()), Value::Array(x) => x, &'a [Value];
+        anyarray = Parameter::Array, Value::Array(x) => x, &'a [Value];
+        anyelement = Parameter::Element, x => x, &'a Value;
         date = Of(Type::DATE), Value::Date(x) => *x, i32;
         timestamp = Of(Type::TIMESTAMP), Value::Timestamp(x) => *x, i64;
         timestamptz = Of(Type::TIMESTAMPTZ), Value::TimestampTz(x) => *x, i64;

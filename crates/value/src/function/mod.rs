@@ -6,10 +6,16 @@
 #[macro_use]
 mod define;
 
+mod array;
+mod bytes;
 mod comparison;
 mod datetime;
+mod datetime_template;
+mod like;
 mod number;
-mod pattern;
+mod number_template;
+mod quoting;
+mod regex;
 mod string;
 
 use std::collections::HashMap;
@@ -19,6 +25,7 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use self::define::{Definition, Table};
+pub use self::quoting::{quote_identifier, quote_literal};
 use crate::overload::{Parameter, choose, shared_element};
 use crate::{Context, NoOverload, Resolved, Result, Type, Value};
 
@@ -63,10 +70,16 @@ impl Function {
 
 static TABLE: LazyLock<Table> = LazyLock::new(|| {
     let mut table = Table::default();
+    array::define(&mut table);
+    bytes::define(&mut table);
     comparison::define(&mut table);
     datetime::define(&mut table);
+    datetime_template::define(&mut table);
+    like::define(&mut table);
     number::define(&mut table);
-    pattern::define(&mut table);
+    number_template::define(&mut table);
+    quoting::define(&mut table);
+    regex::define(&mut table);
     string::define(&mut table);
     table
 });

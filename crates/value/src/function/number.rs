@@ -141,7 +141,7 @@ fn define_floats(table: &mut Table) {
         };
         "pi"() -> float8 = PI;
         "degrees"(x: float8) -> float8 = check_float(x / (PI / 180.0), x.is_infinite(), true)?;
-        "radians"(x: float8) -> float8 = x * (PI / 180.0);
+        "radians"(x: float8) -> float8 = check_float(x * (PI / 180.0), true, x == 0.0)?;
         "sin"(x: float8) -> float8 = trigonometric(x, f64::sin)?;
         "cos"(x: float8) -> float8 = trigonometric(x, f64::cos)?;
         "tan"(x: float8) -> float8 = trigonometric(x, f64::tan)?;

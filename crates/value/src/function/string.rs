@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 
 use super::define::Table;
+use crate::cast::narrow;
 use crate::value::unpadded;
-use crate::{Context, Result, SqlError, SqlState, Text, Value};
+use crate::{Context, Result, SqlError, SqlState, Text, Type, Value};
 
 /// No function builds a longer string, so that one call cannot use up a node's memory.
 const MAX_LENGTH: usize = 256 << 20;
@@ -16,6 +17,8 @@ pub(super) fn define(table: &mut Table) {
         stable "||"(a: text, b: anynonarray) -> text = concatenate(a, &cast_to_text(b, context))?;
         stable "||"(a: anynonarray, b: text) -> text = concatenate(&cast_to_text(a, context), b)?;
         stable lenient variadic "concat"(_: any) -> text = join(values, "", context)?;
+        stable lenient variadic "concat_ws"(separator: Option<text>, _: any) -> text =
+            separator.map(|separator| join(&values[1..], separator, context)).transpose()?;
 
         "length" | "char_length" | "character_length"(s: text) -> int4 = length(s);
         "length" | "char_length" | "character_length"(s: bpchar) -> int4 = length(unpadded(s));
@@ -130,6 +133,7 @@ fn overlay(text: &str, new: &str, start: i64, count: i64) -> Result<String> {
     if start < 1 {
         return Err(negative_length());
     }
+    narrow(Some(start + count), Type::INT4)?;
     check_length(text.len() + new.len())?;
     Ok([first(text, start - 1), new, after(text, start - 1 + count)].concat())
 }

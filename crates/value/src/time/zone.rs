@@ -80,6 +80,11 @@ impl TimeZone {
         self.0.as_ref().map_or("UTC", |zone| &zone.name)
     }
 
+    pub(crate) fn abbreviation_at(&self, utc: i64) -> String {
+        let Some(zone) = &self.0 else { return "UTC".into() };
+        zone.rules.to_offset_info(instant(utc)).abbreviation().into()
+    }
+
     pub(crate) fn offset_at(&self, utc: i64) -> i64 {
         self.0.as_ref().map_or(0, |zone| micros(zone.rules.to_offset(instant(utc))))
     }

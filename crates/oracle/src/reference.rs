@@ -1,0 +1,77 @@
+//! A throwaway PostgreSQL server, set up as Shardline behaves: UTF-8, the C collation and UTC.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use postgres::{Client, NoTls};
+use tempfile::TempDir;
+
+/// PostgreSQL will not run as root, so then it runs as `nobody`.
+const NOBODY: u32 = 65_534;
+
+/// Listens only on a socket in its own directory, and stops when dropped.
+pub struct Reference {
+    server: Child,
+    programs: PathBuf,
+    directory: TempDir,
+}
+
+impl Reference {
+    /// Starts the PostgreSQL 15 whose programs are in `$POSTGRES_BIN`, or else Debian's.
+    pub fn start() -> Result<Self> {
+        let programs = std::env::var_os("POSTGRES_BIN");
+        let programs = programs.map_or("/usr/lib/postgresql/15/bin".into(), PathBuf::from);
+        let directory = tempfile::Builder::new().prefix("shardline-oracle-").tempdir_in("/tmp")?;
+        let home = directory.path();
+        if fs::metadata(home)?.uid() == 0 {
+            chown(home, Some(NOBODY), Some(NOBODY))?;
+        }
+        let created = command(&programs, "initdb", home)?
+            .args(["--no-sync", "--auth=trust", "--locale=C", "--encoding=UTF8", "-U", "shardline"])
+            .output()
+            .context("cannot run initdb: install postgresql-15, or set POSTGRES_BIN")?;
+        ensure!(created.status.success(), "initdb: {}", String::from_utf8_lossy(&created.stderr));
+        let server = command(&programs, "postgres", home)?
+            .args(["-F", "-h", "", "-p", "5432", "--timezone=UTC", "--jit=off", "-k"])
+            .arg(home)
+            .stderr(Stdio::null())
+            .spawn()?;
+        let reference = Self { server, programs, directory };
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while let Err(error) = reference.connect() {
+            ensure!(Instant::now() < deadline, "PostgreSQL did not start: {error:#}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(reference)
+    }
+
+    pub fn connect(&self) -> Result<Client> {
+        let mut config = Client::configure();
+        config.host_path(self.directory.path()).user("shardline").dbname("postgres");
+        Ok(config.connect(NoTls)?)
+    }
+}
+
+impl Drop for Reference {
+    fn drop(&mut self) {
+        let stopped = command(&self.programs, "pg_ctl", self.directory.path())
+            .and_then(|mut pg_ctl| Ok(pg_ctl.args(["stop", "--mode=immediate"]).output()?));
+        if !stopped.is_ok_and(|output| output.status.success()) {
+            let _ = self.server.kill();
+        }
+        let _ = self.server.wait();
+    }
+}
+
+/// One of PostgreSQL's programs, run as the owner of `home`.
+fn command(programs: &Path, name: &str, home: &Path) -> Result<Command> {
+    let owner = fs::metadata(home)?;
+    let mut command = Command::new(programs.join(name));
+    command.current_dir(home).env("PGDATA", home.join("data")).uid(owner.uid()).gid(owner.gid());
+    Ok(command)
+}

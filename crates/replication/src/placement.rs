@@ -1,8 +1,10 @@
 //! Which nodes should hold a partition.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, Shard, plan};
 
 /// Three nodes on three machines, or as many as the cluster has machines.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
@@ -20,16 +22,33 @@ pub struct Host<'a> {
 }
 
 /// Places the partitions of a new cluster. There is at least one host.
+///
+/// The hosts stand in a ring. Each keeps half its backups on either side, with the other side as
+/// arbiter. So it replicates with just two nodes, and if it dies those two close the ring.
 pub fn first_placements(hosts: &[Host], partitions: u32) -> Vec<Placement> {
-    let place = |partition: usize| {
-        let mut chosen: Vec<&Host> = Vec::new();
-        for host in hosts.iter().cycle().skip(partition % hosts.len()).take(hosts.len()) {
-            if chosen.len() < 3 && chosen.iter().all(|other| other.machine != host.machine) {
-                chosen.push(host);
-            }
-        }
-        let id = |role: usize| chosen.get(role).map(|host| host.id);
-        Placement { primary: chosen[0].id, backup: id(1), arbiter: id(2) }
+    let ring = interleave_machines(hosts);
+    let on_ring = |partition: usize| {
+        let (lap, seat) = (partition / ring.len(), partition % ring.len());
+        let mut sides = [1, ring.len() - 1].map(|step| Some(ring[(seat + step) % ring.len()]));
+        sides.rotate_left(lap % 2);
+        let [backup, arbiter] = sides;
+        Shard { placement: Placement { primary: ring[seat], backup, arbiter }, load: 0 }
     };
-    (0..partitions as usize).map(place).collect()
+    // Where machines are few or uneven, neighbours may share one. The balancer mends that.
+    plan(hosts, &(0..partitions as usize).map(on_ring).collect::<Vec<_>>())
+}
+
+/// Orders the hosts so that each machine's are spread evenly among the rest.
+fn interleave_machines(hosts: &[Host]) -> Vec<NodeId> {
+    let mut machines: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
+    for host in hosts {
+        machines.entry(host.machine).or_default().push(host.id);
+    }
+    let mut seats = Vec::new();
+    for nodes in machines.values() {
+        let share_of_ring = |rank: usize| (rank as f64 + 0.5) / nodes.len() as f64;
+        seats.extend(nodes.iter().enumerate().map(|(rank, &id)| (share_of_ring(rank), id)));
+    }
+    seats.sort_by(|left, right| left.0.total_cmp(&right.0));
+    seats.into_iter().map(|(_, id)| id).collect()
 }

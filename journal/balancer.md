@@ -1,0 +1,86 @@
+# The balancer
+
+## The problem
+
+Four wishes pull against each other.
+
+- Nodes should end within 15% of an even share of primaries and of copies.
+- Few rows should move.
+- Each node should hold copies with only a few others (its **partners**). Between machines a packet
+  costs more than a payment's own work, so replication must travel in few, full batches; and every
+  pair of partners is a pair of disks that must not fail together.
+- Noise in the load must not move anything back and forth.
+
+The balancer also changes hands whenever the system partition does, so it should remember nothing.
+
+## Options
+
+**Compute the placement from the list of nodes** (a ring with equal arcs, or rendezvous hashing).
+Not built. Equal arcs shift nearly every boundary when one node joins. Rendezvous hashing moves
+little, but gives a node about as many partners as it has copies.
+
+**Improve the placement that exists.** Built. It is a pure function in three steps: pairs of holders
+by count alone, then which of the two is primary by load, then arbiters. A new cluster starts as a
+ring, with two partners and four heartbeat peers a node.
+
+Two constants decide what it costs. Copies made, at 16 partitions for each of the final nodes:
+
+| Band around the share | Most partners | 100 to 200 nodes, singly | 100 of 200 replaced singly | 1,000 to 1,001 | Most partners seen |
+|---|---|---|---|---|---|
+| what an exactly even share needs | | 4,373 | 6,200 | 31 | |
+| none | 4 | 13,931 | 18,283 | 48 | 6 |
+| 5% | 4 | 6,761 | 9,807 | 100 | 4 |
+| **10%** | **4** | **4,577** | **6,028** | **35** | **4** |
+| 10% | 3 | 5,425 | 6,693 | 44 | 3 |
+| 10% | any | 4,024 | 5,997 | 29 | 7 |
+
+A narrow band is dear because a new node must then take a little from many nodes, and its surplus
+partners have to be parted again, by further copies. Four partners cost 14% more than no limit at
+worst in these long histories. Three cost 35%.
+
+## Load
+
+Load never causes a copy, only a swap of primary and backup; a chain of swaps carries work past a
+neighbour that has no room. A partition under twice the mean load weighs exactly one, so ordinary
+noise is invisible. A busier one weighs between 0.85 and 1.3 times its ratio to the mean, and a swap
+must be a gain at both ends. That is hysteresis without memory. The price is that a busy node is
+relieved a little less than it could be: with one partition 12 times as busy as the rest, its node
+keeps 8 others where 5 would be exact.
+
+## Results
+
+`cargo run --release -p shardline-replication --example balancing`, on one core of a shared machine.
+Clusters of up to 16 nodes have 256 partitions. The four columns of counts give the least, median and most of
+any node. Peers include arbiters. Fewer copies than the even share needs are made where nodes stop
+inside the band.
+
+| Change | Copies made | For an exactly even share | Primaries | Copies | Partners | Peers | Slowest plan |
+|---|---|---|---|---|---|---|---|
+| 16 new | 0 | 0 | 16, 16, 16 | 32, 32, 32 | 2, 2, 2 | 4, 4, 4 | 62µs |
+| 8 to 12 | 156 | 170 | 20, 21, 23 | 39, 43, 46 | 2, 3, 3 | 4, 6, 7 | 182µs |
+| 8 to 12 to 8 | 322 | 340 | 30, 32, 34 | 61, 62, 70 | 2, 3, 3 | 4, 5, 5 | 175µs |
+| 1 to 16, singly | 1158 | 1214 | 15, 16, 17 | 29, 32, 35 | 2, 4, 4 | 3, 7, 9 | 201µs |
+| 16 to 3, singly | 837 | 788 | 79, 85, 92 | 156, 178, 178 | 2, 2, 2 | 2, 2, 2 | 165µs |
+| 200 to 205 | 184 | 156 | 15, 16, 16 | 29, 32, 32 | 2, 2, 4 | 4, 4, 12 | 2ms |
+| 100 to 200, singly | 4577 | 4373 | 15, 16, 17 | 29, 32, 35 | 2, 4, 4 | 3, 8, 13 | 2ms |
+| 200, 100 replaced singly | 6028 | 6200 | 15, 16, 17 | 29, 32, 35 | 2, 3, 4 | 3, 6, 13 | 2ms |
+| 1000 to 1001 | 35 | 31 | 15, 16, 17 | 29, 32, 33 | 2, 2, 4 | 4, 4, 12 | 8ms |
+| 500 to 1000 | 14611 | 16000 | 15, 16, 17 | 29, 31, 35 | 2, 3, 4 | 2, 6, 10 | 31ms |
+| 1000 to 500 | 16000 | 16000 | 30, 32, 34 | 60, 62, 70 | 2, 2, 4 | 2, 4, 8 | 15ms |
+| 3 to 1000 | 31901 | 31904 | 14, 17, 18 | 29, 33, 35 | 2, 2, 4 | 3, 4, 12 | 120ms |
+| 1 to 1000 | 31971 | 31968 | 15, 16, 17 | 29, 32, 35 | 2, 2, 4 | 2, 4, 8 | 719ms |
+| 16, after a takeover | 12 |  | 16, 17, 18 | 32, 35, 37 | 2, 2, 2 | 3, 4, 4 | 114µs |
+| 1000, after a takeover | 20 |  | 16, 16, 17 | 32, 32, 35 | 2, 2, 2 | 3, 4, 4 | 7ms |
+| 16, one partition 12 times as busy | 0 |  | 9, 16, 17 | 32, 32, 32 | 2, 2, 2 | 4, 4, 4 | 74µs |
+| 1000, loads by Zipf's law | 0 |  | 1, 17, 20 | 32, 32, 32 | 2, 2, 2 | 4, 4, 4 | 10ms |
+| 800 + 100 on two machines, 100 join on a third | 8313 |  | 15, 16, 17 | 18, 20, 88 | 2, 2, 15 | 2, 2, 26 | 58ms |
+
+The property tests (`crates/replication/tests/balancer`) passed 40,000 random histories each.
+
+## What it does not do
+
+- It counts partitions, not bytes, and takes all nodes to be of one size. Hashing makes partitions
+  alike unless one value of a distribution column holds much of the data.
+- A machine with over half the nodes can hold only one copy of each partition, so the other nodes get
+  more copies and, as in the last row, more partners.
+- A busy partition's backup gets no relief.

@@ -122,15 +122,18 @@ impl Template {
             self.pieces.remove(last.unwrap_or_default());
             self.fraction -= 1;
         }
-        self.write(&format!("{float:.*}", self.fraction).parse()?)
+        self.write_rounded(&format!("{float:.*}", self.fraction).parse()?, float.is_sign_negative())
     }
 
     fn write(&self, number: &Numeric) -> Result<String> {
-        if !number.is_finite() {
+        let rounded = number.round(self.fraction as i32, Rounding::HalfAwayFromZero)?;
+        self.write_rounded(&rounded, rounded.signum() < 0)
+    }
+
+    fn write_rounded(&self, rounded: &Numeric, negative: bool) -> Result<String> {
+        if !rounded.is_finite() {
             return Err(SqlError::unsupported("to_char of a number that is not finite"));
         }
-        let rounded = number.round(self.fraction as i32, Rounding::HalfAwayFromZero)?;
-        let negative = rounded.signum() < 0;
         let blank = if self.compact { "" } else { " " };
         let plus_or_minus = if negative { "-" } else { "+" };
         let (open, close) = match self.sign {
@@ -142,7 +145,8 @@ impl Template {
             Sign::Placed => ("", ""),
         };
         let digits = self.digits(&rounded.abs().to_string());
-        let has_point = self.fraction > 0 || self.compact || digits.contains(&Some('#'));
+        let has_point =
+            self.fraction > 0 || self.compact || digits.iter().all(|digit| *digit == Some('#'));
         let mut digits = digits.into_iter();
         let last =
             self.pieces.iter().rposition(|p| matches!(p, Piece::Digit { .. } | Piece::Point));

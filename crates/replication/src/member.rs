@@ -22,7 +22,7 @@ impl Profile {
     }
 }
 
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum MemberState {
     Active,
@@ -41,6 +41,8 @@ pub enum MemberState {
 pub struct Member {
     pub version: u64,
     pub state: MemberState,
+    /// The last to announce itself. Each new incarnation does, and so becomes active again.
+    pub incarnation: Incarnation,
     pub profile: Profile,
 }
 
@@ -48,6 +50,10 @@ impl Member {
     /// Whether the cluster expects it to be running.
     pub fn is_present(&self) -> bool {
         matches!(self.state, MemberState::Active | MemberState::Draining)
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.state == MemberState::Active
     }
 }
 

@@ -1,5 +1,7 @@
 //! What a node tells operators about itself.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, EpochNumber, Member, NodeId, PartitionId, Placement, Profile};
@@ -56,7 +58,46 @@ impl Status {
     /// Says what keeps a cluster from being whole, given the status of every node that answered.
     /// When nothing does, the cluster can again lose any one disk.
     pub fn shortcomings(statuses: &[Status]) -> Vec<String> {
-        let _ = statuses;
-        todo!()
+        let Some(first) = statuses.iter().find(|status| status.cluster.is_some()) else {
+            return vec!["no node that answered belongs to a cluster".into()];
+        };
+        let mut found = Vec::new();
+        let by_id: BTreeMap<_, _> = statuses.iter().map(|s| (s.profile.id(), s)).collect();
+        let member = |id| first.members.iter().find(|member| member.profile.id() == id);
+        let expected = first.members.iter().filter(|member| member.is_present());
+        for Member { profile, .. } in expected.filter(|m| !by_id.contains_key(&m.profile.id())) {
+            found.push(format!("{} does not answer", profile.name));
+        }
+        for (&id, status) in &by_id {
+            let behind = status.directory_digest.is_none()
+                || status.directory_digest != first.directory_digest;
+            if behind && member(id).is_none_or(Member::is_present) {
+                found.push(format!("{} has not caught up with the directory", status.profile.name));
+            }
+        }
+
+        let active = first.members.iter().filter(|member| member.is_active());
+        let machines = active.map(|m| &m.profile.machine).collect::<BTreeSet<_>>().len();
+        let copies = || statuses.iter().flat_map(|status| &status.copies);
+        let backed: BTreeSet<_> = copies()
+            .filter(|copy| copy.state == CopyState::Backup)
+            .map(|copy| (copy.partition, copy.epoch))
+            .collect();
+        let whole: BTreeSet<_> = copies()
+            .filter(|copy| copy.state == CopyState::Primary)
+            .filter(|copy| machines < 2 || backed.contains(&(copy.partition, copy.epoch)))
+            .filter(|copy| machines < 3 || copy.placement.arbiter.is_some())
+            .map(|copy| copy.partition)
+            .collect();
+        let lacking = (first.partition_count as usize).saturating_sub(whole.len());
+        if lacking > 0 {
+            found.push(format!("{lacking} partitions are changing or lack a copy or an arbiter"));
+        }
+        match statuses.iter().filter_map(|status| status.moves_wanted).max() {
+            None => found.push("the balancer has no plan yet".into()),
+            Some(0) => {}
+            Some(moves) => found.push(format!("{moves} partitions have yet to move")),
+        }
+        found
     }
 }

@@ -1,8 +1,14 @@
 //! What a node's transactions are doing, for operators.
 
+use std::cmp::Reverse;
+
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shardline_replication::PartitionId;
+use shardline_replication::{PartitionId, Time};
 use shardline_store::Space;
+
+use crate::ids::Key;
+use crate::primary::Primary;
 
 /// One partition, as its primary sees it.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -37,4 +43,66 @@ pub struct HotRow {
     pub space: Space,
     pub key: Vec<u8>,
     pub meetings_per_second: u32,
+}
+
+/// Counts, by the second, how often a transaction found another on a key.
+#[derive(Default)]
+pub(crate) struct Meetings {
+    second: u64,
+    current: FxHashMap<Key, u32>,
+    last: FxHashMap<Key, u32>,
+}
+
+const KEYS_COUNTED: usize = 256;
+const KEYS_SHOWN: usize = 10;
+
+impl Meetings {
+    pub fn count(&mut self, key: Key, now: Time) {
+        let second = now.0 / 1_000_000;
+        if second != self.second {
+            self.last = std::mem::take(&mut self.current);
+            self.last.retain(|_, _| second == self.second + 1);
+            self.second = second;
+        }
+        if self.current.len() < KEYS_COUNTED || self.current.contains_key(&key) {
+            *self.current.entry(key).or_default() += 1;
+        }
+    }
+
+    /// The keys of the last whole second, hottest first.
+    fn hottest(&self, now: Time) -> Vec<HotRow> {
+        let counts = match now.0 / 1_000_000 - self.second {
+            0 => &self.last,
+            1 => &self.current,
+            _ => return Vec::new(),
+        };
+        let hot_row = |(key, &meetings_per_second): (&Key, _)| HotRow {
+            space: key.space(),
+            key: key.bytes().to_vec(),
+            meetings_per_second,
+        };
+        let mut rows: Vec<HotRow> = counts.iter().map(hot_row).collect();
+        rows.sort_by_key(|row| Reverse(row.meetings_per_second));
+        rows.truncate(KEYS_SHOWN);
+        rows
+    }
+}
+
+impl Primary {
+    pub fn activity(&self, now: Time) -> Activity {
+        let hot_rows = self.meetings.hottest(now);
+        let mut activity = Activity { partition: self.partition, hot_rows, ..Activity::default() };
+        for (&id, branch) in &self.branches {
+            let attempt = format!("{id:?}");
+            if let Some(home) = branch.prepared {
+                let waited_micros = (now - branch.since).as_micros() as u64;
+                activity.in_doubt.push(InDoubt { attempt, home, waited_micros });
+            } else if let Some((target, mode)) = self.locks.wanted_by(id) {
+                let (space, key) = (target.start().space(), target.start().bytes().to_vec());
+                let waited_micros = (now - branch.waiting_since).as_micros() as u64;
+                activity.lock_waits.push(LockWait { attempt, space, key, mode, waited_micros });
+            }
+        }
+        activity
+    }
 }

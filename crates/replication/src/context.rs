@@ -1,0 +1,133 @@
+//! What all of a node's replicas share: its name, clock, log, outbox and view of the cluster.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::directory::{Directory, News};
+use crate::liveness::Liveness;
+use crate::log::{Entry, Log};
+use crate::message::{Message, Topic};
+use crate::network::{Kind, Outbox, encode};
+use crate::{Config, Epoch, Event, MemberState, NodeId, PartitionId, Peer, Time, WriteNumber};
+
+pub(crate) struct Context {
+    pub config: Config,
+    pub me: Peer,
+    pub now: Time,
+    pub rng: fastrand::Rng,
+    pub log: Log,
+    pub outbox: Outbox,
+    pub liveness: Liveness,
+    pub directory: Directory,
+    /// For each partition, the latest epoch known to hold. The node acts in no other.
+    pub routes: Vec<Epoch>,
+    pub events: VecDeque<Event>,
+    pub counts: BTreeMap<&'static str, u64>,
+    /// Messages that vouch for something in the log, each with the write that it waits for.
+    gated: VecDeque<(WriteNumber, NodeId, Message<'static>)>,
+}
+
+impl Context {
+    pub fn new(config: Config, directory: Directory, now: Time) -> Context {
+        let me = Peer { node: config.profile.id(), incarnation: config.incarnation };
+        let mut outbox = Outbox::new(me.node);
+        outbox.cluster = directory.cluster();
+        Context {
+            rng: fastrand::Rng::with_seed(config.incarnation.0),
+            routes: directory.settled().to_vec(),
+            log: Log::default(),
+            liveness: Liveness::default(),
+            events: VecDeque::new(),
+            counts: BTreeMap::new(),
+            gated: VecDeque::new(),
+            config,
+            me,
+            now,
+            outbox,
+            directory,
+        }
+    }
+
+    pub fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    pub fn route(&self, partition: PartitionId) -> Epoch {
+        self.routes[partition.index()]
+    }
+
+    pub fn settled(&self, partition: PartitionId) -> Epoch {
+        self.directory.settled()[partition.index()]
+    }
+
+    pub fn send(&mut self, to: NodeId, message: &Message) {
+        self.outbox.push(to, Kind::Replication, |bytes| encode(message, bytes));
+    }
+
+    pub fn tell(&mut self, to: NodeId, partition: PartitionId, topic: Topic) {
+        self.send(to, &Message::About(partition, topic));
+    }
+
+    /// Sends once everything that has been appended to the log so far is synced.
+    pub fn tell_when_synced(&mut self, to: NodeId, partition: PartitionId, topic: Topic<'static>) {
+        self.gated.push_back((self.log.horizon(), to, Message::About(partition, topic)));
+        self.release_gated();
+    }
+
+    pub fn release_gated(&mut self) {
+        let synced = self.log.synced();
+        while let Some((_, to, message)) = self.gated.pop_front_if(|(write, ..)| *write <= synced) {
+            self.send(to, &message);
+        }
+    }
+
+    /// Tells a node which epoch this one knows to hold.
+    pub fn redirect(&mut self, to: NodeId, partition: PartitionId) {
+        self.tell(to, partition, Topic::Holds(Box::new(self.route(partition))));
+    }
+
+    /// Tells the steward and some others, this node among them, of a change to the directory.
+    pub fn announce(&mut self, news: News, others: impl Iterator<Item = NodeId>) {
+        let steward = self.route(PartitionId::SYSTEM).primary.node;
+        let message = Message::News(news);
+        others.chain([steward]).for_each(|node| self.send(node, &message));
+    }
+
+    pub fn merge_news(&mut self, news: News) -> News {
+        let new = self.directory.merge(news);
+        if !new.is_empty() {
+            self.log.append(&Entry::Directory(new.clone()));
+        }
+        new
+    }
+
+    /// The current incarnation of a node, if it is alive. Asking starts a watch on it.
+    pub fn live(&mut self, node: NodeId) -> Option<Peer> {
+        if node == self.me.node {
+            return Some(self.me);
+        }
+        self.liveness.watch(node, self.now);
+        self.liveness.live(node, self.now)
+    }
+
+    /// Whether a node may be given a role beside these others.
+    pub fn suits(&self, node: NodeId, beside: &[NodeId]) -> bool {
+        self.directory.state_of(node) == MemberState::Active
+            && beside.iter().all(|&other| self.directory.are_apart(node, other))
+    }
+
+    /// A live node on none of these nodes' machines. If none is known, it starts looking for one.
+    pub fn spare(&mut self, beside: &[NodeId]) -> Option<Peer> {
+        let known = self.liveness.all_live(self.now).filter(|peer| self.suits(peer.node, beside));
+        let known: Vec<Peer> = known.collect();
+        if known.is_empty() {
+            let members = self.directory.members().keys().copied();
+            let candidates: Vec<NodeId> = members.filter(|&n| self.suits(n, beside)).collect();
+            // The same few for every partition, or a large cluster would all be watched at once.
+            let start = (self.me.node.0 ^ self.now.0 >> 20) as usize % candidates.len().max(1);
+            for &node in candidates.iter().cycle().skip(start).take(candidates.len().min(3)) {
+                self.liveness.watch(node, self.now);
+            }
+        }
+        self.rng.choice(known)
+    }
+}

@@ -1,0 +1,161 @@
+//! The members of the cluster, and for each partition the latest epoch known to have *settled*:
+//! to have begun, with two complete copies.
+//!
+//! Every item only moves forward, so directories can be merged in any order and need no owner.
+//! Each node keeps the whole of it on its disk. That makes it the tombstone of every partition that
+//! the node ever served, and one that an empty or old disk learns again without knowing which.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Epoch, EpochNumber, Member, MemberState, NodeId, PartitionId};
+
+/// Empty until the node belongs to a cluster.
+#[derive(Default)]
+pub(crate) struct Directory {
+    cluster: Option<ClusterId>,
+    members: BTreeMap<NodeId, Member>,
+    settled: Vec<Epoch>,
+    digest: u64,
+}
+
+/// Part of a directory, or the whole.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct News {
+    /// The whole also names the cluster, and lists the partitions in order.
+    pub cluster: Option<ClusterId>,
+    pub members: Vec<Member>,
+    pub settled: Vec<(PartitionId, Epoch)>,
+}
+
+impl News {
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty() && self.settled.is_empty()
+    }
+}
+
+/// How far each item has come: enough for another node to tell what is news.
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Summary {
+    members: BTreeMap<NodeId, (u64, u32)>,
+    settled: Vec<EpochNumber>,
+}
+
+fn fingerprint(item: impl std::hash::Hash) -> u64 {
+    // Digests are sums, so the hash must not be linear in its input.
+    fastrand::Rng::with_seed(FxBuildHasher.hash_one(item)).u64(..)
+}
+
+fn member_fingerprint(member: &Member) -> u64 {
+    fingerprint((member.profile.id(), member.version, member.state, member.incarnation))
+}
+
+impl Directory {
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn members(&self) -> &BTreeMap<NodeId, Member> {
+        &self.members
+    }
+
+    pub fn state_of(&self, node: NodeId) -> MemberState {
+        self.members.get(&node).map_or(MemberState::Active, |member| member.state)
+    }
+
+    /// Whether two nodes are known to be on different machines.
+    pub fn are_apart(&self, one: NodeId, other: NodeId) -> bool {
+        let machine = |node| self.members.get(&node).map(|member| &member.profile.machine);
+        machine(one).zip(machine(other)).is_some_and(|(one, other)| one != other)
+    }
+
+    pub fn settled(&self) -> &[Epoch] {
+        &self.settled
+    }
+
+    /// Takes in news, and returns the part that was new. Only a whole directory fills an empty one.
+    pub fn merge(&mut self, mut news: News) -> News {
+        if self.cluster.is_some() {
+            news.cluster = None;
+            news.settled.retain(|&(partition, epoch)| self.settle(partition, epoch));
+        } else if news.cluster.is_some()
+            && !news.settled.is_empty()
+            && news.settled.iter().enumerate().all(|(i, (partition, _))| partition.index() == i)
+        {
+            self.cluster = news.cluster;
+            self.settled = news.settled.iter().map(|&(_, epoch)| epoch).collect();
+            let prints = news.settled.iter().map(|(id, epoch)| fingerprint((*id, epoch.number)));
+            self.digest = prints.fold(0, u64::wrapping_add);
+        } else {
+            return News::default();
+        }
+        news.members.retain(|member| self.update(member));
+        news
+    }
+
+    fn settle(&mut self, partition: PartitionId, epoch: Epoch) -> bool {
+        let known = self.settled.get_mut(partition.index());
+        let Some(known) = known.filter(|known| known.number < epoch.number) else { return false };
+        let old = std::mem::replace(known, epoch);
+        self.digest = (self.digest.wrapping_sub(fingerprint((partition, old.number))))
+            .wrapping_add(fingerprint((partition, epoch.number)));
+        true
+    }
+
+    fn update(&mut self, member: &Member) -> bool {
+        let newer = self.members.get(&member.profile.id()).is_none_or(|known| known < member);
+        if newer {
+            let old = self.members.insert(member.profile.id(), member.clone());
+            self.digest = (self.digest.wrapping_sub(old.as_ref().map_or(0, member_fingerprint)))
+                .wrapping_add(member_fingerprint(member));
+        }
+        newer
+    }
+
+    pub fn summary(&self) -> Summary {
+        let brief = |member: &Member| (member.version, member_fingerprint(member) as u32);
+        Summary {
+            members: self.members.iter().map(|(&id, member)| (id, brief(member))).collect(),
+            settled: self.settled.iter().map(|epoch| epoch.number).collect(),
+        }
+    }
+
+    /// What a directory with this summary may lack. For an empty summary, the whole.
+    pub fn news_for(&self, summary: &Summary) -> News {
+        let members = self.members.iter().filter(|&(id, member)| {
+            summary.members.get(id).is_none_or(|&(version, print)| {
+                version <= member.version && print != member_fingerprint(member) as u32
+            })
+        });
+        let settled = (0..).map(PartitionId).zip(self.settled.iter().copied());
+        let settled = settled.filter(|(partition, epoch)| {
+            summary.settled.get(partition.index()).is_none_or(|&known| known < epoch.number)
+        });
+        News {
+            cluster: self.cluster.filter(|_| summary.settled.is_empty()),
+            members: members.map(|(_, member)| member.clone()).collect(),
+            settled: settled.collect(),
+        }
+    }
+
+    /// Whether a directory with this summary has anything that this one lacks.
+    pub fn is_behind(&self, summary: &Summary) -> bool {
+        self.settled.iter().zip(&summary.settled).any(|(epoch, &theirs)| epoch.number < theirs)
+            || summary.members.iter().any(|(id, &(version, print))| {
+                self.members.get(id).is_none_or(|member| {
+                    member.version <= version && print != member_fingerprint(member) as u32
+                })
+            })
+    }
+
+    pub fn whole(&self) -> News {
+        self.news_for(&Summary::default())
+    }
+}

@@ -1,0 +1,132 @@
+//! Which peers seem to be alive. It may be wrong either way: that costs time, never an answer.
+//!
+//! Only *watched* nodes are pinged, and a watch lapses unless it is renewed, so a node's heartbeats
+//! go to its few neighbours and to those that it is waiting for, whatever the cluster's size.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::{Incarnation, NodeId, Peer, Time};
+
+pub(crate) const PING_INTERVAL: Duration = Duration::from_millis(100);
+const WATCH: Duration = Duration::from_secs(2);
+/// Long enough for a busy machine's hiccups, short enough to fail over within a second.
+const SILENCE: Duration = Duration::from_millis(600);
+/// A peer is picked for a role only if it has echoed this lately.
+const FRESH: Duration = Duration::from_millis(350);
+const DISK_STALL: Duration = Duration::from_millis(650);
+/// After a connection breaks, the time that a new one gets: if it breaks too, and if it does not.
+const REDIAL_REFUSED: Duration = Duration::from_millis(30);
+const REDIAL_SILENT: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Liveness {
+    links: FxHashMap<NodeId, Link>,
+}
+
+#[derive(Default)]
+struct Link {
+    watched_since: Time,
+    watched_until: Time,
+    ping_at: Time,
+    /// Who answered the latest ping to be answered, and when that ping was sent.
+    echo: Option<(Incarnation, Time)>,
+    disk_stalled: bool,
+    /// When the connection first broke since the last echo, and whether it has again.
+    broken: Option<(Time, bool)>,
+}
+
+impl Liveness {
+    pub fn watch(&mut self, node: NodeId, now: Time) {
+        let link = self.links.entry(node).or_insert(Link { watched_since: now, ..Link::default() });
+        link.watched_until = now + WATCH;
+    }
+
+    /// Pings a node at the next tick.
+    pub fn probe(&mut self, node: NodeId, now: Time) {
+        self.watch(node, now);
+        self.links.entry(node).and_modify(|link| link.ping_at = now);
+    }
+
+    /// Returns the nodes to ping now.
+    pub fn tick(&mut self, now: Time) -> Vec<NodeId> {
+        self.links.retain(|_, link| now < link.watched_until);
+        // Pings leave on common beats, so that an idle node wakes as seldom as it can.
+        let beat = PING_INTERVAL.as_micros() as u64;
+        let due = self.links.iter_mut().filter(|(_, link)| link.ping_at <= now);
+        due.map(|(&node, link)| {
+            let redialling = link.broken.is_some_and(|(since, _)| now - since < REDIAL_SILENT);
+            link.ping_at = if redialling { now } else { Time((now.0 / beat + 1) * beat) };
+            node
+        })
+        .collect()
+    }
+
+    /// This node has not run for a while, so its peers' silence means nothing.
+    pub fn forgive_all(&mut self, now: Time) {
+        for link in self.links.values_mut() {
+            *link = Link { watched_since: now, watched_until: now + WATCH, ..Link::default() };
+        }
+    }
+
+    pub fn on_pong(&mut self, from: Peer, sent: Time, their_stall: Duration, own_stall: Duration) {
+        let Some(link) = self.links.get_mut(&from.node) else { return };
+        if link.echo.is_none_or(|(_, latest)| latest <= sent) {
+            link.echo = Some((from.incarnation, sent));
+            link.broken.take_if(|(since, _)| *since <= sent);
+            // When both disks are slow, a failover would only add to their work.
+            link.disk_stalled = their_stall > DISK_STALL && own_stall < their_stall / 2;
+        }
+    }
+
+    pub fn on_broken(&mut self, node: NodeId, now: Time) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.broken = Some(link.broken.map_or((now, false), |(since, _)| (since, true)));
+        }
+    }
+
+    /// Whether a verdict on some peer is only moments away.
+    pub fn is_uneasy(&self, now: Time) -> bool {
+        self.links.values().any(|link| {
+            link.broken.is_some_and(|(since, _)| now - since <= REDIAL_SILENT)
+                || (FRESH..SILENCE + PING_INTERVAL).contains(&link.silence(now))
+        })
+    }
+
+    /// Whether a watched peer, known to have been alive at `since`, seems gone.
+    pub fn is_gone(&self, peer: Peer, since: Time, now: Time) -> bool {
+        let Some(link) = self.links.get(&peer.node) else { return false };
+        let replaced = link.echo.is_some_and(|(by, sent)| by != peer.incarnation && sent >= since);
+        let refused = link.broken.is_some_and(|(broke, again)| {
+            now - broke.max(since) >= if again { REDIAL_REFUSED } else { REDIAL_SILENT }
+        });
+        replaced || refused || link.disk_stalled || link.silence(now).min(now - since) > SILENCE
+    }
+
+    /// Whether a watched node has left recent pings unanswered.
+    pub fn is_quiet(&self, node: NodeId, now: Time) -> bool {
+        self.links.get(&node).is_some_and(|link| link.broken.is_some() || link.silence(now) > FRESH)
+    }
+
+    /// The incarnation that answered a ping sent at or after `since`, if it seems fit.
+    pub fn answered_since(&self, node: NodeId, since: Time) -> Option<Peer> {
+        let link = self.links.get(&node).filter(|l| l.broken.is_none() && !l.disk_stalled)?;
+        let (incarnation, _) = link.echo.filter(|&(_, sent)| sent >= since)?;
+        Some(Peer { node, incarnation })
+    }
+
+    pub fn live(&self, node: NodeId, now: Time) -> Option<Peer> {
+        self.answered_since(node, Time(now.0.saturating_sub(FRESH.as_micros() as u64)))
+    }
+
+    pub fn all_live(&self, now: Time) -> impl Iterator<Item = Peer> {
+        self.links.keys().filter_map(move |&node| self.live(node, now))
+    }
+}
+
+impl Link {
+    fn silence(&self, now: Time) -> Duration {
+        now - self.echo.map_or(self.watched_since, |(_, sent)| sent.max(self.watched_since))
+    }
+}

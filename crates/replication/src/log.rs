@@ -1,0 +1,114 @@
+//! What a node writes to its disk. The log is its only file: checkpoints go into it too.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
+
+use crate::directory::News;
+use crate::image::Chunk;
+use crate::{
+    CheckpointMark, EpochNumber, LogWrite, PartitionId, Position, Stamp, Standing, Time,
+    WriteNumber,
+};
+
+/// Consecutive records of one partition, as they go to the log and to a follower.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Run<'a> {
+    pub after: Stamp,
+    pub floor: Position,
+    #[serde(borrow)]
+    pub records: Vec<(EpochNumber, &'a Bytes)>,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(
+        after: Stamp,
+        floor: Position,
+        records: impl Iterator<Item = (EpochNumber, &'a [u8])>,
+    ) -> Run<'a> {
+        let records = records.map(|(epoch, batch)| (epoch, Bytes::new(batch))).collect();
+        Run { after, floor, records }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (EpochNumber, &[u8])> {
+        self.records.iter().map(|(epoch, batch)| (*epoch, &batch[..]))
+    }
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) enum Entry<'a> {
+    Directory(News),
+    Standing(PartitionId, Box<Standing>),
+    /// Replaces any copy by one without rows, which starts after this stamp.
+    Open(PartitionId, Stamp),
+    /// A checkpoint's `Open`. It counts only if what came before has been trimmed away.
+    Reopen(PartitionId, Stamp),
+    Records(PartitionId, #[serde(borrow)] Run<'a>),
+    Chunk(PartitionId, #[serde(borrow)] Chunk<'a>),
+    Drop(PartitionId),
+}
+
+/// Gathers each turn's entries into one write, and knows which writes are synced.
+#[derive(Default)]
+pub(crate) struct Log {
+    buffer: Vec<u8>,
+    mark: Option<CheckpointMark>,
+    issued: WriteNumber,
+    /// When each write that is not yet synced was issued, oldest first.
+    unsynced: VecDeque<Time>,
+    total_bytes: u64,
+    syncs: u64,
+}
+
+impl Log {
+    pub fn append(&mut self, entry: &Entry) {
+        let before = self.buffer.len();
+        postcard::to_io(entry, &mut self.buffer).expect("writing to memory cannot fail");
+        self.total_bytes += (self.buffer.len() - before) as u64;
+    }
+
+    /// Marks the write being gathered, unless it has a mark already.
+    pub fn try_mark(&mut self, mark: CheckpointMark) -> bool {
+        *self.mark.get_or_insert(mark) == mark
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    pub fn syncs(&self) -> u64 {
+        self.syncs
+    }
+
+    /// The write that must be synced for everything appended so far to be on the disk.
+    pub fn horizon(&self) -> WriteNumber {
+        WriteNumber(self.issued.0 + u64::from(!self.buffer.is_empty()))
+    }
+
+    pub fn synced(&self) -> WriteNumber {
+        WriteNumber(self.issued.0 - self.unsynced.len() as u64)
+    }
+
+    pub fn set_synced(&mut self, write: WriteNumber) {
+        assert!(write <= self.issued, "the disk synced a write that was never issued");
+        self.syncs += 1;
+        self.unsynced.drain(..write.0.saturating_sub(self.synced().0) as usize);
+    }
+
+    /// How long the oldest write has waited for the disk.
+    pub fn stall(&self, now: Time) -> Duration {
+        self.unsynced.front().map_or(Duration::ZERO, |&issued| now - issued)
+    }
+
+    pub fn poll_write(&mut self, now: Time) -> Option<LogWrite> {
+        if self.buffer.is_empty() && self.mark.is_none() {
+            return None;
+        }
+        self.issued.0 += 1;
+        self.unsynced.push_back(now);
+        let bytes = std::mem::replace(&mut self.buffer, Vec::with_capacity(1000));
+        Some(LogWrite { number: self.issued, bytes, mark: self.mark.take() })
+    }
+}

@@ -1,0 +1,231 @@
+//! Founding a cluster, joining one, and keeping the directory the same on every node.
+//!
+//! Each node compares digests with the steward, and on a difference they trade what is news. When
+//! the steward does not answer, any member will do.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::directory::{News, Summary};
+use crate::message::Message;
+use crate::steward::report_interval;
+use crate::{
+    ClusterId, Epoch, EpochNumber, Greeting, Host, Member, MemberState, NodeId, PartitionId, Peer,
+    Position, Refusal, Replication, Stamp, Time, WriteNumber, first_placements,
+};
+
+const ASK_TO_JOIN: Duration = Duration::from_millis(300);
+/// How many directory items a node hands out in a tick. Joiners that are turned away ask again, by
+/// then of others, so a large cluster's first directory spreads without swamping its founder.
+const ITEMS_A_TICK: usize = 50_000;
+
+#[derive(Default)]
+pub(crate) struct Membership {
+    /// Those who have greeted this node. Some may not be members yet.
+    greeted: BTreeMap<NodeId, Greeting>,
+    /// Members that this node could join through, most recently heard last.
+    sponsors: Vec<NodeId>,
+    asked_at: Option<Time>,
+    reported_at: Time,
+    steward_heard_at: Time,
+    items_sent: usize,
+    /// The write that holds the directory's latest change.
+    pub changed_in: WriteNumber,
+}
+
+impl Replication {
+    pub fn greeting(&self) -> Greeting {
+        let (profile, cluster) = (self.cx.config.profile.clone(), self.cx.directory.cluster());
+        Greeting { profile, incarnation: self.cx.me.incarnation, cluster }
+    }
+
+    pub fn greet(&mut self, greeting: Greeting) -> Result<(), Refusal> {
+        let node = greeting.profile.id();
+        match (self.cx.directory.cluster(), greeting.cluster) {
+            (Some(ours), Some(theirs)) if ours != theirs => return Err(Refusal::OtherCluster),
+            (None, Some(_)) => self.sponsor(node),
+            // It may be all that this node knows, if its disk is from before the cluster changed.
+            (Some(_), Some(_)) if !self.cx.directory.members().contains_key(&node) => {
+                self.cx.send(node, &Message::Digest(self.cx.directory.digest()));
+            }
+            _ => {}
+        }
+        if node != self.cx.me.node {
+            self.membership.greeted.insert(node, greeting);
+        }
+        Ok(())
+    }
+
+    pub fn address_of(&self, node: NodeId) -> Option<String> {
+        let greeted = self.membership.greeted.get(&node).map(|greeting| &greeting.profile);
+        let listed = self.cx.directory.members().get(&node).map(|member| &member.profile);
+        listed.or(greeted).map(|profile| profile.peer_address.clone())
+    }
+
+    /// The members, or before there is a cluster, those who would be.
+    pub(crate) fn members(&self) -> Vec<Member> {
+        if self.cx.directory.cluster().is_some() {
+            return self.cx.directory.members().values().cloned().collect();
+        }
+        let free = self.membership.greeted.values().filter(|greeting| greeting.cluster.is_none());
+        let member = |Greeting { profile, incarnation, .. }| Member {
+            version: 1,
+            state: MemberState::Active,
+            incarnation,
+            profile,
+        };
+        free.cloned().chain([self.greeting()]).map(member).collect()
+    }
+
+    pub fn found(&mut self, partitions: u32) -> Result<(), Refusal> {
+        if self.cx.directory.cluster().is_some() || !self.membership.sponsors.is_empty() {
+            return Err(Refusal::AlreadyFounded);
+        }
+        let members = self.members();
+        let by_id: BTreeMap<NodeId, &Member> =
+            members.iter().map(|m| (m.profile.id(), m)).collect();
+        let hosts: Vec<Host> = by_id
+            .iter()
+            .map(|(&id, member)| Host { id, machine: &member.profile.machine })
+            .collect();
+        let peer = |node| Peer { node, incarnation: by_id[&node].incarnation };
+        let number = EpochNumber(1);
+        let epochs = first_placements(&hosts, partitions.max(1)).into_iter().map(|at| Epoch {
+            number,
+            primary: peer(at.primary),
+            backup: at.backup.map(peer),
+            arbiter: at.arbiter.map(peer),
+            inherits: Stamp { epoch: number, position: Position(0) },
+        });
+        let settled = (0..).map(PartitionId).zip(epochs).collect();
+        let founders: Vec<NodeId> = by_id.into_keys().collect();
+        let cluster = Some(ClusterId(self.cx.rng.u64(1..)));
+        self.on_news(News { cluster, members, settled });
+        for node in founders {
+            self.cx.send(node, &Message::Digest(self.cx.directory.digest()));
+        }
+        Ok(())
+    }
+
+    pub fn set_member_state(&mut self, node: NodeId, state: MemberState) -> Result<(), Refusal> {
+        self.cx.directory.cluster().ok_or(Refusal::NotFounded)?;
+        let members = self.cx.directory.members();
+        let member = members.get(&node).ok_or(Refusal::NoSuchNode)?;
+        let last = members.iter().all(|(&other, member)| other == node || !member.is_active());
+        if last && state != MemberState::Active {
+            return Err(Refusal::LastNode);
+        }
+        if member.state != state {
+            self.publish(Member { version: member.version + 1, state, ..member.clone() });
+        }
+        Ok(())
+    }
+
+    fn publish(&mut self, member: Member) {
+        let news = News { members: vec![member], ..News::default() };
+        self.cx.announce(news.clone(), std::iter::empty());
+        self.on_news(news);
+    }
+
+    /// Enters this incarnation in the directory, if it is not there.
+    pub(crate) fn register(&mut self) {
+        let (me, profile) = (self.cx.me, self.cx.config.profile.clone());
+        let listed = self.cx.directory.members().get(&me.node);
+        if self.cx.directory.cluster().is_some()
+            && listed.is_none_or(|member| member.incarnation != me.incarnation)
+        {
+            let version = listed.map_or(1, |member| member.version.saturating_add(1));
+            let (state, incarnation) = (MemberState::Active, me.incarnation);
+            self.publish(Member { version, state, incarnation, profile });
+        }
+    }
+
+    pub(crate) fn on_news(&mut self, news: News) {
+        let new = self.cx.merge_news(news);
+        if new.is_empty() {
+            return;
+        }
+        self.membership.changed_in = self.cx.log.horizon();
+        if new.cluster.is_some() {
+            self.cx.outbox.cluster = new.cluster;
+            self.cx.routes = self.cx.directory.settled().to_vec();
+            self.take_up_roles();
+        }
+        for (partition, epoch) in new.settled {
+            if let Some(replica) = self.replicas.get_mut(&partition) {
+                replica.standing.reach(epoch);
+            }
+            self.learn(partition, epoch);
+        }
+        self.register();
+        self.tick_soon();
+    }
+
+    /// Remembers a member that this node, which has no cluster, can ask for the directory.
+    pub(crate) fn sponsor(&mut self, node: NodeId) {
+        self.membership.sponsors.retain(|&other| other != node);
+        self.membership.sponsors.push(node);
+        self.ask_to_join();
+    }
+
+    fn ask_to_join(&mut self) {
+        let Membership { sponsors, asked_at, .. } = &mut self.membership;
+        if asked_at.is_none_or(|at| self.cx.now - at >= ASK_TO_JOIN) && !sponsors.is_empty() {
+            *asked_at = Some(self.cx.now);
+            sponsors.rotate_right(1);
+            let summary = Summary::default();
+            self.cx.send(sponsors[0], &Message::Summary { summary, wants_summary: false });
+        }
+    }
+
+    pub(crate) fn on_digest(&mut self, from: NodeId, digest: u64) {
+        if from == self.cx.route(PartitionId::SYSTEM).primary.node {
+            self.membership.steward_heard_at = self.cx.now;
+        }
+        if digest != self.cx.directory.digest() {
+            let summary = self.cx.directory.summary();
+            self.cx.send(from, &Message::Summary { summary, wants_summary: true });
+        }
+    }
+
+    pub(crate) fn on_summary(&mut self, from: NodeId, theirs: &Summary, wants_summary: bool) {
+        if self.membership.items_sent > ITEMS_A_TICK {
+            return;
+        }
+        let news = self.cx.directory.news_for(theirs);
+        self.membership.items_sent += news.settled.len() + news.members.len();
+        if !news.is_empty() {
+            self.cx.send(from, &Message::News(news));
+        }
+        if wants_summary && self.cx.directory.is_behind(theirs) {
+            let summary = self.cx.directory.summary();
+            self.cx.send(from, &Message::Summary { summary, wants_summary: false });
+        }
+    }
+
+    pub(crate) fn gossip(&mut self) {
+        self.membership.items_sent = 0;
+        if self.cx.directory.cluster().is_none() {
+            return self.ask_to_join();
+        }
+        let (cx, membership) = (&mut self.cx, &mut self.membership);
+        let elapsed = cx.now - membership.reported_at;
+        if elapsed < report_interval(cx) {
+            return;
+        }
+        membership.reported_at = cx.now;
+        let leaders =
+            self.replicas.iter_mut().filter_map(|(&id, r)| Some((id, r.leader.as_mut()?)));
+        let loads = leaders.map(|(id, leader)| (id, leader.load.sample(elapsed))).collect();
+        let steward = cx.route(PartitionId::SYSTEM).primary.node;
+        cx.send(steward, &Message::Report { loads });
+
+        if cx.now - membership.steward_heard_at > 2 * report_interval(cx) {
+            let present = cx.directory.members().iter().filter(|(_, member)| member.is_present());
+            let others: Vec<NodeId> = present.map(|(&node, _)| node).collect();
+            if let Some(node) = cx.rng.choice(others) {
+                cx.send(node, &Message::Digest(cx.directory.digest()));
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What the nodes say to each other about copies, epochs and membership.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::directory::{News, Summary};
+use crate::image::Chunk;
+use crate::log::Run;
+use crate::{Answer, Epoch, EpochNumber, Incarnation, PartitionId, Placement, Stamp, Time};
+
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) enum Message<'a> {
+    Ping {
+        sent: Time,
+    },
+    /// Echoes the ping's time, so that a late echo proves nothing about the present.
+    Pong {
+        sent: Time,
+        disk_stall: Duration,
+    },
+    About(PartitionId, #[serde(borrow)] Topic<'a>),
+
+    /// To the steward, which answers with its digest: this node is up, and this is its load.
+    Report {
+        loads: Vec<(PartitionId, u32)>,
+    },
+    Digest(u64),
+    /// Asks for whatever the receiver's directory has beyond this.
+    Summary {
+        summary: Summary,
+        wants_summary: bool,
+    },
+    News(News),
+}
+
+/// A message about one partition.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) enum Topic<'a> {
+    /// Opens or repairs a stream of records to a backup or a learner.
+    Lead {
+        epoch: Box<Epoch>,
+        to: Incarnation,
+        lineage: Vec<Stamp>,
+        floor: Stamp,
+    },
+    Follow {
+        epoch: EpochNumber,
+        shared: Stamp,
+    },
+    Append {
+        epoch: EpochNumber,
+        #[serde(borrow)]
+        run: Run<'a>,
+    },
+    /// An `Append` did not fit on, so an earlier one was lost.
+    Gap {
+        epoch: EpochNumber,
+    },
+    /// The sender's disk has the log up to here, and the rows too if it is complete.
+    Synced {
+        epoch: EpochNumber,
+        stamp: Stamp,
+        complete: bool,
+    },
+    /// Asks the backup whether the epoch still stands.
+    Check {
+        epoch: EpochNumber,
+        round: u64,
+    },
+    Confirm {
+        epoch: EpochNumber,
+        round: u64,
+    },
+
+    /// Asks for an image at or after the sender's base.
+    WantRows {
+        base: Stamp,
+    },
+    Chunk(#[serde(borrow)] Chunk<'a>),
+    ChunkSynced {
+        image: u64,
+        index: u64,
+    },
+
+    Propose {
+        parent: Box<Epoch>,
+        proposal: Box<Epoch>,
+    },
+    Holds(Box<Epoch>),
+    /// From a node that cannot get an answer out of the primary of this epoch.
+    Where {
+        known: EpochNumber,
+    },
+    /// In reply: the sender is in touch with that primary, and will relay.
+    WillRelay {
+        epoch: EpochNumber,
+    },
+    /// From the steward to the primary.
+    Move(Placement),
+
+    Inquire,
+    /// `serving` is the epoch in which the sender expects to serve without a reunion.
+    Answer {
+        answer: Box<Answer>,
+        serving: Option<EpochNumber>,
+    },
+    /// Tells a node that it would lead a reunion.
+    Urge,
+    Convene {
+        proposal: Box<Epoch>,
+        answer: Box<Answer>,
+    },
+    Convened {
+        proposal: Box<Epoch>,
+        accepted: bool,
+    },
+}

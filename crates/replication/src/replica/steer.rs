@@ -1,0 +1,204 @@
+//! Planned handovers. A primary reaches any placement by three kinds of step: replace the backup
+//! by a learner that has caught up, swap with the backup, or replace the arbiter.
+//!
+//! Each step first drains the log to both new copies. The proposer may die straight afterwards,
+//! and the other copy can only take over an epoch whose inheritance it holds.
+
+use std::time::Duration;
+
+use super::Replica;
+use super::lead::{Follower, Leader};
+use crate::context::Context;
+use crate::{Epoch, Event, NodeId, Peer, Placement, Time};
+
+/// A target is forgotten unless the steward repeats it.
+const TARGET_LIFE: Duration = Duration::from_secs(3);
+/// How long running transactions get to finish before the primary's role moves.
+const CLOSING: Duration = Duration::from_millis(25);
+/// Writes stand still while the log drains. If that takes this long, the step is put off.
+const DRAINING: Duration = Duration::from_millis(300);
+
+/// A primary's progress towards another placement.
+#[derive(Default)]
+pub(crate) struct Course {
+    target: Option<(Placement, Time)>,
+    step: Option<(Roles, Phase)>,
+    rest_until: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Roles {
+    primary: Peer,
+    backup: Option<Peer>,
+    arbiter: Option<Peer>,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    /// No new transactions start, since their locks would not survive the swap.
+    Closing {
+        until: Time,
+    },
+    Draining {
+        until: Time,
+    },
+}
+
+impl Course {
+    pub(super) fn is_draining(&self) -> bool {
+        matches!(self.step, Some((_, Phase::Draining { .. })))
+    }
+
+    /// Ends the step under way. Returns whether there may be more to take.
+    pub(super) fn carry_on(&mut self) -> bool {
+        self.step = None;
+        self.target.is_some()
+    }
+}
+
+impl Leader {
+    /// Whether the primary's role is about to move.
+    pub fn is_closing(&self) -> bool {
+        let step = self.course.as_ref().and_then(|course| course.step);
+        step.is_some_and(|(roles, _)| roles.primary != self.epoch.primary)
+    }
+
+    /// Chooses the next handover, or starts the learner that it needs.
+    fn next_step(&mut self, cx: &mut Context, target: Option<Placement>) -> Option<Roles> {
+        let Epoch { primary: me, backup, arbiter, .. } = self.epoch;
+        let now = self.epoch.placement();
+        let target = target.filter(|_| self.is_settled()).unwrap_or(now);
+        let swap = backup.map(|backup| Roles { primary: backup, backup: Some(me), arbiter });
+
+        let wanted = || [target.primary].into_iter().chain(target.backup);
+        let newcomers = wanted().filter(|&node| !self.epoch.has_copy_on(node));
+        let Some(newcomer) = newcomers.min_by_key(|&node| !cx.directory.are_apart(node, me.node))
+        else {
+            self.learner = None;
+            return if target.primary != me.node {
+                swap
+            } else if target.backup != now.backup {
+                Some(Roles { primary: me, backup: None, arbiter: None })
+            } else if target.arbiter != now.arbiter {
+                let arbiter = match target.arbiter {
+                    Some(node) => Some(cx.live(node)?),
+                    None => None,
+                };
+                Some(Roles { primary: me, backup, arbiter })
+            } else {
+                None
+            };
+        };
+
+        // A newcomer replaces the backup, so the copy that is to go must be the backup first.
+        if let Some(backup) = now.backup
+            && cx.directory.are_apart(newcomer, backup)
+            && (wanted().any(|node| node == backup) || !cx.directory.are_apart(newcomer, me.node))
+        {
+            self.learner = None;
+            return swap;
+        }
+        let Some(peer) = cx.live(newcomer) else {
+            self.learner.take_if(|learner| {
+                learner.peer.node != newcomer || cx.liveness.is_gone(learner.peer, Time(0), cx.now)
+            });
+            return None;
+        };
+        self.learner.take_if(|learner| learner.peer != peer);
+        if !self.learner.get_or_insert_with(|| Follower::new(peer)).is_caught_up(self.saved) {
+            return None;
+        }
+        let preferred = [target.arbiter, now.arbiter, now.backup];
+        let arbiter = choose_arbiter(cx, &[me.node, newcomer], &preferred);
+        (arbiter.is_some() || target.arbiter.is_none()).then_some(Roles {
+            primary: me,
+            backup: Some(peer),
+            arbiter,
+        })
+    }
+}
+
+fn choose_arbiter(cx: &mut Context, pair: &[NodeId], preferred: &[Option<NodeId>]) -> Option<Peer> {
+    let suitable: Vec<NodeId> =
+        preferred.iter().flatten().copied().filter(|&node| cx.suits(node, pair)).collect();
+    suitable.into_iter().find_map(|node| cx.live(node)).or_else(|| cx.spare(pair))
+}
+
+impl Replica {
+    pub(super) fn on_move(&mut self, cx: &mut Context, target: Placement) {
+        if let Some(leader) = &mut self.leader {
+            leader.course.get_or_insert_default().target = Some((target, cx.now + TARGET_LIFE));
+            self.steer(cx);
+        }
+    }
+
+    /// The layer above has no transaction left that a swap would abort.
+    pub fn end_closing(&mut self, cx: &mut Context) {
+        let course = self.leader.as_mut().and_then(|leader| leader.course.as_mut());
+        if let Some(Course { step: Some((_, Phase::Closing { until })), .. }) = course {
+            *until = cx.now;
+            self.steer(cx);
+        }
+    }
+
+    pub(super) fn steer(&mut self, cx: &mut Context) {
+        let lost_arbiter = cx.route(self.partition).arbiter.filter(|&peer| self.is_gone(cx, peer));
+        let Some(leader) = self.leader.as_mut().filter(|leader| leader.has_begun()) else { return };
+        if !self.standing.permits(leader.epoch.number)
+            || leader.course.is_none() && lost_arbiter.is_none()
+        {
+            return;
+        }
+        let mut course = leader.course.take().unwrap_or_default();
+        let reached = leader.epoch.placement();
+        course.target.take_if(|&mut (target, expiry)| target == reached || expiry < cx.now);
+
+        if course.step.is_none() && cx.now >= course.rest_until {
+            let Epoch { primary, backup, .. } = leader.epoch;
+            let rescue = lost_arbiter.zip(backup).and_then(|(lost, partner)| {
+                let arbiter = choose_arbiter(cx, &[primary.node, partner.node], &[Some(lost.node)]);
+                Some(Roles { primary, backup, arbiter: Some(arbiter.filter(|&new| new != lost)?) })
+            });
+            let roles = rescue.or_else(|| leader.next_step(cx, course.target.map(|(to, _)| to)));
+            course.step = roles.map(|roles| {
+                let mut wait = Duration::ZERO;
+                if roles.primary != primary {
+                    wait = CLOSING;
+                    cx.events.push_back(Event::Closing(self.partition));
+                }
+                (roles, Phase::Closing { until: cx.now + wait })
+            });
+        }
+        let under_way = course.target.is_some() || course.step.is_some();
+        leader.course = (under_way || cx.now < course.rest_until).then_some(course);
+        self.advance_step(cx);
+    }
+
+    fn advance_step(&mut self, cx: &mut Context) {
+        // Whatever the last transactions appended is stamped before the log is frozen.
+        self.flush(cx);
+        let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_ref()) else {
+            return;
+        };
+        let Some(course) = &mut leader.course else { return };
+        let Some((roles, phase)) = &mut course.step else { return };
+        if matches!(*phase, Phase::Closing { until } if until <= cx.now) {
+            *phase = Phase::Draining { until: cx.now + DRAINING + 2 * cx.log.stall(cx.now) };
+        }
+        let Phase::Draining { until } = *phase else { return };
+        let learner = leader.learner.as_ref().filter(|learner| Some(learner.peer) == roles.backup);
+        if leader.saved == history.tip() && learner.is_none_or(|l| l.synced == history.tip()) {
+            let Roles { primary, backup, arbiter } = *roles;
+            cx.count(match learner {
+                Some(_) => "handover to a learner",
+                None if primary != cx.me => "handover to the backup",
+                None => "handover to an arbiter",
+            });
+            self.propose(cx, primary, backup, arbiter);
+        } else if cx.now > until {
+            cx.count("handover put off");
+            (course.step, course.rest_until) = (None, cx.now + 4 * DRAINING);
+            self.flush(cx);
+        }
+    }
+}

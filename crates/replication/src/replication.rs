@@ -1,0 +1,412 @@
+//! All of a node's replicas behind one front: what the driver feeds, and what transactions use.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shardline_store::{Batch, Rows};
+
+use crate::checkpoint::Checkpointer;
+use crate::context::Context;
+use crate::directory::Directory;
+use crate::history::History;
+use crate::liveness::PING_INTERVAL;
+use crate::membership::Membership;
+use crate::message::{Message, Topic};
+use crate::network::{Frame, Kind};
+use crate::recovery::Recovered;
+use crate::replica::{Leader, Replica};
+use crate::routing::Routing;
+use crate::steward::Steward;
+use crate::transfer::Transfers;
+use crate::{
+    Config, Epoch, EpochNumber, Incarnation, LogWrite, Malformed, NodeId, Packet, PartitionId,
+    Peer, Placement, Position, Standing, Status, Ticket, Time, WriteNumber,
+};
+
+/// How often the timers run while something is under way.
+const BUSY_TICK: Duration = Duration::from_millis(5);
+/// A longer gap between ticks means that this node was paused or starved.
+const ABSENCE: Duration = Duration::from_millis(350);
+
+pub(crate) type Replicas = FxHashMap<PartitionId, Replica>;
+
+/// News for the layer above, which must take all of it before it touches any rows.
+#[derive(Clone, Copy, Debug)]
+pub enum Event {
+    /// A tenure as primary has begun, with this epoch.
+    Leading(PartitionId, EpochNumber),
+    /// The tenure is over. Its tickets never pass, and its last records may or may not be saved.
+    Deposed(PartitionId),
+    /// More tickets may have passed.
+    Advanced(PartitionId),
+    /// The primary's role is about to move; see [`Replication::end_closing`].
+    Closing(PartitionId),
+    /// The partition has another primary.
+    Rerouted(PartitionId),
+}
+
+pub struct Replication {
+    pub(crate) cx: Context,
+    pub(crate) replicas: Replicas,
+    pub(crate) membership: Membership,
+    pub(crate) routing: Routing,
+    steward: Option<Steward>,
+    transfers: Transfers,
+    checkpointer: Checkpointer,
+    /// Partitions with records or reads from this turn.
+    dirty: Vec<PartitionId>,
+    ticked_at: Time,
+    tick_at: Time,
+}
+
+impl Replication {
+    pub(crate) fn new(
+        config: Config,
+        directory: Directory,
+        recovered: BTreeMap<PartitionId, Recovered>,
+        log_bytes: u64,
+        now: Time,
+    ) -> Replication {
+        let mut node = Replication {
+            cx: Context::new(config, directory, now),
+            replicas: Replicas::default(),
+            membership: Membership::default(),
+            routing: Routing::default(),
+            steward: None,
+            transfers: Transfers::default(),
+            checkpointer: Checkpointer::default(),
+            dirty: Vec::new(),
+            ticked_at: now,
+            tick_at: now,
+        };
+        node.checkpointer.inherited_bytes = log_bytes;
+        for (partition, Recovered { standing, history, .. }) in recovered {
+            let Some(route) = node.cx.routes.get_mut(partition.index()) else { continue };
+            let mut standing = standing.unwrap_or(Standing::new(*route));
+            standing.reach(*route);
+            *route = standing.anchor;
+            let mut replica = Replica::new(partition, standing, now);
+            replica.history = history;
+            node.replicas.insert(partition, replica);
+        }
+        node.take_up_roles();
+        node.register();
+        node
+    }
+
+    /// Makes a replica wherever the directory gives this node a copy. Only the incarnations that
+    /// founded the cluster start with empty rows; any other has to get them from its partner.
+    pub(crate) fn take_up_roles(&mut self) {
+        for partition in (0..self.partition_count()).map(PartitionId) {
+            let epoch = self.cx.route(partition);
+            if epoch.has_copy_on(self.cx.me.node) {
+                let (replica, cx) = self.replica(partition);
+                if epoch.number == EpochNumber(1) && epoch.copies().any(|peer| peer == cx.me) {
+                    replica.open_empty_copy(cx, epoch.inherits);
+                    replica.enter(cx);
+                }
+            }
+        }
+    }
+
+    fn replica(&mut self, partition: PartitionId) -> (&mut Replica, &mut Context) {
+        let cx = &mut self.cx;
+        let new = || Replica::new(partition, Standing::new(cx.settled(partition)), cx.now);
+        (self.replicas.entry(partition).or_insert_with(new), cx)
+    }
+
+    /// Takes note of an epoch that holds.
+    pub(crate) fn learn(&mut self, partition: PartitionId, epoch: Epoch) {
+        let known = self.cx.route(partition);
+        if epoch.number <= known.number {
+            return;
+        }
+        tracing::debug!(%partition, ?epoch, "holds");
+        self.cx.routes[partition.index()] = epoch;
+        if self.replicas.contains_key(&partition) || epoch.nodes().any(|n| n == self.cx.me.node) {
+            let (replica, cx) = self.replica(partition);
+            replica.enter(cx);
+            self.tick_soon();
+        }
+        if epoch.primary != known.primary {
+            self.cx.events.push_back(Event::Rerouted(partition));
+        }
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        self.cx.now = self.cx.now.max(now);
+        if self.cx.now - self.ticked_at > ABSENCE {
+            self.cx.liveness.forgive_all(self.cx.now);
+            self.ticked_at = self.cx.now;
+        }
+    }
+
+    /// Handles a frame, or returns it with its sender if it is for the layer above.
+    pub fn receive<'a>(
+        &mut self,
+        from: Peer,
+        frame: Frame<'a>,
+    ) -> Result<Option<(Peer, &'a [u8])>, Malformed> {
+        let ours = self.cx.directory.cluster();
+        let fellow = ours.is_some() && frame.cluster == ours;
+        match frame.kind {
+            Kind::Upper => return Ok(fellow.then_some((from, frame.body))),
+            Kind::Relayed if fellow => return self.on_relayed(from, frame.body),
+            Kind::Relayed => return Ok(None),
+            Kind::Replication => {}
+        }
+        let (cx, stall) = (&mut self.cx, |cx: &Context| cx.log.stall(cx.now));
+        match postcard::from_bytes(frame.body).map_err(|_| Malformed)? {
+            _ if ours.zip(frame.cluster).is_some_and(|(ours, theirs)| ours != theirs) => {}
+            Message::Ping { sent } => {
+                cx.send(from.node, &Message::Pong { sent, disk_stall: stall(cx) });
+                if ours.is_none() && frame.cluster.is_some() {
+                    self.sponsor(from.node);
+                }
+            }
+            Message::Pong { sent, disk_stall } => {
+                cx.liveness.on_pong(from, sent.min(cx.now), disk_stall, stall(cx));
+                self.routing.on_direct_echo(from.node);
+            }
+            Message::News(news) => self.on_news(news),
+            _ if ours.is_none() && frame.cluster.is_some() => self.sponsor(from.node),
+            Message::Summary { summary, wants_summary } if ours.is_some() => {
+                self.on_summary(from.node, &summary, wants_summary);
+            }
+            Message::Digest(digest) if fellow => self.on_digest(from.node, digest),
+            Message::Report { loads } if fellow => {
+                if let Some(steward) = &mut self.steward {
+                    steward.on_report(cx, from.node, &loads);
+                } else {
+                    cx.redirect(from.node, PartitionId::SYSTEM);
+                }
+                cx.send(from.node, &Message::Digest(cx.directory.digest()));
+            }
+            Message::About(partition, topic) if fellow => self.on_topic(from, partition, topic)?,
+            Message::Summary { .. }
+            | Message::Digest(_)
+            | Message::Report { .. }
+            | Message::About(..) => {}
+        }
+        Ok(None)
+    }
+
+    fn on_topic(
+        &mut self,
+        from: Peer,
+        partition: PartitionId,
+        topic: Topic,
+    ) -> Result<(), Malformed> {
+        tracing::trace!(from = %from.node, %partition, ?topic);
+        if partition.0 >= self.partition_count() {
+            return Err(Malformed);
+        }
+        if let Topic::Holds(epoch)
+        | Topic::Lead { epoch, .. }
+        | Topic::Propose { parent: epoch, .. } = &topic
+        {
+            self.learn(partition, **epoch);
+        }
+        match topic {
+            Topic::Holds(_) => {}
+            Topic::Where { known } => self.on_where(from.node, partition, known),
+            Topic::WillRelay { epoch } => self.on_will_relay(from.node, partition, epoch),
+            Topic::WantRows { base } => self.transfers.on_want(partition, from.node, base),
+            Topic::ChunkSynced { image, index } => {
+                self.transfers.on_synced(image, index, self.cx.now)
+            }
+            topic => {
+                if matches!(topic, Topic::Move(_)) {
+                    self.tick_soon();
+                }
+                let (replica, cx) = self.replica(partition);
+                replica.handle(cx, from, topic);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn link_broken(&mut self, node: NodeId) {
+        self.cx.liveness.on_broken(node, self.cx.now);
+        self.tick_soon();
+    }
+
+    pub fn synced(&mut self, write: WriteNumber) {
+        self.cx.log.set_synced(write);
+        self.cx.release_gated();
+    }
+
+    pub(crate) fn tick_soon(&mut self) {
+        self.tick_at = self.tick_at.min(self.ticked_at + BUSY_TICK);
+    }
+
+    /// Sends and logs what this turn has appended, runs the timers, and returns when to call again.
+    pub fn turn(&mut self) -> Time {
+        for partition in self.dirty.drain(..) {
+            if let Some(replica) = self.replicas.get_mut(&partition) {
+                replica.flush(&mut self.cx);
+            }
+        }
+        if self.cx.now >= self.tick_at {
+            self.tick();
+        }
+        let history_of = |partition| self.replicas.get(&partition)?.history.as_ref();
+        let more_rows = self.transfers.turn(&mut self.cx, history_of);
+        let chunk_at = self.checkpointer.turn(&mut self.cx, &self.replicas);
+        if more_rows { self.cx.now } else { self.tick_at.min(chunk_at) }
+    }
+
+    fn tick(&mut self) {
+        let now = self.cx.now;
+        let mut busy = false;
+        self.replicas.retain(|_, replica| {
+            busy |= replica.tick(&mut self.cx);
+            !replica.is_spent(&self.cx)
+        });
+        if self.tenure(PartitionId::SYSTEM).is_some() {
+            busy |= self.steward.get_or_insert_with(|| Steward::new(&self.cx)).tick(&mut self.cx);
+        } else {
+            self.steward = None;
+        }
+        self.gossip();
+        self.routing.expire(now);
+        if self.cx.directory.cluster().is_some() {
+            self.checkpointer.consider(&mut self.cx, &self.replicas);
+        }
+        for node in self.cx.liveness.tick(now) {
+            self.cx.send(node, &Message::Ping { sent: now });
+        }
+        let beat = PING_INTERVAL.as_micros() as u64;
+        let hurried = busy || self.cx.liveness.is_uneasy(now);
+        self.tick_at = if hurried { now + BUSY_TICK } else { Time((now.0 / beat + 1) * beat) };
+        self.ticked_at = now;
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.cx.events.pop_front()
+    }
+
+    /// Whether there are events or own packets to poll.
+    pub fn has_news(&self) -> bool {
+        !self.cx.events.is_empty() || self.cx.outbox.has_own_packet()
+    }
+
+    pub fn poll_packet(&mut self) -> Option<Packet> {
+        self.cx.outbox.poll_packet()
+    }
+
+    /// What the node has sent to itself, to be received like any other packet.
+    pub fn poll_own_packet(&mut self) -> Option<Vec<u8>> {
+        self.cx.outbox.poll_own_packet()
+    }
+
+    pub fn poll_write(&mut self) -> Option<LogWrite> {
+        self.cx.log.poll_write(self.cx.now)
+    }
+
+    pub fn me(&self) -> Peer {
+        self.cx.me
+    }
+
+    pub fn now(&self) -> Time {
+        self.cx.now
+    }
+
+    pub fn partition_count(&self) -> u32 {
+        self.cx.routes.len() as u32
+    }
+
+    /// If this node is the partition's primary, the first epoch of its tenure and the latest.
+    pub fn tenure(&self, partition: PartitionId) -> Option<(EpochNumber, EpochNumber)> {
+        let leader = self.replicas.get(&partition)?.leader.as_ref()?;
+        Some((leader.since, leader.epoch.number))
+    }
+
+    /// The rows of a complete copy, with every record appended so far, saved or not.
+    pub fn rows(&self, partition: PartitionId) -> Option<&Rows> {
+        self.replicas.get(&partition)?.history.as_ref().and_then(History::rows)
+    }
+
+    fn led(&mut self, partition: PartitionId) -> (&mut Leader, &mut History) {
+        let replica = self.replicas.get_mut(&partition);
+        let led = replica.and_then(|replica| replica.leader.as_mut().zip(replica.history.as_mut()));
+        let (leader, history) = led.expect("only a primary reads and writes");
+        leader.load.count = leader.load.count.saturating_add(1);
+        (leader, history)
+    }
+
+    /// Applies a record at once. Its ticket passes when it is saved.
+    pub fn append(&mut self, partition: PartitionId, batch: Batch) -> Ticket {
+        self.dirty.push(partition);
+        self.append_lazily(partition, batch)
+    }
+
+    /// For a record that nobody waits for. It is saved with the next one, or at the next tick, and
+    /// so costs no sync or packet of its own.
+    pub fn append_lazily(&mut self, partition: PartitionId, batch: Batch) -> Ticket {
+        Ticket::saved(self.led(partition).1.hold(batch.into_bytes()))
+    }
+
+    /// For a read just made. Its ticket passes when all up to `seen` is saved, and the backup has
+    /// said since that no other primary can exist.
+    pub fn confirm(&mut self, partition: PartitionId, seen: Position) -> Ticket {
+        self.dirty.push(partition);
+        self.led(partition).0.confirmation(seen)
+    }
+
+    pub fn has_passed(&self, partition: PartitionId, ticket: Ticket) -> bool {
+        let leader = self.replicas.get(&partition).and_then(|replica| replica.leader.as_ref());
+        leader.is_some_and(|leader| leader.has_passed(ticket))
+    }
+
+    /// Whether a transaction may start on this node in this partition.
+    pub fn accepts_work(&self, partition: PartitionId) -> bool {
+        self.replicas.get(&partition).is_some_and(|replica| !replica.turns_work_away(&self.cx))
+    }
+
+    /// Lets the role move now, since no transaction would be aborted by it.
+    pub fn end_closing(&mut self, partition: PartitionId) {
+        let (replica, cx) = self.replica(partition);
+        replica.end_closing(cx);
+    }
+
+    /// The incarnation under which the directory lists a node.
+    pub fn incarnation_of(&self, node: NodeId) -> Option<Incarnation> {
+        self.cx.directory.members().get(&node).map(|member| member.incarnation)
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.cx.rng.u64(..)
+    }
+
+    pub fn count(&mut self, what: &'static str) {
+        self.cx.count(what);
+    }
+
+    pub fn counts(&self) -> BTreeMap<&'static str, u64> {
+        self.cx.counts.clone()
+    }
+
+    pub fn placements(&self) -> Vec<Placement> {
+        self.cx.routes.iter().map(Epoch::placement).collect()
+    }
+
+    pub fn status(&self) -> Status {
+        let cx = &self.cx;
+        let status = |r: &Replica| r.status(cx, self.transfers.sent_bytes(r.partition));
+        let mut copies: Vec<_> = self.replicas.values().filter_map(status).collect();
+        copies.sort_by_key(|copy| copy.partition);
+        let synced =
+            cx.directory.cluster().is_some() && self.membership.changed_in <= cx.log.synced();
+        Status {
+            profile: cx.config.profile.clone(),
+            cluster: cx.directory.cluster(),
+            partition_count: self.partition_count(),
+            members: self.members(),
+            directory_digest: synced.then(|| cx.directory.digest()),
+            copies,
+            moves_wanted: self.steward.as_ref().and_then(|steward| steward.moves_wanted(cx)),
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Gets the messages of the layer above to a partition's primary: by the cached route, by asking
+//! its other nodes when it does not answer, and through one of them when only the way there is cut.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+use crate::message::Topic;
+use crate::network::{Envelope, Kind, encode};
+use crate::{Epoch, EpochNumber, Malformed, NodeId, PartitionId, Peer, Replication, Time};
+
+const ASK_AGAIN: Duration = Duration::from_millis(20);
+/// A detour is given up this long after it was last offered or used by the other end.
+const DETOUR: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Routing {
+    /// For nodes that cannot be reached directly: through whom, and until when.
+    detours: FxHashMap<NodeId, (NodeId, Time)>,
+    asked_at: FxHashMap<PartitionId, Time>,
+}
+
+impl Routing {
+    pub fn on_direct_echo(&mut self, from: NodeId) {
+        self.detours.remove(&from);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.detours.retain(|_, (_, until)| now < *until);
+        self.asked_at.retain(|_, at| now - *at < DETOUR);
+    }
+}
+
+impl Replication {
+    /// The latest epoch known to hold.
+    pub fn route(&self, partition: PartitionId) -> &Epoch {
+        &self.cx.routes[partition.index()]
+    }
+
+    /// Sends a message of the layer above, at most once.
+    pub fn send(&mut self, to: NodeId, message: &impl Serialize) {
+        match self.routing.detours.get(&to) {
+            None => self.cx.outbox.push(to, Kind::Upper, |bytes| encode(message, bytes)),
+            Some(&(via, _)) => self.cx.outbox.push(via, Kind::Relayed, |bytes| {
+                encode(&(Envelope { from: self.cx.me, to }, message), bytes);
+            }),
+        }
+    }
+
+    /// Whether a message to this node would ride in a packet that is going anyway.
+    pub fn has_packet_for(&self, to: NodeId) -> bool {
+        self.cx.outbox.has_packet_for(to)
+    }
+
+    /// Whether a peer that was heard from at `since` seems gone. Asking starts a watch on it.
+    pub fn is_gone(&mut self, peer: Peer, since: Time) -> bool {
+        self.cx.live(peer.node) != Some(peer) && self.cx.liveness.is_gone(peer, since, self.cx.now)
+    }
+
+    /// Tells a node that sent to the wrong primary what this one knows.
+    pub fn redirect(&mut self, to: NodeId, partition: PartitionId) {
+        self.cx.redirect(to, partition);
+    }
+
+    /// Whether the partition's primary is known not to be listening, so that sending is no use.
+    pub fn is_out_of_reach(&self, partition: PartitionId) -> bool {
+        let primary = self.route(partition).primary.node;
+        self.cx.liveness.is_quiet(primary, self.cx.now)
+            && !self.routing.detours.contains_key(&primary)
+    }
+
+    /// The names of a partition's nodes that do not answer.
+    pub fn silent_nodes(&self, partition: PartitionId) -> Vec<String> {
+        let silent = self.route(partition).nodes();
+        let silent = silent.filter(|&node| self.cx.liveness.is_quiet(node, self.cx.now));
+        let members = silent.filter_map(|node| self.cx.directory.members().get(&node));
+        members.map(|member| member.profile.name.clone()).collect()
+    }
+
+    /// Called while an answer from a partition is overdue: looks for a new primary, or a detour.
+    pub fn seek(&mut self, partition: PartitionId) {
+        let (cx, asked_at) = (&mut self.cx, self.routing.asked_at.get(&partition));
+        if asked_at.is_some_and(|&at| cx.now - at < ASK_AGAIN) {
+            return;
+        }
+        self.routing.asked_at.insert(partition, cx.now);
+        let epoch = cx.route(partition);
+        let steward = cx.route(PartitionId::SYSTEM).primary.node;
+        let mut anyone_answers = false;
+        for node in epoch.nodes() {
+            anyone_answers |= cx.live(node).is_some();
+            cx.tell(node, partition, Topic::Where { known: epoch.number });
+        }
+        if !anyone_answers {
+            cx.tell(steward, partition, Topic::Where { known: epoch.number });
+        }
+    }
+
+    pub(crate) fn on_where(&mut self, from: NodeId, partition: PartitionId, known: EpochNumber) {
+        let epoch = self.cx.route(partition);
+        if epoch.number > known {
+            self.cx.redirect(from, partition);
+        } else if epoch.primary != self.cx.me
+            && self.cx.live(epoch.primary.node) == Some(epoch.primary)
+        {
+            self.cx.tell(from, partition, Topic::WillRelay { epoch: epoch.number });
+        }
+    }
+
+    pub(crate) fn on_will_relay(
+        &mut self,
+        via: NodeId,
+        partition: PartitionId,
+        epoch: EpochNumber,
+    ) {
+        let (route, now) = (self.cx.route(partition), self.cx.now);
+        if route.number == epoch && self.cx.liveness.is_quiet(route.primary.node, now) {
+            self.routing.detours.insert(route.primary.node, (via, now + DETOUR));
+        }
+    }
+
+    /// Passes a relayed message on, or returns it with its first sender if it is for this node.
+    pub(crate) fn on_relayed<'a>(
+        &mut self,
+        via: Peer,
+        body: &'a [u8],
+    ) -> Result<Option<(Peer, &'a [u8])>, Malformed> {
+        let (Envelope { from, to }, message) =
+            postcard::take_from_bytes(body).map_err(|_| Malformed)?;
+        if to != self.cx.me.node {
+            self.cx.count("message relayed");
+            self.cx.outbox.push(to, Kind::Relayed, |bytes| bytes.extend_from_slice(body));
+            return Ok(None);
+        }
+        // Replies go back the same way, unless this node's own pings get through.
+        if self.cx.live(from.node).is_none() {
+            self.routing.detours.insert(from.node, (via.node, self.cx.now + DETOUR));
+        }
+        Ok(Some((from, message)))
+    }
+}

@@ -1,0 +1,323 @@
+//! An attempt as the node that runs it sees it: which partitions it has sent work to, what they
+//! have answered, and what it has yet to tell them.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::task::Waker;
+use std::time::Duration;
+
+use shardline_replication::{NodeId, PartitionId, Replication, Time};
+use shardline_store::Space;
+
+use crate::catalog::{Catalog, CatalogVersion};
+use crate::ids::{Age, AttemptId};
+use crate::message::{Bytes, Finish, Handoff, Message, Op, ToPrimary, ToRunner, Versions, Work};
+use crate::state::{State, tell};
+use crate::{Abort, Halt};
+
+const PROBE: Duration = Duration::from_millis(40);
+const RESEND: Duration = Duration::from_millis(3);
+/// How long an attempt waits for a partition that gives no sign of working on it. A whole
+/// transaction lets go of its locks sooner when the partition is plainly away, and tries again.
+const PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE_WHEN_AWAY: Duration = Duration::from_millis(30);
+
+pub(crate) struct Attempt {
+    pub id: AttemptId,
+    pub age: Age,
+    /// None for a block, until it commits.
+    pub home: Option<PartitionId>,
+    /// How many attempts at this transaction came before.
+    pub tries: u32,
+    /// The catalog that the partitions name, and the same with this attempt's own changes.
+    pub committed_catalog: Rc<Catalog>,
+    pub catalog: Rc<Catalog>,
+    /// Whether it holds every partition's catalog lock, and the spaces that it has dropped.
+    pub owns_catalog: bool,
+    pub dropped: Vec<Space>,
+    pub participants: BTreeMap<PartitionId, Participant>,
+    /// Deferred jobs for the home itself. They run when its rows are next read, or last of all.
+    pub deferred_here: Vec<Op>,
+    pub may_defer: bool,
+    pub deferred: usize,
+    pub frozen: bool,
+    /// The partition that got the latest work, if no other was then at work. Its confirmation came
+    /// after every lock had been taken.
+    pub last_alone: Option<PartitionId>,
+    pub unanswered: usize,
+    pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
+    pub aborted: Option<Abort>,
+    /// After an abort: the catalog that a partition named, and whether the lock has been freed.
+    pub named_catalog: Option<(CatalogVersion, NodeId)>,
+    pub woken: bool,
+    pub waker: Option<Waker>,
+}
+
+#[derive(Default)]
+pub(crate) struct Participant {
+    pub steps: u32,
+    answered: u32,
+    /// How many ops it has been given, those that are still `unsent` included.
+    pub ops: u32,
+    pub unsent: Vec<Op>,
+    pub wrote: bool,
+    bounced: Option<Work>,
+    heard_at: Time,
+    chase_at: Time,
+}
+
+impl Participant {
+    /// One that a block's gateway has handed on.
+    pub fn resumed(steps: u32, unsent: Vec<Op>) -> Participant {
+        Participant { steps, answered: steps, unsent, ..Participant::default() }
+    }
+}
+
+impl Attempt {
+    pub fn new(
+        id: AttemptId,
+        age: Age,
+        home: Option<PartitionId>,
+        catalog: Rc<Catalog>,
+    ) -> Attempt {
+        Attempt {
+            id,
+            age,
+            home,
+            tries: 0,
+            committed_catalog: catalog.clone(),
+            catalog,
+            owns_catalog: false,
+            dropped: Vec::new(),
+            participants: BTreeMap::new(),
+            deferred_here: Vec::new(),
+            may_defer: false,
+            deferred: 0,
+            frozen: false,
+            last_alone: None,
+            unanswered: 0,
+            replies: BTreeMap::new(),
+            aborted: None,
+            named_catalog: None,
+            woken: false,
+            waker: None,
+        }
+    }
+
+    pub fn start_from(&mut self, catalog: Rc<Catalog>) {
+        (self.committed_catalog, self.catalog) = (catalog.clone(), catalog);
+    }
+
+    pub fn is_answered(&self, partition: PartitionId, step: u32) -> bool {
+        self.participants.get(&partition).is_some_and(|participant| participant.answered > step)
+    }
+
+    /// Picks a home for a block's commit, if it has anything to write.
+    pub fn hand_off(&mut self, replication: &Replication) -> Option<(PartitionId, Handoff)> {
+        let changes_catalog = self.versions().draft.is_some();
+        let written = self.participants.iter().filter(|(_, p)| p.wrote || changes_catalog);
+        let is_remote = |&id: &PartitionId| replication.tenure(id).is_none();
+        let home = written.map(|(&id, _)| id).min_by_key(is_remote)?;
+        let all = self.participants.iter_mut();
+        let participants =
+            all.map(|(&id, p)| (id, p.steps, std::mem::take(&mut p.unsent))).collect();
+        Some((home, Handoff { attempt: self.id, participants }))
+    }
+
+    /// Tells the participants that this attempt will not commit. Only a home's word binds those
+    /// that have prepared.
+    pub fn abandon(&self, replication: &mut Replication) {
+        for (&partition, _) in self.participants.iter().filter(|(_, p)| p.steps > 0) {
+            let message = match self.home {
+                Some(home) => ToPrimary::Outcome { attempt: self.id, home, committed: false },
+                None => ToPrimary::Abandon(self.id),
+            };
+            tell(replication, partition, message);
+        }
+    }
+
+    pub fn versions(&self) -> Versions {
+        let (committed, current) = (self.committed_catalog.version, self.catalog.version);
+        Versions { committed, draft: (current != committed).then_some(current) }
+    }
+
+    /// Gives a partition an op, to be sent with its next work.
+    pub fn queue(&mut self, partition: PartitionId, op: Op) {
+        if Some(partition) == self.home {
+            return self.deferred_here.push(op);
+        }
+        let participant = self.participants.entry(partition).or_default();
+        participant.ops += 1;
+        participant.unsent.push(op);
+    }
+
+    /// Queues the attempt's changes to the catalog, if any, for every partition.
+    pub fn queue_catalog(&mut self, partitions: u32) {
+        let Some(version) = self.versions().draft else { return };
+        for partition in (0..partitions).map(PartitionId) {
+            let delta = self.catalog.delta.as_ref().filter(|_| partition == PartitionId::SYSTEM);
+            let changes = Bytes(delta.map(|(_, changes)| changes.clone()).unwrap_or_default());
+            self.queue(
+                partition,
+                Op::SetCatalog { version, changes, dropped: self.dropped.clone() },
+            );
+        }
+    }
+
+    /// Sends a partition its queued ops, and returns the number of that step.
+    pub fn send(
+        &mut self,
+        replication: &mut Replication,
+        partition: PartitionId,
+        finish: Finish,
+    ) -> u32 {
+        let (attempt, age, catalog) = (self.id, self.age, self.versions());
+        let participant = self.participants.entry(partition).or_default();
+        let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
+        let alone = self.unanswered == (step - participant.answered) as usize;
+        self.last_alone = alone.then_some(partition);
+        self.unanswered += 1;
+        participant.steps += 1;
+        (participant.heard_at, participant.chase_at) =
+            (replication.now(), replication.now() + PROBE);
+        if self.aborted.is_none() {
+            participant.deliver(
+                replication,
+                partition,
+                Work { attempt, age, step, catalog, ops, finish },
+            );
+        }
+        step
+    }
+
+    fn wake(&mut self) {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+
+    /// Chases unanswered work, and returns a partition that has been given up on.
+    fn chase(&mut self, replication: &mut Replication) -> Option<PartitionId> {
+        let now = replication.now();
+        let waited_for = self.participants.iter_mut().filter(|(_, p)| p.answered < p.steps);
+        for (&partition, participant) in waited_for.filter(|(_, p)| p.chase_at <= now) {
+            replication.seek(partition);
+            let away = participant.bounced.is_some() || replication.is_out_of_reach(partition);
+            let patience = if away && self.home.is_some() { PATIENCE_WHEN_AWAY } else { PATIENCE };
+            if now - participant.heard_at > patience {
+                return Some(partition);
+            }
+            participant.chase_at = now + PROBE;
+            match participant.bounced.take() {
+                Some(work) => participant.deliver(replication, partition, work),
+                None => {
+                    let probe = ToPrimary::Probe { attempt: self.id, step: participant.answered };
+                    tell(replication, partition, probe);
+                }
+            }
+        }
+        None
+    }
+}
+
+impl Participant {
+    fn deliver(&mut self, replication: &mut Replication, partition: PartitionId, work: Work) {
+        if work.step == 0 && replication.is_out_of_reach(partition) {
+            self.hold(work, replication.now());
+        } else {
+            tell(replication, partition, ToPrimary::Work(work));
+        }
+    }
+
+    fn hold(&mut self, work: Work, now: Time) {
+        self.bounced = Some(work);
+        self.chase_at = now + ((now - self.heard_at) / 8).clamp(RESEND, PROBE);
+    }
+}
+
+impl State {
+    pub fn new_attempt_id(&mut self) -> AttemptId {
+        AttemptId::new(self.replication.me().incarnation, self.next_number())
+    }
+
+    /// Ends an attempt's branches everywhere. It stays known until its task removes it.
+    pub fn abort(&mut self, id: AttemptId, why: Abort) {
+        let Some(attempt) = self.attempts.get_mut(&id).filter(|a| a.aborted.is_none()) else {
+            return;
+        };
+        attempt.aborted = Some(why);
+        attempt.wake();
+        attempt.abandon(&mut self.replication);
+        if let Some(primary) = attempt.home.and_then(|home| self.primaries.get_mut(&home)) {
+            primary.abort(&mut self.replication, id);
+        }
+    }
+
+    /// Aborts an attempt if it is still under way, and forgets it.
+    pub fn discard(&mut self, id: AttemptId) {
+        self.abort(id, Abort::Canceled);
+        self.attempts.remove(&id);
+    }
+
+    pub fn on_runner_message(
+        &mut self,
+        from: NodeId,
+        id: AttemptId,
+        partition: PartitionId,
+        message: ToRunner,
+    ) {
+        let now = self.now();
+        let Some(attempt) = self.attempts.get_mut(&id) else {
+            if matches!(message, ToRunner::IsRunning) && !self.gateway.is_committing(id) {
+                self.send(from, &Message::For(partition, ToPrimary::Abandon(id)));
+            }
+            return;
+        };
+        match (message, attempt.participants.get_mut(&partition)) {
+            (ToRunner::Wake, _) => {
+                attempt.woken = true;
+                attempt.wake();
+            }
+            (ToRunner::Stale(version), _) => attempt.named_catalog = Some((version, from)),
+            (ToRunner::IsRunning, _) if attempt.aborted.is_some() => {
+                self.send(from, &Message::For(partition, ToPrimary::Abandon(id)));
+            }
+            (ToRunner::IsRunning, _) | (_, None) => {}
+            (ToRunner::Working, Some(participant)) => participant.heard_at = now,
+            (ToRunner::Bounced(work), Some(participant)) => participant.hold(work, now),
+            (ToRunner::Done { step, .. }, Some(participant)) if step < participant.answered => {}
+            (ToRunner::Done { result: Err(Halt::Abort(why)), .. }, _) => self.abort(id, why),
+            (ToRunner::Done { step, result, wrote }, Some(participant)) => {
+                if step != participant.answered || step >= participant.steps {
+                    return self.abort(id, Abort::Lost(partition));
+                }
+                (participant.answered, participant.wrote, participant.heard_at) =
+                    (step + 1, wrote, now);
+                attempt.unanswered -= 1;
+                if let Some(reply) = attempt.replies.get_mut(&(partition, step)) {
+                    *reply = result.map(|reply| reply.0);
+                    attempt.wake();
+                } else if attempt.unanswered == 0 {
+                    attempt.wake();
+                }
+            }
+        }
+    }
+
+    /// Chases all unanswered work that is due, and at once that of a partition which has moved.
+    pub fn chase_attempts(&mut self, moved: Option<PartitionId>) {
+        let mut lost = Vec::new();
+        for attempt in
+            self.attempts.values_mut().filter(|a| a.unanswered > 0 && a.aborted.is_none())
+        {
+            if let Some(participant) = moved.and_then(|moved| attempt.participants.get_mut(&moved))
+            {
+                participant.chase_at = Time::default();
+            }
+            lost.extend(
+                attempt.chase(&mut self.replication).map(|partition| (attempt.id, partition)),
+            );
+        }
+        lost.into_iter().for_each(|(id, partition)| self.abort(id, Abort::Lost(partition)));
+    }
+}

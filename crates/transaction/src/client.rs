@@ -1,0 +1,225 @@
+//! How a node's connections run transactions: whole, or as a block that the client drives.
+//!
+//! A block runs on its gateway, which sends each statement's work straight to the rows. It has no
+//! home until it commits; then a partition that it wrote takes over, so that a block which wrote
+//! one partition needs no second phase.
+
+use std::rc::Rc;
+
+use shardline_replication::PartitionId;
+
+use crate::attempt::Attempt;
+use crate::catalog::Catalog;
+use crate::ids::{Age, AttemptId};
+use crate::message::{Body, Bytes, Finish};
+use crate::retry::Retries;
+use crate::state::{Shared, State};
+use crate::{Abort, Failure, Halt, Request, Savepoint, Txn};
+
+/// Its futures work in any executor on the node's thread.
+#[derive(Clone)]
+pub struct Client(pub(crate) Shared);
+
+impl State {
+    fn nearby(&mut self) -> PartitionId {
+        let random = self.replication.random() as usize;
+        let led = self.primaries.keys().nth(random % self.primaries.len().clamp(1, 16));
+        let anywhere = PartitionId(random as u32 % self.replication.partition_count().max(1));
+        led.copied().filter(|&led| self.replication.accepts_work(led)).unwrap_or(anywhere)
+    }
+}
+
+impl Client {
+    /// 0 until the node belongs to a cluster.
+    pub fn partition_count(&self) -> u32 {
+        self.0.state().replication.partition_count()
+    }
+
+    /// A good home for a job that has no better one: a partition on this node, if it has any.
+    pub fn nearby(&self) -> PartitionId {
+        self.0.state().nearby()
+    }
+
+    /// The latest catalog that this node has seen. Good for choosing a home, but it may be stale.
+    pub fn catalog(&self) -> Rc<Catalog> {
+        self.0.state().catalogs.latest.clone()
+    }
+
+    /// A catalog that was current at some instant of the call.
+    pub async fn fresh_catalog(&self) -> Result<Rc<Catalog>, Failure> {
+        let mut block = self.begin(None);
+        block.run(None).await?;
+        Ok(block.catalog().expect("a step has run"))
+    }
+
+    /// Runs a job as one transaction at `home`, exactly once, retrying conflicts and failovers.
+    /// Any home gives the right answer; one that the job touches gives it sooner.
+    pub fn submit(&self, home: PartitionId, job: Vec<u8>) -> Request {
+        self.0.request(home, Body::Run(Bytes(job)))
+    }
+
+    /// Opens a block. After an abort, pass the old block's age so that the retry cannot starve.
+    pub fn begin(&self, age: Option<Age>) -> Block {
+        let age = age.unwrap_or_else(|| self.0.state().new_age());
+        Block { shared: self.0.clone(), age, txn: None, stepping: false }
+    }
+}
+
+/// A transaction that its client drives step by step. Dropping it rolls it back.
+pub struct Block {
+    shared: Shared,
+    age: Age,
+    /// None before the first step.
+    txn: Option<Txn>,
+    /// Left set by a step that did not end in a result or an engine's error.
+    stepping: bool,
+}
+
+/// Aborts an attempt if it is dropped.
+struct Guard<'a>(&'a Shared, AttemptId);
+
+impl Drop for Guard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.state();
+        state.discard(self.1);
+        state.nudge();
+    }
+}
+
+impl Block {
+    pub fn age(&self) -> Age {
+        self.age
+    }
+
+    /// Runs a job on this node and confirms what it saw. After `Failure::Error` the block can go on
+    /// from a savepoint; after any other failure, or if the future is dropped, it is over.
+    pub async fn step(&mut self, job: Vec<u8>) -> Result<Vec<u8>, Failure> {
+        self.run(Some(job)).await
+    }
+
+    async fn run(&mut self, job: Option<Vec<u8>>) -> Result<Vec<u8>, Failure> {
+        if std::mem::replace(&mut self.stepping, true) {
+            return Err(Failure::Aborted(Abort::Canceled));
+        }
+        if self.shared.state().replication.partition_count() == 0 {
+            return Err(Failure::Unavailable {
+                partition: PartitionId::SYSTEM,
+                missing: Vec::new(),
+            });
+        }
+        // Until the client has seen a result, an attempt that fails can be made again unseen.
+        let (first, mut retries) = (self.txn.is_none(), Retries::default());
+        loop {
+            let txn = self.txn.clone().filter(|_| !first).unwrap_or_else(|| self.open(&retries));
+            self.txn = Some(txn.clone());
+            let guard = Guard(&self.shared, txn.attempt);
+            let why = match txn.step(job.clone()).await {
+                Ok(result) => {
+                    std::mem::forget(guard);
+                    self.stepping = false;
+                    return result.map_err(Failure::Error);
+                }
+                Err(why) => why,
+            };
+            // Even a client that must retry by itself is told only when that has a chance.
+            if first || why == Abort::Conflict {
+                self.shared.recover(txn.attempt, why, &mut retries).await?;
+            }
+            if !first {
+                return Err(Failure::Aborted(why));
+            }
+        }
+    }
+
+    fn open(&self, retries: &Retries) -> Txn {
+        let id = self.shared.state().new_attempt_id();
+        let txn = Txn::new(&self.shared, id, None, true);
+        let mut attempt = Attempt::new(id, self.age, None, txn.catalog.clone());
+        attempt.tries = retries.count;
+        self.shared.state().attempts.insert(id, attempt);
+        txn
+    }
+
+    /// The catalog with this block's own changes, if it has run a step.
+    pub fn catalog(&self) -> Option<Rc<Catalog>> {
+        self.txn.as_ref().map(Txn::catalog)
+    }
+
+    pub fn savepoint(&mut self) -> Savepoint {
+        self.txn.as_ref().map(Txn::savepoint).unwrap_or_default()
+    }
+
+    pub fn roll_back(&mut self, savepoint: &Savepoint) {
+        if let Some(txn) = &self.txn {
+            txn.roll_back(savepoint);
+        }
+    }
+
+    pub async fn commit(self) -> Result<(), Failure> {
+        if self.stepping {
+            return Err(Failure::Aborted(Abort::Canceled));
+        }
+        let Some(txn) = &self.txn else { return Ok(()) };
+        let handoff = txn.with_attempt(|attempt, replication| {
+            attempt.queue_catalog(replication.partition_count());
+            attempt.hand_off(replication)
+        });
+        // One that wrote nothing was confirmed whole by its last step, and has only to unlock.
+        let Some((home, handoff)) = handoff.map_err(Failure::Aborted)? else { return Ok(()) };
+
+        let attempt = {
+            let mut state = self.shared.state();
+            state.gateway.committing.insert(txn.attempt);
+            state.attempts.remove(&txn.attempt).expect("the attempt was just seen")
+        };
+        let result = self.shared.request(home, Body::Commit(Box::new(handoff))).await;
+        let mut state = self.shared.state();
+        if result.is_err() {
+            attempt.abandon(&mut state.replication);
+        } else if attempt.owns_catalog {
+            state.catalogs.latest = attempt.catalog;
+        }
+        result.map(|_| ())
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        let Some(txn) = &self.txn else { return };
+        if !self.shared.state().gateway.committing.remove(&txn.attempt) {
+            drop(Guard(&self.shared, txn.attempt));
+        }
+    }
+}
+
+impl Txn {
+    /// Runs one step of a block. What it shows is confirmed by every partition in the block, after
+    /// its last lock: otherwise a failover could let it show new rows beside old ones.
+    async fn step(&self, job: Option<Vec<u8>>) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
+        self.with_attempt(|attempt, _| attempt.last_alone = None)?;
+        let engine = self.shared.state().engine.clone();
+        let result = match job {
+            Some(job) => engine.run(self.clone(), job).await,
+            None => Ok(Vec::new()),
+        };
+        let result = match result {
+            Ok(reply) => Ok(reply),
+            Err(Halt::Error(error)) => Err(error),
+            Err(Halt::Abort(why)) => return Err(why),
+        };
+        let (frozen, confirmed, untouched) = self.with_attempt(|attempt, _| {
+            attempt.replies.clear();
+            (attempt.frozen, attempt.last_alone, attempt.participants.is_empty())
+        })?;
+        if untouched {
+            // It has read the catalog, if nothing else, and any partition can vouch for that.
+            let witness = self.shared.state().nearby();
+            self.with_attempt(|attempt, _| _ = attempt.participants.entry(witness).or_default())?;
+        }
+        if !frozen {
+            self.send_to_all(Finish::Confirm, confirmed)?;
+        }
+        self.all_answered(None).await?;
+        Ok(result)
+    }
+}

@@ -1,0 +1,96 @@
+//! The first phase of a commit, and the decision, at an attempt's home.
+//!
+//! With one partition there is one record and nothing more. With several, each other participant
+//! saves a prepare record and votes; the home then saves one record that is the decision, its own
+//! writes and the client's reply all at once. Deferred jobs ride with the prepare, so a payment
+//! that needs no answer from the other partitions reaches them only once before it commits.
+
+use shardline_replication::{PartitionId, Ticket};
+use shardline_store::Batch;
+
+use crate::message::{Finish, Op};
+use crate::primary::Then;
+use crate::{Abort, Txn};
+
+/// How an attempt ended well. Either way the client hears nothing until the ticket has passed.
+pub(crate) struct Decided {
+    pub ticket: Ticket,
+    pub recorded: bool,
+}
+
+impl Txn {
+    /// Commits. `record_reply` adds the reply to the commit record, if there is one.
+    pub(crate) async fn commit(
+        &self,
+        record_reply: impl FnOnce(&mut Batch),
+    ) -> Result<Decided, Abort> {
+        let home = self.partition();
+        let (frozen, early) = self.with_attempt(|attempt, _| {
+            let queued = attempt.participants.values().flat_map(|participant| &participant.unsent);
+            let mut queued = queued.chain(&attempt.deferred_here);
+            (
+                attempt.frozen,
+                attempt.unanswered > 0 || queued.any(|op| matches!(op, Op::Assumed(_))),
+            )
+        })?;
+        if frozen {
+            return self.release().await;
+        }
+        self.send_to_all(Finish::Prepare { home, early }, None)?;
+        self.all_answered(None).await?;
+        // Last, so that a hot row here is locked for no time at all rather than for a round trip.
+        self.catch_up().await?;
+
+        let prepared: Vec<PartitionId> = self.with_attempt(|attempt, _| {
+            let prepared = attempt.participants.iter().filter(|(_, p)| early || p.wrote);
+            prepared.map(|(&partition, _)| partition).collect()
+        })?;
+        if prepared.is_empty() && self.with_branch(|branch| branch.writes.is_empty())? {
+            return self.release_home();
+        }
+        self.with_branch(|_| ())?;
+        let state = &mut *self.shared.state();
+        let attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
+        if attempt.owns_catalog {
+            state.catalogs.latest = attempt.catalog;
+        }
+        let primary = state.primaries.get_mut(&home).expect("the branch was just seen");
+        let (mut batch, spans) = (Batch::new(), !prepared.is_empty());
+        record_reply(&mut batch);
+        if spans {
+            primary.decisions.record_into(&mut batch, self.attempt, prepared);
+        }
+        let ticket = primary.commit(&mut state.replication, &*state.engine, self.attempt, batch);
+        if spans {
+            primary.after(ticket, Then::Announce(self.attempt));
+        }
+        state.replication.count(if spans {
+            "commit across partitions"
+        } else {
+            "commit in one partition"
+        });
+        Ok(Decided { ticket, recorded: true })
+    }
+
+    /// Ends without writing, having confirmed all that was read. An error needs this as much as
+    /// rows do: "duplicate key" from a deposed primary would tell a client that it had been charged.
+    pub(crate) async fn release(&self) -> Result<Decided, Abort> {
+        let frozen = self.with_attempt(|attempt, _| attempt.frozen)?;
+        if !frozen {
+            self.send_to_all(Finish::Release, None)?;
+            self.all_answered(None).await?;
+        }
+        self.release_home()
+    }
+
+    fn release_home(&self) -> Result<Decided, Abort> {
+        let ticket = self.with_primary(|primary, replication| {
+            replication.count("commit without writes");
+            replication.confirm(primary.partition, primary.branches[&self.attempt].seen)
+        })?;
+        // Only a long read's participants are still there.
+        self.with_attempt(|attempt, _| attempt.participants.retain(|_, _| attempt.frozen))?;
+        self.shared.state().discard(self.attempt);
+        Ok(Decided { ticket, recorded: false })
+    }
+}

@@ -1,0 +1,167 @@
+//! The second phase of a commit, presuming abort.
+//!
+//! A home saves a decision only to commit, in the same record as its own writes. It repeats the
+//! outcome until every participant has saved it, and then forgets. So "no decision, and not
+//! running" means abort; like any read, that answer is confirmed before it is given. A participant
+//! never decides alone: it asks its home, which after a failover is whoever leads that partition.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shardline_replication::{NodeId, PartitionId, Replication, Time};
+use shardline_store::Batch;
+
+use crate::ids::{AttemptId, DECISIONS};
+use crate::message::{Message, Receipt, ToPrimary};
+use crate::primary::{Primary, Then};
+use crate::state::{State, tell};
+
+/// Participants are in no hurry to save an outcome or to say so, and ask if they miss one.
+const REPEAT: Duration = Duration::from_millis(500);
+const RECEIPT_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(crate) struct Decisions {
+    /// Who has yet to save each outcome, and when to tell them again.
+    open: FxHashMap<AttemptId, (Vec<PartitionId>, Time)>,
+    /// Decisions whose rows go with the next record.
+    finished: Vec<AttemptId>,
+}
+
+impl Decisions {
+    pub fn record_into(
+        &mut self,
+        batch: &mut Batch,
+        attempt: AttemptId,
+        awaited: Vec<PartitionId>,
+    ) {
+        let row = postcard::to_stdvec(&awaited).expect("writing to memory cannot fail");
+        batch.put(DECISIONS, &attempt.key(), &row);
+        self.open.insert(attempt, (awaited, Time::NEVER));
+    }
+
+    pub fn forget_into(&mut self, batch: &mut Batch) {
+        self.finished.drain(..).for_each(|attempt| batch.delete(DECISIONS, &attempt.key()));
+    }
+}
+
+impl Primary {
+    /// Takes up the decisions that an earlier primary left, once they are sure to be saved.
+    pub fn inherit_decisions(&mut self, replication: &mut Replication) {
+        let rows = self.rows(replication).tree(DECISIONS).clone();
+        for (key, row) in rows.range(&[], None) {
+            let awaited = postcard::from_bytes(row).expect("a decision is as it was written");
+            let attempt = AttemptId::from_key(key);
+            replication.count("decision inherited");
+            self.decisions.open.insert(attempt, (awaited, Time::NEVER));
+            self.confirm(replication, Then::Announce(attempt));
+        }
+    }
+
+    pub fn announce(&mut self, replication: &mut Replication, attempt: AttemptId) {
+        let Some((awaited, repeat_at)) = self.decisions.open.get_mut(&attempt) else { return };
+        for &participant in awaited.iter() {
+            if *repeat_at != Time::NEVER {
+                replication.seek(participant);
+            }
+            let outcome = ToPrimary::Outcome { attempt, home: self.partition, committed: true };
+            tell(replication, participant, outcome);
+        }
+        *repeat_at = replication.now() + REPEAT;
+    }
+
+    pub fn repeat_outcomes(&mut self, replication: &mut Replication) {
+        let due = self.decisions.open.iter().filter(|(_, (_, at))| *at <= replication.now());
+        for attempt in due.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
+            self.announce(replication, attempt);
+        }
+        if !self.decisions.finished.is_empty() {
+            self.append(replication, Batch::new(), false);
+        }
+    }
+}
+
+/// Word that commits are saved, waiting for a packet that is going to their home's node anyway.
+#[derive(Default)]
+pub(crate) struct Receipts(FxHashMap<NodeId, (Time, Vec<Receipt>)>);
+
+impl Receipts {
+    pub fn add(
+        &mut self,
+        replication: &Replication,
+        attempt: AttemptId,
+        home: PartitionId,
+        from: PartitionId,
+    ) {
+        let (node, due) = (replication.route(home).primary.node, replication.now() + RECEIPT_DELAY);
+        self.0.entry(node).or_insert_with(|| (due, Vec::new())).1.push(Receipt {
+            attempt,
+            home,
+            participant: from,
+        });
+    }
+
+    pub fn flush(&mut self, replication: &mut Replication) {
+        self.0.retain(|&node, (due, receipts)| {
+            let send = *due <= replication.now() || replication.has_packet_for(node);
+            if send {
+                replication.send(node, &Message::Saved(std::mem::take(receipts)));
+            }
+            !send
+        });
+    }
+}
+
+impl State {
+    pub fn on_outcome(
+        &mut self,
+        partition: PartitionId,
+        attempt: AttemptId,
+        home: PartitionId,
+        committed: bool,
+    ) {
+        let primary = self.primaries.get_mut(&partition).expect("only a primary hears outcomes");
+        let replication = &mut self.replication;
+        if !committed {
+            primary.abort(replication, attempt);
+        } else if primary.branches.get(&attempt).is_some_and(|branch| branch.prepared.is_some()) {
+            let ticket = primary.commit(replication, &*self.engine, attempt, Batch::new());
+            primary.after(ticket, Then::Receipt(attempt, home));
+        } else {
+            replication.count("outcome repeated");
+            primary.confirm(replication, Then::Receipt(attempt, home));
+        }
+    }
+
+    pub fn on_ask(
+        &mut self,
+        from: NodeId,
+        home: PartitionId,
+        attempt: AttemptId,
+        participant: PartitionId,
+    ) {
+        let primary = self.primaries.get_mut(&home).expect("only a primary is asked");
+        // An attempt can commit only through its branch here, which no later tenure will have.
+        if primary.branches.contains_key(&attempt) {
+            return;
+        }
+        let committed = primary.rows(&self.replication).get(DECISIONS, &attempt.key()).is_some();
+        self.replication.count(if committed {
+            "doubt ended in commit"
+        } else {
+            "doubt ended in abort"
+        });
+        let outcome = Message::For(participant, ToPrimary::Outcome { attempt, home, committed });
+        primary.confirm(&mut self.replication, Then::Send(from, outcome));
+    }
+
+    pub fn on_saved(&mut self, Receipt { attempt, home, participant }: Receipt) {
+        let Some(Primary { decisions, .. }) = self.primaries.get_mut(&home) else { return };
+        let Some((awaited, _)) = decisions.open.get_mut(&attempt) else { return };
+        awaited.retain(|&other| other != participant);
+        if awaited.is_empty() {
+            decisions.open.remove(&attempt);
+            decisions.finished.push(attempt);
+        }
+    }
+}

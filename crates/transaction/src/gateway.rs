@@ -1,0 +1,218 @@
+//! A request at its gateway, which keeps after the home partition until it has the one true answer.
+//! A failover is only a delay to the client. See `home` for why sending again is safe.
+
+use std::borrow::Cow;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use shardline_replication::{PartitionId, Replication, Time};
+
+use crate::ids::AttemptId;
+use crate::message::{self, Body, ToGateway, ToPrimary};
+use crate::retry::GIVE_UP;
+use crate::state::{Shared, State, tell};
+use crate::{Abort, Failure};
+
+const POLL: Duration = Duration::from_millis(40);
+const POLL_AT_LEAST: Duration = Duration::from_millis(500);
+const RESEND: Duration = Duration::from_millis(2);
+
+#[derive(Default)]
+pub(crate) struct Gateway {
+    pending: FxHashMap<u64, Pending>,
+    /// For each partition, the slots that are free and how many there are in all.
+    slots: FxHashMap<PartitionId, (Vec<u32>, u32)>,
+    /// Blocks that have been handed to their homes.
+    pub committing: FxHashSet<AttemptId>,
+}
+
+struct Pending {
+    home: PartitionId,
+    request: message::Request,
+    /// How many tries may have been started. With none, a failure is a plain refusal.
+    tries_out: u32,
+    /// Whether it is next to be sent again, rather than asked after.
+    unsent: bool,
+    started_at: Time,
+    heard_at: Time,
+    chase_at: Time,
+    outcome: Option<Result<Vec<u8>, Failure>>,
+    waker: Option<Waker>,
+}
+
+impl Pending {
+    fn send(&mut self, replication: &mut Replication) {
+        self.unsent = replication.is_out_of_reach(self.home);
+        if self.unsent {
+            return self.send_later(replication.now());
+        }
+        self.request.try_number += 1;
+        self.request.epoch = replication.route(self.home).number;
+        self.tries_out += 1;
+        self.chase_at = replication.now() + POLL;
+        tell(replication, self.home, ToPrimary::Request(Cow::Borrowed(&self.request)));
+    }
+
+    fn send_later(&mut self, now: Time) {
+        self.unsent = true;
+        self.chase_at = now + ((now - self.heard_at) / 8).clamp(RESEND, POLL);
+    }
+
+    fn poll_home(&self, replication: &mut Replication) {
+        let message::Request { slot, number, canceled, .. } = self.request;
+        tell(replication, self.home, ToPrimary::Poll { slot, number, cancel: canceled });
+    }
+
+    fn finish(&mut self, outcome: Result<Vec<u8>, Failure>) {
+        self.outcome.get_or_insert(outcome);
+        self.chase_at = Time::NEVER;
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+
+    fn chase(&mut self, replication: &mut Replication) {
+        let (now, partition) = (replication.now(), self.home);
+        replication.seek(partition);
+        if self.tries_out == 0 && self.request.canceled {
+            self.finish(Err(Failure::Aborted(Abort::Canceled)));
+        } else if self.tries_out == 0 && now - self.heard_at > GIVE_UP {
+            let missing = replication.silent_nodes(partition);
+            self.finish(Err(Failure::Unavailable { partition, missing }));
+        } else if now - self.heard_at > GIVE_UP {
+            replication.count("outcome unknown");
+            self.finish(Err(Failure::Unknown { partition }));
+        } else if self.unsent {
+            self.send(replication);
+        } else {
+            // A long query is asked after less often, but not a home that has stopped answering.
+            let answering = self.heard_at > self.started_at && now - self.heard_at < POLL_AT_LEAST;
+            let pause = if answering { (now - self.started_at) / 8 } else { POLL };
+            self.chase_at = now + pause.clamp(POLL, POLL_AT_LEAST);
+            self.poll_home(replication);
+        }
+    }
+}
+
+impl Gateway {
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn is_committing(&self, attempt: AttemptId) -> bool {
+        self.committing.contains(&attempt)
+    }
+}
+
+impl State {
+    pub fn on_gateway_message(&mut self, number: u64, message: ToGateway) {
+        let now = self.now();
+        let pending = self.gateway.pending.get_mut(&number);
+        let Some(pending) = pending.filter(|pending| pending.outcome.is_none()) else { return };
+        match message {
+            ToGateway::Answer { try_number, recorded, result } => {
+                if recorded || try_number == pending.request.try_number {
+                    pending.finish(result.map(|reply| reply.0));
+                }
+            }
+            ToGateway::Running => pending.heard_at = now,
+            ToGateway::Unseen => pending.send_later(now),
+            ToGateway::Bounced => {
+                pending.tries_out = pending.tries_out.saturating_sub(1);
+                pending.send_later(now);
+            }
+        }
+    }
+
+    /// Chases the requests that are due, and sends again at once those whose home has moved.
+    pub fn chase_requests(&mut self, moved: Option<PartitionId>) {
+        let now = self.now();
+        for pending in self.gateway.pending.values_mut().filter(|p| p.outcome.is_none()) {
+            if Some(pending.home) == moved {
+                pending.send(&mut self.replication);
+            } else if pending.chase_at <= now {
+                pending.chase(&mut self.replication);
+            }
+        }
+    }
+}
+
+impl Shared {
+    pub fn request(&self, home: PartitionId, body: Body) -> Request {
+        let state = &mut *self.state();
+        let (number, age, now) = (state.next_number(), state.new_age(), state.now());
+        let (free, count) = state.gateway.slots.entry(home).or_default();
+        let slot = free.pop().unwrap_or_else(|| std::mem::replace(count, *count + 1));
+        let (try_number, epoch, canceled) = Default::default();
+        let mut pending = Pending {
+            home,
+            request: message::Request { slot, number, try_number, epoch, age, canceled, body },
+            tries_out: 0,
+            unsent: true,
+            started_at: now,
+            heard_at: now,
+            chase_at: now,
+            outcome: None,
+            waker: None,
+        };
+        if home.0 < state.replication.partition_count() {
+            pending.send(&mut state.replication);
+        } else {
+            pending.finish(Err(Failure::Unavailable { partition: home, missing: Vec::new() }));
+        }
+        state.gateway.pending.insert(number, pending);
+        state.nudge();
+        Request { shared: self.clone(), number }
+    }
+}
+
+/// A whole transaction in flight. Dropping it leaves the outcome unknown.
+pub struct Request {
+    shared: Shared,
+    number: u64,
+}
+
+impl Request {
+    /// Asks for it to be aborted. Keep awaiting it, since it may have committed.
+    pub fn cancel(&self) {
+        let state = &mut *self.shared.state();
+        let pending = state.gateway.pending.get_mut(&self.number);
+        if let Some(pending) = pending.filter(|pending| pending.chase_at != Time::NEVER) {
+            pending.request.canceled = true;
+            pending.poll_home(&mut state.replication);
+            state.nudge();
+        }
+    }
+}
+
+impl Future for Request {
+    type Output = Result<Vec<u8>, Failure>;
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        let gateway = &mut self.shared.state().gateway;
+        let pending = gateway.pending.get_mut(&self.number).expect("polled after its outcome");
+        let Some(outcome) = pending.outcome.take() else {
+            pending.waker = Some(cx.waker().clone());
+            return Poll::Pending;
+        };
+        gateway.remove(self.number);
+        Poll::Ready(outcome)
+    }
+}
+
+impl Gateway {
+    fn remove(&mut self, number: u64) {
+        if let Some(Pending { home, request, .. }) = self.pending.remove(&number) {
+            self.slots.entry(home).or_default().0.push(request.slot);
+        }
+    }
+}
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        self.cancel();
+        self.shared.state().gateway.remove(self.number);
+    }
+}

@@ -1,0 +1,346 @@
+//! A request at its home, which runs it, retries it, and commits it at most once.
+//!
+//! A gateway sends each request in a *slot*, which it reuses only when it is done with the last.
+//! The commit record overwrites the slot's row with the request's number and reply, so a request
+//! that is sent again finds its answer on any later primary, and nothing needs collecting.
+//!
+//! An answer that leaves no record (an error, or rows read) needs more care, since another try of
+//! the same request might commit after the client has been told. Three rules prevent it: a tenure
+//! runs only tries addressed to its own epochs; it ignores tries older than one it has seen; and the
+//! gateway believes such an answer only for its latest try.
+
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use shardline_replication::{
+    EpochNumber, Incarnation, NodeId, PartitionId, Peer, Replication, Time,
+};
+use shardline_store::Batch;
+
+use crate::attempt::{Attempt, Participant};
+use crate::commit::Decided;
+use crate::ids::{Age, AttemptId, COUNTERS, REPLIES};
+use crate::message::{Body, Bytes, Handoff, Message, Request, ToGateway};
+use crate::primary::{Branch, Primary, Then};
+use crate::retry::Retries;
+use crate::state::{Shared, State};
+use crate::{Abort, Failure, Halt, Mode, Txn};
+
+/// A request whose gateway has not asked after it for this long is canceled.
+const FORSAKEN: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+struct SlotId {
+    gateway: Peer,
+    slot: u32,
+}
+
+impl SlotId {
+    fn key(self) -> [u8; 20] {
+        let mut key = [0; 20];
+        key[..16].copy_from_slice(&gateway_key(self.gateway));
+        key[16..].copy_from_slice(&self.slot.to_be_bytes());
+        key
+    }
+}
+
+fn gateway_key(gateway: Peer) -> [u8; 16] {
+    (u128::from(gateway.node.0) << 64 | u128::from(gateway.incarnation.0)).to_be_bytes()
+}
+
+#[derive(Default)]
+pub(crate) struct Slots {
+    /// The latest request and try seen in each slot.
+    seen: FxHashMap<SlotId, (u64, u32)>,
+    /// Those not yet answered.
+    running: FxHashMap<SlotId, Running>,
+    /// Gateways that have restarted. Their replies are gone, so their requests are refused.
+    superseded: FxHashSet<Peer>,
+}
+
+struct Running {
+    attempt: Option<AttemptId>,
+    canceled: bool,
+    heard_at: Time,
+}
+
+/// One request, for as long as this tenure works on it.
+pub(crate) struct Errand {
+    shared: Shared,
+    home: PartitionId,
+    tenure: EpochNumber,
+    slot: SlotId,
+    number: u64,
+    age: Age,
+}
+
+type Ending = (Result<Vec<u8>, Failure>, Decided);
+
+impl Shared {
+    /// Takes a request, and returns the errand for a task to run if it is not running already.
+    pub fn on_request(
+        &self,
+        gateway: Peer,
+        home: PartitionId,
+        request: &Request,
+    ) -> Option<Errand> {
+        let state = &mut *self.state();
+        let Request { number, try_number, canceled, age, .. } = *request;
+        state.observe(age);
+        let tenure = state.replication.tenure(home).filter(|&(first, latest)| {
+            let finishing = matches!(request.body, Body::Commit(_));
+            (first..=latest).contains(&request.epoch)
+                && (finishing || state.replication.accepts_work(home))
+        });
+        let Some((tenure, _)) = tenure else {
+            state.replication.redirect(gateway.node, home);
+            state.send(gateway.node, &Message::Re(number, ToGateway::Bounced));
+            return None;
+        };
+
+        let (slot, heard_at) = (SlotId { gateway, slot: request.slot }, state.now());
+        let slots = &mut state.primaries.get_mut(&home)?.slots;
+        let seen = slots.seen.entry(slot).or_default();
+        if (number, try_number) <= *seen || slots.superseded.contains(&gateway) {
+            return None;
+        }
+        let (earlier, _) = std::mem::replace(seen, (number, try_number));
+        if earlier == number && slots.running.contains_key(&slot) {
+            state.on_poll(gateway, home, request.slot, number, canceled);
+            return None;
+        }
+        let given_up = slots.running.insert(slot, Running { attempt: None, canceled, heard_at });
+        if let Some(attempt) = given_up.and_then(|running| running.attempt) {
+            state.abort(attempt, Abort::Canceled);
+        }
+        Some(Errand { shared: self.clone(), home, tenure, slot, number, age })
+    }
+}
+
+impl State {
+    pub fn on_poll(
+        &mut self,
+        gateway: Peer,
+        home: PartitionId,
+        slot: u32,
+        number: u64,
+        cancel: bool,
+    ) {
+        let (slot, now) = (SlotId { gateway, slot }, self.now());
+        if let Some(primary) = self.primaries.get_mut(&home)
+            && primary.slots.seen.get(&slot).is_some_and(|&(latest, _)| latest == number)
+            && let Some(running) = primary.slots.running.get_mut(&slot)
+        {
+            running.heard_at = now;
+            running.canceled |= cancel;
+            let canceled = running.attempt.filter(|_| cancel);
+            let running = Then::Send(gateway.node, Message::Re(number, ToGateway::Running));
+            primary.confirm(&mut self.replication, running);
+            canceled.into_iter().for_each(|attempt| self.abort(attempt, Abort::Canceled));
+        } else {
+            self.replication.redirect(gateway.node, home);
+            self.send(gateway.node, &Message::Re(number, ToGateway::Unseen));
+        }
+    }
+}
+
+impl Primary {
+    /// Asks after the gateways that seem to have restarted, and returns the attempts of requests
+    /// that nobody waits for any more.
+    pub fn sweep_slots(&mut self, replication: &mut Replication) -> Vec<AttemptId> {
+        let mut gateways: Vec<Peer> = self.slots.seen.keys().map(|slot| slot.gateway).collect();
+        gateways.extend(self.rows(replication).tree(REPLIES).range(&[], None).map(|(key, _)| {
+            let both = u128::from_be_bytes(*key.first_chunk().expect("a slot's key"));
+            Peer { node: NodeId((both >> 64) as u64), incarnation: Incarnation(both as u64) }
+        }));
+        gateways.retain(|peer| replication.incarnation_of(peer.node) != Some(peer.incarnation));
+        gateways.sort();
+        gateways.dedup();
+        for Peer { node, incarnation } in gateways {
+            replication.send(node, &Message::IsCurrent(self.partition, incarnation));
+        }
+        let running = self.slots.running.values_mut();
+        let forsaken = running.filter(|running| replication.now() - running.heard_at > FORSAKEN);
+        forsaken
+            .filter_map(|running| {
+                running.canceled = true;
+                running.attempt
+            })
+            .collect()
+    }
+
+    pub fn on_superseded(&mut self, replication: &mut Replication, gateway: Peer) {
+        let (prefix, mut batch) = (gateway_key(gateway), Batch::new());
+        let rows = self.rows(replication).tree(REPLIES).range(&prefix, None);
+        rows.take_while(|(key, _)| key.starts_with(&prefix))
+            .for_each(|(key, _)| batch.delete(REPLIES, key));
+        self.append(replication, batch, false);
+        let Slots { seen, running, superseded } = &mut self.slots;
+        seen.retain(|slot, _| slot.gateway != gateway || running.contains_key(slot));
+        superseded.insert(gateway);
+    }
+}
+
+impl Errand {
+    /// Runs `act`, unless the tenure is over or the gateway has moved on.
+    fn with_home<T>(&self, act: impl FnOnce(&mut Primary, &mut Replication) -> T) -> Option<T> {
+        let state = &mut *self.shared.state();
+        let primary = state.primaries.get_mut(&self.home).filter(|primary| {
+            let latest = primary.slots.seen.get(&self.slot).map(|&(number, _)| number);
+            primary.tenure == self.tenure && latest == Some(self.number)
+        })?;
+        Some(act(primary, &mut state.replication))
+    }
+
+    pub async fn run(self, body: Body) -> Option<()> {
+        let (result, Decided { ticket, recorded }) = match (self.recorded_reply()?, body) {
+            (Some(reply), _) => self.ending(Ok(reply), true)?,
+            (None, Body::Run(job)) => self.run_job(job.0).await?,
+            (None, Body::Commit(handoff)) => Box::pin(self.commit_block(*handoff)).await?,
+            (None, Body::Reserve { counter, count }) => self.reserve(counter, count)?,
+        };
+        self.shared.passed(self.home, ticket).await.ok()?;
+        self.with_home(|primary, replication| {
+            primary.slots.running.remove(&self.slot);
+            let (_, try_number) = primary.slots.seen[&self.slot];
+            let answer = ToGateway::Answer { try_number, recorded, result: result.map(Bytes) };
+            replication.send(self.slot.gateway.node, &Message::Re(self.number, answer));
+        })
+    }
+
+    fn recorded_reply(&self) -> Option<Option<Vec<u8>>> {
+        self.with_home(|primary, replication| {
+            let row = primary.rows(replication).get(REPLIES, &self.slot.key())?;
+            let reply = row.strip_prefix(&self.number.to_le_bytes())?.to_vec();
+            replication.count("reply found for a resent request");
+            Some(reply)
+        })
+    }
+
+    fn record_reply(&self, batch: &mut Batch, reply: &[u8]) {
+        batch.put(REPLIES, &self.slot.key(), &[&self.number.to_le_bytes(), reply].concat());
+    }
+
+    /// An answer that needs no new record. It is still a read of the slot's row, and is confirmed.
+    fn ending(&self, result: Result<Vec<u8>, Failure>, recorded: bool) -> Option<Ending> {
+        let ticket =
+            self.with_home(|primary, replication| replication.confirm(self.home, primary.tip))?;
+        Some((result, Decided { ticket, recorded }))
+    }
+
+    /// Ties an attempt to the request, and returns whether the request has been canceled.
+    fn adopt(&self, attempt: AttemptId) -> Option<bool> {
+        self.with_home(|primary, _| {
+            let running = primary.slots.running.get_mut(&self.slot)?;
+            running.attempt = Some(attempt);
+            Some(running.canceled)
+        })?
+    }
+
+    async fn run_job(&self, job: Vec<u8>) -> Option<Ending> {
+        let mut retries = Retries::default();
+        loop {
+            let id = self.shared.state().new_attempt_id();
+            let why = if self.adopt(id)? {
+                Abort::Canceled
+            } else {
+                match self.attempt(id, job.clone(), &retries).await {
+                    Ok(ending) => return Some(ending),
+                    Err(why) => why,
+                }
+            };
+            if let Err(failure) = Box::pin(self.shared.recover(id, why, &mut retries)).await {
+                return self.ending(Err(failure), false);
+            }
+        }
+    }
+
+    async fn attempt(
+        &self,
+        id: AttemptId,
+        job: Vec<u8>,
+        retries: &Retries,
+    ) -> Result<Ending, Abort> {
+        let mut txn = Txn::new(&self.shared, id, Some(self.home), true);
+        let opened = self.with_home(|primary, replication| {
+            let branch = Branch::new(self.age, replication.now());
+            (retries.count == 0 || replication.accepts_work(self.home))
+                .then(|| primary.branches.insert(id, branch))
+        });
+        opened.flatten().ok_or(Abort::Lost(self.home))?;
+        let mut attempt = Attempt::new(id, self.age, Some(self.home), txn.catalog.clone());
+        (attempt.tries, attempt.may_defer) = (retries.count, !retries.misjudged);
+        self.shared.state().attempts.insert(id, attempt);
+
+        let version = txn.lock_catalog(Mode::Shared).await?;
+        if version != txn.catalog.version {
+            txn.catalog = Box::pin(self.shared.fetch_catalog(version, None)).await?;
+            self.shared.state().catalogs.latest = txn.catalog.clone();
+            txn.with_attempt(|attempt, _| attempt.start_from(txn.catalog.clone()))?;
+        }
+        let engine = self.shared.state().engine.clone();
+        match engine.run(txn.clone(), job).await {
+            Ok(reply) => {
+                txn.with_attempt(|attempt, replication| {
+                    attempt.queue_catalog(replication.partition_count())
+                })?;
+                let decided = txn.commit(|batch| self.record_reply(batch, &reply)).await?;
+                Ok((Ok(reply), decided))
+            }
+            Err(Halt::Abort(why)) => Err(why),
+            // A deferred job might have failed first, or led somewhere else.
+            Err(Halt::Error(_)) if txn.with_attempt(|attempt, _| attempt.deferred > 0)? => {
+                Err(Abort::Misjudged)
+            }
+            Err(Halt::Error(error)) => Ok((Err(Failure::Error(error)), txn.release().await?)),
+        }
+    }
+
+    /// Coordinates the commit of a block that its gateway has run.
+    async fn commit_block(&self, handoff: Handoff) -> Option<Ending> {
+        let id = handoff.attempt;
+        let txn = Txn::new(&self.shared, id, Some(self.home), true);
+        let mut attempt = Attempt::new(id, self.age, Some(self.home), txn.catalog.clone());
+        let (mut steps_here, partitions) = (0, txn.partition_count());
+        for (partition, steps, unsent) in handoff.participants {
+            if partition == self.home {
+                (steps_here, attempt.deferred_here) = (steps, unsent);
+            } else if partition.0 < partitions {
+                attempt.participants.insert(partition, Participant::resumed(steps, unsent));
+            }
+        }
+        // The branch here becomes the home's own. If it is missing, so are its locks.
+        let whole = txn.with_branch(|branch| {
+            branch.steps == steps_here && !branch.running && branch.runner.take().is_some()
+        });
+        if self.adopt(id)? || whole != Ok(true) {
+            self.with_home(|primary, replication| {
+                if primary.branches.get(&id).is_some_and(|branch| branch.prepared.is_none()) {
+                    primary.abort(replication, id);
+                }
+            });
+            return self.ending(Err(Failure::Aborted(Abort::Lost(self.home))), false);
+        }
+        self.shared.state().attempts.insert(id, attempt);
+        match txn.commit(|batch| self.record_reply(batch, &[])).await {
+            Ok(decided) => Some((Ok(Vec::new()), decided)),
+            Err(why) => {
+                self.shared.state().discard(id);
+                self.ending(Err(Failure::Aborted(why)), false)
+            }
+        }
+    }
+
+    fn reserve(&self, counter: u64, count: u64) -> Option<Ending> {
+        self.with_home(|primary, replication| {
+            let key = counter.to_be_bytes();
+            let row = primary.rows(replication).get(COUNTERS, &key);
+            let first = row.and_then(|row| row.try_into().ok()).map_or(0, u64::from_le_bytes);
+            let mut batch = Batch::new();
+            batch.put(COUNTERS, &key, &first.saturating_add(count).to_le_bytes());
+            self.record_reply(&mut batch, &first.to_le_bytes());
+            let ticket = primary.append(replication, batch, true);
+            (Ok(first.to_le_bytes().to_vec()), Decided { ticket, recorded: true })
+        })
+    }
+}

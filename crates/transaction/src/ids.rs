@@ -1,0 +1,88 @@
+//! The names of attempts and rows, and the spaces in which this crate keeps its own state.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::Incarnation;
+use shardline_store::Space;
+use smallvec::SmallVec;
+
+/// One row in each partition: the version of the catalog that it goes by.
+pub(crate) const CATALOG_NAME: Space = Space(0);
+/// In the system partition only: the catalog itself.
+pub(crate) const CATALOG: Space = Space(1);
+/// Prepared branches, with their writes and locks, by attempt.
+pub(crate) const PREPARED: Space = Space(2);
+/// Commit decisions that some participant has yet to save, by attempt.
+pub(crate) const DECISIONS: Space = Space(3);
+/// The last committed request of each gateway's slot, with its reply.
+pub(crate) const REPLIES: Space = Space(4);
+pub(crate) const COUNTERS: Space = Space(5);
+
+/// One try at a transaction. Never reused.
+#[derive(Clone, Copy, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub(crate) struct AttemptId {
+    #[serde(with = "postcard::fixint::le")]
+    incarnation: u64,
+    number: u64,
+}
+
+impl AttemptId {
+    pub fn new(incarnation: Incarnation, number: u64) -> AttemptId {
+        AttemptId { incarnation: incarnation.0, number }
+    }
+
+    pub fn key(self) -> [u8; 16] {
+        (u128::from(self.incarnation) << 64 | u128::from(self.number)).to_be_bytes()
+    }
+
+    pub fn from_key(key: &[u8]) -> AttemptId {
+        let both = u128::from_be_bytes(key.try_into().expect("an attempt's key"));
+        AttemptId { incarnation: (both >> 64) as u64, number: both as u64 }
+    }
+}
+
+impl fmt::Debug for AttemptId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x}/{}", self.incarnation, self.number)
+    }
+}
+
+/// When a transaction first started. The older, which is the lesser, wins a conflict.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub struct Age {
+    pub(crate) micros: u64,
+    pub(crate) tie: u32,
+}
+
+pub type Row = SmallVec<[u8; 64]>;
+
+/// A space and a key within it, packed so that keys order by space first.
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub(crate) struct Key(SmallVec<[u8; 24]>);
+
+impl Key {
+    pub fn new(space: Space, key: &[u8]) -> Key {
+        let mut bytes = SmallVec::with_capacity(4 + key.len());
+        bytes.extend_from_slice(&space.0.to_be_bytes());
+        bytes.extend_from_slice(key);
+        Key(bytes)
+    }
+
+    /// The end of a range: a key, or else a point beyond every key of the space.
+    pub fn end(space: Space, key: Option<&[u8]>) -> Key {
+        match (key, space.0.checked_add(1)) {
+            (Some(key), _) => Key::new(space, key),
+            (None, Some(next)) => Key::new(Space(next), &[]),
+            (None, None) => Key::new(space, &[u8::MAX; 64]),
+        }
+    }
+
+    pub fn space(&self) -> Space {
+        Space(u32::from_be_bytes(*self.0.first_chunk().expect("a key starts with its space")))
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0[4..]
+    }
+}

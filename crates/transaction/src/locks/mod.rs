@@ -1,0 +1,322 @@
+//! The lock table of one partition: who holds each key or range, and who waits for it.
+//!
+//! Invariant: the granted requests that overlap are all shared, all escrow, or one owner's.
+//! Waiters are served in arrival order, so none starves. The only way to unlock is `release`, which
+//! frees all of an owner's locks; that makes the locking two-phase. Keys need not exist to be
+//! locked, and a range covers the keys that might be put in it, so there are no phantoms.
+//!
+//! Nothing here blocks or reads a clock. Deadlocks can span partitions, so the caller breaks them,
+//! by asking whom a waiter is behind.
+
+mod escrow;
+#[cfg(test)]
+mod tests;
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::ids::{Age, AttemptId, Key};
+use crate::{Claim, Mode};
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) struct Owner {
+    pub attempt: AttemptId,
+    pub age: Age,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub(crate) enum Target {
+    Key(Key),
+    /// From the first key up to, but without, the second.
+    Range(Box<(Key, Key)>),
+}
+
+#[derive(Clone, Copy)]
+struct Request {
+    owner: Owner,
+    mode: Mode,
+    arrival: u64,
+}
+
+#[derive(Default)]
+struct Queue {
+    holders: SmallVec<[Request; 1]>,
+    waiters: VecDeque<Request>,
+    claims: Vec<(AttemptId, Claim)>,
+}
+
+struct RangeLock {
+    target: Target,
+    request: Request,
+    granted: bool,
+}
+
+#[derive(Default)]
+struct Holdings {
+    held: Vec<Target>,
+    wanted: Option<(Target, Request)>,
+}
+
+#[derive(Default)]
+pub(crate) struct LockTable {
+    keys: BTreeMap<Key, Queue>,
+    /// Few, and so searched in full: most transactions name their keys.
+    ranges: Vec<RangeLock>,
+    owners: FxHashMap<AttemptId, Holdings>,
+    arrivals: u64,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Grant {
+    Alone,
+    /// Granted, but other owners hold the key too.
+    Together,
+    Queued,
+}
+
+impl Mode {
+    fn conflicts_with(self, other: Mode) -> bool {
+        self != other || self == Mode::Exclusive
+    }
+
+    /// The weakest mode that is at least both.
+    fn join(self, other: Mode) -> Mode {
+        if self == other { self } else { Mode::Exclusive }
+    }
+}
+
+impl Target {
+    pub fn start(&self) -> &Key {
+        match self {
+            Target::Key(key) => key,
+            Target::Range(range) => &range.0,
+        }
+    }
+
+    fn contains(&self, key: &Key) -> bool {
+        match self {
+            Target::Key(own) => own == key,
+            Target::Range(range) => (&range.0..&range.1).contains(&key),
+        }
+    }
+
+    fn overlaps(&self, other: &Target) -> bool {
+        self.contains(other.start()) || other.contains(self.start())
+    }
+
+    fn covers(&self, other: &Target) -> bool {
+        match (self, other) {
+            (Target::Range(outer), Target::Range(inner)) => {
+                outer.0 <= inner.0 && inner.1 <= outer.1
+            }
+            (Target::Key(_), Target::Range(_)) => false,
+            (_, Target::Key(key)) => self.contains(key),
+        }
+    }
+}
+
+impl Queue {
+    fn mode_of(&self, attempt: AttemptId) -> Option<Mode> {
+        self.holders.iter().find(|held| held.owner.attempt == attempt).map(|held| held.mode)
+    }
+}
+
+impl LockTable {
+    /// Grants a lock, or queues for it. An owner waits for one lock at a time.
+    pub fn acquire(&mut self, owner: Owner, target: Target, mut mode: Mode) -> Grant {
+        let mut grant = Grant::Alone;
+        let queue = match &target {
+            Target::Key(key) => self.keys.get(key),
+            Target::Range(_) => None,
+        };
+        if let Some(queue) = queue {
+            match queue.mode_of(owner.attempt) {
+                Some(held) if held.join(mode) == held => return Grant::Alone,
+                Some(held) => mode = held.join(mode),
+                None => grant = Grant::Together,
+            }
+        }
+        let unopposed =
+            queue.is_none() && self.ranges.is_empty() && matches!(target, Target::Key(_));
+        // A claim is kept with its key, so an escrow lock is taken even under the owner's range.
+        if mode != Mode::Escrow && self.has_range_over(owner.attempt, &target, mode) {
+            return Grant::Alone;
+        }
+
+        self.arrivals += 1;
+        let request = Request { owner, mode, arrival: self.arrivals };
+        if unopposed || self.blockers(&target, &request).next().is_none() {
+            self.grant(target, request);
+            return grant;
+        }
+        match &target {
+            Target::Key(key) => {
+                self.keys.entry(key.clone()).or_default().waiters.push_back(request)
+            }
+            Target::Range(_) => {
+                self.ranges.push(RangeLock { target: target.clone(), request, granted: false });
+            }
+        }
+        let earlier =
+            self.owners.entry(owner.attempt).or_default().wanted.replace((target, request));
+        assert!(earlier.is_none(), "an owner waits for one lock at a time");
+        Grant::Queued
+    }
+
+    fn has_range_over(&self, attempt: AttemptId, target: &Target, mode: Mode) -> bool {
+        self.ranges.iter().any(|RangeLock { target: range, request, granted }| {
+            *granted
+                && request.owner.attempt == attempt
+                && request.mode.join(mode) == request.mode
+                && range.covers(target)
+        })
+    }
+
+    fn grant(&mut self, target: Target, request: Request) {
+        match &target {
+            Target::Key(key) => {
+                let holders = &mut self.keys.entry(key.clone()).or_default().holders;
+                if let Some(held) = holders.iter_mut().find(|held| held.owner == request.owner) {
+                    return held.mode = request.mode;
+                }
+                holders.push(request);
+            }
+            Target::Range(_) => {
+                self.ranges.push(RangeLock { target: target.clone(), request, granted: true });
+            }
+        }
+        self.owners.entry(request.owner.attempt).or_default().held.push(target);
+    }
+
+    fn queues<'a>(&'a self, target: &'a Target) -> impl Iterator<Item = (&'a Key, &'a Queue)> {
+        let (one, many) = match target {
+            Target::Key(key) => (self.keys.get_key_value(key), None),
+            Target::Range(range) => (None, Some(self.keys.range(&range.0..&range.1))),
+        };
+        one.into_iter().chain(many.into_iter().flatten())
+    }
+
+    /// Those whom a request must wait for: conflicting holders, then conflicting earlier waiters.
+    /// It passes the waiters for anything that its owner holds, since they may be waiting for it.
+    fn blockers<'a>(
+        &'a self,
+        target: &'a Target,
+        request: &'a Request,
+    ) -> impl Iterator<Item = Owner> + 'a {
+        let me = request.owner.attempt;
+        let held = move || self.owners.get(&me).into_iter().flat_map(|holdings| &holdings.held);
+        let earlier = |other: &&Request| other.arrival < request.arrival;
+        let on_keys = self.queues(target).flat_map(move |(key, queue)| {
+            let passes = !queue.waiters.is_empty() && held().any(|mine| mine.contains(key));
+            queue
+                .holders
+                .iter()
+                .chain(queue.waiters.iter().take_while(move |w| !passes && earlier(w)))
+        });
+        let on_ranges = self.ranges.iter().filter(move |range| {
+            let passes = || held().any(|mine| mine.overlaps(&range.target));
+            range.target.overlaps(target)
+                && (range.granted || earlier(&&range.request) && !passes())
+        });
+        (on_keys.chain(on_ranges.map(|range| &range.request)))
+            .filter(move |other| {
+                other.owner.attempt != me && other.mode.conflicts_with(request.mode)
+            })
+            .map(|other| other.owner)
+    }
+
+    /// The lock that an owner is queued for.
+    pub fn wanted_by(&self, attempt: AttemptId) -> Option<(&Target, Mode)> {
+        let (target, request) = self.owners.get(&attempt)?.wanted.as_ref()?;
+        Some((target, request.mode))
+    }
+
+    /// An owner that this waiter is behind and that is no younger. Every deadlock has such a waiter.
+    pub fn elder_ahead_of(&self, attempt: AttemptId) -> Option<AttemptId> {
+        let (target, request) = self.owners.get(&attempt)?.wanted.as_ref()?;
+        let elder = self.blockers(target, request).find(|other| other.age <= request.owner.age);
+        elder.map(|owner| owner.attempt)
+    }
+
+    /// Another holder of the key that this waiter wants, if both are waiting to strengthen their
+    /// locks on it. That is a deadlock for certain.
+    pub fn rival_upgrader(&self, attempt: AttemptId) -> Option<Owner> {
+        let (Target::Key(key), _) = self.wanted_by(attempt)? else { return None };
+        let queue = &self.keys[key];
+        queue.mode_of(attempt)?;
+        let mut others = queue.waiters.iter().map(|waiter| waiter.owner);
+        others.find(|other| other.attempt != attempt && queue.mode_of(other.attempt).is_some())
+    }
+
+    pub fn held_by(&self, attempt: AttemptId) -> impl Iterator<Item = (&Target, Mode)> {
+        let held = self.owners.get(&attempt).into_iter().flat_map(|holdings| &holdings.held);
+        let keys = held.filter_map(move |target| match target {
+            Target::Key(key) => Some((target, self.keys[key].mode_of(attempt)?)),
+            Target::Range(_) => None,
+        });
+        let ranges =
+            self.ranges.iter().filter(move |r| r.granted && r.request.owner.attempt == attempt);
+        keys.chain(ranges.map(|range| (&range.target, range.request.mode)))
+    }
+
+    pub fn range_count(&self, attempt: AttemptId) -> usize {
+        self.ranges.iter().filter(|range| range.request.owner.attempt == attempt).count()
+    }
+
+    pub fn is_exclusive(&self, attempt: AttemptId, key: &Key) -> bool {
+        self.keys.get(key).and_then(|queue| queue.mode_of(attempt)) == Some(Mode::Exclusive)
+            || self.has_range_over(attempt, &Target::Key(key.clone()), Mode::Exclusive)
+    }
+
+    /// Frees an owner's locks and its place in any queue. Returns the owners granted a lock by that.
+    pub fn release(&mut self, attempt: AttemptId) -> Vec<AttemptId> {
+        let Some(Holdings { held, wanted }) = self.owners.remove(&attempt) else {
+            return Vec::new();
+        };
+        self.ranges.retain(|range| range.request.owner.attempt != attempt);
+        let range_waiters = self.ranges.iter().filter(|range| !range.granted);
+        let mut waiters: Vec<Request> = range_waiters.map(|range| range.request).collect();
+        for target in held.into_iter().chain(wanted.map(|(target, _)| target)) {
+            let Target::Key(key) = target else {
+                waiters.extend(self.queues(&target).flat_map(|(_, queue)| &queue.waiters));
+                continue;
+            };
+            let Entry::Occupied(mut entry) = self.keys.entry(key) else { continue };
+            let queue = entry.get_mut();
+            queue.holders.retain(|held| held.owner.attempt != attempt);
+            queue.waiters.retain(|waiter| waiter.owner.attempt != attempt);
+            queue.claims.retain(|(owner, _)| *owner != attempt);
+            waiters.extend(&queue.waiters);
+            if queue.holders.is_empty() && queue.waiters.is_empty() {
+                entry.remove();
+            }
+        }
+        waiters.sort_by_key(|waiter| waiter.arrival);
+        let waiters = waiters.into_iter().map(|waiter| waiter.owner.attempt);
+        waiters.filter(|&waiter| self.grant_if_free(waiter)).collect()
+    }
+
+    fn grant_if_free(&mut self, attempt: AttemptId) -> bool {
+        let wanted = self.owners.get(&attempt).and_then(|holdings| holdings.wanted.as_ref());
+        if wanted.is_none_or(|(target, request)| self.blockers(target, request).next().is_some()) {
+            return false;
+        }
+        let holdings = self.owners.get_mut(&attempt).expect("just seen");
+        let (target, request) = holdings.wanted.take().expect("just seen");
+        match &target {
+            Target::Key(key) => {
+                let queue = self.keys.get_mut(key).expect("a waiter is in its key's queue");
+                queue.waiters.retain(|waiter| waiter.arrival != request.arrival);
+            }
+            Target::Range(_) => {
+                self.ranges.retain(|range| range.request.arrival != request.arrival)
+            }
+        }
+        self.grant(target, request);
+        true
+    }
+}

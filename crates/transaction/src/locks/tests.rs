@@ -1,0 +1,72 @@
+//! Runs the scripts in `testdata/locks`. Each is a series of commands, `---`, and what they print.
+//!
+//!     acquire t1 apple shared      owners are as old as their numbers; `a..c` is a range
+//!     claim t1 apple 10 -4 0..20   on a counter that is now 10: add -4, and stay within 0..=20
+//!     elder t1                     whom t1 would give way to
+//!     release t1
+
+use std::fmt::Write;
+
+use shardline_replication::Incarnation;
+use shardline_store::Space;
+
+use super::*;
+
+fn owner(name: &str) -> Owner {
+    let number = name[1..].parse().unwrap();
+    Owner { attempt: AttemptId::new(Incarnation(0), number), age: Age { micros: number, tie: 0 } }
+}
+
+fn name(attempt: AttemptId) -> String {
+    format!("t{}", attempt.key()[15])
+}
+
+fn key(text: &str) -> Key {
+    Key::new(Space(16), text.as_bytes())
+}
+
+fn run(table: &mut LockTable, command: &str, out: &mut String) -> std::fmt::Result {
+    match command.split_whitespace().collect::<Vec<_>>()[..] {
+        ["acquire", who, what, mode] => {
+            let range = what.split_once("..").map(|(from, to)| Box::new((key(from), key(to))));
+            let modes = [Mode::Shared, Mode::Escrow, Mode::Exclusive];
+            let mode = modes.into_iter().find(|m| format!("{m:?}").eq_ignore_ascii_case(mode));
+            let target = range.map_or(Target::Key(key(what)), Target::Range);
+            let waits = table.acquire(owner(who), target, mode.unwrap()) == Grant::Queued;
+            writeln!(out, "{who} {} {what}", if waits { "waits for" } else { "holds" })
+        }
+        ["claim", who, what, value, delta, bounds] => {
+            let (min, max) = bounds.split_once("..").unwrap();
+            let [value, delta, min, max] = [value, delta, min, max].map(|n| n.parse().unwrap());
+            let claim = Claim { column: 0, delta, min, max };
+            let admitted = table.claim(owner(who).attempt, &key(what), &[claim], |_| Some(value));
+            writeln!(out, "{who} {} {delta:+}", if admitted { "may add" } else { "may not add" })
+        }
+        ["elder", who] => match table.elder_ahead_of(owner(who).attempt) {
+            Some(elder) => writeln!(out, "{who} gives way to {}", name(elder)),
+            None => writeln!(out, "{who} keeps waiting"),
+        },
+        ["release", who] => (table.release(owner(who).attempt).into_iter())
+            .try_for_each(|granted| writeln!(out, "wake {}", name(granted))),
+        _ => panic!("no such command: {command}"),
+    }
+}
+
+#[test]
+fn scripts() {
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/testdata/locks")).unwrap() {
+        let (path, mut table) = (file.unwrap().path(), LockTable::default());
+        for block in std::fs::read_to_string(&path).unwrap().split("\n\n") {
+            let (commands, expected) = block.split_once("---").unwrap();
+            let mut printed = String::new();
+            for command in commands.lines().filter(|line| !line.starts_with('#')) {
+                run(&mut table, command, &mut printed).unwrap();
+            }
+            assert_eq!(printed.trim(), expected.trim(), "in {}:\n{commands}", path.display());
+        }
+        for attempt in table.owners.keys().copied().collect::<Vec<_>>() {
+            table.release(attempt);
+        }
+        assert!(table.keys.is_empty() && table.ranges.is_empty(), "{} leaks", path.display());
+    }
+}

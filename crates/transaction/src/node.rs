@@ -1,0 +1,366 @@
+//! A whole node but its I/O: hands each message to its handler, and runs what that makes ready.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::task::Waker;
+use std::time::Duration;
+
+use shardline_replication::{
+    self as replication, Config, Event, Greeting, LogWrite, Malformed, MemberState, NodeId, Packet,
+    PartitionId, Peer, Placement, Refusal, Status, Time, WriteNumber, frames,
+};
+
+use crate::message::{Message, ToPrimary};
+use crate::participant::serve;
+use crate::primary::{Primary, Then};
+use crate::state::{Shared, State};
+use crate::tasks::Tasks;
+use crate::{Abort, Activity, Client, Engine};
+
+/// How often unanswered messages are looked over, when there are any.
+const CHASE: Duration = Duration::from_millis(5);
+/// How often the same is done for what nobody waits for.
+const TIDY: Duration = Duration::from_millis(100);
+const SWEEP: Duration = Duration::from_secs(10);
+
+/// A node reading its log, before it starts.
+pub struct Recovery(replication::Recovery);
+
+impl Recovery {
+    pub fn new(config: Config) -> Recovery {
+        Recovery(replication::Recovery::new(config))
+    }
+
+    /// Takes each write that the log still holds, in order.
+    pub fn replay(&mut self, write: &[u8]) -> Result<(), Malformed> {
+        self.0.replay(write)
+    }
+
+    pub fn finish(self, engine: Rc<dyn Engine>, now: Time) -> Node {
+        let shared = Shared::new(State::new(self.0.finish(now), engine));
+        let [chased_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
+        Node { shared, tasks: RefCell::default(), chased_at, tidied_at, swept_at }
+    }
+}
+
+/// The driver feeds it, calls `turn`, and carries out what the polls return.
+pub struct Node {
+    shared: Shared,
+    tasks: RefCell<Tasks>,
+    chased_at: Cell<Time>,
+    tidied_at: Cell<Time>,
+    swept_at: Cell<Time>,
+}
+
+impl Node {
+    pub fn client(&self) -> Client {
+        Client(self.shared.clone())
+    }
+
+    /// The waker is woken when a client has given the node something to do in another turn.
+    pub fn set_waker(&self, waker: Waker) {
+        self.shared.state().driver = Some(waker);
+    }
+
+    pub fn greeting(&self) -> Greeting {
+        self.shared.state().replication.greeting()
+    }
+
+    /// Takes the greeting of a new connection, in either direction. On error, close it.
+    pub fn greet(&self, greeting: Greeting) -> Result<(), Refusal> {
+        self.shared.state().replication.greet(greeting)
+    }
+
+    /// Where to dial for a packet's destination.
+    pub fn address_of(&self, node: NodeId) -> Option<String> {
+        self.shared.state().replication.address_of(node)
+    }
+
+    pub fn receive(&self, now: Time, from: Peer, packet: &[u8]) -> Result<(), Malformed> {
+        self.shared.state().replication.set_time(now);
+        for frame in frames(packet) {
+            let upper = self.shared.state().replication.receive(from, frame?)?;
+            self.shared.state().take_events();
+            if let Some((from, bytes)) = upper {
+                self.handle(from, postcard::from_bytes(bytes).map_err(|_| Malformed)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn handle(&self, from: Peer, message: Message) -> Result<(), Malformed> {
+        tracing::trace!(from = %from.node, ?message);
+        if let Message::For(partition, message) = message {
+            return self.handle_at_primary(from, partition, message);
+        }
+        let mut state = self.shared.state();
+        match message {
+            Message::For(..) => unreachable!("handled above"),
+            Message::About(attempt, partition, message) => {
+                state.on_runner_message(from.node, attempt, partition, message);
+            }
+            Message::Re(number, message) => state.on_gateway_message(number, message),
+            Message::Saved(receipts) => {
+                receipts.into_iter().for_each(|receipt| state.on_saved(receipt));
+            }
+            Message::IsCurrent(partition, incarnation) => {
+                if incarnation != state.replication.me().incarnation {
+                    state.send(
+                        from.node,
+                        &Message::For(partition, ToPrimary::Superseded(incarnation)),
+                    );
+                }
+            }
+            Message::WantCatalog { version, have } => {
+                state.on_want_catalog(from.node, version, have)
+            }
+            Message::Catalog { version, base, changes } => state.on_catalog(version, base, changes),
+        }
+        Ok(())
+    }
+
+    fn handle_at_primary(
+        &self,
+        from: Peer,
+        partition: PartitionId,
+        message: ToPrimary,
+    ) -> Result<(), Malformed> {
+        let mut state = self.shared.state();
+        if message.other_partition().unwrap_or_default().max(partition).0
+            >= state.replication.partition_count()
+        {
+            return Err(Malformed);
+        }
+        let leads = state.primaries.contains_key(&partition);
+        if !leads {
+            state.replication.redirect(from.node, partition);
+        }
+        match message {
+            ToPrimary::Request(request) => {
+                drop(state);
+                if let Some(errand) = self.shared.on_request(from, partition, &request) {
+                    let body = request.into_owned().body;
+                    self.tasks.borrow_mut().spawn(Box::pin(async { _ = errand.run(body).await }));
+                }
+            }
+            ToPrimary::Work(work) => {
+                let attempt = work.attempt;
+                if state.on_work(from, partition, work) {
+                    let task = serve(self.shared.clone(), partition, attempt);
+                    self.tasks.borrow_mut().spawn(Box::pin(task));
+                }
+            }
+            ToPrimary::Poll { slot, number, cancel } => {
+                state.on_poll(from, partition, slot, number, cancel)
+            }
+            ToPrimary::Probe { attempt, step } => {
+                state.on_probe(from.node, partition, attempt, step)
+            }
+            _ if !leads => {}
+            ToPrimary::Abandon(attempt) => state.on_abandon(partition, attempt),
+            ToPrimary::Outcome { attempt, home, committed } => {
+                state.on_outcome(partition, attempt, home, committed);
+            }
+            ToPrimary::Ask { attempt, participant } => {
+                state.on_ask(from.node, partition, attempt, participant);
+            }
+            ToPrimary::Superseded(incarnation) => {
+                let State { primaries, replication, .. } = &mut *state;
+                let primary = primaries.get_mut(&partition).expect("it leads");
+                primary.on_superseded(replication, Peer { incarnation, ..from });
+            }
+        }
+        Ok(())
+    }
+
+    /// A connection to that node was refused or closed. A hint that speeds up failover.
+    pub fn link_broken(&self, node: NodeId) {
+        self.shared.state().replication.link_broken(node);
+    }
+
+    /// The log has synced all writes up to this one.
+    pub fn synced(&self, now: Time, write: WriteNumber) {
+        let replication = &mut self.shared.state().replication;
+        replication.set_time(now);
+        replication.synced(write);
+    }
+
+    /// Does the work that is ready. Call it again after any input, or at the time it returns,
+    /// which may be `now`.
+    pub fn turn(&self, now: Time) -> Time {
+        // What the tasks do needs no further turn, so they need not wake the driver.
+        let driver = self.shared.state().driver.take();
+        self.run_timers(now);
+        let next = loop {
+            self.run_ready();
+            let state = &mut *self.shared.state();
+            state.end_closings();
+            let next = state.replication.turn();
+            state.receipts.flush(&mut state.replication);
+            if !state.replication.has_news() {
+                break next;
+            }
+        };
+        let mut state = self.shared.state();
+        state.driver = driver;
+        let chase_at = if state.is_idle() { Time::NEVER } else { self.chased_at.get() + CHASE };
+        if state.paused.is_empty() { next.min(state.next_alarm()).min(chase_at) } else { now }
+    }
+
+    fn run_ready(&self) {
+        loop {
+            self.shared.state().take_events();
+            while self.tasks.borrow_mut().run_one() {}
+            let mut state = self.shared.state();
+            let Some(packet) = state.replication.poll_own_packet() else { return };
+            let (now, me) = (state.now(), state.replication.me());
+            drop(state);
+            self.receive(now, me, &packet).expect("a node understands itself");
+        }
+    }
+
+    fn run_timers(&self, now: Time) {
+        let state = &mut *self.shared.state();
+        state.replication.set_time(now);
+        state.take_events();
+        state.ring_alarms();
+        if let Some(waker) = state.paused.pop_front() {
+            waker.wake();
+        }
+        let due =
+            |last: &Cell<Time>, period| now - last.get() >= period && last.replace(now) <= now;
+        if due(&self.chased_at, CHASE) {
+            state.chase_requests(None);
+            state.chase_attempts(None);
+            state.primaries.values_mut().for_each(|p| p.chase_branches(&mut state.replication));
+        }
+        if due(&self.tidied_at, TIDY) {
+            state.prefetch_catalog();
+            state.primaries.values_mut().for_each(|p| p.repeat_outcomes(&mut state.replication));
+        }
+        if due(&self.swept_at, SWEEP) {
+            let primaries = state.primaries.values_mut();
+            let forsaken: Vec<_> =
+                primaries.flat_map(|p| p.sweep_slots(&mut state.replication)).collect();
+            forsaken.into_iter().for_each(|attempt| state.abort(attempt, Abort::Canceled));
+        }
+    }
+
+    /// At most one packet for each destination a turn.
+    pub fn poll_packet(&self) -> Option<Packet> {
+        self.shared.state().replication.poll_packet()
+    }
+
+    /// Call it after every turn, even while earlier writes are being synced.
+    pub fn poll_write(&self) -> Option<LogWrite> {
+        self.shared.state().replication.poll_write()
+    }
+
+    /// Founds a cluster of this node and the nodes without a cluster that have greeted it. A node
+    /// that greets a member later joins by itself.
+    pub fn found(&self, partitions: u32) -> Result<(), Refusal> {
+        self.shared.state().replication.found(partitions)
+    }
+
+    /// Drains, removes or gives up on a node. The change spreads through the system partition's
+    /// primary; since that may be away, tell every node about a lost one.
+    pub fn set_member_state(&self, node: NodeId, state: MemberState) -> Result<(), Refusal> {
+        self.shared.state().replication.set_member_state(node, state)
+    }
+
+    pub fn set_memory_short(&self, short: bool) {
+        self.shared.state().memory_is_short = short;
+    }
+
+    pub fn status(&self) -> Status {
+        self.shared.state().replication.status()
+    }
+
+    /// Where each partition is, as far as this node knows.
+    pub fn placements(&self) -> Vec<Placement> {
+        self.shared.state().replication.placements()
+    }
+
+    pub fn activity(&self) -> Vec<Activity> {
+        let state = self.shared.state();
+        state.primaries.values().map(|primary| primary.activity(state.now())).collect()
+    }
+
+    /// How often each notable thing has happened here: commits, conflicts, takeovers, rare paths.
+    pub fn counts(&self) -> BTreeMap<&'static str, u64> {
+        self.shared.state().replication.counts()
+    }
+}
+
+impl State {
+    fn is_idle(&self) -> bool {
+        self.gateway.is_idle()
+            && self.attempts.is_empty()
+            && self.primaries.values().all(|primary| primary.branches.is_empty())
+    }
+
+    fn take_events(&mut self) {
+        while let Some(event) = self.replication.poll_event() {
+            match event {
+                Event::Leading(partition, tenure) => self.on_leading(partition, tenure),
+                Event::Deposed(partition) => self.on_deposed(partition),
+                Event::Advanced(partition) => self.on_advanced(partition),
+                Event::Closing(partition) => self.closing.push(partition),
+                Event::Rerouted(partition) => {
+                    self.chase_requests(Some(partition));
+                    self.chase_attempts(Some(partition));
+                }
+            }
+        }
+    }
+
+    fn on_leading(&mut self, partition: PartitionId, tenure: replication::EpochNumber) {
+        if self.replication.tenure(partition).is_some_and(|(first, _)| first == tenure) {
+            let rows = self.replication.rows(partition).expect("a primary has rows");
+            let mut primary = Primary::new(partition, tenure, rows, self.now());
+            if !primary.branches.is_empty() {
+                self.replication.count("prepared locks restored");
+            }
+            primary.inherit_decisions(&mut self.replication);
+            self.primaries.insert(partition, primary);
+        }
+    }
+
+    fn on_deposed(&mut self, partition: PartitionId) {
+        if let Some(primary) = self.primaries.remove(&partition) {
+            primary.close();
+        }
+        let homeless = self.attempts.values().filter(|attempt| attempt.home == Some(partition));
+        for attempt in homeless.map(|attempt| attempt.id).collect::<Vec<_>>() {
+            self.abort(attempt, Abort::Lost(partition));
+        }
+    }
+
+    fn on_advanced(&mut self, partition: PartitionId) {
+        let Some(primary) = self.primaries.get_mut(&partition) else { return };
+        let replication = &mut self.replication;
+        for then in primary.take_passed(replication) {
+            match then {
+                Then::Wake(waker) => waker.wake(),
+                Then::Send(to, message) => replication.send(to, &message),
+                Then::Announce(attempt) => primary.announce(replication, attempt),
+                Then::Receipt(attempt, home) => {
+                    self.receipts.add(replication, attempt, home, partition)
+                }
+            }
+        }
+    }
+
+    /// Lets each partition that is about to move go as soon as only prepared branches are left.
+    fn end_closings(&mut self) {
+        self.closing.retain(|&partition| {
+            let Some(primary) = self.primaries.get(&partition) else { return false };
+            let quiet = primary.branches.values().all(|b| b.prepared.is_some() && !b.running);
+            if quiet {
+                self.replication.end_closing(partition);
+            }
+            !quiet
+        });
+    }
+}

@@ -1,0 +1,244 @@
+//! A partition's side of an attempt that is run from elsewhere: it does the work that it is sent,
+//! in order, and then confirms, releases or prepares as it is told.
+
+use std::time::Duration;
+
+use shardline_replication::{NodeId, PartitionId, Peer, Replication};
+
+use crate::ids::AttemptId;
+use crate::message::{Bytes, Finish, Message, Op, ToPrimary, ToRunner, Work};
+use crate::primary::{Branch, Primary, Then};
+use crate::state::{Shared, State, tell};
+use crate::{Abort, Halt, Mode, Txn, catalog};
+
+/// A prepared branch asks its home this often.
+const ASK_HOME: Duration = Duration::from_millis(40);
+/// Any other asks its runner when it has had no work for this long, and then ever less often.
+const ASK_RUNNER: Duration = Duration::from_millis(100);
+const ASK_RUNNER_AT_LEAST: Duration = Duration::from_secs(1);
+
+fn lost(attempt: AttemptId, partition: PartitionId, step: u32) -> Message<'static> {
+    let result = Err(Halt::Abort(Abort::Lost(partition)));
+    Message::About(attempt, partition, ToRunner::Done { step, result, wrote: false })
+}
+
+impl State {
+    /// Queues work, and returns whether a task must be started for it.
+    pub fn on_work(&mut self, from: Peer, partition: PartitionId, work: Work) -> bool {
+        let (attempt, now) = (work.attempt, self.now());
+        self.observe(work.age);
+        if work.step == 0 && !self.replication.accepts_work(partition) {
+            self.send(from.node, &Message::About(attempt, partition, ToRunner::Bounced(work)));
+            return false;
+        }
+        let branch = self.primaries.get_mut(&partition).and_then(|primary| match work.step {
+            0 => {
+                Some(primary.branches.entry(attempt).or_insert_with(|| Branch::new(work.age, now)))
+            }
+            _ => primary.branches.get_mut(&attempt),
+        });
+        let Some(branch) = branch.filter(|b| b.steps == work.step && b.prepared.is_none()) else {
+            self.replication.count("locks lost");
+            self.send(from.node, &lost(attempt, partition, work.step));
+            return false;
+        };
+        (branch.runner, branch.since, branch.ask_at) = (Some(from), now, now + ASK_RUNNER);
+        branch.steps += 1;
+        branch.queue.push_back(work);
+        !std::mem::replace(&mut branch.running, true)
+    }
+
+    pub fn on_probe(
+        &mut self,
+        from: NodeId,
+        partition: PartitionId,
+        attempt: AttemptId,
+        step: u32,
+    ) {
+        let now = self.now();
+        if let Some(primary) = self.primaries.get_mut(&partition)
+            && let Some(branch) = primary.branches.get_mut(&attempt).filter(|branch| branch.running)
+        {
+            // Confirmed, so that a partition which can save nothing does not keep the runner hoping.
+            branch.ask_at = now + ASK_RUNNER;
+            let working = Message::About(attempt, partition, ToRunner::Working);
+            primary.confirm(&mut self.replication, Then::Send(from, working));
+        } else {
+            self.send(from, &lost(attempt, partition, step));
+        }
+    }
+
+    pub fn on_abandon(&mut self, partition: PartitionId, attempt: AttemptId) {
+        let primary = self.primaries.get_mut(&partition).expect("only a primary has branches");
+        let branch = primary.branches.get(&attempt);
+        if branch.is_some_and(|branch| branch.prepared.is_none() && branch.runner.is_some()) {
+            primary.abort(&mut self.replication, attempt);
+        }
+    }
+}
+
+impl Primary {
+    /// Chases the branches that have waited too long for their runners or their homes.
+    pub fn chase_branches(&mut self, replication: &mut Replication) {
+        let (now, mut orphans) = (replication.now(), Vec::new());
+        for (&attempt, branch) in &mut self.branches {
+            let waited = now - branch.since;
+            match (branch.prepared, branch.runner) {
+                (Some(home), _) if branch.ask_at <= now => {
+                    branch.ask_at = now + ASK_HOME;
+                    replication.seek(home);
+                    tell(
+                        replication,
+                        home,
+                        ToPrimary::Ask { attempt, participant: self.partition },
+                    );
+                }
+                (None, Some(runner)) if waited >= ASK_RUNNER => {
+                    // A branch that has not prepared has promised nothing, so it may just end.
+                    if replication.is_gone(runner, branch.since) {
+                        orphans.push(attempt);
+                    } else if branch.ask_at <= now {
+                        branch.ask_at = now + waited.min(ASK_RUNNER_AT_LEAST);
+                        let question = Message::About(attempt, self.partition, ToRunner::IsRunning);
+                        replication.send(runner.node, &question);
+                    }
+                }
+                _ => {}
+            }
+        }
+        for attempt in orphans {
+            replication.count("orphan aborted");
+            self.abort(replication, attempt);
+        }
+    }
+}
+
+/// Does a branch's work until there is no more.
+pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: AttemptId) {
+    let mut txn = Txn::new(&shared, attempt, Some(partition), false);
+    let next = |txn: &Txn| {
+        txn.with_branch(|branch| {
+            let work = branch.queue.pop_front();
+            branch.running = work.is_some();
+            work.zip(branch.runner)
+        })
+    };
+    while let Ok(Some((work, runner))) = next(&txn) {
+        let (step, finish) = (work.step, work.finish);
+        let mut result = txn.work(work, runner.node).await;
+        let wrote = txn.with_branch(|branch| !branch.writes.is_empty()).unwrap_or(false);
+        let finish = match finish {
+            Finish::Prepare { early: false, .. } if !wrote => Finish::Release,
+            finish => finish,
+        };
+        if !matches!(result, Err(Halt::Abort(_)))
+            && let Err(abort) = txn.finish(finish).await
+        {
+            result = Err(abort.into());
+        }
+
+        let mut state = shared.state();
+        let over = finish == Finish::Release || matches!(result, Err(Halt::Abort(_)));
+        let done = ToRunner::Done { step, result: result.map(Bytes), wrote };
+        state.send(runner.node, &Message::About(attempt, partition, done));
+        if over {
+            // This spares a branch that has prepared, and was then handed to a later tenure.
+            if state.primaries.contains_key(&partition) {
+                state.on_abandon(partition, attempt);
+            }
+            return;
+        }
+    }
+}
+
+impl Txn {
+    async fn work(&mut self, work: Work, runner: NodeId) -> Result<Vec<u8>, Halt> {
+        if work.step == 0 {
+            let named = self.lock_catalog(Mode::Shared).await?;
+            if named != work.catalog.committed {
+                let stale = Message::About(self.attempt, self.partition(), ToRunner::Stale(named));
+                self.shared.state().send(runner, &stale);
+                return Err(Abort::StaleCatalog.into());
+            }
+        }
+        let version = work.catalog.draft.unwrap_or(work.catalog.committed);
+        let runs_jobs = work.ops.iter().any(|op| matches!(op, Op::Job(_) | Op::Assumed(_)));
+        if runs_jobs && self.catalog.version != version {
+            self.catalog = self.shared.fetch_catalog(version, Some(runner)).await?;
+            if work.catalog.draft.is_none() {
+                self.shared.state().catalogs.latest = self.catalog.clone();
+            }
+        }
+        let mut reply = Ok(Vec::new());
+        for op in work.ops {
+            self.with_branch(|branch| branch.marks.push(branch.writes.mark()))?;
+            reply = self.apply(op).await;
+            if let Err(Halt::Abort(_)) = reply {
+                break;
+            }
+        }
+        reply
+    }
+
+    /// Does one op in this partition.
+    pub(crate) async fn apply(&self, op: Op) -> Result<Vec<u8>, Halt> {
+        match op {
+            Op::Job(job) => return self.run_piece(job.0).await,
+            Op::Assumed(job) => match self.run_piece(job.0).await {
+                Ok(_) => {}
+                Err(Halt::Error(_)) => return Err(Abort::Misjudged.into()),
+                Err(abort) => return Err(abort),
+            },
+            Op::RollBack(ops) => self.with_branch(|branch| {
+                if let Some(&mark) = branch.marks.get(ops as usize) {
+                    branch.writes.roll_back(mark);
+                }
+            })?,
+            Op::Pin(spaces) => {
+                for space in spaces {
+                    let tree = self.scan(space, &[], None, Mode::Shared).await?;
+                    self.with_branch(|branch| branch.pinned.push((space, tree)))?;
+                }
+            }
+            Op::Thaw => self.with_primary(|primary, replication| {
+                primary.branches.entry(self.attempt).and_modify(|branch| branch.frozen = true);
+                primary.unlock(replication, self.attempt);
+            })?,
+            Op::LockCatalog => _ = self.lock_catalog(Mode::Exclusive).await?,
+            Op::SetCatalog { version, changes, dropped } => {
+                self.with_primary(|primary, replication| {
+                    let rows = primary.rows(replication);
+                    primary.branches.entry(self.attempt).and_modify(|branch| {
+                        catalog::write(&mut branch.writes, rows, version, &changes.0);
+                        branch.writes.dropped = dropped;
+                    });
+                })?;
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    pub(crate) async fn finish(&self, finish: Finish) -> Result<(), Abort> {
+        let attempt = self.attempt;
+        let ticket = self.with_primary(|primary, replication| match finish {
+            Finish::Nothing => None,
+            Finish::Prepare { home, .. } => {
+                let ask_at = replication.now() + ASK_HOME;
+                primary.branches.entry(attempt).and_modify(|branch| branch.ask_at = ask_at);
+                Some(primary.prepare(replication, attempt, home))
+            }
+            Finish::Confirm | Finish::Release => {
+                let ticket =
+                    replication.confirm(primary.partition, primary.branches[&attempt].seen);
+                if finish == Finish::Release {
+                    primary.unlock(replication, attempt);
+                }
+                Some(ticket)
+            }
+        })?;
+        match ticket {
+            Some(ticket) => self.shared.passed(self.partition(), ticket).await,
+            None => Ok(()),
+        }
+    }
+}

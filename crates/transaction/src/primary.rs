@@ -1,0 +1,291 @@
+//! One partition on its primary: its locks, the branches of the attempts that touch it, and the
+//! answers that wait for the log.
+//!
+//! All that must outlive the primary is in rows of the partition itself (prepared branches,
+//! decisions, replies), so replication carries it through failovers and moves without knowing it.
+//!
+//! Locks are released as soon as a commit is *appended*. That is safe because whoever sees its
+//! writes next gives no answer before they are saved: its own record is behind in the same log, or
+//! its confirmation waits for the last record that it saw.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::task::Waker;
+
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde::{Deserialize, Serialize};
+use shardline_replication::{
+    EpochNumber, NodeId, PartitionId, Peer, Position, Replication, Ticket, Time,
+};
+use shardline_store::{Batch, Rows, Space, Tree};
+
+use crate::activity::Meetings;
+use crate::decision::Decisions;
+use crate::home::Slots;
+use crate::ids::{Age, AttemptId, Key, PREPARED};
+use crate::locks::{Grant, LockTable, Owner, Target};
+use crate::message::{Message, ToRunner, Work};
+use crate::writes::Writes;
+use crate::{Claim, Engine, Mode};
+
+/// The keys of a partition share this many notes of when they were last written.
+const WRITE_NOTES: usize = 512;
+
+pub(crate) struct Primary {
+    pub partition: PartitionId,
+    /// The first epoch of this node's tenure.
+    pub tenure: EpochNumber,
+    pub locks: LockTable,
+    pub branches: FxHashMap<AttemptId, Branch>,
+    pub decisions: Decisions,
+    pub slots: Slots,
+    pub meetings: Meetings,
+    /// The last record appended.
+    pub tip: Position,
+    /// By the hash of a key, the last record that may have written it. A read of a quiet row then
+    /// need not wait for other rows' syncs. Empty until the first write.
+    written_at: Vec<Position>,
+    waiting: Vec<(Ticket, Then)>,
+}
+
+/// What to do when a ticket passes.
+pub(crate) enum Then {
+    Wake(Waker),
+    Send(NodeId, Message<'static>),
+    /// A decision is saved, so the participants may hear of it.
+    Announce(AttemptId),
+    /// A participant's commit is saved, so its home may forget the decision.
+    Receipt(AttemptId, PartitionId),
+}
+
+/// An attempt's part in one partition.
+pub(crate) struct Branch {
+    pub age: Age,
+    /// The node that sends it work. None at the attempt's home, and after a failover.
+    pub runner: Option<Peer>,
+    pub writes: Writes,
+    /// The last record that it may have read.
+    pub seen: Position,
+    /// Its home, once it has prepared.
+    pub prepared: Option<PartitionId>,
+    pub steps: u32,
+    /// Work that has not been answered; a task is running the first.
+    pub queue: VecDeque<Work>,
+    pub running: bool,
+    /// For each op so far, how many writes came before it.
+    pub marks: Vec<usize>,
+    pub pinned: Vec<(Space, Tree)>,
+    /// Whether it reads what it pinned, without locks.
+    pub frozen: bool,
+    /// Attempts that gave way to this one, and wait to hear that it has unlocked.
+    pub parked: Vec<(NodeId, AttemptId)>,
+    pub waker: Option<Waker>,
+    pub waiting_since: Time,
+    /// When it last got work or prepared, and when it next asks why nothing has followed.
+    pub since: Time,
+    pub ask_at: Time,
+}
+
+impl Branch {
+    pub fn new(age: Age, now: Time) -> Branch {
+        Branch {
+            age,
+            runner: None,
+            writes: Writes::default(),
+            seen: Position::default(),
+            prepared: None,
+            steps: 0,
+            queue: VecDeque::new(),
+            running: false,
+            marks: Vec::new(),
+            pinned: Vec::new(),
+            frozen: false,
+            parked: Vec::new(),
+            waker: None,
+            waiting_since: now,
+            since: now,
+            ask_at: now,
+        }
+    }
+
+    /// What a long read pinned of a space, once it reads without locks.
+    pub fn frozen_tree(&self, space: Space) -> Option<&Tree> {
+        let pinned = || self.pinned.iter().find(|(pinned, _)| *pinned == space);
+        self.frozen.then(|| &pinned().expect("a long read keeps to the spaces that it pinned").1)
+    }
+
+    pub fn wake(&mut self) {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+}
+
+/// A prepared branch, as it is saved.
+#[derive(Deserialize, Serialize)]
+struct Prepared<W, T> {
+    home: PartitionId,
+    age: Age,
+    writes: W,
+    locks: Vec<(T, Mode, Vec<Claim>)>,
+}
+
+impl Primary {
+    /// Takes up a partition, with the locks of its prepared branches back in place.
+    pub fn new(partition: PartitionId, tenure: EpochNumber, rows: &Rows, now: Time) -> Primary {
+        let (mut locks, mut branches) = (LockTable::default(), FxHashMap::default());
+        for (key, row) in rows.tree(PREPARED).range(&[], None) {
+            let attempt = AttemptId::from_key(key);
+            let Prepared::<Writes, Target> { home, age, writes, locks: held } =
+                postcard::from_bytes(row).expect("a prepared branch is as it was written");
+            for (target, mode, claims) in held {
+                let key = target.start().clone();
+                let grant = locks.acquire(Owner { attempt, age }, target, mode);
+                assert_ne!(grant, Grant::Queued, "prepared branches never conflict");
+                locks.restore_claims(attempt, &key, &claims);
+            }
+            branches
+                .insert(attempt, Branch { writes, prepared: Some(home), ..Branch::new(age, now) });
+        }
+        Primary {
+            partition,
+            tenure,
+            locks,
+            branches,
+            decisions: Decisions::default(),
+            slots: Slots::default(),
+            meetings: Meetings::default(),
+            tip: Position::default(),
+            written_at: Vec::new(),
+            waiting: Vec::new(),
+        }
+    }
+
+    pub fn rows<'a>(&self, replication: &'a Replication) -> &'a Rows {
+        replication.rows(self.partition).expect("a primary has rows")
+    }
+
+    fn note_for(key: &Key) -> usize {
+        FxBuildHasher.hash_one(key) as usize % WRITE_NOTES
+    }
+
+    /// Notes that a branch reads one key, or any number.
+    pub fn note_read(&mut self, attempt: AttemptId, key: Option<&Key>) -> &Branch {
+        let noted = |key| self.written_at.get(Primary::note_for(key)).copied().unwrap_or_default();
+        let written_at = key.map_or(self.tip, noted);
+        let branch = self.branches.get_mut(&attempt).expect("a reader has a branch");
+        if !branch.frozen {
+            branch.seen = branch.seen.max(written_at);
+        }
+        branch
+    }
+
+    pub fn append(
+        &mut self,
+        replication: &mut Replication,
+        mut batch: Batch,
+        awaited: bool,
+    ) -> Ticket {
+        self.decisions.forget_into(&mut batch);
+        let ticket = match awaited {
+            true => replication.append(self.partition, batch),
+            false => replication.append_lazily(self.partition, batch),
+        };
+        self.tip = ticket.position();
+        ticket
+    }
+
+    /// For an answer drawn from anything in the partition.
+    pub fn confirm(&mut self, replication: &mut Replication, then: Then) {
+        let ticket = replication.confirm(self.partition, self.tip);
+        self.after(ticket, then);
+    }
+
+    pub fn after(&mut self, ticket: Ticket, then: Then) {
+        self.waiting.push((ticket, then));
+    }
+
+    pub fn take_passed(&mut self, replication: &Replication) -> Vec<Then> {
+        let passed = self
+            .waiting
+            .extract_if(.., |(ticket, _)| replication.has_passed(self.partition, *ticket));
+        passed.map(|(_, then)| then).collect()
+    }
+
+    /// Saves a branch's writes and all its locks. From now on only its home can end it.
+    pub fn prepare(
+        &mut self,
+        replication: &mut Replication,
+        attempt: AttemptId,
+        home: PartitionId,
+    ) -> Ticket {
+        let branch = self.branches.get_mut(&attempt).expect("a branch to prepare");
+        (branch.prepared, branch.since) = (Some(home), replication.now());
+        let locks = self.locks.held_by(attempt).map(|(target, mode)| {
+            let claims = self.locks.claims_of(attempt, target.start());
+            (target, mode, claims.filter(|_| matches!(target, Target::Key(_))).collect())
+        });
+        let prepared =
+            Prepared { home, age: branch.age, writes: &branch.writes, locks: locks.collect() };
+        let row = postcard::to_extend(&prepared, Vec::with_capacity(250));
+        let mut batch = Batch::new();
+        batch.put(PREPARED, &attempt.key(), &row.expect("writing to memory cannot fail"));
+        self.append(replication, batch, true)
+    }
+
+    /// Appends a branch's writes to a record, and ends the branch.
+    pub fn commit(
+        &mut self,
+        replication: &mut Replication,
+        engine: &dyn Engine,
+        attempt: AttemptId,
+        mut batch: Batch,
+    ) -> Ticket {
+        let branch = self.remove(replication, attempt).expect("a branch to commit");
+        branch.writes.commit_into(&mut batch, self.rows(replication), engine);
+        if branch.prepared.is_some() {
+            batch.delete(PREPARED, &attempt.key());
+        }
+        // A participant's commit is certain whether or not this record survives.
+        let ticket = self.append(replication, batch, branch.prepared.is_none());
+        self.written_at.resize(WRITE_NOTES, Position::default());
+        branch.writes.keys().for_each(|key| self.written_at[Primary::note_for(key)] = self.tip);
+        ticket
+    }
+
+    /// Ends a branch without its writes.
+    pub fn abort(&mut self, replication: &mut Replication, attempt: AttemptId) {
+        if self.remove(replication, attempt).is_some_and(|branch| branch.prepared.is_some()) {
+            let mut batch = Batch::new();
+            batch.delete(PREPARED, &attempt.key());
+            self.append(replication, batch, false);
+        }
+    }
+
+    fn remove(&mut self, replication: &mut Replication, attempt: AttemptId) -> Option<Branch> {
+        self.unlock(replication, attempt);
+        let mut branch = self.branches.remove(&attempt)?;
+        branch.wake();
+        Some(branch)
+    }
+
+    pub fn unlock(&mut self, replication: &mut Replication, attempt: AttemptId) {
+        for granted in self.locks.release(attempt) {
+            self.branches.get_mut(&granted).expect("a waiter has a branch").wake();
+        }
+        let parked = self.branches.get_mut(&attempt).into_iter().flat_map(|b| b.parked.drain(..));
+        for (runner, parked) in parked {
+            replication.send(runner, &Message::About(parked, self.partition, ToRunner::Wake));
+        }
+    }
+
+    /// Wakes everything that waits here, to find that the tenure is over.
+    pub fn close(mut self) {
+        self.branches.values_mut().for_each(Branch::wake);
+        for (_, then) in self.waiting {
+            if let Then::Wake(waker) = then {
+                waker.wake();
+            }
+        }
+    }
+}

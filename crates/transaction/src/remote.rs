@@ -1,0 +1,260 @@
+//! The part of a transaction that reaches other partitions.
+
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use shardline_replication::{PartitionId, Replication};
+use shardline_store::{Batch, Space};
+
+use crate::attempt::Attempt;
+use crate::catalog::Catalog;
+use crate::message::{Bytes, Finish, Op};
+use crate::state::State;
+use crate::{Abort, Halt, Task, Txn};
+
+/// Deferred jobs are checked after this many, or a loop that ends on a failure would never end.
+const MANY_DEFERRED: usize = 1000;
+/// A long read lets go if it has not got all its locks in this time, which grows with each try.
+const FREEZE: Duration = Duration::from_millis(40);
+const FREEZE_A_PARTITION: Duration = Duration::from_micros(30);
+
+/// The result of [`Txn::call`].
+pub struct Call(Called);
+
+enum Called {
+    Here(Task<Result<Vec<u8>, Halt>>),
+    There(Txn, PartitionId, u32),
+}
+
+impl Future for Call {
+    type Output = Result<Vec<u8>, Halt>;
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        match &mut self.get_mut().0 {
+            Called::Here(task) => task.as_mut().poll(cx),
+            Called::There(txn, partition, step) => txn.with_attempt(|attempt, _| {
+                if !attempt.is_answered(*partition, *step) {
+                    attempt.waker = Some(cx.waker().clone());
+                    return Poll::Pending;
+                }
+                Poll::Ready(attempt.replies.remove(&(*partition, *step)).expect("awaited once"))
+            })?,
+        }
+    }
+}
+
+/// A point in a transaction that it can go back to.
+#[derive(Clone, Default)]
+pub struct Savepoint {
+    writes_here: usize,
+    deferred_here: usize,
+    ops: Vec<(PartitionId, u32)>,
+    catalog: Option<Rc<Catalog>>,
+    dropped: usize,
+}
+
+impl Txn {
+    /// Runs `act` if the attempt is still under way.
+    pub(crate) fn with_attempt<T>(
+        &self,
+        act: impl FnOnce(&mut Attempt, &mut Replication) -> T,
+    ) -> Result<T, Abort> {
+        let state = &mut *self.shared.state();
+        let attempt = state.attempts.get_mut(&self.attempt).filter(|_| self.leads);
+        let attempt = attempt.ok_or(Abort::Canceled)?;
+        attempt.aborted.map_or_else(|| Ok(act(attempt, &mut state.replication)), Err)
+    }
+
+    /// Sends a job to another partition at once; await it later to overlap several. Jobs for one
+    /// partition run in order. The job that is sent on can reach only its own partition.
+    pub fn call(&self, partition: PartitionId, job: Vec<u8>) -> Call {
+        if Some(partition) == self.here() {
+            let txn = self.clone();
+            return Call(Called::Here(Box::pin(async move {
+                txn.catch_up().await?;
+                txn.run_piece(job).await
+            })));
+        }
+        let step = self.with_attempt(|attempt, replication| {
+            // A block shows its client each result, so each is confirmed as it is read.
+            let confirms = attempt.home.is_none() && !attempt.frozen;
+            let finish = if confirms { Finish::Confirm } else { Finish::Nothing };
+            attempt.queue(partition, Op::Job(Bytes(job)));
+            let step = attempt.send(replication, partition, finish);
+            attempt.replies.insert((partition, step), Ok(Vec::new()));
+            step
+        });
+        self.shared.state().nudge();
+        Call(Called::There(self.clone(), partition, step.unwrap_or_default()))
+    }
+
+    /// Whether `defer` is allowed: in a whole transaction's job, until an assumption has failed.
+    pub fn may_defer(&self) -> bool {
+        self.with_attempt(|attempt, _| attempt.may_defer).unwrap_or(false)
+    }
+
+    /// Queues a job that is assumed to succeed, to ride with the next call to its partition or with
+    /// the prepare. If it returns an error, or the transaction does, all is run again without deferring.
+    pub fn defer(&self, partition: PartitionId, job: Vec<u8>) {
+        let too_many = self.with_attempt(|attempt, _| {
+            assert!(attempt.may_defer, "a job was deferred without leave");
+            attempt.deferred += 1;
+            attempt.queue(partition, Op::Assumed(Bytes(job)));
+            attempt.deferred > MANY_DEFERRED
+        });
+        if too_many == Ok(true) {
+            self.shared.state().abort(self.attempt, Abort::Misjudged);
+        }
+    }
+
+    /// Runs the jobs that were deferred for the home, before anything else reads its rows.
+    pub(crate) async fn catch_up(&self) -> Result<(), Abort> {
+        if !self.leads {
+            return Ok(());
+        }
+        for op in self.with_attempt(|attempt, _| std::mem::take(&mut attempt.deferred_here))? {
+            if let Err(Halt::Abort(abort)) = Box::pin(self.piece().apply(op)).await {
+                return Err(abort);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the chosen participants what is queued for them.
+    pub(crate) fn send_to_all(
+        &self,
+        finish: Finish,
+        except: Option<PartitionId>,
+    ) -> Result<(), Abort> {
+        self.with_attempt(|attempt, replication| {
+            let all: Vec<PartitionId> = attempt.participants.keys().copied().collect();
+            for partition in all.into_iter().filter(|&partition| Some(partition) != except) {
+                attempt.send(replication, partition, finish);
+            }
+        })
+    }
+
+    /// Waits until all work has been answered. Past a limit, it gives way instead.
+    pub(crate) async fn all_answered(&self, limit: Option<Duration>) -> Result<(), Abort> {
+        let check = |state: &mut State, waker: &Waker| {
+            let Some(attempt) = state.attempts.get_mut(&self.attempt) else {
+                return Some(Err(Abort::Canceled));
+            };
+            if attempt.aborted.is_none() && attempt.unanswered > 0 {
+                attempt.waker = Some(waker.clone());
+                return None;
+            }
+            Some(attempt.aborted.map_or(Ok(()), Err))
+        };
+        match limit {
+            Some(limit) => self.shared.within(limit, check).await.unwrap_or(Err(Abort::Conflict)),
+            None => self.shared.until(check).await,
+        }
+    }
+
+    /// Does an op in every partition at once.
+    async fn everywhere(
+        &self,
+        op: Op,
+        finish: Finish,
+        limit: Option<Duration>,
+    ) -> Result<(), Abort> {
+        self.with_attempt(|attempt, replication| {
+            let partitions = (0..replication.partition_count()).map(PartitionId);
+            // Locking what can be reached, only to wait for the rest, would stall everybody.
+            if let Some(away) = partitions.clone().find(|&p| replication.is_out_of_reach(p)) {
+                return Err(Abort::Lost(away));
+            }
+            partitions.for_each(|partition| attempt.queue(partition, op.clone()));
+            Ok(())
+        })??;
+        self.send_to_all(finish, None)?;
+        if self.here().is_some() {
+            self.catch_up().await?;
+            self.finish(finish).await?;
+        }
+        self.all_answered(limit).await
+    }
+
+    /// For a long read in a transaction that writes nothing: pins these spaces in every partition at
+    /// one instant. From then on no locks are taken, and no other space may be read.
+    pub async fn freeze(&self, spaces: &[Space]) -> Result<(), Abort> {
+        let (needless, tries) = self.with_attempt(|attempt, _| {
+            let wrote = attempt.participants.values().any(|participant| participant.wrote);
+            (attempt.frozen || wrote || attempt.owns_catalog || attempt.deferred > 0, attempt.tries)
+        })?;
+        // One that has written must keep its locks, so it goes on reading under them.
+        if needless
+            || self.here().is_some() && self.with_branch(|branch| !branch.writes.is_empty())?
+        {
+            return Ok(());
+        }
+        let limit = (FREEZE + FREEZE_A_PARTITION * self.partition_count()) * (1 + tries.min(50));
+        self.everywhere(Op::Pin(spaces.to_vec()), Finish::Nothing, Some(limit)).await?;
+        // Each partition confirms only now that all the locks are held, which fixes the instant.
+        self.everywhere(Op::Thaw, Finish::Confirm, None).await?;
+        self.with_attempt(|attempt, replication| {
+            replication.count("long read");
+            attempt.frozen = true;
+        })
+    }
+
+    /// Waits out all other transactions, then changes the catalog that this one sees from now on.
+    /// `dropped` spaces are emptied in every partition at commit, and must not be used again.
+    pub async fn change_catalog(&self, changes: Batch, dropped: &[Space]) -> Result<(), Abort> {
+        if !self.with_attempt(|attempt, _| attempt.owns_catalog)? {
+            self.everywhere(Op::LockCatalog, Finish::Nothing, None).await?;
+        }
+        let (from, committed, random) = self.with_attempt(|attempt, replication| {
+            (attempt.catalog.clone(), attempt.committed_catalog.version, replication.random())
+        })?;
+        let draft =
+            self.shared.state().catalogs.draft(&from, committed, changes.as_bytes(), random);
+        self.with_attempt(|attempt, _| {
+            (attempt.owns_catalog, attempt.catalog, attempt.last_alone) = (true, draft, None);
+            attempt.dropped.extend(dropped);
+        })
+    }
+
+    /// All calls must have been awaited. In a job that was sent on, it covers that partition.
+    pub fn savepoint(&self) -> Savepoint {
+        let mut savepoint = Savepoint::default();
+        if self.here().is_some() {
+            savepoint.writes_here = self.with_branch(|branch| branch.writes.mark()).unwrap_or(0);
+        }
+        let _ = self.with_attempt(|attempt, _| {
+            savepoint.deferred_here = attempt.deferred_here.len();
+            savepoint.ops = attempt.participants.iter().map(|(&id, p)| (id, p.ops)).collect();
+            savepoint.catalog = Some(attempt.catalog.clone());
+            savepoint.dropped = attempt.dropped.len();
+        });
+        savepoint
+    }
+
+    /// Undoes writes and catalog changes, and keeps the locks.
+    pub fn roll_back(&self, savepoint: &Savepoint) {
+        if self.here().is_some() {
+            let _ = self.with_branch(|branch| branch.writes.roll_back(savepoint.writes_here));
+        }
+        let tangled = self.with_attempt(|attempt, _| {
+            let ops_then = |partition| {
+                let found = savepoint.ops.binary_search_by_key(&partition, |&(id, _)| id);
+                found.map_or(0, |index| savepoint.ops[index].1)
+            };
+            let changed = attempt.participants.iter().filter(|&(&id, p)| p.ops > ops_then(id));
+            for partition in changed.map(|(&id, _)| id).collect::<Vec<_>>() {
+                attempt.queue(partition, Op::RollBack(ops_then(partition)));
+            }
+            attempt.catalog =
+                savepoint.catalog.as_ref().unwrap_or(&attempt.committed_catalog).clone();
+            attempt.dropped.truncate(savepoint.dropped);
+            savepoint.deferred_here > 0 || !attempt.deferred_here.is_empty()
+        });
+        // Jobs deferred for the home run out of their turn, so they cannot be told apart here.
+        if tangled == Ok(true) {
+            self.shared.state().abort(self.attempt, Abort::Misjudged);
+        }
+    }
+}

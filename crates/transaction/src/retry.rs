@@ -1,0 +1,82 @@
+//! What a transaction does between one attempt and the next.
+
+use std::time::Duration;
+
+use shardline_replication::Time;
+
+use crate::ids::AttemptId;
+use crate::state::Shared;
+use crate::{Abort, Failure};
+
+/// An attempt that gave way is woken when the lock is freed, or after this long.
+const PARKED: Duration = Duration::from_millis(100);
+/// How long a partition may be away before its clients get an error.
+pub(crate) const GIVE_UP: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Retries {
+    pub count: u32,
+    pub misjudged: bool,
+    losing_since: Option<Time>,
+}
+
+impl Shared {
+    /// Aborts an attempt, waits until another has a chance, and forgets it.
+    pub async fn recover(
+        &self,
+        id: AttemptId,
+        why: Abort,
+        retries: &mut Retries,
+    ) -> Result<(), Failure> {
+        let named = {
+            let mut state = self.state();
+            state.abort(id, why);
+            state.replication.count(match why {
+                Abort::Conflict => "abort by conflict",
+                Abort::Lost(_) => "abort by lost locks",
+                Abort::StaleCatalog => "abort by a stale catalog",
+                Abort::Misjudged => "abort by a wrong assumption",
+                Abort::Canceled => "abort by cancel",
+            });
+            state.attempts.get(&id).and_then(|attempt| attempt.named_catalog)
+        };
+        if why == Abort::Conflict {
+            let woken = self.within(PARKED, |state, waker| {
+                let Some(attempt) = state.attempts.get_mut(&id) else { return Some(()) };
+                attempt.waker = Some(waker.clone());
+                attempt.woken.then_some(())
+            });
+            woken.await;
+        }
+        self.state().attempts.remove(&id);
+        retries.count += 1;
+        retries.misjudged |= why == Abort::Misjudged;
+        if let Some((version, node)) = named
+            && let Ok(catalog) = self.fetch_catalog(version, Some(node)).await
+        {
+            self.state().catalogs.latest = catalog;
+        }
+        match why {
+            Abort::Canceled => Err(Failure::Aborted(why)),
+            Abort::Lost(partition) => loop {
+                let now = self.state().now();
+                let waited = now - *retries.losing_since.get_or_insert(now);
+                if waited > GIVE_UP {
+                    let missing = self.state().replication.silent_nodes(partition);
+                    return Err(Failure::Unavailable { partition, missing });
+                }
+                self.state().replication.seek(partition);
+                self.sleep((waited / 8).clamp(Duration::from_millis(1), Duration::from_millis(20)))
+                    .await;
+                if !self.state().replication.is_out_of_reach(partition) {
+                    return Ok(());
+                }
+            },
+            Abort::StaleCatalog if retries.count > 1 => {
+                self.sleep(Duration::from_millis(2)).await;
+                Ok(())
+            }
+            Abort::Conflict | Abort::StaleCatalog | Abort::Misjudged => Ok(()),
+        }
+    }
+}

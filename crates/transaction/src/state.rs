@@ -1,0 +1,167 @@
+//! Everything that a node's tasks share, and how they wait for it to change.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shardline_replication::{NodeId, PartitionId, Replication, Time};
+
+use crate::Engine;
+use crate::attempt::Attempt;
+use crate::catalog::Catalogs;
+use crate::decision::Receipts;
+use crate::gateway::Gateway;
+use crate::ids::{Age, AttemptId};
+use crate::message::{Message, ToPrimary};
+use crate::primary::Primary;
+
+pub(crate) struct State {
+    pub replication: Replication,
+    pub engine: Rc<dyn Engine>,
+    /// The partitions that this node leads.
+    pub primaries: FxHashMap<PartitionId, Primary>,
+    /// The attempts that this node runs, as their home or as the gateway of a block.
+    pub attempts: FxHashMap<AttemptId, Attempt>,
+    pub gateway: Gateway,
+    pub catalogs: Catalogs,
+    pub receipts: Receipts,
+    /// Partitions that wait for their transactions to finish before they move.
+    pub closing: Vec<PartitionId>,
+    pub memory_is_short: bool,
+    pub driver: Option<Waker>,
+    /// Long jobs that have stepped aside. One goes on each turn.
+    pub paused: VecDeque<Waker>,
+    alarms: BTreeMap<(Time, u64), Waker>,
+    numbers: u64,
+    /// Ages run on this node's clock, moved up to the latest age that it has seen. So all nodes
+    /// stay close without trusting a wall clock, and a jump cannot starve anyone.
+    age_offset: u64,
+    last_age: u64,
+}
+
+impl State {
+    pub fn new(replication: Replication, engine: Rc<dyn Engine>) -> State {
+        State {
+            replication,
+            engine,
+            primaries: FxHashMap::default(),
+            attempts: FxHashMap::default(),
+            gateway: Gateway::default(),
+            catalogs: Catalogs::default(),
+            receipts: Receipts::default(),
+            closing: Vec::new(),
+            memory_is_short: false,
+            driver: None,
+            paused: VecDeque::new(),
+            alarms: BTreeMap::new(),
+            numbers: 0,
+            age_offset: 0,
+            last_age: 0,
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.replication.now()
+    }
+
+    /// A number that this incarnation has not used before.
+    pub fn next_number(&mut self) -> u64 {
+        self.numbers += 1;
+        self.numbers
+    }
+
+    pub fn new_age(&mut self) -> Age {
+        self.last_age =
+            self.now().0.saturating_add(self.age_offset).max(self.last_age.saturating_add(1));
+        Age { micros: self.last_age, tie: self.replication.me().incarnation.0 as u32 }
+    }
+
+    pub fn observe(&mut self, age: Age) {
+        self.age_offset = self.age_offset.max(age.micros.saturating_sub(self.now().0));
+    }
+
+    pub fn send(&mut self, to: NodeId, message: &Message) {
+        self.replication.send(to, message);
+    }
+
+    /// Asks for a turn, on behalf of a client that is running outside one.
+    pub fn nudge(&self) {
+        if let Some(driver) = &self.driver {
+            driver.wake_by_ref();
+        }
+    }
+
+    pub fn set_alarm(&mut self, at: Time, waker: &Waker) {
+        let number = self.next_number();
+        self.alarms.insert((at, number), waker.clone());
+    }
+
+    pub fn ring_alarms(&mut self) {
+        while self.next_alarm() <= self.now() {
+            self.alarms.pop_first().expect("an alarm is due").1.wake();
+        }
+    }
+
+    pub fn next_alarm(&self) -> Time {
+        self.alarms.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at)
+    }
+}
+
+pub(crate) fn tell(replication: &mut Replication, partition: PartitionId, message: ToPrimary) {
+    let primary = replication.route(partition).primary.node;
+    replication.send(primary, &Message::For(partition, message));
+}
+
+/// A handle on the state. It is never borrowed across an `await`.
+#[derive(Clone)]
+pub(crate) struct Shared(Rc<RefCell<State>>);
+
+impl Shared {
+    pub fn new(state: State) -> Shared {
+        Shared(Rc::new(RefCell::new(state)))
+    }
+
+    pub fn state(&self) -> RefMut<'_, State> {
+        self.0.borrow_mut()
+    }
+
+    /// Waits until `check` gives something. Each time that it does not, it must leave the waker
+    /// with whatever it is waiting for.
+    pub async fn until<T>(&self, mut check: impl FnMut(&mut State, &Waker) -> Option<T>) -> T {
+        poll_fn(|cx| {
+            let mut state = self.state();
+            check(&mut state, cx.waker()).map(Poll::Ready).unwrap_or_else(|| {
+                state.nudge();
+                Poll::Pending
+            })
+        })
+        .await
+    }
+
+    /// The same, but gives up after a while.
+    pub async fn within<T>(
+        &self,
+        limit: Duration,
+        mut check: impl FnMut(&mut State, &Waker) -> Option<T>,
+    ) -> Option<T> {
+        let (deadline, mut alarm_set) = (self.state().now() + limit, false);
+        self.until(|state, waker| match check(state, waker) {
+            None if state.now() < deadline => {
+                if !std::mem::replace(&mut alarm_set, true) {
+                    state.set_alarm(deadline, waker);
+                }
+                None
+            }
+            result => Some(result),
+        })
+        .await
+    }
+
+    pub async fn sleep(&self, span: Duration) {
+        self.within(span, |_, _| None::<()>).await;
+    }
+}

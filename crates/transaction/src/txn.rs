@@ -1,0 +1,329 @@
+//! A job's handle on its transaction, and the part of it that reads and writes one partition.
+//! The part that reaches other partitions is in `remote`.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use shardline_replication::{PartitionId, Placement, Replication, Status, Ticket};
+use shardline_store::{Space, Tree};
+
+use crate::catalog::{Catalog, CatalogVersion};
+use crate::ids::{AttemptId, CATALOG_NAME, Key, Row};
+use crate::locks::{Grant, Owner, Target};
+use crate::message::Body;
+use crate::primary::{Branch, Primary, Then};
+use crate::state::{Shared, State};
+use crate::writes::Change;
+use crate::{Abort, Activity, Claim, Halt, Mode, Task};
+
+/// Wait-die, with a grace: a waiter gives way if after this long it is still behind an elder.
+/// Most locks are held for less, so most conflicts cost a short wait and no work is lost.
+const GRACE: Duration = Duration::from_millis(5);
+/// A branch that has locked this many ranges locks whole spaces instead.
+const MANY_RANGES: usize = 64;
+
+/// A job's handle on its transaction. Cheap to clone.
+#[derive(Clone)]
+pub struct Txn {
+    pub(crate) shared: Shared,
+    pub(crate) attempt: AttemptId,
+    here: Option<PartitionId>,
+    /// Whether this is the attempt's own job, rather than a piece that was sent on.
+    pub(crate) leads: bool,
+    pub(crate) catalog: Rc<Catalog>,
+}
+
+impl Txn {
+    pub(crate) fn new(
+        shared: &Shared,
+        attempt: AttemptId,
+        here: Option<PartitionId>,
+        leads: bool,
+    ) -> Txn {
+        let catalog = shared.state().catalogs.latest.clone();
+        Txn { shared: shared.clone(), attempt, here, leads, catalog }
+    }
+
+    /// The partition whose rows this job can reach directly. None for a step of a block.
+    pub fn here(&self) -> Option<PartitionId> {
+        self.here
+    }
+
+    pub(crate) fn partition(&self) -> PartitionId {
+        self.here.expect("a step of a block reaches rows only by calls")
+    }
+
+    pub fn partition_count(&self) -> u32 {
+        self.shared.state().replication.partition_count()
+    }
+
+    /// The catalog, which no other transaction can change under this one.
+    pub fn catalog(&self) -> Rc<Catalog> {
+        let state = self.shared.state();
+        let attempt = state.attempts.get(&self.attempt).filter(|_| self.leads);
+        attempt.map_or(&self.catalog, |attempt| &attempt.catalog).clone()
+    }
+
+    /// A handle that can reach only this partition.
+    pub(crate) fn piece(&self) -> Txn {
+        Txn { leads: false, catalog: self.catalog(), shared: self.shared.clone(), ..*self }
+    }
+
+    pub(crate) fn run_piece(&self, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
+        let engine = self.shared.state().engine.clone();
+        engine.run(self.piece(), job)
+    }
+
+    /// Why the branch is gone.
+    fn loss(&self, state: &State) -> Abort {
+        let aborted = state.attempts.get(&self.attempt).and_then(|attempt| attempt.aborted);
+        aborted.unwrap_or(Abort::Lost(self.here.unwrap_or_default()))
+    }
+
+    /// Runs `act` if this attempt still has its branch here.
+    pub(crate) fn with_primary<T>(
+        &self,
+        act: impl FnOnce(&mut Primary, &mut Replication) -> T,
+    ) -> Result<T, Abort> {
+        self.in_state(&mut self.shared.state(), act)
+    }
+
+    fn in_state<T>(
+        &self,
+        state: &mut State,
+        act: impl FnOnce(&mut Primary, &mut Replication) -> T,
+    ) -> Result<T, Abort> {
+        match state.primaries.get_mut(&self.partition()) {
+            Some(primary) if primary.branches.contains_key(&self.attempt) => {
+                Ok(act(primary, &mut state.replication))
+            }
+            _ => Err(self.loss(state)),
+        }
+    }
+
+    pub(crate) fn with_branch<T>(&self, act: impl FnOnce(&mut Branch) -> T) -> Result<T, Abort> {
+        self.with_primary(|primary, _| act(self.branch(primary)))
+    }
+
+    fn branch<'a>(&self, primary: &'a mut Primary) -> &'a mut Branch {
+        primary.branches.get_mut(&self.attempt).expect("the branch was just seen")
+    }
+
+    async fn lock(&self, target: Target, mode: Mode) -> Result<(), Abort> {
+        let queued = self.with_primary(|primary, replication| {
+            let Branch { age, frozen, .. } = *self.branch(primary);
+            if frozen {
+                return false;
+            }
+            let key = target.start().clone();
+            let grant = primary.locks.acquire(Owner { attempt: self.attempt, age }, target, mode);
+            if grant != Grant::Alone && key.space() != CATALOG_NAME {
+                primary.meetings.count(key, replication.now());
+            }
+            grant == Grant::Queued
+        })?;
+        if queued { Box::pin(self.wait_for_lock()).await } else { Ok(()) }
+    }
+
+    async fn wait_for_lock(&self) -> Result<(), Abort> {
+        let me = self.attempt;
+        let mut grace = self.with_primary(|primary, replication| {
+            replication.count("lock wait");
+            let branch = self.branch(primary);
+            branch.waiting_since = replication.now();
+            let age = branch.age;
+            let doomed = primary.locks.rival_upgrader(me).is_some_and(|rival| rival.age <= age);
+            if doomed { Duration::ZERO } else { GRACE }
+        })?;
+        loop {
+            let granted = self.shared.within(grace, |state, waker| {
+                let waiting = self.in_state(state, |primary, _| {
+                    self.branch(primary).waker = Some(waker.clone());
+                    primary.locks.wanted_by(me).is_some()
+                });
+                (waiting != Ok(true)).then_some(waiting)
+            });
+            if let Some(granted) = granted.await {
+                return granted.map(|_| ());
+            }
+            // It waits outside the queue for the next try: even a waiter that holds nothing can
+            // close a cycle, by standing between two others.
+            self.with_primary(|primary, replication| {
+                let Some(elder) = primary.locks.elder_ahead_of(me) else { return Ok(()) };
+                let runner = self.branch(primary).runner.unwrap_or(replication.me());
+                primary
+                    .branches
+                    .entry(elder)
+                    .and_modify(|elder| elder.parked.push((runner.node, me)));
+                Err(Abort::Conflict)
+            })??;
+            grace = GRACE;
+        }
+    }
+
+    /// Locks the row that names this partition's catalog, and reads it.
+    pub(crate) async fn lock_catalog(&self, mode: Mode) -> Result<CatalogVersion, Abort> {
+        let key = Key::new(CATALOG_NAME, &[]);
+        self.lock(Target::Key(key.clone()), mode).await?;
+        self.with_primary(|primary, replication| {
+            primary.note_read(self.attempt, Some(&key));
+            CatalogVersion::named_by(primary.rows(replication))
+        })
+    }
+
+    /// Locks a key, present or not, and reads it with this transaction's own writes.
+    /// Under `Mode::Escrow` the counters in the row may be changing: rely on one only by a claim.
+    pub async fn get(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
+        self.catch_up().await?;
+        let key = Key::new(space, key);
+        self.lock(Target::Key(key.clone()), mode).await?;
+        let state = &mut *self.shared.state();
+        let engine = state.engine.clone();
+        self.in_state(state, |primary, replication| {
+            let rows = primary.rows(replication);
+            let branch = primary.note_read(self.attempt, Some(&key));
+            match branch.frozen_tree(space) {
+                Some(tree) => tree.get(key.bytes()).map(Row::from_slice),
+                None => branch.writes.read(rows, &key, &*engine),
+            }
+        })
+    }
+
+    /// Locks `from..to` and returns a pinned tree that is right within that range, own writes included.
+    pub async fn scan(
+        &self,
+        space: Space,
+        from: &[u8],
+        to: Option<&[u8]>,
+        mode: Mode,
+    ) -> Result<Tree, Abort> {
+        assert_ne!(mode, Mode::Escrow, "claims are made on single keys");
+        self.catch_up().await?;
+        let (from, to) = (Key::new(space, from), Key::end(space, to));
+        if from >= to {
+            return Ok(Tree::default());
+        }
+        let range = match self.with_primary(|primary, _| primary.locks.range_count(self.attempt))? {
+            ..MANY_RANGES => (from.clone(), to.clone()),
+            _ => (Key::new(space, &[]), Key::end(space, None)),
+        };
+        self.lock(Target::Range(Box::new(range)), mode).await?;
+        let state = &mut *self.shared.state();
+        let engine = state.engine.clone();
+        self.in_state(state, |primary, replication| {
+            let rows = primary.rows(replication);
+            let branch = primary.note_read(self.attempt, None);
+            match branch.frozen_tree(space) {
+                Some(tree) => tree.clone(),
+                None => branch.writes.view(rows, &from, &to, &*engine),
+            }
+        })
+    }
+
+    /// Writes a key that `get` or `scan` has locked exclusively.
+    pub fn put(&self, space: Space, key: &[u8], row: &[u8]) {
+        self.write(Key::new(space, key), Change::Put(Row::from_slice(row)));
+    }
+
+    pub fn delete(&self, space: Space, key: &[u8]) {
+        self.write(Key::new(space, key), Change::Delete);
+    }
+
+    fn write(&self, key: Key, change: Change) {
+        // If the branch is gone, the job hears of it at its next read or at its commit.
+        let _ = self.with_primary(|primary, _| {
+            assert!(primary.locks.is_exclusive(self.attempt, &key), "a write needs its lock");
+            self.branch(primary).writes.set(key, change);
+        });
+    }
+
+    /// Makes all the claims or none, on a row just read under `Mode::Escrow`. On false, `get` it
+    /// exclusively and go by its exact value.
+    pub fn claim(&self, space: Space, key: &[u8], claims: &[Claim]) -> bool {
+        let (key, state) = (Key::new(space, key), &mut *self.shared.state());
+        let engine = state.engine.clone();
+        let admitted = self.in_state(state, |primary, replication| {
+            let committed = primary.rows(replication).get(space, key.bytes());
+            let writes = &mut primary.branches.get_mut(&self.attempt)?.writes;
+            let (row, mut deltas) = match writes.get(&key) {
+                None => (committed?, Default::default()),
+                Some(Change::Add(deltas)) => (committed?, deltas.clone()),
+                Some(Change::Put(_) | Change::Delete) => return None,
+            };
+            let value_of = |column| engine.counter(row, column);
+            primary.locks.claim(self.attempt, &key, claims, value_of).then_some(())?;
+            deltas.extend(claims.iter().filter(|c| c.delta != 0).map(|c| (c.column, c.delta)));
+            if !deltas.is_empty() {
+                writes.set(key, Change::Add(deltas));
+            }
+            Some(())
+        });
+        let admitted = admitted == Ok(Some(()));
+        state.replication.count(if admitted { "claim admitted" } else { "claim refused" });
+        admitted
+    }
+
+    /// Takes `count` numbers from a counter that starts at 0, and returns the first. Saved at once and
+    /// never rolled back; for sequences.
+    pub async fn reserve(&self, counter: u64, count: u64) -> Result<u64, Abort> {
+        let partition = PartitionId((counter % u64::from(self.partition_count())) as u32);
+        let reply = self.shared.request(partition, Body::Reserve { counter, count }).await;
+        let first = reply.ok().and_then(|reply| reply.try_into().ok());
+        first.map(u64::from_le_bytes).ok_or(Abort::Lost(partition))
+    }
+
+    /// Lets the node's other work run. A long job calls it about every 100 microseconds.
+    pub async fn pause(&self) -> Result<(), Abort> {
+        let mut paused = false;
+        let resumed = self.shared.until(|state, waker| {
+            if !paused {
+                state.paused.push_back(waker.clone());
+            }
+            std::mem::replace(&mut paused, true).then_some(())
+        });
+        resumed.await;
+        match self.here {
+            Some(_) => self.with_branch(|_| ()),
+            None => self.with_attempt(|_, _| ()),
+        }
+    }
+
+    /// Whether the node is at its memory limit, so that the job should not add rows.
+    pub fn memory_is_short(&self) -> bool {
+        self.shared.state().memory_is_short
+    }
+
+    /// For system views: this node's status, the directory, and what is going on in `here()`.
+    pub fn status(&self) -> Status {
+        self.shared.state().replication.status()
+    }
+
+    pub fn placements(&self) -> Vec<Placement> {
+        self.shared.state().replication.placements()
+    }
+
+    pub fn activity(&self) -> Activity {
+        let state = self.shared.state();
+        let primary = self.here.and_then(|here| state.primaries.get(&here));
+        primary.map(|primary| primary.activity(state.now())).unwrap_or_default()
+    }
+}
+
+impl Shared {
+    /// Waits for a ticket just issued to pass, which it never does once the tenure is over.
+    pub async fn passed(&self, partition: PartitionId, ticket: Ticket) -> Result<(), Abort> {
+        let (tenure, mut waiting) = (self.state().primaries[&partition].tenure, false);
+        self.until(|state, waker| {
+            let primary = state.primaries.get_mut(&partition);
+            let Some(primary) = primary.filter(|primary| primary.tenure == tenure) else {
+                return Some(Err(Abort::Lost(partition)));
+            };
+            if !std::mem::replace(&mut waiting, true) {
+                primary.after(ticket, Then::Wake(waker.clone()));
+                return None;
+            }
+            state.replication.has_passed(partition, ticket).then_some(Ok(()))
+        })
+        .await
+    }
+}

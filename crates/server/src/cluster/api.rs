@@ -40,8 +40,17 @@ impl Api {
         Ok(Api { agent: config.build().into(), token: credentials.map(|given| given.token) })
     }
 
+    /// It lists no member but the node itself.
     pub fn status(&self, address: &str) -> Result<Status> {
-        let request = self.authorize(self.agent.get(self.url(address, admin::STATUS)));
+        self.get_status(address, admin::BRIEF_STATUS)
+    }
+
+    pub fn status_with_members(&self, address: &str) -> Result<Status> {
+        self.get_status(address, admin::STATUS)
+    }
+
+    fn get_status(&self, address: &str, path: &str) -> Result<Status> {
+        let request = self.authorize(self.agent.get(self.url(address, path)));
         let json = accepted(request.call()?)?.with_config().limit(256 << 20).read_to_vec()?;
         serde_json::from_slice(&json).context("its answer is not a Shardline node's")
     }

@@ -10,6 +10,9 @@ use shardline_replication::{CopyState, CopyStatus, Member, MemberState, NodeId, 
 
 use super::api::{Api, for_all};
 
+/// While the directory changes fast, every node may have another. A few tell enough.
+const MAX_VIEWS: usize = 8;
+
 #[derive(Default, Serialize)]
 pub struct Survey {
     /// The latest account of each member that any node has, by name.
@@ -20,6 +23,9 @@ pub struct Survey {
     /// The address at which each answer was got. It need not be the one that its node advertises.
     #[serde(skip)]
     reached_at: BTreeMap<String, String>,
+    /// For which directories the members are known: whether there is one, and its digest.
+    #[serde(skip)]
+    views: BTreeSet<(bool, Option<u64>)>,
 }
 
 impl Survey {
@@ -31,7 +37,7 @@ impl Survey {
             .members
             .values()
             .filter(|member| {
-                member.is_present() && survey.answer_of(&member.profile.name).is_none()
+                member.is_present() && survey.address_of(&member.profile.name).is_none()
             })
             .map(|member| member.profile.http_address.clone())
             .filter(|address| !addresses.contains(address))
@@ -42,6 +48,16 @@ impl Survey {
 
     fn ask(&mut self, api: &Api, addresses: &[String]) {
         for (address, answer) in addresses.iter().zip(for_all(addresses, |at| api.status(at))) {
+            // Nodes with the same directory have the same members, so one of them is asked for those.
+            let answer = answer.and_then(|brief| {
+                let view = (brief.cluster.is_some(), brief.directory_digest);
+                if self.views.len() >= MAX_VIEWS || self.views.contains(&view) {
+                    return Ok(brief);
+                }
+                let full = api.status_with_members(address)?;
+                self.views.insert((full.cluster.is_some(), full.directory_digest));
+                Ok(full)
+            });
             match answer {
                 Err(error) => drop(self.silent.insert(address.clone(), format!("{error:#}"))),
                 Ok(status) if self.reached_at.contains_key(&status.profile.name) => {}
@@ -95,11 +111,13 @@ impl Survey {
         if self.answers.is_empty() && self.silent.is_empty() {
             return vec!["no node is running".into()];
         }
-        let name = |address: &String| {
-            let member = self.members.values().find(|m| m.profile.http_address == *address);
-            member.map_or(address, |member| &member.profile.name).clone()
-        };
-        self.silent.iter().map(|(at, why)| format!("{} does not answer: {why}", name(at))).collect()
+        let expected = self.silent.iter().filter_map(|(address, why)| {
+            match self.members.values().find(|member| member.profile.http_address == *address) {
+                Some(member) => member.is_present().then_some((&member.profile.name, why)),
+                None => Some((address, why)),
+            }
+        });
+        expected.map(|(node, why)| format!("{node} does not answer: {why}")).collect()
     }
 
     /// The goal: these many nodes have greeted the one that was asked first.
@@ -128,20 +146,32 @@ impl Survey {
         let all = self.answers.iter().map(|status| status.partition_count).max().unwrap_or(0);
         if serving.len() < all as usize {
             obstacles.push(format!("{} of {all} partitions serve", serving.len()));
-            obstacles.extend(self.awaited().map(|name| format!("partitions wait for {name}")));
+            obstacles.extend(self.awaited());
         }
         obstacles
     }
 
-    /// The names of the nodes without which some partition cannot go on.
-    fn awaited(&self) -> impl Iterator<Item = &String> {
-        let mut missing = BTreeSet::new();
+    /// What stalled partitions need that may take an operator.
+    fn awaited(&self) -> Vec<String> {
+        let (mut missing, mut without_copy) = (BTreeSet::new(), BTreeSet::new());
         for copy in self.copies() {
-            if let CopyState::Stalled { missing: nodes } = &copy.state {
-                missing.extend(nodes.iter().copied());
+            match &copy.state {
+                CopyState::Stalled { missing } if missing.is_empty() => {
+                    without_copy.insert(copy.partition);
+                }
+                CopyState::Stalled { missing: nodes } => missing.extend(nodes.iter().copied()),
+                _ => {}
             }
         }
-        self.members.keys().filter(move |name| missing.contains(&NodeId::named(name)))
+        let down = self.members.keys().filter(|name| !self.reached_at.contains_key(*name));
+        let mut needs: Vec<_> = down
+            .filter(|name| missing.contains(&NodeId::named(name)))
+            .map(|name| format!("partitions wait for {name}: start it, or `cluster forget` it"))
+            .collect();
+        if !without_copy.is_empty() {
+            needs.push(format!("{} partitions have found no good copy", without_copy.len()));
+        }
+        needs
     }
 
     /// The goal: every partition serves, and is where the balancer wants it. Nodes may be down.
@@ -172,21 +202,28 @@ impl Survey {
     pub fn until_whole(&self) -> Vec<String> {
         let mut obstacles = self.silences();
         if !self.answers.is_empty() {
-            obstacles.extend(Status::shortcomings(&self.answers));
+            let said = obstacles.clone();
+            let is_news = |line: &String| !said.iter().any(|said| said.starts_with(line));
+            obstacles.extend(Status::shortcomings(&self.answers).into_iter().filter(is_news));
+            obstacles.extend(self.awaited());
         }
         obstacles
     }
 
     /// The goal: every other node knows that this one has left.
     pub fn until_known_gone(&self, name: &str) -> Vec<String> {
-        if self.answers.is_empty() {
-            return self.silences();
+        if self.members.get(name).is_none_or(Member::is_present) {
+            return vec![format!("{name} is still a member")];
         }
-        let counts_on_it = |status: &&Status| {
+        let others = || self.answers.iter().filter(|status| status.profile.name != name);
+        let lists_it = |status: &Status| {
             status.members.iter().any(|member| member.profile.name == name && member.is_present())
         };
-        let unaware = self.answers.iter().filter(counts_on_it);
-        unaware.map(|status| format!("{} has yet to hear of it", status.profile.name)).collect()
+        let digests: BTreeSet<_> = others().map(|status| status.directory_digest).collect();
+        if digests.len() > 1 || digests.contains(&None) || others().any(lists_it) {
+            return vec!["some nodes have yet to hear of it".into()];
+        }
+        Vec::new()
     }
 
     /// The goal: no partition has a role on this node.

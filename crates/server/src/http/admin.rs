@@ -8,13 +8,16 @@ use axum::http::StatusCode;
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use shardline_replication::{MemberState, NodeId, Refusal};
+use shardline_replication::{MemberState, NodeId, Refusal, Status};
 use shardline_transaction::Node;
 
 use crate::node::{Handle, Server};
 
 pub const STATUS: &str = "/admin/status";
+/// The status with no member but the node itself. A thousand nodes would list a million.
+pub const BRIEF_STATUS: &str = "/admin/status/brief";
 pub const ORDER: &str = "/admin/order";
+pub const MAX_PARTITIONS: u32 = 1 << 16;
 
 /// Something that an operator tells one node to do.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -29,6 +32,7 @@ pub enum Order {
 pub fn routes() -> Router<Handle> {
     Router::new()
         .route(STATUS, report(Node::status))
+        .route(BRIEF_STATUS, report(brief_status))
         .route("/admin/placements", report(Node::placements))
         .route("/admin/activity", report(Node::activity))
         .route("/admin/counts", report(Node::counts))
@@ -39,6 +43,12 @@ fn report<T: Serialize + Send + 'static>(read: fn(&Node) -> T) -> MethodRouter<H
     get(move |State(node): State<Handle>| async move {
         Json(node.ask(move |server| read(&server.driver.node)).await)
     })
+}
+
+fn brief_status(node: &Node) -> Status {
+    let mut status = node.status();
+    status.members.retain(|member| member.profile.name == status.profile.name);
+    status
 }
 
 async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCode, String) {
@@ -56,8 +66,6 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
         Err(refusal) => (StatusCode::CONFLICT, refusal.to_string()),
     }
 }
-
-pub const MAX_PARTITIONS: u32 = 1 << 16;
 
 fn carry_out(server: &Server, order: Order) -> Result<(), Refusal> {
     let node = &server.driver.node;

@@ -31,7 +31,10 @@ pub fn start(
         .with_state(node);
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
+    let listener = {
+        let _inside = runtime.enter();
+        TcpListener::from_std(listener)?
+    };
     let serve = async move {
         match credentials {
             None => axum::serve(listener, app).await,

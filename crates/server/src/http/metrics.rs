@@ -125,6 +125,6 @@ fn doublings(histogram: &Histogram) -> Vec<(f64, u64)> {
             buckets.push((bound.as_secs_f64(), std::mem::take(&mut gathered)));
         }
     }
-    buckets.push((f64::MAX, gathered));
+    buckets.push((f64::INFINITY, gathered));
     buckets
 }

@@ -63,7 +63,7 @@ impl Story {
     }
 
     fn check_no_takeover(&self) -> Result<(), Violation> {
-        match self.world().all_counts().get("takeovers") {
+        match self.world().all_counts().get("takeover") {
             0 => Ok(()),
             takeovers => Err(format!("{takeovers} takeovers without a fault")),
         }

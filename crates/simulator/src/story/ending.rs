@@ -25,7 +25,7 @@ impl Story {
             self.declare(host, state).await?;
         }
         self.until_whole(PATIENCE).await?;
-        self.world().workload.closed.set(true);
+        self.workload.closed.set(true);
         self.rush();
         self.wait_out(PATIENCE, unfinished_business).await?;
         let gateways = self.world().present();
@@ -37,17 +37,17 @@ impl Story {
 
     pub(super) async fn audit(&self) -> Result<EntryId, Violation> {
         let audit = self.must_commit(self.any_host(), vec![self.everywhere(&AUDIT)]).await?;
-        check::check(&self.world().workload.history.borrow(), audit)?;
+        check::check(&self.workload.history.borrow(), audit)?;
         Ok(audit)
     }
 
     /// An audit reads only the primaries. Most endings go on to prove the other copies too.
     pub(super) async fn epilogue(&self) -> Result<(), Violation> {
         self.until_whole(PATIENCE).await?;
-        let ending = self.dice().below(10);
+        let ending = self.dice.below(10);
         match ending {
             0..=3 => {
-                let fault = self.dice().pick(&[Fault::EmptyDisk, Fault::OldDisk]);
+                let fault = self.dice.pick(&[Fault::EmptyDisk, Fault::OldDisk]);
                 let victim = self.any_host();
                 let victims = self.world().machine_of(victim);
                 self.spoil_disks(&victims, fault);
@@ -64,7 +64,7 @@ impl Story {
     async fn lose_both_copies(&self) -> Result<(), Violation> {
         let statuses = self.world().statuses();
         let copies: Vec<_> = statuses.iter().flat_map(|status| &status.copies).collect();
-        let partition = self.dice().pick(&copies).partition;
+        let partition = self.dice.pick(&copies).partition;
         let holders: Vec<HostId> = (statuses.iter())
             .filter(|status| status.copies.iter().any(|copy| copy.partition == partition))
             .map(|status| self.world().host_of(status.profile.id()))
@@ -74,7 +74,7 @@ impl Story {
         }
         tracing::info!("fault: {holders:?} lose every copy of partition {partition}");
         self.count("every copy lost");
-        if self.chance(0.5) {
+        if self.dice.chance(0.5) {
             holders.iter().for_each(|&host| self.replace_disk(host, Contents::default()));
             holders.iter().for_each(|&host| self.world().start(host));
         } else {
@@ -86,8 +86,7 @@ impl Story {
         self.sleep_between(millis(10), seconds(3)).await;
         let read = vec![Step::Visit(vec![(partition, AUDIT.to_vec())])];
         if let Some(entry) = self.transact(self.any_host(), partition, read, seconds(3)).await {
-            let workload = self.world().workload.clone();
-            let entry = workload.history.borrow().get(entry).clone();
+            let entry = self.workload.history.borrow().get(entry).clone();
             if !matches!(entry.outcome, Outcome::Refused(_) | Outcome::Unknown) {
                 return Err(format!("a partition with no copy left was served: {entry}"));
             }
@@ -124,7 +123,7 @@ impl Story {
     }
 
     fn everywhere(&self, steps: &[Step]) -> Step {
-        self.world().workload.repertoire.everywhere(steps)
+        self.workload.repertoire.everywhere(steps)
     }
 
     pub(super) async fn must_commit(

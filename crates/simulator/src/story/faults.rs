@@ -60,39 +60,39 @@ impl Fault {
 impl Story {
     pub(super) async fn sabotage(&self, plan: &Plan) {
         for _ in 0..plan.rounds {
-            let fault = self.dice().pick(&plan.faults);
+            let fault = self.dice.pick(&plan.faults);
             if matches!(fault, Fault::EmptyDisk | Fault::OldDisk) && !self.redundant.get() {
                 let _ = self.until_whole(seconds(3)).await;
             }
             self.copy_a_disk();
             let victim = self.choose_victim(plan).await;
             let victims =
-                if self.chance(0.7) { self.world().machine_of(victim) } else { vec![victim] };
-            let span = self.span(plan.fault_span / 50, plan.fault_span);
+                if self.dice.chance(0.7) { self.world().machine_of(victim) } else { vec![victim] };
+            let span = self.dice.span(plan.fault_span / 50, plan.fault_span);
             self.inflict(fault, &victims, span).await;
         }
     }
 
     /// Waits for a bad moment, and says for whom it is worst.
     async fn choose_victim(&self, plan: &Plan) -> HostId {
-        if !self.chance(plan.aimed) {
+        if !self.dice.chance(plan.aimed) {
             self.sleep_between(millis(1), plan.fault_span).await;
             self.rush();
             self.sleep_between(micros(100), millis(10)).await;
             return self.any_host();
         }
-        let mut bait = self.dice().pick(&[Bait::RareStep, Bait::RareStep, Bait::Write]);
-        if plan.membership_changes > 0 && self.chance(0.3) {
+        let mut bait = self.dice.pick(&[Bait::RareStep, Bait::RareStep, Bait::Write]);
+        if plan.membership_changes > 0 && self.dice.chance(0.3) {
             self.lie_in_wait(Bait::Move, plan.fault_span).await;
             bait = Bait::CommitDuringMove;
         }
         self.rush();
         let caught = self.lie_in_wait(bait, plan.fault_span).await;
-        if self.chance(0.3) {
+        if self.dice.chance(0.3) {
             self.sleep_between(micros(20), millis(5)).await;
         }
         // Another node may be the other end of the step.
-        caught.filter(|_| self.chance(0.7)).unwrap_or_else(|| self.any_host())
+        caught.filter(|_| self.dice.chance(0.7)).unwrap_or_else(|| self.any_host())
     }
 
     async fn lie_in_wait(&self, bait: Bait, patience: Duration) -> Option<HostId> {
@@ -116,33 +116,33 @@ impl Story {
             }
             Fault::Pause => victims.iter().for_each(|&host| self.world().pause(host, span)),
             Fault::Isolate => self.obstruct_both_ways(victims, &others, self.cut(), until),
-            Fault::OneWayCut if self.chance(0.5) => {
+            Fault::OneWayCut if self.dice.chance(0.5) => {
                 self.obstruct(victims, &others, self.cut(), until);
             }
             Fault::OneWayCut => self.obstruct(&others, victims, self.cut(), until),
             Fault::PartialCut => {
-                let one = self.dice().pick_any(&others);
-                others.retain(|&host| Some(host) == one || self.chance(0.2));
+                let one = self.dice.pick_any(&others);
+                others.retain(|&host| Some(host) == one || self.dice.chance(0.2));
                 self.obstruct_both_ways(victims, &others, self.cut(), until);
             }
             Fault::Split => {
-                let (near, far): (Vec<_>, Vec<_>) = others.iter().partition(|_| self.chance(0.4));
+                let (near, far): (Vec<_>, Vec<_>) = others.iter().partition(|_| self.dice.chance(0.4));
                 self.obstruct_both_ways(&[victims, &near].concat(), &far, self.cut(), until);
             }
             Fault::LossyNetwork | Fault::SlowNetwork => {
                 let effect = match fault {
-                    Fault::LossyNetwork => Effect::Loses(self.dice().pick(&[0.02, 0.1, 0.4])),
-                    _ => Effect::Delays(self.span(millis(10), seconds(1))),
+                    Fault::LossyNetwork => Effect::Loses(self.dice.pick(&[0.02, 0.1, 0.4])),
+                    _ => Effect::Delays(self.dice.span(millis(10), seconds(1))),
                 };
                 let all = self.world().present();
-                let near = if self.chance(0.5) { victims } else { &all };
+                let near = if self.dice.chance(0.5) { victims } else { &all };
                 self.obstruct_both_ways(near, &all, effect, until);
             }
             Fault::Resets | Fault::FalseHints => {
                 return self.harass(fault, victims, &others, span).await;
             }
             Fault::SlowDisk => {
-                let slow = (until, self.span(millis(20), seconds(1)));
+                let slow = (until, self.dice.span(millis(20), seconds(1)));
                 victims.iter().for_each(|host| self.world().hosts[host.0].disk.slow = slow);
             }
             Fault::StalledDisk => {
@@ -152,7 +152,7 @@ impl Story {
                 }
             }
             Fault::ClockJump => {
-                let jump = self.span(millis(100), seconds(100_000));
+                let jump = self.dice.span(millis(100), seconds(100_000));
                 return victims.iter().for_each(|&host| self.world().jump_clock(host, jump));
             }
         }
@@ -167,9 +167,9 @@ impl Story {
 
     pub(super) async fn blackout(&self, span: Duration) {
         let hosts = self.world().present();
-        let spread = self.span(millis(1), span.max(millis(2)));
+        let spread = self.dice.span(millis(1), span.max(millis(2)));
         let outages = hosts.chunks(1).map(|host| {
-            self.outage(host, Death::PowerLoss, span / 4 + self.span(spread / 100, spread))
+            self.outage(host, Death::PowerLoss, span / 4 + self.dice.span(spread / 100, spread))
         });
         futures::future::join_all(outages).await;
     }
@@ -181,7 +181,7 @@ impl Story {
             let host = self.any_host();
             let contents = self.world().hosts[host.0].disk.contents.clone();
             let mut old_disks = self.old_disks.borrow_mut();
-            if !old_disks.contains_key(&host) || self.chance(0.3) {
+            if !old_disks.contains_key(&host) || self.dice.chance(0.3) {
                 old_disks.insert(host, contents);
             }
         }
@@ -211,9 +211,9 @@ impl Story {
     /// Breaks connections again and again, or only says that they broke.
     async fn harass(&self, fault: Fault, victims: &[HostId], others: &[HostId], span: Duration) {
         for _ in 0..8 {
-            let ends = [victims, others].map(|side| self.dice().pick_any(side));
+            let ends = [victims, others].map(|side| self.dice.pick_any(side));
             let [Some(one), Some(other)] = ends else { return };
-            let (from, to) = if self.chance(0.5) { (one, other) } else { (other, one) };
+            let (from, to) = if self.dice.chance(0.5) { (one, other) } else { (other, one) };
             match fault {
                 Fault::Resets => self.world().reset(from, to),
                 _ => self.world().mislead(from, to),
@@ -223,7 +223,7 @@ impl Story {
     }
 
     fn cut(&self) -> Effect {
-        self.dice().pick(&[Effect::Loses(1.0), Effect::Holds])
+        self.dice.pick(&[Effect::Loses(1.0), Effect::Holds])
     }
 
     fn obstruct(&self, from: &[HostId], to: &[HostId], effect: Effect, until: Duration) {

@@ -14,7 +14,7 @@ mod service;
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::Arc;
+use std::rc::Rc;use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ use shardline_transaction::replication::{MemberState, Status};
 use crate::Violation;
 use crate::check::EntryId;
 use crate::dice::{Dice, millis, seconds};
-use crate::workload::program::Step;
+use crate::workload::Workload;use crate::workload::program::Step;
 use crate::world::{Contents, Flag, HostId, World};
 
 /// How long a cluster with no fault left may take to do what it must.
@@ -39,7 +39,8 @@ const MAX_EVENTS: u64 = 2_000_000;
 
 pub struct Story {
     world: RefCell<World>,
-    dice: RefCell<Dice>,
+    workload: Rc<Workload>,
+ dice: Dice,
     /// Whether the cluster has been whole, on several machines, since it last lost a disk.
     /// Only then do the promises allow it to lose another.
     redundant: Cell<bool>,
@@ -51,9 +52,9 @@ pub struct Story {
 }
 
 impl Story {
-    pub fn new(mut world: World) -> Story {
+    pub fn new(world: World) -> Story {
         Story {
-            dice: world.dice.fork().into(),
+            workload: world.workload.clone(), dice: world.dice.fork(),
             world: world.into(),
             redundant: Cell::new(false),
             draining_to_one: Cell::new(false),
@@ -113,7 +114,7 @@ impl Story {
             (greeted < hosts.len()).then(|| format!("{greeted} nodes have greeted the founder"))
         };
         self.wait_out(PATIENCE, greeted).await?;
-        let partitions = self.world().workload.repertoire.partitions;
+        let partitions = self.workload.repertoire.partitions;
         let founded = self.world().command(hosts[0], |node| node.found(partitions));
         founded.expect("the founder is running").map_err(|refusal| refusal.to_string())?;
         self.until_whole(PATIENCE).await
@@ -174,36 +175,24 @@ impl Story {
     }
 
     fn rush(&self) {
-        let transactions = self.dice().within(5..=30);
+        let transactions = self.dice.within(5..=30);
         self.world().rush(transactions);
     }
 
     fn now(&self) -> Duration {
-        self.world().agenda.now()
+        self.workload.agenda.now()
     }
 
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + use<> {
-        self.world().agenda.sleep(None, span)
+        self.workload.agenda.sleep(None, span)
     }
 
     fn sleep_between(&self, least: Duration, most: Duration) -> impl Future<Output = ()> + use<> {
-        self.sleep(self.span(least, most))
-    }
-
-    fn dice(&self) -> RefMut<'_, Dice> {
-        self.dice.borrow_mut()
-    }
-
-    fn chance(&self, probability: f64) -> bool {
-        self.dice().chance(probability)
-    }
-
-    fn span(&self, least: Duration, most: Duration) -> Duration {
-        self.dice().span(least, most)
+        self.sleep(self.dice.span(least, most))
     }
 
     fn any_host(&self) -> HostId {
-        self.dice().pick(&self.world().present())
+        let present = self.world().present(); self.dice.pick(&present)
     }
 
     fn count(&self, what: &'static str) {

@@ -34,7 +34,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn draw(mut dice: Dice) -> (Plan, World) {
+    pub fn draw(dice: Dice) -> (Plan, World) {
         let theme = match dice.below(10) {
             0 => Theme::Calm,
             1 | 2 => Theme::OneFault,

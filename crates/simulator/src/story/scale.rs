@@ -59,7 +59,7 @@ pub fn scale(nodes: usize, seed: u64) -> Result<ScaleReport, Violation> {
 impl Story {
     async fn at_scale(&self, nodes: usize) -> Result<ScaleReport, Violation> {
         let machines: Vec<usize> = (0..nodes).collect();
-        let workload = self.world().workload.clone();
+        let workload = &self.workload;
         let wait = async |span| {
             self.sleep(span).await;
             Ok(())

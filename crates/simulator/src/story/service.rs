@@ -48,9 +48,9 @@ impl Story {
                 EmptyDisk,
                 OldDisk,
             ];
-            let (fault, victim) = (self.dice().pick(&faults), self.any_host());
+            let (fault, victim) = (self.dice.pick(&faults), self.any_host());
             let victims = self.world().machine_of(victim);
-            self.inflict(fault, &victims, self.span(millis(50), seconds(3))).await;
+            self.inflict(fault, &victims, self.dice.span(millis(50), seconds(3))).await;
             self.rush();
             self.until_whole(PATIENCE).await?;
             let limit = if fault == Kill { LIMIT_AFTER_KILL } else { LIMIT_AFTER_SILENCE };
@@ -76,8 +76,7 @@ impl Story {
         except: &[HostId],
         limit: Duration,
     ) -> Result<(), Violation> {
-        let (now, workload) = (self.now(), self.world().workload.clone());
-        let history = workload.history.borrow();
+        let (now, history) = (self.now(), self.workload.history.borrow());
         let promised = |entry: &&Entry| {
             entry.kind == Kind::Whole && entry.began.0 >= since && !except.contains(&entry.gateway)
         };

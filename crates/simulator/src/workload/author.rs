@@ -74,7 +74,7 @@ pub struct Draft {
 
 pub struct Author<'a> {
     repertoire: &'a Repertoire,
-    dice: &'a mut Dice,
+    dice: &'a Dice,
     touched: Vec<PartitionId>,
     written: Vec<PartitionId>,
     /// A deferred job would run under a later catalog, so no program has both.
@@ -83,7 +83,7 @@ pub struct Author<'a> {
 }
 
 impl Repertoire {
-    pub fn draft(&self, dice: &mut Dice) -> Draft {
+    pub fn draft(&self, dice: &Dice) -> Draft {
         let (touched, written) = (Vec::new(), Vec::new());
         let mut author =
             Author { repertoire: self, dice, touched, written, alters: false, defers: false };

@@ -266,7 +266,7 @@ impl Run {
     }
 
     async fn defer(&mut self, partition: PartitionId, steps: &[Step]) -> Result<(), Stop> {
-        if self.txn.may_defer() && self.tries == 0 && self.txn.here() != Some(partition) {
+        if self.txn.may_defer() && self.tries == 0 {
             self.txn.defer(partition, self.job(steps));
             return Ok(());
         }

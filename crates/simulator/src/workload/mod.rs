@@ -68,7 +68,7 @@ impl Workload {
     }
 
     /// Waits until a client should send again. False if it should leave instead.
-    async fn next_turn(&self, host: HostId, dice: &mut Dice) -> bool {
+    async fn next_turn(&self, host: HostId, dice: &Dice) -> bool {
         if self.hurried.get() == 0 && !self.closed.get() {
             let (waker, rushed) = oneshot::channel();
             self.resting.borrow_mut().push(waker);

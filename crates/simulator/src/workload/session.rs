@@ -29,11 +29,11 @@ impl Session {
     pub async fn work(mut self) {
         let workload = self.workload.clone();
         let repertoire = &workload.repertoire;
-        while workload.next_turn(self.host, &mut self.dice).await {
+        while workload.next_turn(self.host, &self.dice).await {
             if self.client.partition_count() == 0 {
                 continue;
             }
-            let draft = repertoire.draft(&mut self.dice);
+            let draft = repertoire.draft(&self.dice);
             if matches!(&draft.parts[..], [part] if matches!(part[..], [Step::ReadCatalog])) {
                 self.read_catalog().await;
             } else if self.dice.chance(repertoire.blocks) {

@@ -30,7 +30,7 @@ impl Contents {
         self.writes().map(<[u8]>::len).sum()
     }
 
-    fn keep(&mut self, write: LogWrite, dice: &mut Dice) {
+    fn keep(&mut self, write: LogWrite, dice: &Dice) {
         match write.mark {
             Some(CheckpointMark::Begins) => self.last_checkpoint_begins = self.writes.len(),
             Some(CheckpointMark::Ends) => {
@@ -60,7 +60,7 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub(super) fn crash(&mut self, dice: &mut Dice) {
+    pub(super) fn crash(&mut self, dice: &Dice) {
         let all = self.unsynced.len();
         let some = dice.below(all + 1);
         let survivors = dice.pick(&[0, 0, some, all]);
@@ -103,7 +103,7 @@ impl World {
         let mut last = WriteNumber::default();
         for write in disk.unsynced.drain(..std::mem::take(&mut disk.syncing)) {
             last = write.number;
-            disk.contents.keep(write, &mut self.dice);
+            disk.contents.keep(write, &self.dice);
         }
         self.feed(host, Input::Synced(last));
         self.begin_sync(host);

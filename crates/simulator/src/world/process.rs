@@ -156,7 +156,7 @@ impl World {
         let host = &mut self.hosts[id.0];
         let process = host.process.take().expect("it was running");
         self.counts.add_all(process.node.counts());
-        host.disk.crash(&mut self.dice);
+        host.disk.crash(&self.dice);
         host.died = self.agenda.now();
         host.powered = death == Death::Kill;
         self.workload.history.borrow_mut().abandon(id);

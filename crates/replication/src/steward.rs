@@ -43,7 +43,8 @@ impl Steward {
             started_at: cx.now,
             heard_at: BTreeMap::new(),
             loads: vec![0; cx.routes.len()],
-            wanted: cx.directory.settled().iter().map(Epoch::placement).collect(),
+            // Not from the directory, which does not yet show the move that brought the steward here.
+            wanted: cx.routes.iter().map(Epoch::placement).collect(),
             hosts: BTreeSet::new(),
             planned_at: None,
             moving: BTreeMap::new(),

@@ -94,7 +94,7 @@ impl Shared {
         });
         let Some((tenure, _)) = tenure else {
             state.replication.redirect(gateway.node, home);
-            state.send(gateway.node, &Message::Re(number, ToGateway::Bounced));
+            state.send(gateway.node, &Message::Re(gateway.incarnation, number, ToGateway::Bounced));
             return None;
         };
 
@@ -134,12 +134,15 @@ impl State {
             running.heard_at = now;
             running.canceled |= cancel;
             let canceled = running.attempt.filter(|_| cancel);
-            let running = Then::Send(gateway.node, Message::Re(number, ToGateway::Running));
+            let running = Then::Send(
+                gateway.node,
+                Message::Re(gateway.incarnation, number, ToGateway::Running),
+            );
             primary.confirm(&mut self.replication, running);
             canceled.into_iter().for_each(|attempt| self.abort(attempt, Abort::Canceled));
         } else {
             self.replication.redirect(gateway.node, home);
-            self.send(gateway.node, &Message::Re(number, ToGateway::Unseen));
+            self.send(gateway.node, &Message::Re(gateway.incarnation, number, ToGateway::Unseen));
         }
     }
 }
@@ -204,7 +207,10 @@ impl Errand {
             primary.slots.running.remove(&self.slot);
             let (_, try_number) = primary.slots.seen[&self.slot];
             let answer = ToGateway::Answer { try_number, recorded, result: result.map(Bytes) };
-            replication.send(self.slot.gateway.node, &Message::Re(self.number, answer));
+            replication.send(
+                self.slot.gateway.node,
+                &Message::Re(self.slot.gateway.incarnation, self.number, answer),
+            );
         })
     }
 

@@ -20,8 +20,9 @@ pub(crate) enum Message<'a> {
     For(PartitionId, ToPrimary<'a>),
     /// For the node that runs an attempt, from one of its partitions.
     About(AttemptId, PartitionId, ToRunner),
-    /// For the gateway of the request with this number.
-    Re(u64, ToGateway),
+    /// For the gateway of the request with this number. Each incarnation counts from 1, so a late
+    /// answer to an earlier one must not pass for its own.
+    Re(Incarnation, u64, ToGateway),
 
     Saved(Vec<Receipt>),
     /// From a primary that keeps replies for this incarnation of a gateway.

@@ -100,7 +100,11 @@ impl Node {
             Message::About(attempt, partition, message) => {
                 state.on_runner_message(from.node, attempt, partition, message);
             }
-            Message::Re(number, message) => state.on_gateway_message(number, message),
+            Message::Re(incarnation, number, message) => {
+                if incarnation == state.replication.me().incarnation {
+                    state.on_gateway_message(number, message);
+                }
+            }
             Message::Saved(receipts) => {
                 receipts.into_iter().for_each(|receipt| state.on_saved(receipt));
             }

@@ -33,7 +33,8 @@ pub fn run(seed: u64) -> Run {
     let (simulated, fingerprint) = (crate::simulated_time(), story.world().fingerprint());
     match verdict {
         Ok(verdict) => {
-            story.world().trace_statuses(); let counts = story.world().all_counts();
+            story.world().trace_statuses();
+            let counts = story.world().all_counts();
             Run { verdict, counts, simulated, fingerprint }
         }
         Err(panic) => {

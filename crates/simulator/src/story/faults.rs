@@ -126,7 +126,8 @@ impl Story {
                 self.obstruct_both_ways(victims, &others, self.cut(), until);
             }
             Fault::Split => {
-                let (near, far): (Vec<_>, Vec<_>) = others.iter().partition(|_| self.dice.chance(0.4));
+                let (near, far): (Vec<_>, Vec<_>) =
+                    others.iter().partition(|_| self.dice.chance(0.4));
                 self.obstruct_both_ways(&[victims, &near].concat(), &far, self.cut(), until);
             }
             Fault::LossyNetwork | Fault::SlowNetwork => {

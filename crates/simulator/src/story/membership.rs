@@ -80,7 +80,8 @@ impl Story {
         state: MemberState,
         patience: std::time::Duration,
     ) -> Result<(), Violation> {
-        let through = self.any_host(); let id = self.world().hosts[host.0].id;
+        let through = self.any_host();
+        let id = self.world().hosts[host.0].id;
         tracing::info!("operator: tells {through} that {host} is {state:?}");
         let answer = self.world().command(through, |node| node.set_member_state(id, state));
         answer.ok_or("the node is down")?.map_err(|refusal| refusal.to_string())?;

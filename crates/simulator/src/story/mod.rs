@@ -14,7 +14,8 @@ mod service;
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::rc::Rc;use std::sync::Arc;
+use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -29,7 +30,8 @@ use shardline_transaction::replication::{MemberState, Status};
 use crate::Violation;
 use crate::check::EntryId;
 use crate::dice::{Dice, millis, seconds};
-use crate::workload::Workload;use crate::workload::program::Step;
+use crate::workload::Workload;
+use crate::workload::program::Step;
 use crate::world::{Contents, Flag, HostId, World};
 
 /// How long a cluster with no fault left may take to do what it must.
@@ -40,7 +42,7 @@ const MAX_EVENTS: u64 = 2_000_000;
 pub struct Story {
     world: RefCell<World>,
     workload: Rc<Workload>,
- dice: Dice,
+    dice: Dice,
     /// Whether the cluster has been whole, on several machines, since it last lost a disk.
     /// Only then do the promises allow it to lose another.
     redundant: Cell<bool>,
@@ -54,7 +56,8 @@ pub struct Story {
 impl Story {
     pub fn new(world: World) -> Story {
         Story {
-            workload: world.workload.clone(), dice: world.dice.fork(),
+            workload: world.workload.clone(),
+            dice: world.dice.fork(),
             world: world.into(),
             redundant: Cell::new(false),
             draining_to_one: Cell::new(false),
@@ -192,7 +195,8 @@ impl Story {
     }
 
     fn any_host(&self) -> HostId {
-        let present = self.world().present(); self.dice.pick(&present)
+        let present = self.world().present();
+        self.dice.pick(&present)
     }
 
     fn count(&self, what: &'static str) {

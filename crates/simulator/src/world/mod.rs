@@ -188,15 +188,23 @@ impl World {
     }
 
     pub fn trace_statuses(&self) {
- if !tracing::enabled!(tracing::Level::INFO) { return; }
- for Status { profile, members, directory_digest, copies, moves_wanted, .. } in self.statuses() {
-   let members: Vec<_> = members.iter().map(|it| (&it.profile.name, it.state, it.version)).collect();
-   tracing::info!("{} ends with {members:?}, {directory_digest:x?}, {moves_wanted:?}", profile.name);
-   copies.iter().for_each(|copy| tracing::info!("    {copy:?}"));
- }
-}
+        if !tracing::enabled!(tracing::Level::INFO) {
+            return;
+        }
+        for Status { profile, members, directory_digest, copies, moves_wanted, .. } in
+            self.statuses()
+        {
+            let members: Vec<_> =
+                members.iter().map(|it| (&it.profile.name, it.state, it.version)).collect();
+            tracing::info!(
+                "{} ends with {members:?}, {directory_digest:x?}, {moves_wanted:?}",
+                profile.name
+            );
+            copies.iter().for_each(|copy| tracing::info!("    {copy:?}"));
+        }
+    }
 
-pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
         self.hosts.iter().filter_map(|host| Some(&host.process.as_ref()?.node))
     }
 

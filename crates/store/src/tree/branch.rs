@@ -56,7 +56,13 @@ impl Branch {
     /// The child in which `key` belongs.
     #[inline]
     pub fn route(&self, key: &[u8]) -> usize {
+        search::warm(&self.children, |child| matches!(child, Node::Leaf(_)));
         self.separators.find(key).map_or_else(|index| index, |index| index + 1)
+    }
+
+    /// Whether `key` belongs in the last child.
+    pub fn ends_with(&self, key: &[u8]) -> bool {
+        self.len() < 2 || self.separators.get(self.len() - 2) <= key
     }
 
     /// The child in which the keys just below `key` belong.

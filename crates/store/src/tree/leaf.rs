@@ -67,6 +67,8 @@ impl Leaf {
     /// The index of `key`, or else the index that it would get.
     #[inline]
     pub fn find(&self, key: &[u8]) -> Result<usize, usize> {
+        // Slots seldom take more than an eighth of a page, and the header need not be awaited.
+        search::warm(&self.0[..self.0.len() / 8], |&byte| byte);
         let suffix = search::strip_prefix(key, self.prefix(), self.len())?;
         search::find(self.slots(), head_of, short_head(suffix).into(), |at| self.row(at).0.cmp(key))
     }
@@ -79,7 +81,8 @@ impl Leaf {
         see: impl FnOnce(Option<&[u8]>),
     ) -> Vec<Sibling> {
         let row = (key, value);
-        let place = self.find(key);
+        let is_appending = is_last && self.row(self.len() - 1).0 < key;
+        let place = if is_appending { Err(self.len()) } else { self.find(key) };
         let old = place.ok().map(|index| self.row(index).1);
         see(old);
         match place {
@@ -100,7 +103,7 @@ impl Leaf {
             Err(index) if self.content() > MAX_CONTENT && self.len() == 1 => {
                 return vec![self.put_beside_large_row(row, index == 0)];
             }
-            Err(index) => return self.repack(index..index, row, is_last && index == self.len()),
+            Err(index) => return self.repack(index..index, row, is_appending),
         }
         Vec::new()
     }

@@ -18,7 +18,7 @@ use branch::Branch;
 use leaf::Leaf;
 pub use range::Range;
 
-/// A row's share of slots, free room and branches, as measured after random inserts.
+/// A small row's share of slots, free room and branches, as measured after random inserts.
 const ROW_OVERHEAD: usize = 16;
 
 #[derive(Clone, Default)]
@@ -125,8 +125,8 @@ impl Tree {
 }
 
 impl Node {
-    /// `is_last` says that no node at this depth holds higher keys. Appending to such a node leaves
-    /// it full instead of halving it, since more appends are likely to follow.
+    /// `is_last` says that no node at this depth holds higher keys. Appending to such a node needs
+    /// no search, and leaves it full instead of halving it, since more appends are likely to follow.
     fn put(
         &mut self,
         key: &[u8],
@@ -138,8 +138,8 @@ impl Node {
             Node::Leaf(leaf) => leaf.put(key, value, is_last, see),
             Node::Branch(branch) => {
                 let branch = Arc::make_mut(branch);
-                let index = branch.route(key);
-                let is_last = is_last && index + 1 == branch.len();
+                let is_last = is_last && branch.ends_with(key);
+                let index = if is_last { branch.len() - 1 } else { branch.route(key) };
                 let siblings = branch.child_mut(index).put(key, value, is_last, see);
                 if siblings.is_empty() {
                     return siblings;

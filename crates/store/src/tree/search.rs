@@ -6,6 +6,7 @@
 
 use std::cmp::Ordering;
 
+const CACHE_LINE: usize = 64;
 /// How many heads make about one cache line.
 const STRIDE: usize = 8;
 
@@ -59,4 +60,13 @@ pub fn find<Entry>(
         }
     }
     Err(low)
+}
+
+/// Starts loading `items` into the cache. All their misses then overlap, where a search would meet
+/// them one after another. (A prefetch instruction would need `unsafe`.)
+#[inline]
+pub fn warm<Item, Part>(items: &[Item], read: impl Fn(&Item) -> Part) {
+    for item in items.iter().step_by(CACHE_LINE / size_of::<Item>()) {
+        std::hint::black_box(read(item));
+    }
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use shardline_transaction::Failure;
+use serde::{Deserialize, Serialize}; use shardline_transaction::Failure;
 
 use crate::workload::program::{Job, Report, Step};
 use crate::world::HostId;
@@ -12,8 +12,8 @@ use crate::world::HostId;
 pub struct EntryId(usize);
 
 /// A time, and a count that orders what happened within one microsecond.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub struct Moment(pub Duration, u64);
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub struct Moment(pub Duration, pub u64);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Kind {
@@ -119,7 +119,7 @@ impl History {
         self.entries.iter().filter(|entry| matches!(entry.outcome, Outcome::Awaited))
     }
 
-    fn moment(&mut self, now: Duration) -> Moment {
+    pub fn moment(&mut self, now: Duration) -> Moment {
         self.moments += 1;
         Moment(now, self.moments)
     }

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Write;
-use std::time::Duration;
+
 
 use super::history::{Entry, Moment};
 use super::model::{Mark, Model};
@@ -19,12 +19,13 @@ use crate::workload::program::Seen;
 const MAX_DEAD_ENDS: usize = 200_000;
 
 /// Something that must have happened at one instant between two moments.
+#[derive(Clone, Copy)]
 pub struct Claimed<'a> {
     pub entry: &'a Entry,
     pub by: Moment,
     pub seen: &'a [Seen],
     /// If it changed anything, about when.
-    pub wrote: Option<Duration>,
+    pub wrote: Option<Moment>,
 }
 
 /// What is left to place: the transactions that may come next, and all from `later` on.
@@ -78,7 +79,8 @@ pub fn find_order(mut claims: Vec<Claimed>) -> Result<(), Violation> {
             }
         }
     }
-    Err(format!("no order explains the results; the best gets stuck at:{}", furthest.1))
+    let searched = if path.is_empty() { "no order" } else { "no order tried" };
+Err(format!("{searched} explains the results; the best gets stuck at:{}", furthest.1))
 }
 
 impl Search<'_> {

@@ -11,7 +11,7 @@ use shardline_transaction::{
 };
 
 use super::program::*;
-use crate::world::Agenda;
+use super::Workload;
 
 const ACCOUNTS: Space = FIRST_ENGINE_SPACE;
 const RECEIPTS: Space = Space(FIRST_ENGINE_SPACE.0 + 1);
@@ -20,14 +20,14 @@ const FIRST_LISTS: Space = Space(FIRST_ENGINE_SPACE.0 + 2);
 const SETTINGS: (Space, &[u8]) = (FIRST_ENGINE_SPACE, b"settings");
 const SEQUENCE: u64 = 1;
 
-pub struct Interpreter(pub Rc<Agenda>);
+pub struct Interpreter(pub Rc<Workload>);
 
 impl Engine for Interpreter {
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
         let Job { id, steps } = decode(&job);
-        let agenda = self.0.clone();
+        let workload = self.0.clone();
         Box::pin(async move {
-            let mut run = Run { txn, id, agenda, report: Report::default(), tries: 0 };
+            let mut run = Run { txn, id, workload, report: Report::default(), tries: 0 };
             match run.steps(&steps).await {
                 Ok(()) => Ok(encode(&run.report)),
                 Err(Stop::Error) => Err(Halt::Error(encode(&run.report))),
@@ -67,7 +67,7 @@ impl From<Abort> for Stop {
 struct Run {
     txn: Txn,
     id: TxnId,
-    agenda: Rc<Agenda>,
+    workload: Rc<Workload>,
     report: Report,
     /// How many `Step::Try` enclose the current step.
     tries: u32,
@@ -287,7 +287,7 @@ impl Run {
         let key = encode(&self.id);
         let earlier = self.txn.get(RECEIPTS, &key, Mode::Exclusive).await?;
         let times = earlier.map_or(0, |row| decode::<Receipt>(&row).times) + 1;
-        let receipt = Receipt { times, filed: self.agenda.now(), seen: seen.to_vec() };
+        let filed = self.workload.history.borrow_mut().moment(self.workload.agenda.now()); let receipt = Receipt { times, filed, seen: seen.to_vec() };
         self.txn.put(RECEIPTS, &key, &encode(&receipt));
         Ok(())
     }

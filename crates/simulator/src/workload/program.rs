@@ -4,10 +4,12 @@
 //! so hardly any two orders of the same transactions give the same reports.
 
 use std::ops::Range;
-use std::time::Duration;
+
 
 use serde::{Deserialize, Serialize};
 use shardline_transaction::PartitionId;
+
+use crate::check::Moment;
 
 /// An account without a row has this balance. Money only moves, so it is also the average.
 pub const OPENING_BALANCE: i64 = 20;
@@ -186,7 +188,7 @@ pub struct Receipt {
     /// How often the transaction has taken effect.
     pub times: u32,
     /// Only a hint, which tells the checker what order to try first.
-    pub filed: Duration,
+    pub filed: Moment,
     pub seen: Vec<Seen>,
 }
 

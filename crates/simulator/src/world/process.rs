@@ -123,7 +123,7 @@ impl World {
         let rate = u64::from(self.dice.within(1000 - drift..=1000 + drift));
         let clock = Clock { offset: self.dice.bits() >> self.dice.within(24..=63), rate };
         let now = self.agenda.now();
-        let node = recovery.finish(Rc::new(Interpreter(self.agenda.clone())), clock.read(now));
+        let node = recovery.finish(Rc::new(Interpreter(self.workload.clone())), clock.read(now));
         let node_woken = Arc::new(Flag::default());
         node.set_waker(node_woken.clone().into());
         host.powered = true;

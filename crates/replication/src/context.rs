@@ -109,6 +109,16 @@ impl Context {
         self.liveness.live(node, self.now)
     }
 
+    /// Whether it falls to this node to call a reunion, because an epoch's copies are lost for good.
+    pub fn is_heir(&self, epoch: &Epoch) -> bool {
+        let is_lost = |peer: &Peer| self.directory.state_of(peer.node).is_lost();
+        let heir = || match epoch.arbiter.filter(|arbiter| !is_lost(arbiter)) {
+            Some(arbiter) => Some(arbiter.node),
+            None => self.directory.members().iter().find(|m| m.1.is_active()).map(|m| *m.0),
+        };
+        epoch.copies().all(|copy| is_lost(&copy)) && heir() == Some(self.me.node)
+    }
+
     /// Whether a node may be given a role beside these others.
     pub fn suits(&self, node: NodeId, beside: &[NodeId]) -> bool {
         self.directory.state_of(node) == MemberState::Active

@@ -36,6 +36,12 @@ pub enum MemberState {
     LostWithData,
 }
 
+impl MemberState {
+    pub fn is_lost(self) -> bool {
+        matches!(self, MemberState::Lost | MemberState::LostWithData)
+    }
+}
+
 /// Any node may change a member. The greater of two accounts wins, so all nodes come to agree.
 #[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub struct Member {

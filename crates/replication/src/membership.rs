@@ -227,5 +227,6 @@ impl Replication {
                 cx.send(node, &Message::Digest(cx.directory.digest()));
             }
         }
+        self.adopt_orphans();
     }
 }

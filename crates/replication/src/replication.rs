@@ -110,6 +110,17 @@ impl Replication {
         }
     }
 
+    /// Makes a replica of each partition that has nobody else left to call its reunion.
+    pub(crate) fn adopt_orphans(&mut self) {
+        if self.cx.directory.members().values().any(|member| member.state.is_lost()) {
+            for partition in (0..self.partition_count()).map(PartitionId) {
+                if self.cx.is_heir(&self.cx.route(partition)) {
+                    self.replica(partition);
+                }
+            }
+        }
+    }
+
     fn replica(&mut self, partition: PartitionId) -> (&mut Replica, &mut Context) {
         let cx = &mut self.cx;
         let new = || Replica::new(partition, Standing::new(cx.settled(partition)), cx.now);

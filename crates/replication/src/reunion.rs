@@ -51,10 +51,10 @@ pub fn judge(
     let later_notes = notes.filter(|note| note.number > anchor.number);
     let needed: BTreeSet<NodeId> = later_notes.chain([&anchor]).flat_map(Epoch::nodes).collect();
 
-    let (lost, missing): (BTreeSet<_>, BTreeSet<_>) =
-        needed.iter().filter(|node| !answers.contains_key(node)).partition(|&&node| {
-            matches!(state_of(node), MemberState::Lost | MemberState::LostWithData)
-        });
+    let (lost, missing): (BTreeSet<_>, BTreeSet<_>) = needed
+        .iter()
+        .filter(|node| !answers.contains_key(node))
+        .partition(|&&node| state_of(node).is_lost());
     if !missing.is_empty() {
         return Verdict::Missing(missing);
     }

@@ -63,7 +63,9 @@ impl Replica {
             return false;
         }
         let is_backing = epoch.backup == Some(cx.me) && self.lost_partner(cx).is_none();
-        !self.standing.permits(epoch.number) || epoch.has_copy_on(cx.me.node) && !is_backing
+        !self.standing.permits(epoch.number)
+            || epoch.has_copy_on(cx.me.node) && !is_backing
+            || cx.is_heir(&epoch)
     }
 
     pub(super) fn consider_reunion(&mut self, cx: &mut Context) {
@@ -125,7 +127,17 @@ impl Replica {
             reunion.answers.insert(node, answer);
             reunion.serving.insert(node, serving.unwrap_or_default());
         }
-        let verdict = judge(&reunion.answers, |node| cx.directory.state_of(node));
+        let mut verdict = judge(&reunion.answers, |node| cx.directory.state_of(node));
+        if matches!(verdict, Verdict::Lead { loss_accepted: true, .. }) {
+            // The lost nodes cannot keep two reunions apart, and any node may have an older copy.
+            let present = cx.directory.members().iter().filter(|(_, member)| member.is_present());
+            let unheard =
+                present.map(|(&node, _)| node).filter(|n| !reunion.answers.contains_key(n));
+            let unheard: BTreeSet<NodeId> = unheard.collect();
+            if !unheard.is_empty() {
+                verdict = Verdict::Missing(unheard);
+            }
+        }
         reunion.missing.clear();
         let top = reunion.answers.values().map(|answer| answer.standing.top()).max();
         let needless = reunion.serving.values().copied().max() >= top;

@@ -3,7 +3,8 @@
 use std::fmt;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize}; use shardline_transaction::Failure;
+use serde::{Deserialize, Serialize};
+use shardline_transaction::Failure;
 
 use crate::workload::program::{Job, Report, Step};
 use crate::world::HostId;

@@ -15,7 +15,8 @@ pub use history::{Entry, EntryId, History, Kind, Moment, Outcome};
 use order::Claimed;
 use shardline_transaction::{Abort, Failure};
 
-use crate::Violation; use crate::dice::{millis, seconds};
+use crate::Violation;
+use crate::dice::{millis, seconds};
 use crate::workload::program::{
     MAX_BALANCE, OPENING_BALANCE, Receipt, Report, Seen, Slot, Step, Table,
 };
@@ -54,7 +55,9 @@ pub fn check<'a>(history: &'a History, audit: EntryId) -> Result<(), Violation> 
     // An order that also meets a tighter deadline is proof enough, and much quicker to find.
     let hurried = |slack| {
         let hurry = |claim: &Claimed<'a>| match claim.wrote {
-            Some(Moment(filed, _)) if claim.by == end => Claimed { by: end.min(Moment(filed + slack, u64::MAX)), ..*claim },
+            Some(Moment(filed, _)) if claim.by == end => {
+                Claimed { by: end.min(Moment(filed + slack, u64::MAX)), ..*claim }
+            }
             _ => *claim,
         };
         order::find_order(claims.iter().map(hurry).collect()).is_ok()

@@ -9,7 +9,6 @@
 use std::collections::BTreeSet;
 use std::fmt::Write;
 
-
 use super::history::{Entry, Moment};
 use super::model::{Mark, Model};
 use crate::Violation;
@@ -80,7 +79,7 @@ pub fn find_order(mut claims: Vec<Claimed>) -> Result<(), Violation> {
         }
     }
     let searched = if path.is_empty() { "no order" } else { "no order tried" };
-Err(format!("{searched} explains the results; the best gets stuck at:{}", furthest.1))
+    Err(format!("{searched} explains the results; the best gets stuck at:{}", furthest.1))
 }
 
 impl Search<'_> {

@@ -10,8 +10,8 @@ use shardline_transaction::{
     Abort, Catalog, Claim, Engine, FIRST_ENGINE_SPACE, Halt, Mode, PartitionId, Task, Txn,
 };
 
-use super::program::*;
 use super::Workload;
+use super::program::*;
 
 const ACCOUNTS: Space = FIRST_ENGINE_SPACE;
 const RECEIPTS: Space = Space(FIRST_ENGINE_SPACE.0 + 1);
@@ -287,7 +287,8 @@ impl Run {
         let key = encode(&self.id);
         let earlier = self.txn.get(RECEIPTS, &key, Mode::Exclusive).await?;
         let times = earlier.map_or(0, |row| decode::<Receipt>(&row).times) + 1;
-        let filed = self.workload.history.borrow_mut().moment(self.workload.agenda.now()); let receipt = Receipt { times, filed, seen: seen.to_vec() };
+        let filed = self.workload.history.borrow_mut().moment(self.workload.agenda.now());
+        let receipt = Receipt { times, filed, seen: seen.to_vec() };
         self.txn.put(RECEIPTS, &key, &encode(&receipt));
         Ok(())
     }

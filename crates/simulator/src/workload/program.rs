@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-
 use serde::{Deserialize, Serialize};
 use shardline_transaction::PartitionId;
 

@@ -115,7 +115,8 @@ impl Replica {
         if self.assembly.is_under_way() && cx.now - self.rows_at > IMAGE_PATIENCE {
             self.assembly = Assembly::default();
         }
-        if let Some(Following { epoch, .. }) = self.following {
+        // A reunion asks more nodes than the primary, and must not lose its turn to this.
+        if let Some(Following { epoch, .. }) = self.following.filter(|_| !self.is_fetching()) {
             self.ask_nodes_for_rows(cx, &[epoch.primary.node]);
         }
     }

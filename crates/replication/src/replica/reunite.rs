@@ -57,6 +57,11 @@ impl Replica {
         }
     }
 
+    /// Whether this node would lead a reunion, if only it had the rows.
+    pub(super) fn is_fetching(&self) -> bool {
+        self.reunion.as_ref().is_some_and(|reunion| reunion.fetching_since.is_some())
+    }
+
     fn is_in_trouble(&self, cx: &Context) -> bool {
         let epoch = cx.route(self.partition);
         if self.expects_to_serve(cx).is_some() {

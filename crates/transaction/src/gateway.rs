@@ -101,6 +101,11 @@ impl Gateway {
         self.pending.is_empty()
     }
 
+    /// This node has not run for a while, so its homes' silence means nothing.
+    pub fn forgive_all(&mut self, now: Time) {
+        self.pending.values_mut().for_each(|pending| pending.heard_at = now);
+    }
+
     pub fn is_committing(&self, attempt: AttemptId) -> bool {
         self.committing.contains(&attempt)
     }

@@ -23,6 +23,8 @@ const CHASE: Duration = Duration::from_millis(5);
 /// How often the same is done for what nobody waits for.
 const TIDY: Duration = Duration::from_millis(100);
 const SWEEP: Duration = Duration::from_secs(10);
+/// A longer gap between turns means that this node was paused.
+const ABSENCE: Duration = Duration::from_secs(1);
 
 /// A node reading its log, before it starts.
 pub struct Recovery(replication::Recovery);
@@ -229,6 +231,9 @@ impl Node {
         state.replication.set_time(now);
         state.take_events();
         state.ring_alarms();
+        if now - self.chased_at.get() > ABSENCE {
+            state.gateway.forgive_all(now);
+        }
         if let Some(waker) = state.paused.pop_front() {
             waker.wake();
         }

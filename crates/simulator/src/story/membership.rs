@@ -30,7 +30,9 @@ impl Story {
             return Ok(());
         }
         if theme == Theme::Storm && machines_left > 1 && self.dice.chance(0.3) {
-            if self.redundant.replace(false) {
+            let knows = |status: &Status| state_in(status, &self.world(), host).is_some();
+            let statuses = self.world().statuses();
+            if statuses.iter().all(knows) && self.redundant.replace(false) {
                 self.lose(&[host]);
                 self.declare(host, MemberState::Lost).await?;
             }

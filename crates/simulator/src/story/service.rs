@@ -49,7 +49,9 @@ impl Story {
                 OldDisk,
             ];
             let (fault, victim) = (self.dice.pick(&faults), self.any_host());
-            let victims = self.world().machine_of(victim);
+            // A disk is known to have stalled only once it is written to, so two are two faults.
+            let victims =
+                if fault == StalledDisk { vec![victim] } else { self.world().machine_of(victim) };
             self.inflict(fault, &victims, self.dice.span(millis(50), seconds(3))).await;
             self.rush();
             self.until_whole(PATIENCE).await?;

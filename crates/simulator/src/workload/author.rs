@@ -80,13 +80,21 @@ pub struct Author<'a> {
     /// A deferred job would run under a later catalog, so no program has both.
     alters: bool,
     defers: bool,
+    tries: u32,
 }
 
 impl Repertoire {
     pub fn draft(&self, dice: &Dice) -> Draft {
         let (touched, written) = (Vec::new(), Vec::new());
-        let mut author =
-            Author { repertoire: self, dice, touched, written, alters: false, defers: false };
+        let mut author = Author {
+            repertoire: self,
+            dice,
+            touched,
+            written,
+            alters: false,
+            defers: false,
+            tries: 0,
+        };
         let frozen = author.dice.chance(self.frozen);
         let mut parts = if frozen {
             vec![vec![Step::Freeze], author.motif(Motif::Survey), author.motif(Motif::ReadLists)]
@@ -146,7 +154,8 @@ impl Author<'_> {
                 self.partition();
                 vec![self.repertoire.everywhere(&[Step::Scan(table, 0..Slot::MAX)])]
             }
-            Motif::Try if self.dice.chance(0.7) => {
+            Motif::Try if self.tries < 3 && self.dice.chance(0.7) => {
+                self.tries += 1;
                 let (written, undo) = (self.written.len(), self.dice.chance(0.3));
                 let steps = [self.any_motif(), self.any_motif()].concat();
                 if undo {

@@ -51,7 +51,7 @@ pub struct Catalog {
 
 impl Catalog {
     /// Reads the catalog out of the system partition's rows.
-    fn stored_in(system: &Rows) -> Catalog {
+    pub(crate) fn stored_in(system: &Rows) -> Catalog {
         let mut batch = Batch::new();
         for (key, row) in system.tree(CATALOG).range(&[], None) {
             let (space, key) = key.split_first_chunk().expect("a key starts with its space");

@@ -198,7 +198,8 @@ impl Errand {
     pub async fn run(self, body: Body) -> Option<()> {
         let (result, Decided { ticket, recorded }) = match (self.recorded_reply()?, body) {
             (Some(reply), _) => self.ending(Ok(reply), true)?,
-            (None, Body::Run(job)) => self.run_job(job.0).await?,
+            (None, Body::Run(job)) => self.run_job(Some(job.0)).await?,
+            (None, Body::MendCatalog) => Box::pin(self.run_job(None)).await?,
             (None, Body::Commit(handoff)) => Box::pin(self.commit_block(*handoff)).await?,
             (None, Body::Reserve { counter, count }) => self.reserve(counter, count)?,
         };
@@ -243,7 +244,8 @@ impl Errand {
         })?
     }
 
-    async fn run_job(&self, job: Vec<u8>) -> Option<Ending> {
+    /// Runs an engine's job, or else mends the catalog.
+    async fn run_job(&self, job: Option<Vec<u8>>) -> Option<Ending> {
         let mut retries = Retries::default();
         loop {
             let id = self.shared.state().new_attempt_id();
@@ -264,7 +266,7 @@ impl Errand {
     async fn attempt(
         &self,
         id: AttemptId,
-        job: Vec<u8>,
+        job: Option<Vec<u8>>,
         retries: &Retries,
     ) -> Result<Ending, Abort> {
         let mut txn = Txn::new(&self.shared, id, Some(self.home), true);
@@ -285,7 +287,11 @@ impl Errand {
             txn.with_attempt(|attempt, _| attempt.start_from(txn.catalog.clone()))?;
         }
         let engine = self.shared.state().engine.clone();
-        match engine.run(txn.clone(), job).await {
+        let result = match job {
+            Some(job) => engine.run(txn.clone(), job).await,
+            None => Box::pin(txn.mend_catalog()).await,
+        };
+        match result {
             Ok(reply) => {
                 txn.with_attempt(|attempt, replication| {
                     attempt.queue_catalog(replication.partition_count())

@@ -23,6 +23,7 @@ mod gateway;
 mod home;
 mod ids;
 mod locks;
+mod mend;
 mod message;
 mod node;
 mod participant;

@@ -146,6 +146,7 @@ pub(crate) enum Body {
     Run(Bytes),
     Commit(Box<Handoff>),
     Reserve { counter: u64, count: u64 },
+    MendCatalog,
 }
 
 /// A block, passed from its gateway to the partition that is to coordinate its commit.
@@ -189,6 +190,8 @@ pub(crate) enum Op {
     /// Unlocks, and from then on reads what was pinned.
     Thaw,
     LockCatalog,
+    /// As `LockCatalog`, but whichever catalog the partition names, and replies with that name.
+    NameCatalog,
     /// Names a new catalog. The system partition also gets its changes.
     SetCatalog {
         version: CatalogVersion,

@@ -153,7 +153,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
 
 impl Txn {
     async fn work(&mut self, work: Work, runner: NodeId) -> Result<Vec<u8>, Halt> {
-        if work.step == 0 {
+        if work.step == 0 && !matches!(work.ops[..], [Op::NameCatalog]) {
             let named = self.lock_catalog(Mode::Shared).await?;
             if named != work.catalog.committed {
                 let stale = Message::About(self.attempt, self.partition(), ToRunner::Stale(named));
@@ -205,6 +205,10 @@ impl Txn {
                 primary.unlock(replication, self.attempt);
             })?,
             Op::LockCatalog => _ = self.lock_catalog(Mode::Exclusive).await?,
+            Op::NameCatalog => {
+                let named = self.lock_catalog(Mode::Exclusive).await?;
+                return Ok(postcard::to_stdvec(&named).expect("writing to memory cannot fail"));
+            }
             Op::SetCatalog { version, changes, dropped } => {
                 self.with_primary(|primary, replication| {
                     let rows = primary.rows(replication);

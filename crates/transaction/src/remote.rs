@@ -77,11 +77,15 @@ impl Txn {
                 txn.run_piece(job).await
             })));
         }
+        self.send_op(partition, Op::Job(Bytes(job)))
+    }
+
+    pub(crate) fn send_op(&self, partition: PartitionId, op: Op) -> Call {
         let step = self.with_attempt(|attempt, replication| {
             // A block shows its client each result, so each is confirmed as it is read.
             let confirms = attempt.home.is_none() && !attempt.frozen;
             let finish = if confirms { Finish::Confirm } else { Finish::Nothing };
-            attempt.queue(partition, Op::Job(Bytes(job)));
+            attempt.queue(partition, op);
             let step = attempt.send(replication, partition, finish);
             attempt.replies.insert((partition, step), Ok(Vec::new()));
             step
@@ -207,11 +211,15 @@ impl Txn {
         if !self.with_attempt(|attempt, _| attempt.owns_catalog)? {
             self.everywhere(Op::LockCatalog, Finish::Nothing, None).await?;
         }
+        self.redraft(changes.as_bytes(), dropped)
+    }
+
+    /// Changes the catalog, under every partition's catalog lock.
+    pub(crate) fn redraft(&self, changes: &[u8], dropped: &[Space]) -> Result<(), Abort> {
         let (from, committed, random) = self.with_attempt(|attempt, replication| {
             (attempt.catalog.clone(), attempt.committed_catalog.version, replication.random())
         })?;
-        let draft =
-            self.shared.state().catalogs.draft(&from, committed, changes.as_bytes(), random);
+        let draft = self.shared.state().catalogs.draft(&from, committed, changes, random);
         self.with_attempt(|attempt, _| {
             (attempt.owns_catalog, attempt.catalog, attempt.last_alone) = (true, draft, None);
             attempt.dropped.extend(dropped);

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use shardline_replication::Time;
+use shardline_replication::{PartitionId, Time};
 
 use crate::ids::AttemptId;
+use crate::message::Body;
 use crate::state::Shared;
 use crate::{Abort, Failure};
 
@@ -13,10 +14,14 @@ const PARKED: Duration = Duration::from_millis(100);
 /// How long a partition may be away before its clients get an error.
 pub(crate) const GIVE_UP: Duration = Duration::from_secs(10);
 
+/// A catalog that proves stale this often is not just changing: the partitions disagree.
+const MEND_AFTER: u32 = 10;
+
 #[derive(Default)]
 pub(crate) struct Retries {
     pub count: u32,
     pub misjudged: bool,
+    stale: u32,
     losing_since: Option<Time>,
 }
 
@@ -50,6 +55,7 @@ impl Shared {
         }
         self.state().attempts.remove(&id);
         retries.count += 1;
+        retries.stale += u32::from(why == Abort::StaleCatalog);
         retries.misjudged |= why == Abort::Misjudged;
         if let Some((version, node)) = named
             && let Ok(catalog) = self.fetch_catalog(version, Some(node)).await
@@ -72,6 +78,11 @@ impl Shared {
                     return Ok(());
                 }
             },
+            Abort::StaleCatalog if retries.stale.is_multiple_of(MEND_AFTER) => {
+                // If it fails, the next attempts will find that out.
+                _ = self.request(PartitionId::SYSTEM, Body::MendCatalog).await;
+                Ok(())
+            }
             Abort::StaleCatalog if retries.count > 1 => {
                 self.sleep(Duration::from_millis(2)).await;
                 Ok(())

@@ -104,6 +104,10 @@ impl Liveness {
         replaced || refused || link.disk_stalled || link.silence(now).min(now - since) > SILENCE
     }
 
+    pub fn has_stalled_disk(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.disk_stalled)
+    }
+
     /// Whether a watched node has left recent pings unanswered.
     pub fn is_quiet(&self, node: NodeId, now: Time) -> bool {
         self.links.get(&node).is_some_and(|link| link.broken.is_some() || link.silence(now) > FRESH)

@@ -179,6 +179,9 @@ impl Replication {
             Message::Pong { sent, disk_stall } => {
                 cx.liveness.on_pong(from, sent.min(cx.now), disk_stall, stall(cx));
                 self.routing.on_direct_echo(from.node);
+                if self.cx.liveness.has_stalled_disk(from.node) {
+                    self.tick_soon();
+                }
             }
             Message::News(news) => self.on_news(news),
             _ if ours.is_none() && frame.cluster.is_some() => self.sponsor(from.node),

@@ -1,6 +1,6 @@
 //! An operator who adds, drains, removes and gives up on nodes, as the `cluster` commands do.
 
-use shardline_transaction::replication::{MemberState, Status};
+use shardline_transaction::replication::{MemberState, Refusal, Status};
 
 use super::plan::Theme;
 use super::{PATIENCE, Plan, Story};
@@ -30,9 +30,7 @@ impl Story {
             return Ok(());
         }
         if theme == Theme::Storm && machines_left > 1 && self.dice.chance(0.3) {
-            let knows = |status: &Status| state_in(status, &self.world(), host).is_some();
-            let statuses = self.world().statuses();
-            if statuses.iter().all(knows) && self.redundant.replace(false) {
+            if self.redundant.replace(false) {
                 self.lose(&[host]);
                 self.declare(host, MemberState::Lost).await?;
             }
@@ -121,11 +119,12 @@ impl Story {
         self.declared.borrow_mut().insert(host, state);
         while self.now() < began + PATIENCE {
             let present = self.world().present();
-            let told = |&other: &HostId| {
-                let answer = self.world().command(other, |node| node.set_member_state(id, state));
-                matches!(answer, Some(Ok(())))
-            };
-            if present.iter().filter(|other| told(other)).count() == present.len() {
+            let tell = |other| self.world().command(other, |node| node.set_member_state(id, state));
+            let answers: Vec<_> = present.into_iter().map(tell).collect();
+            // A node that was lost just after it joined may never have been a member.
+            if answers.iter().all(|answer| matches!(answer, Some(Ok(()))))
+                || answers.iter().all(|answer| matches!(answer, Some(Err(Refusal::NoSuchNode))))
+            {
                 return Ok(());
             }
             self.sleep(millis(500)).await;

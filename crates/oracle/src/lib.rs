@@ -1,5 +1,18 @@
-//! PostgreSQL as the judge of what a statement should do.
+//! Judges of what SQL should do, for a server that speaks PostgreSQL's protocol.
+//!
+//! - [`logic_test`] runs sqllogictest files, whose expected results were recorded from PostgreSQL.
+//! - [`compare`] sends seeded random statements to the server and to PostgreSQL, side by side.
+//! - [`Anomaly`] interleaves transactions, and demands a serial order that explains the outcome.
+//!
+//! Nothing here links to Shardline's own code, so a bug cannot hide on both sides.
 
+mod anomaly;
+mod answer;
+mod comparison;
+mod generator;
+pub mod logic_test;
 mod reference;
 
+pub use anomaly::Anomaly;
+pub use comparison::{Report, compare};
 pub use reference::Reference;

@@ -1,6 +1,7 @@
 //! A throwaway PostgreSQL server, set up as Shardline behaves: UTF-8, the C collation and UTC.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -22,10 +23,19 @@ pub struct Reference {
 }
 
 impl Reference {
-    /// Starts the PostgreSQL 15 whose programs are in `$POSTGRES_BIN`, or else Debian's.
-    pub fn start() -> Result<Self> {
-        let programs = std::env::var_os("POSTGRES_BIN");
-        let programs = programs.map_or("/usr/lib/postgresql/15/bin".into(), PathBuf::from);
+    /// Starts the PostgreSQL 15 whose programs are in `$POSTGRES_BIN`, or else Debian's. On a Debian
+    /// that ships another version, which differs in details, this says so and returns `None`.
+    pub fn start() -> Result<Option<Self>> {
+        let debian = Path::new("/usr/lib/postgresql");
+        let programs = match std::env::var_os("POSTGRES_BIN") {
+            Some(programs) => programs.into(),
+            None if debian.exists() && !debian.join("15").exists() => {
+                // Straight to the stream, which a test runner does not capture.
+                writeln!(std::io::stderr(), "NOT COMPARED: set POSTGRES_BIN to a PostgreSQL 15")?;
+                return Ok(None);
+            }
+            None => debian.join("15/bin"),
+        };
         let directory = tempfile::Builder::new().prefix("shardline-oracle-").tempdir_in("/tmp")?;
         let home = directory.path();
         if fs::metadata(home)?.uid() == 0 {
@@ -47,7 +57,12 @@ impl Reference {
             ensure!(Instant::now() < deadline, "PostgreSQL did not start: {error:#}");
             std::thread::sleep(Duration::from_millis(20));
         }
-        Ok(reference)
+        Ok(Some(reference))
+    }
+
+    /// Drops everything that clients have made.
+    pub fn reset(&self) -> Result<()> {
+        Ok(self.connect()?.batch_execute(FRESH_SCHEMA)?)
     }
 
     pub fn connect(&self) -> Result<Client> {
@@ -56,6 +71,13 @@ impl Reference {
         Ok(config.connect(NoTls)?)
     }
 }
+
+/// Where a row lives changes no answer, so here Shardline's placement functions do nothing.
+const FRESH_SCHEMA: &str = "
+    DROP SCHEMA public CASCADE;
+    CREATE SCHEMA public;
+    CREATE FUNCTION create_distributed_table(text, text) RETURNS void LANGUAGE plpgsql AS 'BEGIN END';
+    CREATE FUNCTION create_reference_table(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN END';";
 
 impl Drop for Reference {
     fn drop(&mut self) {

@@ -34,14 +34,14 @@ struct Judge {
 }
 
 impl Judge {
-    fn new() -> Self {
-        let server = Reference::start().unwrap();
+    fn new() -> Option<Self> {
+        let server = Reference::start().unwrap()?;
         let mut client = server.connect().unwrap();
         client.batch_execute(&format!("SET timezone = '{ZONE}'")).unwrap();
         let mut context = Context::default();
         context.time_zone = TimeZone::parse(ZONE).unwrap();
         let (rng, differences) = (Rng::with_seed(1), BTreeMap::new());
-        Self { client, context, rng, cases: 0, differences, _server: server }
+        Some(Self { client, context, rng, cases: 0, differences, _server: server })
     }
 
     fn ask(&mut self, sql: &str) -> std::result::Result<Vec<Vec<Option<String>>>, String> {
@@ -174,21 +174,21 @@ fn is_known_difference(query: &str, theirs: &Outcome) -> bool {
 
 #[test]
 fn operators() {
-    let mut judge = Judge::new();
+    let Some(mut judge) = Judge::new() else { return };
     judge.overloads("SELECT oprname, oprleft || ' ' || oprright FROM pg_operator ORDER BY oid");
     judge.verdict(30_000);
 }
 
 #[test]
 fn functions() {
-    let mut judge = Judge::new();
+    let Some(mut judge) = Judge::new() else { return };
     judge.overloads("SELECT proname, proargtypes FROM pg_proc WHERE prokind = 'f' ORDER BY oid");
     judge.verdict(15_000);
 }
 
 #[test]
 fn casts() {
-    let mut judge = Judge::new();
+    let Some(mut judge) = Judge::new() else { return };
     let targets =
         TYPES.into_iter().filter(|&to| to != Type::UNKNOWN).chain(samples::limited_types());
     for (to, from) in targets.flat_map(|to| TYPES.map(|from| (to, from))) {
@@ -213,7 +213,7 @@ fn casts() {
 
 #[test]
 fn binary_format() {
-    let mut judge = Judge::new();
+    let Some(mut judge) = Judge::new() else { return };
     for of in TYPES.into_iter().filter(|&of| of != Type::UNKNOWN) {
         let send = format!("SELECT typsend FROM pg_type WHERE oid = {}", of.oid());
         let send = judge.ask(&send).unwrap()[0][0].clone().unwrap();
@@ -234,7 +234,7 @@ fn binary_format() {
 
 #[test]
 fn aggregates_merged_from_two_parts() {
-    let mut judge = Judge::new();
+    let Some(mut judge) = Judge::new() else { return };
     let all = "SELECT proname, proargtypes FROM pg_proc WHERE prokind = 'a' ORDER BY oid";
     for (name, types) in judge.signatures(all) {
         let Ok(resolved) = resolve_aggregate(&name, &types) else {

@@ -1,0 +1,123 @@
+//! What a server said to a statement, in a form that can be compared.
+
+use std::error::Error;
+use std::fmt;
+
+use bytes::BytesMut;
+use postgres::fallible_iterator::FallibleIterator;
+use postgres::types::{Format, FromSql, IsNull, ToSql, Type, to_sql_checked};
+use postgres::{Client, SimpleQueryMessage};
+
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct Answer {
+    /// Their names; through the extended protocol, their types too.
+    pub columns: Option<Vec<String>>,
+    pub rows: Vec<Vec<Option<String>>>,
+    /// The number in the command tag.
+    pub count: u64,
+}
+
+/// An error from the server; or, with no code, the loss of the connection.
+#[derive(Clone, Debug)]
+pub struct Refusal {
+    pub code: String,
+    pub message: String,
+}
+
+impl Answer {
+    /// By the simple protocol. With several statements, the answer is the last one's.
+    pub fn simple(client: &mut Client, sql: &str) -> Result<Self, Refusal> {
+        let (mut answer, mut last) = (Self::default(), Self::default());
+        for message in client.simple_query(sql)? {
+            match message {
+                SimpleQueryMessage::RowDescription(columns) => {
+                    answer.columns =
+                        Some(columns.iter().map(|column| column.name().into()).collect());
+                }
+                SimpleQueryMessage::Row(row) => {
+                    answer.rows.push((0..row.len()).map(|i| row.get(i).map(Into::into)).collect());
+                }
+                SimpleQueryMessage::CommandComplete(count) => {
+                    last = Self { count, ..std::mem::take(&mut answer) };
+                }
+                _ => {}
+            }
+        }
+        Ok(last)
+    }
+
+    /// By the extended protocol, with parameters in text and results in binary.
+    pub fn extended(
+        client: &mut Client,
+        sql: &str,
+        parameters: &[String],
+    ) -> Result<Self, Refusal> {
+        let statement = client.prepare(sql)?;
+        let columns = statement.columns().iter().map(|c| format!("{} {}", c.name(), c.type_()));
+        let mut answer = Self { columns: Some(columns.collect()), ..Self::default() };
+        let mut rows = client.query_raw(&statement, parameters.iter().cloned().map(Untyped))?;
+        while let Some(row) = rows.next()? {
+            let field = |i| row.get::<_, Option<Untyped>>(i).map(|field| field.0);
+            answer.rows.push((0..row.len()).map(field).collect());
+        }
+        answer.count = rows.rows_affected().unwrap_or(0);
+        Ok(answer)
+    }
+
+    pub fn sorted(mut self) -> Self {
+        self.rows.sort();
+        self
+    }
+}
+
+impl From<postgres::Error> for Refusal {
+    fn from(error: postgres::Error) -> Self {
+        match error.as_db_error() {
+            Some(error) => {
+                Self { code: error.code().code().into(), message: error.message().into() }
+            }
+            None => Self { code: String::new(), message: error.to_string() },
+        }
+    }
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} {}", self.code, self.message)
+    }
+}
+
+impl Error for Refusal {}
+
+/// A parameter as text, or a result as its escaped bytes, whatever its type.
+#[derive(Debug)]
+struct Untyped(String);
+
+type Conversion<T> = Result<T, Box<dyn Error + Send + Sync>>;
+
+impl FromSql<'_> for Untyped {
+    fn from_sql(_: &Type, raw: &[u8]) -> Conversion<Self> {
+        Ok(Self(raw.escape_ascii().to_string()))
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+}
+
+impl ToSql for Untyped {
+    fn to_sql(&self, _: &Type, out: &mut BytesMut) -> Conversion<IsNull> {
+        out.extend_from_slice(self.0.as_bytes());
+        Ok(IsNull::No)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    fn encode_format(&self, _: &Type) -> Format {
+        Format::Text
+    }
+
+    to_sql_checked!();
+}

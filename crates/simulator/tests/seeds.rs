@@ -1,0 +1,79 @@
+//! The simulator's share of every test run. A failure names a seed, which `shardline-simulator
+//! trace SEED` replays.
+
+use std::num::NonZero;
+
+use shardline_simulator::{Campaign, scale};
+
+const LEAST_SEEDS: u64 = 2000;
+const SEEDS_PER_CORE: u64 = 200;
+
+/// Paths that only faults reach. A run that missed one has proved nothing about it.
+const RARE_PATHS: &[&str] = &[
+    "abort by a stale catalog",
+    "abort by a wrong assumption",
+    "abort by cancel",
+    "abort by conflict",
+    "abort by lost locks",
+    "branch dropped",
+    "catalog fetched",
+    "catalog mended",
+    "caught up from the log",
+    "checkpoint",
+    "claim refused",
+    "consent refused",
+    "coordinator crashed in mid-commit during a move",
+    "copy retired",
+    "decision inherited",
+    "disk emptied",
+    "disk replaced by an old copy",
+    "doubt ended in abort",
+    "doubt ended in commit",
+    "every copy lost",
+    "handover put off",
+    "handover to a learner",
+    "handover to an arbiter",
+    "handover to the backup",
+    "locks lost",
+    "long read",
+    "message relayed",
+    "no good copy",
+    "node added",
+    "node lost for good",
+    "node removed",
+    "orphan aborted",
+    "outcome repeated",
+    "outcome unknown",
+    "partition emptied by an operator",
+    "prepared locks restored",
+    "reply found for a resent request",
+    "reunion",
+    "reunion fetched rows",
+    "reunion refused",
+    "rows copied",
+    "stream repaired",
+    "takeover",
+];
+
+#[test]
+fn every_promise_holds_and_every_rare_path_runs() {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let campaign = Campaign::run(0..LEAST_SEEDS.max(SEEDS_PER_CORE * cores as u64), cores, 5);
+    for (seed, violation) in &campaign.failures {
+        println!("seed {seed}: {violation}");
+    }
+    assert!(campaign.failures.is_empty(), "{} seeds failed", campaign.failures.len());
+    let missed: Vec<_> = RARE_PATHS.iter().filter(|path| campaign.counts.get(path) == 0).collect();
+    assert!(missed.is_empty(), "never ran: {missed:?}");
+}
+
+#[test]
+fn a_node_in_a_larger_cluster_has_no_more_to_do() {
+    let [small, large] = [20, 80].map(|nodes| scale(nodes, 0).unwrap());
+    println!("{small}\n{large}");
+    for name in ["idle", "transfers"] {
+        let [small, large] = [&small, &large]
+            .map(|report| report.phases.iter().find(|phase| phase.name == name).unwrap());
+        assert!(large.median.packets < small.median.packets * 3 / 2, "{name}");
+    }
+}

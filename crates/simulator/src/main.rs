@@ -42,8 +42,11 @@ enum Command {
         nodes: u16,
         #[arg(long, default_value_t = 0)]
         seed: u64,
-/// As for `trace`.
-#[arg(long, default_value = "off")] filter: String, }, }
+        /// As for `trace`.
+        #[arg(long, default_value = "off")]
+        filter: String,
+    },
+}
 
 fn main() -> ExitCode {
     let verdict = match Command::parse() {
@@ -57,7 +60,10 @@ fn main() -> ExitCode {
             trace(&filter);
             run(seed).verdict
         }
-        Command::Scale { nodes, seed, filter } => { trace(&filter); scale(nodes.into(), seed).map(|report| print!("{report}")) }
+        Command::Scale { nodes, seed, filter } => {
+            trace(&filter);
+            scale(nodes.into(), seed).map(|report| print!("{report}"))
+        }
     };
     verdict.map_or_else(
         |violation| {
@@ -69,10 +75,10 @@ fn main() -> ExitCode {
 }
 
 fn trace(filter: &str) {
-let timer: fn(&mut Writer) -> fmt::Result =
-                |line| write!(line, "{:10.6}", simulated_time().as_secs_f64());
-            let lines = tracing_subscriber::fmt().with_timer(timer).with_target(false);
-            lines.with_ansi(false).with_env_filter(EnvFilter::new(filter)).init();
+    let timer: fn(&mut Writer) -> fmt::Result =
+        |line| write!(line, "{:10.6}", simulated_time().as_secs_f64());
+    let lines = tracing_subscriber::fmt().with_timer(timer).with_target(false);
+    lines.with_ansi(false).with_env_filter(EnvFilter::new(filter)).init();
 }
 
 fn summarize(campaign: &Campaign, counts: bool, began: Instant) -> Result<(), String> {

@@ -190,6 +190,14 @@ impl Attempt {
         step
     }
 
+    /// This node has not run for a while, so the participants' silence means nothing.
+    pub fn restart_waits(&mut self, now: Time) {
+        for participant in self.participants.values_mut() {
+            let wait = if participant.bounced.is_some() { RESEND } else { PROBE };
+            (participant.heard_at, participant.chase_at) = (now, now + wait);
+        }
+    }
+
     fn wake(&mut self) {
         if let Some(waker) = self.waker.take() {
             waker.wake();

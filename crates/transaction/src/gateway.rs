@@ -102,8 +102,11 @@ impl Gateway {
     }
 
     /// This node has not run for a while, so its homes' silence means nothing.
-    pub fn forgive_all(&mut self, now: Time) {
-        self.pending.values_mut().for_each(|pending| pending.heard_at = now);
+    pub fn restart_waits(&mut self, now: Time) {
+        for pending in self.pending.values_mut().filter(|pending| pending.outcome.is_none()) {
+            (pending.started_at, pending.heard_at) = (now, now);
+            pending.chase_at = now + if pending.unsent { RESEND } else { POLL };
+        }
     }
 
     pub fn is_committing(&self, attempt: AttemptId) -> bool {

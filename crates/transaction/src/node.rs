@@ -42,7 +42,14 @@ impl Recovery {
     pub fn finish(self, engine: Rc<dyn Engine>, now: Time) -> Node {
         let shared = Shared::new(State::new(self.0.finish(now), engine));
         let [chased_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
-        Node { shared, tasks: RefCell::default(), chased_at, tidied_at, swept_at }
+        Node {
+            shared,
+            tasks: RefCell::default(),
+            chased_at,
+            tidied_at,
+            swept_at,
+            was_idle: Cell::new(true),
+        }
     }
 }
 
@@ -53,6 +60,7 @@ pub struct Node {
     chased_at: Cell<Time>,
     tidied_at: Cell<Time>,
     swept_at: Cell<Time>,
+    was_idle: Cell<bool>,
 }
 
 impl Node {
@@ -210,7 +218,8 @@ impl Node {
         };
         let mut state = self.shared.state();
         state.driver = driver;
-        let chase_at = if state.is_idle() { Time::NEVER } else { self.chased_at.get() + CHASE };
+        self.was_idle.set(state.is_idle());
+        let chase_at = if self.was_idle.get() { Time::NEVER } else { self.chased_at.get() + CHASE };
         if state.paused.is_empty() { next.min(state.next_alarm()).min(chase_at) } else { now }
     }
 
@@ -231,8 +240,10 @@ impl Node {
         state.replication.set_time(now);
         state.take_events();
         state.ring_alarms();
-        if now - self.chased_at.get() > ABSENCE {
-            state.gateway.forgive_all(now);
+        // Clients start their waits outside a turn, by the time of the last one, which may be long ago.
+        if self.was_idle.get() || now - self.chased_at.get() > ABSENCE {
+            state.gateway.restart_waits(now);
+            state.attempts.values_mut().for_each(|attempt| attempt.restart_waits(now));
         }
         if let Some(waker) = state.paused.pop_front() {
             waker.wake();

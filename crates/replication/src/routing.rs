@@ -89,11 +89,15 @@ impl Replication {
         let steward = cx.route(PartitionId::SYSTEM).primary.node;
         let mut anyone_answers = false;
         for node in epoch.nodes() {
-            anyone_answers |= cx.live(node).is_some();
+            anyone_answers |= node != cx.me.node && cx.live(node).is_some();
             cx.tell(node, partition, Topic::Where { known: epoch.number });
         }
         if !anyone_answers {
-            cx.tell(steward, partition, Topic::Where { known: epoch.number });
+            // This node may be a deposed primary, cut off from all who would have told it.
+            let neighbour = cx.spare(&[cx.me.node]).map(|peer| peer.node);
+            for node in neighbour.into_iter().chain([steward]) {
+                cx.tell(node, partition, Topic::Where { known: epoch.number });
+            }
         }
     }
 

@@ -18,8 +18,9 @@ use crate::{Abort, Halt};
 const PROBE: Duration = Duration::from_millis(40);
 const RESEND: Duration = Duration::from_millis(3);
 /// How long an attempt waits for a partition that gives no sign of working on it. A whole
-/// transaction lets go of its locks sooner when the partition is plainly away, and tries again.
+/// transaction can try again, so it lets go of its locks sooner; and at once if that is plainly away.
 const PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE_A_TRY: Duration = Duration::from_millis(300);
 const PATIENCE_WHEN_AWAY: Duration = Duration::from_millis(30);
 
 pub(crate) struct Attempt {
@@ -211,7 +212,11 @@ impl Attempt {
         for (&partition, participant) in waited_for.filter(|(_, p)| p.chase_at <= now) {
             replication.seek(partition);
             let away = participant.bounced.is_some() || replication.is_out_of_reach(partition);
-            let patience = if away && self.home.is_some() { PATIENCE_WHEN_AWAY } else { PATIENCE };
+            let patience = match self.home {
+                Some(_) if away => PATIENCE_WHEN_AWAY,
+                Some(_) => PATIENCE.min(PATIENCE_A_TRY * self.tries.saturating_add(1)),
+                None => PATIENCE,
+            };
             if now - participant.heard_at > patience {
                 return Some(partition);
             }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{NodeId, PartitionId, Peer, Replication};
+use shardline_replication::{NodeId, PartitionId, Peer, Position, Replication};
 
 use crate::ids::AttemptId;
 use crate::message::{Bytes, Finish, Message, Op, ToPrimary, ToRunner, Work};
@@ -62,7 +62,8 @@ impl State {
             // Confirmed, so that a partition which can save nothing does not keep the runner hoping.
             branch.ask_at = now + ASK_RUNNER;
             let working = Message::About(attempt, partition, ToRunner::Working);
-            primary.confirm(&mut self.replication, Then::Send(from, working));
+            let ticket = self.replication.confirm(partition, Position::default());
+            primary.after(ticket, Then::Send(from, working));
         } else {
             self.send(from, &lost(attempt, partition, step));
         }

@@ -219,7 +219,7 @@ impl Txn {
         if !frozen {
             self.send_to_all(Finish::Confirm, confirmed)?;
         }
-        self.all_answered(None).await?;
+        self.all_answered().await?;
         Ok(result)
     }
 }

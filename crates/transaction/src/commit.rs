@@ -37,7 +37,7 @@ impl Txn {
             return self.release().await;
         }
         self.send_to_all(Finish::Prepare { home, early }, None)?;
-        self.all_answered(None).await?;
+        self.all_answered().await?;
         // Last, so that a hot row here is locked for no time at all rather than for a round trip.
         self.catch_up().await?;
 
@@ -78,7 +78,7 @@ impl Txn {
         let frozen = self.with_attempt(|attempt, _| attempt.frozen)?;
         if !frozen {
             self.send_to_all(Finish::Release, None)?;
-            self.all_answered(None).await?;
+            self.all_answered().await?;
         }
         self.release_home()
     }

@@ -1,8 +1,9 @@
 //! The part of a transaction that reaches other partitions.
 
-use std::pin::Pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use shardline_replication::{PartitionId, Replication};
@@ -11,14 +12,16 @@ use shardline_store::{Batch, Space};
 use crate::attempt::Attempt;
 use crate::catalog::Catalog;
 use crate::message::{Bytes, Finish, Op};
-use crate::state::State;
 use crate::{Abort, Halt, Task, Txn};
 
 /// Deferred jobs are checked after this many, or a loop that ends on a failure would never end.
 const MANY_DEFERRED: usize = 1000;
-/// A long read lets go if it has not got all its locks in this time, which grows with each try.
-const FREEZE: Duration = Duration::from_millis(40);
-const FREEZE_A_PARTITION: Duration = Duration::from_micros(30);
+/// How long locks in every partition are waited for. A change of the catalog gets longer, since a
+/// block in which it gives way is refused. The time grows with the cluster, and with each try.
+const LONG_READ_PATIENCE: Duration = Duration::from_millis(40);
+const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
+const PATIENCE_A_PARTITION: Duration = Duration::from_micros(30);
+const PATIENCE_A_TRY: Duration = Duration::from_millis(40);
 
 /// The result of [`Txn::call`].
 pub struct Call(Called);
@@ -140,9 +143,9 @@ impl Txn {
         })
     }
 
-    /// Waits until all work has been answered. Past a limit, it gives way instead.
-    pub(crate) async fn all_answered(&self, limit: Option<Duration>) -> Result<(), Abort> {
-        let check = |state: &mut State, waker: &Waker| {
+    /// Waits until all work has been answered.
+    pub(crate) async fn all_answered(&self) -> Result<(), Abort> {
+        let answered = self.shared.until(|state, waker| {
             let Some(attempt) = state.attempts.get_mut(&self.attempt) else {
                 return Some(Err(Abort::Canceled));
             };
@@ -151,20 +154,33 @@ impl Txn {
                 return None;
             }
             Some(attempt.aborted.map_or(Ok(()), Err))
-        };
-        match limit {
-            Some(limit) => self.shared.within(limit, check).await.unwrap_or(Err(Abort::Conflict)),
-            None => self.shared.until(check).await,
+        });
+        answered.await
+    }
+
+    /// Takes locks in every partition. The whole cluster queues behind those that it has, so if
+    /// the rest do not come soon it lets go. Each try waits longer, and then leaves others that long.
+    async fn lock_everywhere(&self, op: Op, patience: Duration) -> Result<(), Abort> {
+        let tries = self.with_attempt(|attempt, _| attempt.tries)?;
+        let extension = PATIENCE_A_TRY * tries.min(50);
+        let limit = patience + PATIENCE_A_PARTITION * self.partition_count() + extension;
+        let (mut locked, mut late) =
+            (pin!(self.everywhere(op, Finish::Nothing)), pin!(self.shared.sleep(limit)));
+        let race = poll_fn(|cx| match locked.as_mut().poll(cx) {
+            Poll::Ready(result) => Poll::Ready(Some(result)),
+            Poll::Pending => late.as_mut().poll(cx).map(|()| None),
+        });
+        if let Some(result) = race.await {
+            return result;
         }
+        self.shared.state().replication.count("locks everywhere given up");
+        self.shared.state().abort(self.attempt, Abort::Conflict);
+        self.shared.sleep(extension).await;
+        Err(Abort::Conflict)
     }
 
     /// Does an op in every partition at once.
-    async fn everywhere(
-        &self,
-        op: Op,
-        finish: Finish,
-        limit: Option<Duration>,
-    ) -> Result<(), Abort> {
+    async fn everywhere(&self, op: Op, finish: Finish) -> Result<(), Abort> {
         self.with_attempt(|attempt, replication| {
             let partitions = (0..replication.partition_count()).map(PartitionId);
             // Locking what can be reached, only to wait for the rest, would stall everybody.
@@ -179,15 +195,15 @@ impl Txn {
             self.catch_up().await?;
             self.finish(finish).await?;
         }
-        self.all_answered(limit).await
+        self.all_answered().await
     }
 
     /// For a long read in a transaction that writes nothing: pins these spaces in every partition at
     /// one instant. From then on no locks are taken, and no other space may be read.
     pub async fn freeze(&self, spaces: &[Space]) -> Result<(), Abort> {
-        let (needless, tries) = self.with_attempt(|attempt, _| {
+        let needless = self.with_attempt(|attempt, _| {
             let wrote = attempt.participants.values().any(|participant| participant.wrote);
-            (attempt.frozen || wrote || attempt.owns_catalog || attempt.deferred > 0, attempt.tries)
+            attempt.frozen || wrote || attempt.owns_catalog || attempt.deferred > 0
         })?;
         // One that has written must keep its locks, so it goes on reading under them.
         if needless
@@ -195,10 +211,9 @@ impl Txn {
         {
             return Ok(());
         }
-        let limit = (FREEZE + FREEZE_A_PARTITION * self.partition_count()) * (1 + tries.min(50));
-        self.everywhere(Op::Pin(spaces.to_vec()), Finish::Nothing, Some(limit)).await?;
+        self.lock_everywhere(Op::Pin(spaces.to_vec()), LONG_READ_PATIENCE).await?;
         // Each partition confirms only now that all the locks are held, which fixes the instant.
-        self.everywhere(Op::Thaw, Finish::Confirm, None).await?;
+        self.everywhere(Op::Thaw, Finish::Confirm).await?;
         self.with_attempt(|attempt, replication| {
             replication.count("long read");
             attempt.frozen = true;
@@ -209,7 +224,7 @@ impl Txn {
     /// `dropped` spaces are emptied in every partition at commit, and must not be used again.
     pub async fn change_catalog(&self, changes: Batch, dropped: &[Space]) -> Result<(), Abort> {
         if !self.with_attempt(|attempt, _| attempt.owns_catalog)? {
-            self.everywhere(Op::LockCatalog, Finish::Nothing, None).await?;
+            self.lock_everywhere(Op::LockCatalog, CATALOG_PATIENCE).await?;
         }
         self.redraft(changes.as_bytes(), dropped)
     }

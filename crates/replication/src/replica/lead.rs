@@ -323,8 +323,10 @@ impl Replica {
         if from == cx.me {
             leader.synced = leader.synced.max(stamp);
         } else if let Some(follower) = leader.follower(from, epoch) {
-            follower.synced = follower.synced.max(stamp);
-            follower.complete |= complete;
+            // The latest word counts: a learner that fell behind has started again without rows.
+            if (stamp, complete) > (follower.synced, follower.complete) {
+                (follower.synced, follower.complete) = (stamp, complete);
+            }
             while follower.in_flight.pop_front_if(|(end, _)| *end <= stamp.position).is_some() {
                 follower.retry_at = cx.now + RETRY;
             }

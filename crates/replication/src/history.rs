@@ -12,7 +12,8 @@ use shardline_store::{Rows, Undo};
 
 use crate::{EpochNumber, Position, Stamp};
 
-pub(crate) struct History {
+#[derive(Clone)]
+pub struct History {
     /// None until an image has arrived. The tail is then kept, but not applied.
     rows: Option<Rows>,
     /// The record before the first of the tail. It is at or below the floor.
@@ -24,6 +25,7 @@ pub(crate) struct History {
     held: Vec<Record>,
 }
 
+#[derive(Clone)]
 struct Record {
     epoch: EpochNumber,
     batch: Vec<u8>,

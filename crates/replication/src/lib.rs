@@ -43,6 +43,7 @@ mod transfer;
 
 pub use balancer::*;
 pub use epoch::{Epoch, Standing};
+pub use history::History;
 pub use ids::*;
 pub use io::*;
 pub use member::*;

@@ -37,6 +37,11 @@ pub enum MemberState {
 }
 
 impl MemberState {
+    /// Whether the cluster expects the node to be running.
+    pub fn is_present(self) -> bool {
+        matches!(self, MemberState::Active | MemberState::Draining)
+    }
+
     pub fn is_lost(self) -> bool {
         matches!(self, MemberState::Lost | MemberState::LostWithData)
     }
@@ -53,9 +58,8 @@ pub struct Member {
 }
 
 impl Member {
-    /// Whether the cluster expects it to be running.
     pub fn is_present(&self) -> bool {
-        matches!(self.state, MemberState::Active | MemberState::Draining)
+        self.state.is_present()
     }
 
     pub fn is_active(&self) -> bool {

@@ -28,7 +28,7 @@ pub struct Answer {
 pub enum Verdict {
     /// These nodes have yet to answer.
     Missing(BTreeSet<NodeId>),
-    /// More than one disk is lost, and what is left is known to be out of date.
+    /// More than one disk is lost, and what is left may be out of date.
     NoGoodCopy,
     /// The leader proposes an epoch of this number, once it has its rows. It holds when every node
     /// that answered has noted it.
@@ -38,9 +38,10 @@ pub enum Verdict {
 /// A lost node may have noted numbers that nobody else has seen; this many are left unused.
 const NUMBERS_SKIPPED_FOR_THE_LOST: u64 = 1000;
 
-/// Judges at least one answer. `state_of` gives what operators have said of each node.
+/// Judges at least one answer. `state_of` gives what operators have said of each of the `members`.
 pub fn judge(
     answers: &BTreeMap<NodeId, Answer>,
+    members: impl Iterator<Item = NodeId>,
     state_of: impl Fn(NodeId) -> MemberState,
 ) -> Verdict {
     let latest = |pick: fn(&Answer) -> Epoch| {
@@ -48,13 +49,19 @@ pub fn judge(
     };
     let (anchor, settled) = (latest(|a| a.standing.anchor), latest(|a| a.settled));
     let notes = answers.values().flat_map(|answer| &answer.standing.notes);
-    let later_notes = notes.filter(|note| note.number > anchor.number);
-    let needed: BTreeSet<NodeId> = later_notes.chain([&anchor]).flat_map(Epoch::nodes).collect();
+    // Any of these may be the last epoch to have held.
+    let epochs = || notes.clone().filter(|note| note.number > anchor.number).chain([&anchor]);
+    let named = || epochs().flat_map(Epoch::nodes);
+    let is_lost = |node: &NodeId| !answers.contains_key(node) && state_of(*node).is_lost();
+    let loss_accepted = named().any(|node| state_of(node) == MemberState::LostWithData);
+    let alone = epochs().any(|epoch| epoch.backup.is_none());
 
-    let (lost, missing): (BTreeSet<_>, BTreeSet<_>) = needed
-        .iter()
-        .filter(|node| !answers.contains_key(node))
-        .partition(|&&node| state_of(node).is_lost());
+    // A lone copy needs nobody's consent, so it may have gone on with any node and then forgotten.
+    // After a loss, the lost cannot keep two reunions apart, and any node may have an older copy.
+    let everyone = (alone || loss_accepted).then_some(members).into_iter().flatten();
+    let needed = named().chain(everyone.filter(|&node| state_of(node).is_present()));
+    let missing: BTreeSet<NodeId> =
+        needed.filter(|node| !answers.contains_key(node) && !is_lost(node)).collect();
     if !missing.is_empty() {
         return Verdict::Missing(missing);
     }
@@ -64,8 +71,10 @@ pub fn judge(
         (anchor.has_copy_on(node) || settled.has_copy_on(node))
             && answer.tip.is_some_and(|tip| tip.epoch >= settled.number)
     };
-    let loss_accepted = needed.iter().any(|&node| state_of(node) == MemberState::LostWithData);
-    if !answers.iter().any(vouches) && !loss_accepted {
+    // Any two of an epoch's nodes can go on without the third, and leave it none the wiser.
+    let went_on_unseen =
+        |epoch: &Epoch| epoch.nodes().filter(is_lost).count() >= epoch.copies().count();
+    if !loss_accepted && (!answers.iter().any(vouches) || epochs().any(went_on_unseen)) {
         return Verdict::NoGoodCopy;
     }
 
@@ -74,6 +83,10 @@ pub fn judge(
     };
     let (&leader, _) = answers.iter().max_by_key(rank).expect("at least one answer");
     let top = answers.values().map(|answer| answer.standing.top()).fold(anchor.number, Ord::max);
-    let step = if lost.is_empty() { 1 } else { NUMBERS_SKIPPED_FOR_THE_LOST };
+    let step = match named().any(|node| is_lost(&node)) {
+        true => NUMBERS_SKIPPED_FOR_THE_LOST,
+        // The next number may hold by a note that only the lone copy's disk ever had.
+        false => 1 + u64::from(alone),
+    };
     Verdict::Lead { leader, number: EpochNumber(top.0.saturating_add(step)), loss_accepted }
 }

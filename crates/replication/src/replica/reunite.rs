@@ -132,17 +132,8 @@ impl Replica {
             reunion.answers.insert(node, answer);
             reunion.serving.insert(node, serving.unwrap_or_default());
         }
-        let mut verdict = judge(&reunion.answers, |node| cx.directory.state_of(node));
-        if matches!(verdict, Verdict::Lead { loss_accepted: true, .. }) {
-            // The lost nodes cannot keep two reunions apart, and any node may have an older copy.
-            let present = cx.directory.members().iter().filter(|(_, member)| member.is_present());
-            let unheard =
-                present.map(|(&node, _)| node).filter(|n| !reunion.answers.contains_key(n));
-            let unheard: BTreeSet<NodeId> = unheard.collect();
-            if !unheard.is_empty() {
-                verdict = Verdict::Missing(unheard);
-            }
-        }
+        let members = cx.directory.members().keys().copied();
+        let verdict = judge(&reunion.answers, members, |node| cx.directory.state_of(node));
         reunion.missing.clear();
         let top = reunion.answers.values().map(|answer| answer.standing.top()).max();
         let needless = reunion.serving.values().copied().max() >= top;
@@ -202,8 +193,7 @@ impl Replica {
         };
         let backup = best_beside(&[me.node]);
         let arbiter = backup.and_then(|backup| best_beside(&[me.node, backup.node]));
-        // A partition goes on with one disk only if the cluster has no other machine. Asking one
-        // also guards a copy that was alone, whose disk may be from before the cluster grew.
+        // A partition goes on with one disk only if the cluster has no other machine.
         if backup.is_none() && cx.directory.members().keys().any(|&n| cx.suits(n, &[me.node])) {
             if let Some(spare) = cx.spare(&[me.node]) {
                 reunion.asked.insert(spare.node);

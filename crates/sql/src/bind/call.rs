@@ -1,0 +1,364 @@
+//! Calls: of built-in functions, of aggregates, of generators of sets, and of users' routines.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::FuncCall;
+use shardline_value::{
+    Coercion, NoOverload, Result, Type, choose_overload, is_aggregate, resolve_aggregate,
+    resolve_function, resolve_operator,
+};
+
+use super::select::sort_key;
+use super::{Binder, Rows, Typed};
+use crate::catalog::{Returns, Routine};
+use crate::parse::tree;
+use crate::plan::{AggregateCall, Expr, Generator, Op, Plan};
+use crate::system::Builtin;
+use crate::{Column, bail, error, refuse};
+
+struct Arguments<'n> {
+    values: Vec<Typed>,
+    /// One for each value, if it was given as `name => value`.
+    names: Vec<Option<&'n str>>,
+}
+
+/// A function that returns a set, with the arguments that it is given.
+struct Set {
+    generator: Generator,
+    arguments: Vec<Expr>,
+    columns: Vec<Column>,
+}
+
+enum Callee {
+    Scalar(Typed),
+    /// An array of these columns.
+    Row(Expr, Vec<Column>),
+    Set(Set),
+}
+
+impl Arguments<'_> {
+    fn types(&self) -> Vec<Type> {
+        self.values.iter().map(|value| value.ty).collect()
+    }
+
+    /// Which of the routine's arguments each value is for, if that leaves only ones with defaults.
+    fn positions_in(&self, routine: &Routine) -> Option<Vec<usize>> {
+        let parameters: Vec<_> = routine.arguments().collect();
+        let positions = self.names.iter().enumerate().map(|(position, name)| match name {
+            None => (position < parameters.len()).then_some(position),
+            Some(name) => parameters.iter().position(|parameter| parameter.name == *name),
+        });
+        let positions = positions.collect::<Option<Vec<_>>>()?;
+        let is_supplied = |position| match positions.iter().filter(|&&p| p == position).count() {
+            0 => parameters[position].default.is_some(),
+            count => count == 1,
+        };
+        (0..parameters.len()).all(is_supplied).then_some(positions)
+    }
+}
+
+impl<'a> Binder<'a> {
+    pub(super) fn call(&mut self, call: &FuncCall) -> Result<Typed> {
+        match self.callee(call)? {
+            Callee::Scalar(value) => Ok(value),
+            Callee::Row(row, _) => Ok(Typed::new(Expr::Apply(Op::RowText, vec![row]), Type::TEXT)),
+            Callee::Set(set) => {
+                let level = self.level();
+                let Some(position) = level.generated_column else {
+                    let clause = level.clause.unwrap_or("this clause");
+                    bail!(
+                        FEATURE_NOT_SUPPORTED,
+                        "set-returning functions are not allowed in {clause}"
+                    )
+                };
+                let generator = (set.generator, set.arguments);
+                if *level.generator.get_or_insert(generator.clone()) != generator {
+                    refuse!("more than one set-returning function in a select list");
+                }
+                match &set.columns[..] {
+                    [column] => Ok(Typed::new(Expr::Column(position), column.ty)),
+                    _ => refuse!("a function that returns rows in a select list"),
+                }
+            }
+        }
+    }
+
+    /// The rows of a call in `FROM`, and whether its one column goes by the item's alias.
+    pub(super) fn call_in_from(&mut self, node: Node) -> Result<(Rows, bool)> {
+        self.level().clause = Some("functions in FROM");
+        let name = super::expression::column_name(node).unwrap_or("?column?").to_string();
+        let callee = match node {
+            Node::FuncCall(call) => self.callee(call)?,
+            other => Callee::Scalar(self.expression(other)?),
+        };
+        let rows = match callee {
+            Callee::Scalar(value) => {
+                let routine = match &value.expr {
+                    Expr::Apply(Op::Routine(id), _) => self.database.schema.routines.get(id),
+                    _ => None,
+                };
+                let plain = || vec![Column { name: name.clone(), ty: value.ty }];
+                let columns = routine.map_or_else(plain, Routine::columns);
+                Rows { plan: Plan::row(vec![value.expr]), columns }
+            }
+            Callee::Row(row, columns) => unpack_row(row, columns),
+            Callee::Set(Set { generator, arguments, columns }) => Rows {
+                plan: Plan::row(vec![]).expand(generator, arguments, columns.len()),
+                columns,
+            },
+        };
+        let is_nameless = matches!(&rows.columns[..], [column] if column.name == name);
+        Ok((rows, is_nameless))
+    }
+
+    /// The plan of a `CALL`, the columns that it returns, and the arguments that those are for.
+    pub fn procedure_call<'n>(&mut self, call: &'n FuncCall) -> Result<(Rows, Vec<Node<'n>>)> {
+        let (bound, _) = self.in_level(|binder| {
+            binder.level().clause = Some("CALL arguments");
+            let name = tree::unqualified(&tree::names(call.funcname()))?;
+            let arguments = binder.arguments(call)?;
+            let Some((routine, positions)) = binder.choose_routine(name, &arguments)? else {
+                let types: Vec<_> = arguments.types().iter().map(Type::to_string).collect();
+                bail!(UNDEFINED_FUNCTION, "procedure {name}({}) does not exist", types.join(", "))
+            };
+            if !routine.is_procedure {
+                bail!(WRONG_OBJECT_TYPE, "{} is not a procedure", routine.describe());
+            }
+            let outputs = routine.arguments().enumerate().filter(|(_, p)| p.is_output);
+            let outputs = outputs.map(|(position, _)| {
+                match positions.iter().position(|&p| p == position).and_then(|p| call.args().get(p))
+                {
+                    Some(Node::NamedArgExpr(named)) => named.arg(),
+                    other => other.unwrap_or(Node::None),
+                }
+            });
+            let outputs = outputs.collect();
+            let rows = match binder.routine_call(routine, &positions, arguments.values)? {
+                Callee::Row(row, columns) => unpack_row(row, columns),
+                Callee::Scalar(value) => {
+                    Rows { plan: Plan::row(vec![value.expr]), columns: vec![] }
+                }
+                Callee::Set(_) => refuse!("a procedure that returns a set"),
+            };
+            Ok((rows, outputs))
+        })?;
+        Ok(bound)
+    }
+
+    fn arguments<'n>(&mut self, call: &'n FuncCall) -> Result<Arguments<'n>> {
+        if call.func_variadic {
+            refuse!("VARIADIC");
+        }
+        let takes_names =
+            tree::names(call.funcname()).pop().is_some_and(|n| !Builtin::named(n).is_empty());
+        let mut arguments = Arguments { values: Vec::new(), names: Vec::new() };
+        for node in call.args() {
+            let (name, node) = match node {
+                Node::NamedArgExpr(named) => (named.name(), named.arg()),
+                // Our own functions take a relation by its name.
+                Node::TypeCast(cast)
+                    if takes_names && tree::resolve_type(cast.type_name())? == Type::REGCLASS =>
+                {
+                    (None, cast.arg())
+                }
+                other => (None, other),
+            };
+            arguments.names.push(name);
+            arguments.values.push(self.expression(node)?);
+        }
+        Ok(arguments)
+    }
+
+    fn callee(&mut self, call: &FuncCall) -> Result<Callee> {
+        let name = tree::unqualified(&tree::names(call.funcname()))?;
+        if call.over().is_some() || call.agg_within_group {
+            refuse!("a window function or an ordered-set aggregate");
+        }
+        if is_aggregate(name) {
+            return self.aggregate(name, call).map(Callee::Scalar);
+        }
+        let is_filtered = !tree::is_absent(call.agg_filter());
+        if call.agg_star || call.agg_distinct || is_filtered || !call.agg_order().is_empty() {
+            bail!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function");
+        }
+        let arguments = self.arguments(call)?;
+        let types = arguments.types();
+        if let Some((routine, positions)) = self.choose_routine(name, &arguments)?
+            && (routine.signature() == types || resolve_function(name, &types).is_err())
+        {
+            if routine.is_procedure {
+                return Err(error!(WRONG_OBJECT_TYPE, "{} is a procedure", routine.describe())
+                    .with_hint("To call a procedure, use CALL."));
+            }
+            return self.routine_call(routine, &positions, arguments.values);
+        }
+        if arguments.names.iter().any(Option::is_some) {
+            return Err(NoOverload::Missing.for_function(name, &types));
+        }
+        match name {
+            "generate_series" => self.series(arguments.values).map(Callee::Set),
+            "unnest" => {
+                let element =
+                    types.first().and_then(|ty| ty.element()).filter(|_| types.len() == 1);
+                let ty = element.ok_or_else(|| NoOverload::Missing.for_function(name, &types))?;
+                let arguments = arguments.values.into_iter().map(|value| value.expr).collect();
+                let columns = vec![Column { name: name.into(), ty }];
+                Ok(Callee::Set(Set { generator: Generator::Elements, arguments, columns }))
+            }
+            _ => self.scalar_function(name, arguments.values).map(Callee::Scalar),
+        }
+    }
+
+    pub(super) fn scalar_function(&mut self, name: &str, mut values: Vec<Typed>) -> Result<Typed> {
+        let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
+        let builtins = Builtin::named(name);
+        let signatures: Vec<_> = builtins.iter().map(|builtin| builtin.arguments).collect();
+        if let Ok(chosen) = choose_overload(&signatures, &types).map(|chosen| builtins[chosen]) {
+            let arguments = self.cast_all(values, chosen.arguments)?;
+            return Ok(Typed::new(
+                Expr::Apply(Op::Builtin(chosen.builtin), arguments),
+                chosen.result,
+            ));
+        }
+        match (resolve_function(name, &types), Type::from_name(name, &[])) {
+            (Ok(resolved), _) => {
+                let arguments = self.cast_all(values, &resolved.arguments)?;
+                Ok(Typed::new(
+                    Expr::apply(Op::Function(resolved.routine), arguments),
+                    resolved.result,
+                ))
+            }
+            (_, Ok(ty)) if values.len() == 1 => {
+                Ok(Typed::new(self.cast(values.remove(0), ty, Coercion::Explicit)?, ty))
+            }
+            (Err(error), _) => Err(error),
+        }
+    }
+
+    fn choose_routine(
+        &self,
+        name: &str,
+        arguments: &Arguments,
+    ) -> Result<Option<(&'a Routine, Vec<usize>)>> {
+        let routines = self.database.schema.routines_named(name).into_iter();
+        let mut candidates: Vec<_> = routines
+            .filter_map(|routine| Some((routine, arguments.positions_in(routine)?)))
+            .collect();
+        let signatures = candidates.iter().map(|(routine, positions)| {
+            let types: Vec<Type> = routine.arguments().map(|parameter| parameter.ty).collect();
+            positions.iter().map(|&position| types[position]).collect::<Vec<_>>()
+        });
+        let signatures: Vec<_> = signatures.collect();
+        let signatures: Vec<_> = signatures.iter().map(Vec::as_slice).collect();
+        match choose_overload(&signatures, &arguments.types()) {
+            Ok(chosen) => Ok(Some(candidates.swap_remove(chosen))),
+            Err(NoOverload::Missing) => Ok(None),
+            Err(problem) => Err(problem.for_function(name, &arguments.types())),
+        }
+    }
+
+    fn routine_call(
+        &mut self,
+        routine: &Routine,
+        positions: &[usize],
+        values: Vec<Typed>,
+    ) -> Result<Callee> {
+        let mut arguments = Vec::new();
+        for (position, parameter) in routine.arguments().enumerate() {
+            let value = match positions.iter().position(|&given| given == position) {
+                Some(given) => values[given].clone(),
+                None => {
+                    let default = parameter.default.as_deref().unwrap_or("NULL");
+                    self.stored(default, None, "DEFAULT expressions")?
+                }
+            };
+            arguments.push(self.cast(value, parameter.ty, Coercion::Assignment)?);
+        }
+        let call = Expr::Apply(Op::Routine(routine.id), arguments);
+        Ok(match &routine.returns {
+            _ if routine.returns_set => {
+                let (arguments, columns) = (vec![call], routine.columns());
+                Callee::Set(Set { generator: Generator::Rows, arguments, columns })
+            }
+            Returns::Nothing => Callee::Scalar(Typed::new(call, Type::VOID)),
+            Returns::Scalar(ty) => Callee::Scalar(Typed::new(call, *ty)),
+            Returns::Row(columns) => Callee::Row(call, columns.clone()),
+        })
+    }
+
+    fn series(&mut self, mut values: Vec<Typed>) -> Result<Set> {
+        let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
+        let signatures: [&[Type]; 8] = [
+            &[Type::INT4; 2],
+            &[Type::INT4; 3],
+            &[Type::INT8; 2],
+            &[Type::INT8; 3],
+            &[Type::NUMERIC; 2],
+            &[Type::NUMERIC; 3],
+            &[Type::TIMESTAMP, Type::TIMESTAMP, Type::INTERVAL],
+            &[Type::TIMESTAMPTZ, Type::TIMESTAMPTZ, Type::INTERVAL],
+        ];
+        let chosen = choose_overload(&signatures, &types);
+        let signature =
+            signatures[chosen.map_err(|p| p.for_function("generate_series", &types))?];
+        let (ty, step) = (signature[0], signature[signature.len() - 1]);
+        values.resize(3, Typed::new(Expr::constant(1), Type::INT4));
+        let generator = Generator::Series(resolve_operator("+", Some(ty), step)?.routine);
+        let arguments = self.cast_all(values, &[ty, ty, step])?;
+        Ok(Set {
+            generator,
+            arguments,
+            columns: vec![Column { name: "generate_series".into(), ty }],
+        })
+    }
+
+    fn aggregate(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
+        const INSIDE: &str = "the arguments of an aggregate";
+        if let Some(clause) = self.level().clause {
+            bail!(GROUPING_ERROR, "aggregate functions are not allowed in {clause}");
+        }
+        let values = call.args().iter().map(|node| self.in_clause(INSIDE, node));
+        let values = values.collect::<Result<Vec<_>>>()?;
+        let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
+        if values.is_empty() && !call.agg_star {
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "{name}(*) must be used to call a parameterless aggregate function"
+            );
+        }
+        let resolved = resolve_aggregate(name, &types)?;
+        let mut inputs = self.cast_all(values, &resolved.arguments)?;
+        if inputs.iter().all(|input| input.columns().is_empty()) && self.uses_outer_row(&inputs) {
+            refuse!("an aggregate of an outer query's columns");
+        }
+        let arguments = 0..inputs.len();
+        let mut order = Vec::new();
+        for item in call.agg_order() {
+            order.push(sort_key(item, inputs.len())?);
+            inputs.push(self.in_clause(INSIDE, item.node())?.expr);
+        }
+        let conditions = self.conditions("FILTER", call.agg_filter())?;
+        let filter = (!conditions.is_empty()).then(|| {
+            // The arguments of a row that is left out are not evaluated, so they raise no errors.
+            let condition = super::expression::all_of(conditions);
+            for input in inputs.iter_mut().filter(|input| matches!(input, Expr::Apply(..))) {
+                *input = Expr::Apply(Op::Case, vec![condition.clone(), input.clone(), Expr::NULL]);
+            }
+            inputs.push(condition);
+            inputs.len() - 1
+        });
+        let is_distinct = call.agg_distinct;
+        let call =
+            AggregateCall { aggregate: resolved.routine, arguments, filter, is_distinct, order };
+        Ok(Typed::new(Expr::Apply(Op::Aggregate(Box::new(call)), inputs), resolved.result))
+    }
+
+    fn uses_outer_row(&self, exprs: &[Expr]) -> bool {
+        let captured = self.levels.iter().flat_map(|level| &level.captures);
+        let captured: Vec<Expr> = captured.map(|(slot, _)| Expr::Variable(*slot)).collect();
+        exprs.iter().any(|expr| expr.contains(&|part| captured.contains(part)))
+    }
+}
+
+fn unpack_row(row: Expr, columns: Vec<Column>) -> Rows {
+    Rows { plan: Plan::unpack(Expr::Apply(Op::Array, vec![row]), columns.len()), columns }
+}

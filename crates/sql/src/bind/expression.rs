@@ -1,0 +1,297 @@
+//! Expressions, apart from operators, calls and subqueries.
+
+use pg_raw_parse::nodes::{
+    A_Const, A_Indirection, BoolExpr, BooleanTest, CaseExpr, NullTest, SQLValueFunction, TypeCast,
+};
+use pg_raw_parse::raw::{BoolExprType, BoolTestType, MinMaxOp, NullTestType, SQLValueFunctionOp};
+use pg_raw_parse::{ConstValue, Node};
+use shardline_value::{Coercion, Result, Type, Value};
+
+use super::{Binder, Typed};
+use crate::parse::tree;
+use crate::plan::{Expr, Op, Slot};
+use crate::system::Builtin;
+use crate::{bail, refuse};
+
+impl Binder<'_> {
+    pub(super) fn expression(&mut self, node: Node) -> Result<Typed> {
+        self.nested(|binder| binder.any_expression(node))
+    }
+
+    pub(super) fn expressions<'n>(
+        &mut self,
+        nodes: impl IntoIterator<Item = Node<'n>>,
+    ) -> Result<Vec<Typed>> {
+        nodes.into_iter().map(|node| self.expression(node)).collect()
+    }
+
+    /// Binds an expression that may never be evaluated, so that nothing in it may be run ahead.
+    fn lazily(&mut self, node: Node) -> Result<Typed> {
+        let may_hoist = std::mem::take(&mut self.level().may_hoist);
+        let bound = self.expression(node)?;
+        self.level().may_hoist = may_hoist;
+        Ok(bound)
+    }
+
+    fn any_expression(&mut self, node: Node) -> Result<Typed> {
+        let (location, bound) = match node {
+            Node::A_Const(constant) => (constant.location, literal(constant)),
+            Node::ColumnRef(reference) => (reference.location, self.column_reference(reference)),
+            Node::ParamRef(parameter) => (parameter.location, self.parameter(parameter.number)),
+            Node::A_Expr(operation) => (operation.location, self.operation(operation)),
+            Node::FuncCall(call) => (call.location, self.call(call)),
+            Node::SubLink(link) => (link.location, self.sublink(link)),
+            Node::TypeCast(cast) => (cast.location, self.type_cast(cast)),
+            Node::BoolExpr(logic) => (logic.location, self.logic(logic)),
+            Node::NullTest(test) => (test.location, self.null_test(test)),
+            Node::BooleanTest(test) => (test.location, self.boolean_test(test)),
+            Node::CaseExpr(case) => (case.location, self.case(case)),
+            Node::SQLValueFunction(function) => (function.location, self.value_function(function)),
+            Node::A_Indirection(indirection) => return self.subscript(indirection),
+            Node::CoalesceExpr(coalesce) => {
+                let choices = coalesce.args().iter().enumerate().map(|(position, node)| {
+                    if position == 0 { self.expression(node) } else { self.lazily(node) }
+                });
+                let choices = choices.collect::<Result<_>>()?;
+                (coalesce.location, self.uniform("COALESCE", Op::Coalesce, choices))
+            }
+            Node::MinMaxExpr(extreme) => {
+                let values = self.expressions(extreme.args())?;
+                match extreme.op {
+                    MinMaxOp::IS_GREATEST => return self.uniform("GREATEST", Op::Greatest, values),
+                    _ => return self.uniform("LEAST", Op::Least, values),
+                }
+            }
+            Node::A_ArrayExpr(array) => {
+                let elements = self.expressions(array.elements())?;
+                (array.location, self.array(elements))
+            }
+            Node::CollateClause(collate) => match tree::names(collate.collname()).last() {
+                Some(&("C" | "POSIX" | "default")) => return self.expression(collate.arg()),
+                _ => refuse!("a collation other than \"C\""),
+            },
+            Node::SetToDefault(_) => bail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
+            Node::RowExpr(_) => refuse!("a row as one value"),
+            _ => refuse!("this kind of expression"),
+        };
+        self.at(location, bound)
+    }
+
+    fn parameter(&mut self, number: i32) -> Result<Typed> {
+        let slot = usize::try_from(number - 1).unwrap_or(usize::MAX);
+        match self.parameters.get(slot) {
+            Some(&ty) => Ok(Typed::new(Expr::Variable(Slot(slot)), ty)),
+            None => bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}"),
+        }
+    }
+
+    /// An operation whose arguments and result are all of one type.
+    pub(super) fn uniform(&mut self, construct: &str, op: Op, values: Vec<Typed>) -> Result<Typed> {
+        let (arguments, ty) = self.unify(construct, values)?;
+        Ok(Typed::new(Expr::apply(op, arguments), ty))
+    }
+
+    fn array(&mut self, elements: Vec<Typed>) -> Result<Typed> {
+        if elements.is_empty() {
+            bail!(INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+        }
+        let array = self.uniform("ARRAY", Op::Array, elements)?;
+        if array.ty.element().is_some() {
+            refuse!("an array of several dimensions");
+        }
+        Ok(Typed::new(array.expr, array.ty.array()))
+    }
+
+    fn type_cast(&mut self, cast: &TypeCast) -> Result<Typed> {
+        let ty = tree::resolve_type(cast.type_name())?;
+        if let (Node::A_ArrayExpr(array), Some(element)) = (cast.arg(), ty.element()) {
+            let elements = self.expressions(array.elements())?.into_iter();
+            let elements = elements.map(|value| self.cast(value, element, Coercion::Explicit));
+            return Ok(Typed::new(Expr::apply(Op::Array, elements.collect::<Result<_>>()?), ty));
+        }
+        let value = self.expression(cast.arg())?;
+        Ok(Typed::new(self.cast(value, ty, Coercion::Explicit)?, ty))
+    }
+
+    fn logic(&mut self, logic: &BoolExpr) -> Result<Typed> {
+        let (name, op) = match logic.boolop {
+            BoolExprType::AND_EXPR => ("AND", Op::And),
+            BoolExprType::OR_EXPR => ("OR", Op::Or),
+            _ => ("NOT", Op::Not),
+        };
+        let operands = self.expressions(logic.args())?.into_iter();
+        let operands = operands.map(|operand| self.require(operand, Type::BOOL, name));
+        Ok(Typed::boolean(Expr::apply(op, operands.collect::<Result<_>>()?)))
+    }
+
+    /// The fields of a row, or else the one value that the node is.
+    pub(super) fn fields(&mut self, node: Node) -> Result<Vec<Typed>> {
+        let is_bare = matches!(node, Node::ColumnRef(reference) if reference.fields().len() == 1);
+        match (node, self.record_fields(node).filter(|_| is_bare)) {
+            (Node::RowExpr(row), _) => self.expressions(row.args()),
+            (_, Some(fields)) => Ok(fields?.into_iter().map(|(_, value)| value).collect()),
+            _ => Ok(vec![self.expression(node)?]),
+        }
+    }
+
+    fn null_test(&mut self, test: &NullTest) -> Result<Typed> {
+        let tests = self.fields(test.arg())?.into_iter().map(|field| {
+            let is_null = Expr::apply(Op::IsNull, vec![field.expr]);
+            if test.nulltesttype == NullTestType::IS_NULL { is_null } else { is_null.negated() }
+        });
+        Ok(Typed::boolean(all_of(tests.collect())))
+    }
+
+    fn boolean_test(&mut self, test: &BooleanTest) -> Result<Typed> {
+        use BoolTestType::{IS_FALSE, IS_NOT_FALSE, IS_NOT_TRUE, IS_TRUE, IS_UNKNOWN};
+        let value = self.expression(test.arg())?;
+        let value = self.require(value, Type::BOOL, "IS")?;
+        let wanted = match test.booltesttype {
+            IS_TRUE | IS_NOT_TRUE => Expr::constant(true),
+            IS_FALSE | IS_NOT_FALSE => Expr::constant(false),
+            _ => Expr::NULL,
+        };
+        let differs = Expr::apply(Op::IsDistinct, vec![value, wanted]);
+        let is_positive = matches!(test.booltesttype, IS_TRUE | IS_FALSE | IS_UNKNOWN);
+        Ok(Typed::boolean(if is_positive { differs.negated() } else { differs }))
+    }
+
+    fn case(&mut self, case: &CaseExpr) -> Result<Typed> {
+        let subject = tree::present(case.arg()).map(|node| self.expression(node)).transpose()?;
+        let has_subject = subject.is_some();
+        let otherwise = match tree::present(case.defresult()) {
+            Some(node) => self.lazily(node)?,
+            None => Typed::new(Expr::NULL, Type::UNKNOWN),
+        };
+        // PostgreSQL gives ELSE the first say in the type.
+        let (mut tests, mut results) = (Vec::from_iter(subject), vec![otherwise]);
+        for branch in case.args() {
+            if let Node::CaseWhen(branch) = branch {
+                tests.push(self.lazily(branch.expr())?);
+                results.push(self.lazily(branch.result())?);
+            }
+        }
+        let (mut results, ty) = self.unify("CASE", results)?;
+        let otherwise = results.remove(0);
+        let mut tests = match has_subject {
+            true => self.comparable(tests)?,
+            false => {
+                let tests =
+                    tests.into_iter().map(|test| self.require(test, Type::BOOL, "CASE/WHEN"));
+                tests.collect::<Result<_>>()?
+            }
+        };
+        let mut arguments: Vec<Expr> = tests.drain(..usize::from(has_subject)).collect();
+        arguments.extend(tests.into_iter().zip(results).flat_map(<[Expr; 2]>::from));
+        arguments.push(otherwise);
+        Ok(Typed::new(Expr::apply(if has_subject { Op::Switch } else { Op::Case }, arguments), ty))
+    }
+
+    fn subscript(&mut self, indirection: &A_Indirection) -> Result<Typed> {
+        let array = self.expression(indirection.arg())?;
+        let steps: Vec<Node> = indirection.indirection().iter().collect();
+        let [Node::A_Indices(indices)] = steps[..] else { refuse!("selecting a field of a value") };
+        let Some(element) = array.ty.element() else {
+            bail!(
+                DATATYPE_MISMATCH,
+                "cannot subscript type {} because it is not an array",
+                array.ty
+            )
+        };
+        if indices.is_slice {
+            refuse!("a slice of an array");
+        }
+        let position = self.expression(indices.uidx())?;
+        let position = self.require(position, Type::INT4, "a subscript")?;
+        Ok(Typed::new(Expr::apply(Op::Element, vec![array.expr, position]), element))
+    }
+
+    fn value_function(&mut self, function: &SQLValueFunction) -> Result<Typed> {
+        use SQLValueFunctionOp::*;
+        use shardline_value::Type;
+        let precision = [function.typmod];
+        let ty = match function.op {
+            SVFOP_CURRENT_DATE => Type::DATE,
+            SVFOP_CURRENT_TIMESTAMP => Type::TIMESTAMPTZ,
+            SVFOP_CURRENT_TIMESTAMP_N => Type::from_name("timestamptz", &precision)?,
+            SVFOP_LOCALTIMESTAMP => Type::TIMESTAMP,
+            SVFOP_LOCALTIMESTAMP_N => Type::from_name("timestamp", &precision)?,
+            SVFOP_CURRENT_ROLE | SVFOP_CURRENT_USER | SVFOP_USER | SVFOP_SESSION_USER => {
+                let user = Expr::Apply(Op::Builtin(Builtin::CurrentUser), vec![]);
+                return Ok(Typed::new(user, Type::NAME));
+            }
+            SVFOP_CURRENT_CATALOG => {
+                return Ok(Typed::new(Expr::constant("shardline"), Type::NAME));
+            }
+            SVFOP_CURRENT_SCHEMA => return Ok(Typed::new(Expr::constant("public"), Type::NAME)),
+            _ => refuse!("the type time"),
+        };
+        let now = self.scalar_function("now", Vec::new())?;
+        Ok(Typed::new(self.cast(now, ty, Coercion::Explicit)?, ty))
+    }
+}
+
+pub fn all_of(mut conditions: Vec<Expr>) -> Expr {
+    if conditions.len() == 1 { conditions.remove(0) } else { Expr::apply(Op::And, conditions) }
+}
+
+fn literal(constant: &A_Const) -> Result<Typed> {
+    let (value, ty) = match constant.val() {
+        None => (Value::Null, Type::UNKNOWN),
+        Some(ConstValue::Integer(integer)) => (Value::Int(integer.into()), Type::INT4),
+        Some(ConstValue::Float(digits)) => Value::number_literal(digits)?,
+        Some(ConstValue::Boolean(boolean)) => (boolean.into(), Type::BOOL),
+        Some(ConstValue::String(text)) => (text.into(), Type::UNKNOWN),
+        Some(_) => refuse!("a bit string"),
+    };
+    Ok(Typed::new(Expr::Constant(value), ty))
+}
+
+/// The name that PostgreSQL gives a column which has no `AS`.
+pub fn column_name<'n>(node: Node<'n>) -> Option<&'n str> {
+    own_name(node).or_else(|| match node {
+        Node::TypeCast(cast) => tree::type_name_parts(cast.type_name()?).pop(),
+        Node::CaseExpr(_) => Some("case"),
+        _ => None,
+    })
+}
+
+/// A name that survives a cast.
+fn own_name<'n>(node: Node<'n>) -> Option<&'n str> {
+    use SQLValueFunctionOp::*;
+    use pg_raw_parse::raw::{A_Expr_Kind, SubLinkType};
+    Some(match node {
+        Node::ColumnRef(reference) => tree::names(reference.fields()).pop()?,
+        Node::FuncCall(call) => tree::names(call.funcname()).pop()?,
+        Node::TypeCast(cast) => own_name(cast.arg())?,
+        Node::CollateClause(collate) => column_name(collate.arg())?,
+        Node::A_Indirection(indirection) => column_name(indirection.arg())?,
+        Node::CaseExpr(case) => own_name(case.defresult())?,
+        Node::A_Expr(operation) if operation.kind == A_Expr_Kind::AEXPR_NULLIF => "nullif",
+        Node::A_ArrayExpr(_) => "array",
+        Node::CoalesceExpr(_) => "coalesce",
+        Node::MinMaxExpr(extreme) if extreme.op == MinMaxOp::IS_GREATEST => "greatest",
+        Node::MinMaxExpr(_) => "least",
+        Node::SubLink(link) => match (link.sub_link_type, link.subselect()) {
+            (SubLinkType::EXISTS_SUBLINK, _) => "exists",
+            (SubLinkType::ARRAY_SUBLINK, _) => "array",
+            (SubLinkType::EXPR_SUBLINK, Node::SelectStmt(select)) => {
+                let target = select.target_list().first()?;
+                target.name().or_else(|| column_name(target.val()))?
+            }
+            _ => return None,
+        },
+        Node::SQLValueFunction(function) => match function.op {
+            SVFOP_CURRENT_DATE => "current_date",
+            SVFOP_CURRENT_TIMESTAMP | SVFOP_CURRENT_TIMESTAMP_N => "current_timestamp",
+            SVFOP_LOCALTIMESTAMP | SVFOP_LOCALTIMESTAMP_N => "localtimestamp",
+            SVFOP_CURRENT_ROLE => "current_role",
+            SVFOP_SESSION_USER => "session_user",
+            SVFOP_USER => "user",
+            SVFOP_CURRENT_CATALOG => "current_catalog",
+            SVFOP_CURRENT_SCHEMA => "current_schema",
+            _ => "current_user",
+        },
+        _ => return None,
+    })
+}

@@ -1,0 +1,236 @@
+//! The items of `FROM`, and the joins between them.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::list::NodeList;
+use pg_raw_parse::nodes::{Alias, JoinExpr, RangeFunction, RangeVar};
+use pg_raw_parse::raw::JoinType;
+use shardline_transaction::Mode;
+use shardline_value::Result;
+
+use super::scope::{Name, table_names};
+use super::{Binder, Rows, Typed};
+use crate::catalog::no_such_relation;
+use crate::parse::tree;
+use crate::plan::{Expr, Join, JoinKind, Op, Operator, Plan, Scan, Slot};
+use crate::{Column, bail, refuse, system};
+
+/// A plan, and the names by which its columns are known.
+pub struct Source {
+    pub plan: Plan,
+    pub names: Vec<Name>,
+}
+
+impl Source {
+    fn new(rows: Rows, table: Option<&str>) -> Source {
+        let rows = rows.settled();
+        let columns = rows.columns.iter().zip(rows.outputs());
+        let names = columns.map(|(column, value)| Name::new(table, &column.name, value)).collect();
+        Source { plan: rows.plan, names }
+    }
+
+    fn aliased(mut self, alias: Option<&Alias>) -> Result<Source> {
+        let Some(alias) = alias else { return Ok(self) };
+        let (table, columns) =
+            (alias.aliasname().unwrap_or_default(), tree::names(alias.colnames()));
+        self.names.retain(|name| !name.is_merged);
+        if columns.len() > self.names.len() {
+            let (has, given) = (self.names.len(), columns.len());
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "table \"{table}\" has {has} columns available but {given} columns specified"
+            );
+        }
+        self.names.iter_mut().for_each(|name| name.table = Some(table.into()));
+        self.names.iter_mut().zip(columns).for_each(|(name, column)| name.name = column.into());
+        Ok(self)
+    }
+}
+
+impl Binder<'_> {
+    /// Joins each item of a list to `first`, or to the first of them.
+    pub(super) fn sources(
+        &mut self,
+        mut first: Option<Source>,
+        items: &NodeList,
+    ) -> Result<Source> {
+        self.check_depth(items.len())?;
+        for item in items {
+            first = Some(match first {
+                None => self.source(item)?,
+                Some(left) => {
+                    let (right, lateral) = self.source_beside(&left, item)?;
+                    let names = both_names(&left, &right)?;
+                    let join = Join { lateral, ..Join::new(JoinKind::Inner, Vec::new()) };
+                    Source { plan: left.plan.join(join, right.plan), names }
+                }
+            });
+        }
+        Ok(first.unwrap_or(Source { plan: Plan::row(Vec::new()), names: Vec::new() }))
+    }
+
+    /// Binds an item that may be `LATERAL`, and says what it takes from the row on its left.
+    fn source_beside(&mut self, left: &Source, item: Node) -> Result<(Source, Vec<(Slot, Expr)>)> {
+        let is_lateral = match item {
+            Node::RangeSubselect(subselect) => subselect.lateral,
+            other => matches!(other, Node::RangeFunction(_)),
+        };
+        let visible = if is_lateral { &left.names[..] } else { &[] };
+        self.seeing(visible, |binder| binder.capturing(|binder| binder.source(item)))
+    }
+
+    fn source(&mut self, item: Node) -> Result<Source> {
+        self.nested(|binder| match item {
+            Node::RangeVar(relation) => {
+                let source = binder.relation(relation);
+                binder.at(relation.location, source)?.aliased(relation.alias())
+            }
+            Node::RangeSubselect(subselect) => {
+                Source::new(binder.query(subselect.subquery(), &[])?, None)
+                    .aliased(subselect.alias())
+            }
+            Node::RangeFunction(function) => binder.function_source(function),
+            Node::JoinExpr(join) => binder.join(join)?.aliased(join.alias()),
+            _ => refuse!("this kind of FROM item"),
+        })
+    }
+
+    fn relation(&mut self, relation: &RangeVar) -> Result<Source> {
+        let (namespace, name) = (relation.schemaname(), relation.relname().unwrap_or_default());
+        let schema = &self.database.schema;
+        if namespace.is_none()
+            && let Some(rows) = self.common_table(name)?
+        {
+            return Ok(Source::new(rows, Some(name)));
+        }
+        if let Some(position) = system::find_table(namespace, name) {
+            let columns = system::TABLES[position].columns.iter();
+            let columns: Vec<_> =
+                columns.map(|&(name, ty)| Column { name: name.into(), ty }).collect();
+            let plan = Plan::leaf(Operator::System(position), columns.len());
+            return Ok(Source::new(Rows { plan, columns }, Some(name)));
+        }
+        if let Some(namespace) = namespace.filter(|&namespace| namespace != "public") {
+            return Err(no_such_relation(&format!("{namespace}.{name}")));
+        }
+        if let Some(view) = schema.find_view(name) {
+            self.reads.push(view.id);
+            let mut rows = self.apart(&view.query, |binder, root| binder.query(root, &[]))?;
+            // A `*` in the view stands only for the columns that it stood for at the time.
+            let kept = view.columns.len().min(rows.columns.len());
+            rows.plan = rows.plan.project((0..kept).map(Expr::Column).collect());
+            rows.columns.truncate(kept);
+            rows.columns.iter_mut().zip(&view.columns).for_each(|(c, name)| c.name = name.clone());
+            return Ok(Source::new(rows, Some(name)));
+        }
+        let table = schema.table_named(name)?;
+        self.reads.push(table.id);
+        Ok(Source { plan: Scan::whole(table, Mode::Shared), names: table_names(table, name) })
+    }
+
+    fn function_source(&mut self, item: &RangeFunction) -> Result<Source> {
+        if item.ordinality || item.functions().len() != 1 || !item.coldeflist().is_empty() {
+            refuse!("WITH ORDINALITY, ROWS FROM or a list of column definitions");
+        }
+        let call =
+            item.functions().first().and_then(|entry| tree::members(entry).into_iter().next());
+        let call = call.unwrap_or(Node::None);
+        let ((mut rows, is_nameless), _) = self.in_level(|binder| binder.call_in_from(call))?;
+        if let (true, Some(alias)) = (is_nameless, item.alias().and_then(Alias::aliasname)) {
+            rows.columns[0].name = alias.into();
+        }
+        Source::new(rows, super::expression::column_name(call)).aliased(item.alias())
+    }
+
+    fn join(&mut self, join: &JoinExpr) -> Result<Source> {
+        let left = self.seeing(&[], |binder| binder.source(join.larg()))?;
+        let (right, lateral) = self.source_beside(&left, join.rarg())?;
+        let kind = match join.jointype {
+            JoinType::JOIN_INNER => JoinKind::Inner,
+            JoinType::JOIN_LEFT | JoinType::JOIN_RIGHT => JoinKind::Left,
+            _ => JoinKind::Full,
+        };
+        let is_right = join.jointype == JoinType::JOIN_RIGHT;
+        if !lateral.is_empty() && (is_right || kind == JoinKind::Full) {
+            bail!(INVALID_COLUMN_REFERENCE, "a LATERAL reference needs an INNER or LEFT join");
+        }
+        if join.join_using_alias().is_some() {
+            refuse!("an alias for USING");
+        }
+        let mut names = both_names(&left, &right)?;
+        let mut conditions =
+            self.seeing(&names, |binder| binder.conditions("JOIN/ON", join.quals()))?;
+        let mut merged = Vec::new();
+        for column in shared_columns(join, &left, &right) {
+            let (on_left, on_right) = names.split_at_mut(left.names.len());
+            let sides = vec![merge(on_left, &column, "left")?, merge(on_right, &column, "right")?];
+            conditions.push(self.binary("=", sides[0].clone(), sides[1].clone())?.expr);
+            let (mut sides, ty) = self.unify("JOIN/USING", sides)?;
+            let value = match kind {
+                JoinKind::Full => Expr::Apply(Op::Coalesce, sides),
+                _ => sides.remove(usize::from(is_right)),
+            };
+            merged.push(Name::new(None, &column, Typed::new(value, ty)));
+        }
+        names.splice(0..0, merged);
+        let plan = match is_right {
+            true => right_join(left.plan, conditions, right.plan),
+            false => left.plan.join(Join { lateral, ..Join::new(kind, conditions) }, right.plan),
+        };
+        Ok(Source { plan, names })
+    }
+}
+
+fn right_join(left: Plan, conditions: Vec<Expr>, right: Plan) -> Plan {
+    let (before, after) = (left.width, right.width);
+    let moved =
+        |column| Expr::Column(if column < before { column + after } else { column - before });
+    let conditions =
+        conditions.into_iter().map(|condition| condition.with_columns(moved)).collect();
+    let joined = right.join(Join::new(JoinKind::Left, conditions), left);
+    joined.project((0..before + after).map(moved).collect())
+}
+
+fn both_names(left: &Source, right: &Source) -> Result<Vec<Name>> {
+    let mut tables = right.names.iter().filter_map(|name| name.table.as_ref());
+    if let Some(table) =
+        tables.find(|&t| left.names.iter().any(|name| name.table.as_ref() == Some(t)))
+    {
+        bail!(DUPLICATE_ALIAS, "table name \"{table}\" specified more than once");
+    }
+    let shifted = right.names.iter().map(|name| name.clone().shifted(left.plan.width));
+    Ok(left.names.iter().cloned().chain(shifted).collect())
+}
+
+fn shared_columns(join: &JoinExpr, left: &Source, right: &Source) -> Vec<String> {
+    if !join.is_natural {
+        return join
+            .using_clause()
+            .iter()
+            .filter_map(|name| name.sval().map(String::from))
+            .collect();
+    }
+    let is_shared = |name: &&Name| {
+        !name.is_merged
+            && right.names.iter().any(|other| !other.is_merged && other.name == name.name)
+    };
+    left.names.iter().filter(is_shared).map(|name| name.name.clone()).collect()
+}
+
+/// Takes one side's column for `USING`.
+fn merge(names: &mut [Name], column: &str, side: &str) -> Result<Typed> {
+    let mut found = names.iter_mut().filter(|name| !name.is_merged && name.name == column);
+    match (found.next(), found.next()) {
+        (Some(name), None) => {
+            name.is_merged = true;
+            Ok(name.value.clone())
+        }
+        (Some(_), Some(_)) => bail!(
+            AMBIGUOUS_COLUMN,
+            "common column name \"{column}\" appears more than once in {side} table"
+        ),
+        (None, _) => bail!(
+            UNDEFINED_COLUMN,
+            "column \"{column}\" specified in USING clause does not exist in {side} table"
+        ),
+    }
+}

@@ -1,0 +1,275 @@
+//! From a parse tree to a plan: resolves names, works out types, and inserts casts.
+//!
+//! An expression is bound over the row of its query's `FROM`, which is the rows of its items end to
+//! end. A reference to an outer query becomes a variable, which that query sets for each of its rows.
+
+mod call;
+mod expression;
+mod from;
+mod grouping;
+mod operator;
+mod scope;
+mod select;
+mod statement;
+mod subquery;
+mod with;
+mod write;
+
+use pg_raw_parse::Node;
+use scope::Level;
+pub use scope::{Precedence, Shape, Variable, shape_digest};
+use shardline_value::{Cast, Coercion, Context, Result, SqlError, Type, Value};
+pub use statement::{Planned, count_parameters, plan_statement};
+use with::CommonTable;
+
+use crate::catalog::{Attribute, Database, Oid, Table};
+use crate::parse::tree::{self, Tree};
+use crate::plan::{self, Expr, Op, Plan, Slots};
+use crate::{Column, bail, error};
+
+/// Everything that walks a plan recurses, so this bounds the stack that any of it needs.
+const DEEPEST_NESTING: usize = 1000;
+
+pub struct Binder<'a> {
+    database: &'a Database,
+    /// The client's text while that is what is being bound, for pointing at errors.
+    text: Option<&'a str>,
+    /// Those of unknown type get one from their first use.
+    parameters: Vec<Type>,
+    variables: Vec<Variable>,
+    precedence: Precedence,
+    slots: Slots,
+    /// The queries being bound, the innermost last.
+    levels: Vec<Level>,
+    common_tables: Vec<CommonTable>,
+    depth: usize,
+    /// The tables and views that have been named.
+    pub reads: Vec<Oid>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Typed {
+    pub expr: Expr,
+    pub ty: Type,
+}
+
+/// A plan with the names and types of its columns.
+#[derive(Clone)]
+pub struct Rows {
+    pub plan: Plan,
+    pub columns: Vec<Column>,
+}
+
+impl Typed {
+    pub fn new(expr: Expr, ty: Type) -> Typed {
+        Typed { expr, ty }
+    }
+
+    fn boolean(expr: Expr) -> Typed {
+        Typed { expr, ty: Type::BOOL }
+    }
+}
+
+impl Rows {
+    pub fn outputs(&self) -> impl Iterator<Item = Typed> {
+        let columns = self.columns.iter().enumerate();
+        columns.map(|(position, column)| Typed::new(Expr::Column(position), column.ty))
+    }
+
+    /// A literal that nothing has given a type is text.
+    fn settled(mut self) -> Rows {
+        let unknown = self.columns.iter_mut().filter(|column| column.ty == Type::UNKNOWN);
+        unknown.for_each(|column| column.ty = Type::TEXT);
+        self
+    }
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(database: &'a Database, parameters: Vec<Type>) -> Binder<'a> {
+        Binder {
+            database,
+            text: None,
+            slots: Slots(parameters.len()),
+            parameters,
+            variables: Vec::new(),
+            precedence: Precedence::Neither,
+            levels: Vec::new(),
+            common_tables: Vec::new(),
+            depth: 0,
+            reads: Vec::new(),
+        }
+    }
+
+    /// For the statements of a function, whose frame has `used` slots of its own.
+    pub fn with_variables(
+        self,
+        variables: Vec<Variable>,
+        precedence: Precedence,
+        used: usize,
+    ) -> Self {
+        Binder { variables, precedence, slots: Slots(used), ..self }
+    }
+
+    pub fn optimize(&mut self, plan: Plan) -> Result<Plan> {
+        plan::optimize(self.database, &mut self.slots, plan)
+    }
+
+    /// Runs a step that may recurse.
+    fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.depth += 1;
+        self.check_depth(0)?;
+        let bound = bind(self);
+        self.depth -= 1;
+        bound
+    }
+
+    fn check_depth(&self, added: usize) -> Result<()> {
+        if self.depth + added > DEEPEST_NESTING {
+            bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+        }
+        Ok(())
+    }
+
+    /// Binds text from the schema, which sees nothing of the statement that uses it.
+    fn apart<T>(
+        &mut self,
+        text: &str,
+        bind: impl FnOnce(&mut Binder, Node) -> Result<T>,
+    ) -> Result<T> {
+        let tree = Tree::parse(text)?;
+        let mut binder = Binder::new(self.database, Vec::new());
+        (binder.slots.0, binder.depth) = (self.slots.0, self.depth);
+        let bound = binder.nested(|binder| bind(binder, tree.root()))?;
+        self.slots = binder.slots;
+        Ok(bound)
+    }
+
+    /// Binds an expression from the schema, over the columns of `table` if there is one.
+    pub fn stored(
+        &mut self,
+        text: &str,
+        table: Option<&Table>,
+        clause: &'static str,
+    ) -> Result<Typed> {
+        self.apart(&format!("SELECT {text}"), |binder, root| {
+            let Node::SelectStmt(select) = root else { bail!(SYNTAX_ERROR, "invalid expression") };
+            let node = select.target_list().first().map_or(Node::None, |target| target.val());
+            let names = table.map(|table| scope::table_names(table, &table.name));
+            let (typed, _) = binder.in_level(|binder| {
+                binder.level().names = names.unwrap_or_default();
+                binder.in_clause(clause, node)
+            })?;
+            if typed.expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Subquery(_), _))) {
+                bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in {clause}");
+            }
+            Ok(typed)
+        })
+    }
+
+    pub fn default_of(&mut self, column: &Attribute) -> Result<Expr> {
+        let Some(text) = &column.default else { return Ok(Expr::NULL) };
+        let value = self.stored(text, None, "DEFAULT expressions")?;
+        self.assigned(value, column)
+    }
+
+    fn assigned(&mut self, value: Typed, column: &Attribute) -> Result<Expr> {
+        let (name, wanted, found) = (&column.name, column.ty.base(), value.ty.base());
+        self.try_cast(value, column.ty, Coercion::Assignment)?.ok_or_else(|| {
+            error!(
+                DATATYPE_MISMATCH,
+                "column \"{name}\" is of type {wanted} but expression is of type {found}"
+            )
+            .with_hint("You will need to rewrite or cast the expression.")
+        })
+    }
+
+    /// `None` if there is no such cast. It fails on a literal that the type cannot hold.
+    fn try_cast(&mut self, mut value: Typed, to: Type, coercion: Coercion) -> Result<Option<Expr>> {
+        if let (Expr::Variable(slot), Type::UNKNOWN) = (&value.expr, value.ty)
+            && let Some(parameter) = self.parameters.get_mut(slot.0)
+        {
+            if *parameter == Type::UNKNOWN {
+                *parameter = to.base();
+            }
+            value.ty = *parameter;
+        }
+        let Some(cast) = Cast::find(value.ty, to, coercion) else { return Ok(None) };
+        Ok(Some(match value.expr {
+            expr if cast.is_identity() => expr,
+            Expr::Constant(Value::Null) => Expr::NULL,
+            expr => {
+                if let (Expr::Constant(literal), Type::UNKNOWN) = (&expr, value.ty) {
+                    cast.apply(literal.clone(), &Context::default())?;
+                }
+                Expr::apply(Op::Cast(cast), vec![expr])
+            }
+        }))
+    }
+
+    pub fn cast(&mut self, value: Typed, to: Type, coercion: Coercion) -> Result<Expr> {
+        let from = value.ty.base();
+        let cast = self.try_cast(value, to, coercion)?;
+        cast.ok_or_else(|| error!(CANNOT_COERCE, "cannot cast type {from} to {}", to.base()))
+    }
+
+    fn cast_all(&mut self, values: Vec<Typed>, types: &[Type]) -> Result<Vec<Expr>> {
+        let pairs = values.into_iter().zip(types);
+        pairs.map(|(value, &ty)| self.cast(value, ty, Coercion::Implicit)).collect()
+    }
+
+    /// As PL/pgSQL assigns: by a cast if there is one, else by way of text.
+    pub fn convert(&mut self, value: Typed, to: Type) -> Result<Expr> {
+        if let Some(cast) = self.try_cast(value.clone(), to, Coercion::Assignment)? {
+            return Ok(cast);
+        }
+        let text = self.cast(value, Type::TEXT, Coercion::Explicit)?;
+        let literal = Cast::find(Type::UNKNOWN, to, Coercion::Assignment);
+        let cast = literal.ok_or_else(|| error!(CANNOT_COERCE, "cannot cast type text to {to}"))?;
+        Ok(Expr::apply(Op::Cast(cast), vec![text]))
+    }
+
+    /// Casts values to the one type that suits them all.
+    fn unify(&mut self, construct: &str, values: Vec<Typed>) -> Result<(Vec<Expr>, Type)> {
+        let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
+        let common = shardline_value::common_type(construct, &types)?;
+        Ok((self.cast_all(values, &vec![common; types.len()])?, common))
+    }
+
+    fn require(&mut self, value: Typed, ty: Type, construct: &str) -> Result<Expr> {
+        let found = value.ty.base();
+        self.try_cast(value, ty, Coercion::Assignment)?.ok_or_else(|| {
+            error!(DATATYPE_MISMATCH, "argument of {construct} must be type {ty}, not type {found}")
+        })
+    }
+
+    /// The conditions in a clause such as `WHERE`, which may be absent.
+    fn conditions(&mut self, clause: &'static str, node: Node) -> Result<Vec<Expr>> {
+        let Some(node) = tree::present(node) else { return Ok(Vec::new()) };
+        let condition = self.in_clause(clause, node)?;
+        Ok(self.require(condition, Type::BOOL, clause)?.into_conjuncts())
+    }
+
+    /// Points an error at the parser's byte offset, unless it already points somewhere.
+    fn at<T>(&self, location: i32, result: Result<T>) -> Result<T> {
+        result.map_err(|error: SqlError| {
+            let before = usize::try_from(location).ok().and_then(|end| self.text?.get(..end));
+            match before {
+                Some(before) if error.position.is_none() => {
+                    error.with_position(before.chars().count() as u32 + 1)
+                }
+                _ => error,
+            }
+        })
+    }
+}
+
+/// Binds the condition of a `CHECK`.
+pub fn check(database: &Database, table: &Table, text: &str) -> Result<Expr> {
+    let mut binder = Binder::new(database, Vec::new());
+    let condition = binder.stored(text, Some(table), "check constraints")?;
+    let condition = binder.require(condition, Type::BOOL, "CHECK")?;
+    if condition.waits() {
+        crate::refuse!("a check constraint that calls a user's function or a sequence");
+    }
+    Ok(condition)
+}

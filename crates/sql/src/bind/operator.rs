@@ -1,0 +1,207 @@
+//! Operators, and the syntax that stands for them: `IN`, `BETWEEN`, `ANY`, `IS DISTINCT FROM`.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::A_Expr;
+use pg_raw_parse::raw::A_Expr_Kind::*;
+use shardline_value::{Coercion, Result, Type, Value, common_type, resolve_operator};
+
+use super::expression::all_of;
+use super::{Binder, Typed};
+use crate::parse::tree;
+use crate::plan::{Comparison, Expr, Op};
+use crate::{bail, refuse};
+
+/// An operator that has been chosen for two types.
+pub struct Binary {
+    pub op: Op,
+    pub left: Type,
+    pub right: Type,
+    pub result: Type,
+}
+
+impl Binary {
+    pub fn resolve(symbol: &str, left: Type, right: Type) -> Result<Binary> {
+        let resolved = resolve_operator(symbol, Some(left), right)?;
+        let op =
+            Comparison::from_symbol(symbol).map_or(Op::Function(resolved.routine), Op::Compare);
+        let (left, right) = (resolved.arguments[0], resolved.arguments[1]);
+        Ok(Binary { op, left, right, result: resolved.result })
+    }
+
+    /// Tests a value against each element of an array.
+    pub fn quantified(self, all: bool, value: Expr, array: Expr) -> Result<Typed> {
+        if self.result != Type::BOOL {
+            bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+        }
+        let expr = match (&array, self.is_membership(all)) {
+            (Expr::Constant(Value::Array(elements)), true) => {
+                let mut sorted = elements.to_vec();
+                sorted.sort();
+                membership(all, value, Expr::Constant(Value::Array(sorted.into())))
+            }
+            _ => Expr::apply(Op::Quantified { test: Box::new(self.op), all }, vec![value, array]),
+        };
+        Ok(Typed::boolean(expr))
+    }
+
+    /// Whether, so quantified, it is `IN` or `NOT IN`.
+    pub fn is_membership(&self, all: bool) -> bool {
+        self.op == Op::Compare(if all { Comparison::NotEqual } else { Comparison::Equal })
+    }
+}
+
+pub fn membership(is_negated: bool, value: Expr, sorted: Expr) -> Expr {
+    let is_in = Expr::apply(Op::InSorted, vec![value, sorted]);
+    if is_negated { is_in.negated() } else { is_in }
+}
+
+impl Binder<'_> {
+    pub(super) fn operation(&mut self, operation: &A_Expr) -> Result<Typed> {
+        let symbol = tree::names(operation.name()).pop().unwrap_or_default();
+        let (left, right) = (operation.lexpr(), operation.rexpr());
+        match operation.kind {
+            AEXPR_OP if tree::is_absent(left) => {
+                let operand = self.expression(right)?;
+                let resolved = resolve_operator(symbol, None, operand.ty)?;
+                let arguments = self.cast_all(vec![operand], &resolved.arguments)?;
+                Ok(Typed::new(
+                    Expr::apply(Op::Function(resolved.routine), arguments),
+                    resolved.result,
+                ))
+            }
+            AEXPR_OP | AEXPR_LIKE | AEXPR_ILIKE | AEXPR_SIMILAR => {
+                let (left, right) = (self.fields(left)?, self.fields(right)?);
+                self.compare_rows(symbol, left, right)
+            }
+            AEXPR_OP_ANY | AEXPR_OP_ALL => {
+                let (value, array) = (self.expression(left)?, self.expression(right)?);
+                let untyped = (array.ty == Type::UNKNOWN).then_some(Type::UNKNOWN);
+                let Some(element) = array.ty.element().or(untyped) else {
+                    bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side")
+                };
+                let binary = Binary::resolve(symbol, value.ty, element)?;
+                let value = self.cast(value, binary.left, Coercion::Implicit)?;
+                let array = self.cast(array, binary.right.array(), Coercion::Implicit)?;
+                binary.quantified(operation.kind == AEXPR_OP_ALL, value, array)
+            }
+            AEXPR_DISTINCT | AEXPR_NOT_DISTINCT => {
+                let pairs =
+                    paired(self.fields(left)?, self.fields(right)?)?.map(|(left, right)| {
+                        let sides = self.comparable(vec![left, right])?;
+                        Ok(Expr::apply(Op::IsDistinct, sides).negated())
+                    });
+                let same = all_of(pairs.collect::<Result<_>>()?);
+                Ok(Typed::boolean(if operation.kind == AEXPR_DISTINCT {
+                    same.negated()
+                } else {
+                    same
+                }))
+            }
+            AEXPR_NULLIF => {
+                let (left, right) = (self.expression(left)?, self.expression(right)?);
+                let Binary { left: compared, .. } = Binary::resolve("=", left.ty, right.ty)?;
+                let ty =
+                    if left.ty.is_integer() && compared.is_integer() { left.ty } else { compared };
+                Ok(Typed::new(Expr::apply(Op::NullIf, self.comparable(vec![left, right])?), ty))
+            }
+            AEXPR_IN => self.in_list(symbol, left, tree::members(right)),
+            AEXPR_BETWEEN | AEXPR_NOT_BETWEEN | AEXPR_BETWEEN_SYM | AEXPR_NOT_BETWEEN_SYM => {
+                let value = self.expression(left)?;
+                let bounds = self.expressions(tree::members(right))?;
+                let mut within = self.between(&value, &bounds[0], &bounds[1])?;
+                if matches!(operation.kind, AEXPR_BETWEEN_SYM | AEXPR_NOT_BETWEEN_SYM) {
+                    let swapped = self.between(&value, &bounds[1], &bounds[0])?;
+                    within = Expr::apply(Op::Or, vec![within, swapped]);
+                }
+                let is_negated =
+                    matches!(operation.kind, AEXPR_NOT_BETWEEN | AEXPR_NOT_BETWEEN_SYM);
+                Ok(Typed::boolean(if is_negated { within.negated() } else { within }))
+            }
+            _ => refuse!("this kind of operator"),
+        }
+    }
+
+    pub(super) fn binary(&mut self, symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
+        let binary = Binary::resolve(symbol, left.ty, right.ty)?;
+        let sides = self.cast_all(vec![left, right], &[binary.left, binary.right])?;
+        Ok(Typed::new(Expr::apply(binary.op, sides), binary.result))
+    }
+
+    /// Casts values so that the first can be compared with each of the others.
+    pub(super) fn comparable(&mut self, values: Vec<Typed>) -> Result<Vec<Expr>> {
+        let mut ty = values[0].ty;
+        let known = values[1..].iter().filter(|value| value.ty != Type::UNKNOWN);
+        for other in known.chain(&values[1..]) {
+            ty = Binary::resolve("=", ty, other.ty)?.left;
+        }
+        let types: Vec<Type> = values.iter().map(|value| value.ty).chain([ty]).collect();
+        // Integers of different widths compare as they are, so no one operator names the widest.
+        let widest = common_type("IN", &types).ok().filter(|_| ty.is_integer());
+        self.cast_all(values, &vec![widest.unwrap_or(ty); types.len()])
+    }
+
+    fn between(&mut self, value: &Typed, low: &Typed, high: &Typed) -> Result<Expr> {
+        let above = self.binary(">=", value.clone(), low.clone())?;
+        let below = self.binary("<=", value.clone(), high.clone())?;
+        Ok(all_of(vec![above.expr, below.expr]))
+    }
+
+    /// Applies an operator to two rows. A plain value is a row of one field.
+    pub(super) fn compare_rows(
+        &mut self,
+        symbol: &str,
+        left: Vec<Typed>,
+        right: Vec<Typed>,
+    ) -> Result<Typed> {
+        let mut pairs: Vec<_> = paired(left, right)?.collect();
+        self.check_depth(2 * pairs.len())?;
+        let Some((left, right)) = pairs.pop() else { refuse!("comparing rows of no fields") };
+        let mut result = self.binary(symbol, left, right)?;
+        // Working back from the last field: each earlier one decides, unless it is equal.
+        while let Some((left, right)) = pairs.pop() {
+            let equal = self.binary("=", left.clone(), right.clone())?.expr;
+            result.expr = match symbol {
+                "=" => all_of(vec![equal, result.expr]),
+                "<>" => Expr::apply(Op::Or, vec![equal.negated(), result.expr]),
+                "<" | "<=" | ">" | ">=" => {
+                    let (strict, weak) =
+                        if symbol.starts_with('<') { ("<", "<=") } else { (">", ">=") };
+                    let decides = self.binary(strict, left.clone(), right.clone())?.expr;
+                    let either =
+                        Expr::apply(Op::Or, vec![decides, all_of(vec![equal, result.expr])]);
+                    // The first condition adds nothing, but a scan can start from it.
+                    all_of(vec![self.binary(weak, left, right)?.expr, either])
+                }
+                _ => refuse!("the operator {symbol} between rows"),
+            };
+        }
+        Ok(result)
+    }
+
+    fn in_list(&mut self, symbol: &str, left: Node, list: Vec<Node>) -> Result<Typed> {
+        let is_negated = symbol == "<>";
+        let mut value = self.fields(left)?;
+        let choices = list.into_iter().map(|node| self.fields(node)).collect::<Result<Vec<_>>>()?;
+        if value.len() == 1 && choices.len() > 1 && choices.iter().all(|choice| choice.len() == 1) {
+            value.extend(choices.into_iter().flatten());
+            let mut elements = self.comparable(value)?;
+            let value = elements.remove(0);
+            let op = Op::Compare(if is_negated { Comparison::NotEqual } else { Comparison::Equal });
+            let test = Binary { op, left: Type::UNKNOWN, right: Type::UNKNOWN, result: Type::BOOL };
+            return test.quantified(is_negated, value, Expr::apply(Op::Array, elements));
+        }
+        let tests = choices
+            .into_iter()
+            .map(|choice| Ok(self.compare_rows(symbol, value.clone(), choice)?.expr));
+        let tests = tests.collect::<Result<Vec<_>>>()?;
+        let is_conjunction = is_negated || tests.len() == 1;
+        Ok(Typed::boolean(if is_conjunction { all_of(tests) } else { Expr::apply(Op::Or, tests) }))
+    }
+}
+
+fn paired(left: Vec<Typed>, right: Vec<Typed>) -> Result<impl Iterator<Item = (Typed, Typed)>> {
+    if left.len() != right.len() {
+        bail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
+    }
+    Ok(left.into_iter().zip(right))
+}

@@ -1,0 +1,299 @@
+//! What a name means: a column of this query or of one around it, or a function's variable.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::rc::Rc;
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::ColumnRef;
+use shardline_value::{Result, Type};
+
+use super::{Binder, Typed};
+use crate::catalog::Table;
+use crate::parse::tree;
+use crate::plan::{Expr, Generator, Op, Slot};
+use crate::{Column, bail, error, job, refuse};
+
+/// One query, while it is being bound.
+#[derive(Default)]
+pub struct Level {
+    pub names: Vec<Name>,
+    /// What the subquery being bound has taken from this query's row.
+    pub captures: Vec<(Slot, Expr)>,
+    /// Subqueries that do not depend on the row, to be run once before the query.
+    pub hoisted: Vec<(Slot, Expr)>,
+    pub may_hoist: bool,
+    /// The clause being bound, if it may hold no aggregates.
+    pub clause: Option<&'static str>,
+    /// The column that a set-returning function may generate, while the select list is being bound.
+    pub generated_column: Option<usize>,
+    pub generator: Option<(Generator, Vec<Expr>)>,
+}
+
+#[derive(Clone)]
+pub struct Name {
+    pub table: Option<String>,
+    pub name: String,
+    pub value: Typed,
+    /// `USING` has merged it with another, so that it can be reached only by its table's name.
+    pub is_merged: bool,
+    /// Its table's primary key. Grouping by that is as good as grouping by this.
+    pub determinants: Vec<Expr>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Variable {
+    pub name: String,
+    /// The name of its function or block.
+    pub label: Option<String>,
+    pub slot: Slot,
+    pub shape: Shape,
+}
+
+#[derive(Clone, Debug)]
+pub enum Shape {
+    Scalar(Type),
+    /// Its fields are those of the last query above that was put into it, if there is one.
+    Record(Option<Rc<[Column]>>),
+}
+
+/// Which is meant when a name is both a column and a variable.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Precedence {
+    Neither,
+    Column,
+    Variable,
+}
+
+pub fn shape_digest(fields: &[Column]) -> i64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(job::encode(&fields)) as i64
+}
+
+impl Name {
+    pub fn new(table: Option<&str>, name: &str, value: Typed) -> Name {
+        let table = table.map(String::from);
+        Name { table, name: name.into(), value, is_merged: false, determinants: Vec::new() }
+    }
+
+    pub fn shifted(mut self, count: usize) -> Name {
+        self.value.expr = self.value.expr.shifted(count);
+        self.determinants = self.determinants.into_iter().map(|expr| expr.shifted(count)).collect();
+        self
+    }
+
+    fn is_in(&self, table: Option<&str>) -> bool {
+        if table.is_some() { self.table.as_deref() == table } else { !self.is_merged }
+    }
+}
+
+pub fn table_names(table: &Table, alias: &str) -> Vec<Name> {
+    let key = table.primary_key().map_or(&[][..], |key| &key.columns);
+    let names = table.visible_columns().map(|(position, column)| Name {
+        determinants: key.iter().copied().map(Expr::Column).collect(),
+        ..Name::new(Some(alias), &column.name, Typed::new(Expr::Column(position), column.ty))
+    });
+    names.collect()
+}
+
+impl Variable {
+    pub fn fields(&self) -> Result<Vec<(String, Typed)>> {
+        let Shape::Record(Some(fields)) = &self.shape else {
+            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{}\" is not assigned yet", self.name)
+        };
+        let shape = shape_digest(fields);
+        let fields = fields.iter().enumerate().map(|(index, field)| {
+            let expr = Expr::Apply(Op::Field { shape, index }, vec![Expr::Variable(self.slot)]);
+            (field.name.clone(), Typed::new(expr, field.ty))
+        });
+        Ok(fields.collect())
+    }
+
+    pub fn field(&self, name: &str) -> Result<Typed> {
+        let field = self.fields()?.into_iter().find(|(field, _)| field == name);
+        let missing =
+            || error!(UNDEFINED_COLUMN, "record \"{}\" has no field \"{name}\"", self.name);
+        Ok(field.ok_or_else(missing)?.1)
+    }
+
+    fn value(&self) -> Result<Typed> {
+        Ok(match self.shape {
+            Shape::Scalar(ty) => Typed::new(Expr::Variable(self.slot), ty),
+            Shape::Record(_) => refuse!("using the record \"{}\" as one value", self.name),
+        })
+    }
+
+    pub fn is_record(&self) -> bool {
+        matches!(self.shape, Shape::Record(_))
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("expressions are bound within a level")
+    }
+
+    pub(super) fn in_level<T>(
+        &mut self,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, Level)> {
+        self.levels.push(Level::default());
+        let bound = self.nested(bind);
+        let level = self.levels.pop().unwrap_or_default();
+        Ok((bound?, level))
+    }
+
+    /// Binds an inner query, and says what it takes from this one's row.
+    pub(super) fn capturing<T>(
+        &mut self,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, Vec<(Slot, Expr)>)> {
+        let earlier = std::mem::take(&mut self.level().captures);
+        let bound = bind(self)?;
+        Ok((bound, std::mem::replace(&mut self.level().captures, earlier)))
+    }
+
+    pub(super) fn seeing<T>(
+        &mut self,
+        names: &[Name],
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let earlier = std::mem::replace(&mut self.level().names, names.to_vec());
+        let bound = bind(self)?;
+        self.level().names = earlier;
+        Ok(bound)
+    }
+
+    /// Binds an expression in which aggregates and sets are not allowed.
+    pub(super) fn in_clause(&mut self, clause: &'static str, node: Node) -> Result<Typed> {
+        let level = self.level();
+        let earlier = (level.clause.replace(clause), level.generated_column.take());
+        let bound = self.expression(node)?;
+        let level = self.level();
+        (level.clause, level.generated_column) = earlier;
+        Ok(bound)
+    }
+
+    pub(super) fn column_reference(&mut self, reference: &ColumnRef) -> Result<Typed> {
+        let parts = tree::names(reference.fields());
+        if parts.len() < reference.fields().len() {
+            refuse!("a whole row as one value");
+        }
+        let (table, name) = match parts[..] {
+            [name] => (None, name),
+            [.., table, name] => (Some(table), name),
+            [] => bail!(SYNTAX_ERROR, "a name is missing"),
+        };
+        let variable = self.variable(&parts);
+        let column = match (&variable, self.precedence) {
+            (Some(_), Precedence::Variable) => None,
+            _ => self.column(table, name)?,
+        };
+        match (column, variable) {
+            (Some(_), Some(_)) if self.precedence == Precedence::Neither => {
+                let name = parts.join(".");
+                Err(error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
+                    .with_detail("It could refer to either a PL/pgSQL variable or a table column."))
+            }
+            (Some(column), _) => Ok(column),
+            (None, Some(variable)) => variable,
+            (None, None) => match table {
+                None if self.level_with(name).is_some() => refuse!("a whole row as one value"),
+                None => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
+                Some(table) if self.level_with(table).is_some() => {
+                    bail!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")
+                }
+                Some(table) => {
+                    bail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{table}\"")
+                }
+            },
+        }
+    }
+
+    fn level_with(&self, table: &str) -> Option<usize> {
+        self.levels.iter().rposition(|level| level.names.iter().any(|name| name.is_in(Some(table))))
+    }
+
+    pub(super) fn has_own_column(&mut self, name: &str) -> bool {
+        self.level().names.iter().any(|candidate| candidate.name == name)
+    }
+
+    fn column(&mut self, table: Option<&str>, name: &str) -> Result<Option<Typed>> {
+        let innermost = table.map(|table| self.level_with(table));
+        for depth in (0..self.levels.len()).rev() {
+            if innermost.is_some_and(|innermost| innermost != Some(depth)) {
+                continue;
+            }
+            let names = self.levels[depth].names.iter();
+            let mut found = names.filter(|found| found.name == name && found.is_in(table));
+            match (found.next(), found.next()) {
+                (Some(only), None) => return Ok(Some(self.taken_from(depth, only.value.clone()))),
+                (Some(_), Some(_)) => {
+                    bail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
+                }
+                (None, _) => {}
+            }
+        }
+        Ok(None)
+    }
+
+    /// A value of the row at some level, as the innermost level sees it.
+    fn taken_from(&mut self, depth: usize, value: Typed) -> Typed {
+        if depth + 1 == self.levels.len() {
+            return value;
+        }
+        let captures = &mut self.levels[depth].captures;
+        let known = captures.iter().find(|(_, expr)| *expr == value.expr).map(|(slot, _)| *slot);
+        let slot = known.unwrap_or_else(|| {
+            let slot = self.slots.take();
+            captures.push((slot, value.expr));
+            slot
+        });
+        Typed::new(Expr::Variable(slot), value.ty)
+    }
+
+    fn find_variable(&self, label: Option<&str>, name: &str) -> Option<&Variable> {
+        let mut innermost_first = self.variables.iter().rev();
+        innermost_first.find(|v| v.name == name && (label.is_none() || v.label.as_deref() == label))
+    }
+
+    fn variable(&self, parts: &[&str]) -> Option<Result<Typed>> {
+        match *parts {
+            [name] => self.find_variable(None, name).map(Variable::value),
+            [first, second] => match self.find_variable(None, first).filter(|v| v.is_record()) {
+                Some(record) => Some(record.field(second)),
+                None => self.find_variable(Some(first), second).map(Variable::value),
+            },
+            [label, record, field] => {
+                self.find_variable(Some(label), record).map(|r| r.field(field))
+            }
+            _ => None,
+        }
+    }
+
+    /// The fields of the record variable that a node names, if it names one.
+    pub(super) fn record_fields(&self, node: Node) -> Option<Result<Vec<(String, Typed)>>> {
+        let Node::ColumnRef(reference) = node else { return None };
+        let [name] = tree::names(reference.fields())[..] else { return None };
+        self.find_variable(None, name).filter(|variable| variable.is_record()).map(Variable::fields)
+    }
+
+    /// What `*` or `name.*` stands for, if the node is that.
+    pub(super) fn star(&mut self, node: Node) -> Result<Option<Vec<(String, Typed)>>> {
+        let Node::ColumnRef(reference) = node else { return Ok(None) };
+        let parts = tree::names(reference.fields());
+        if parts.len() == reference.fields().len() {
+            return Ok(None);
+        }
+        let table = parts.last().copied();
+        let depth = match table.map(|table| (table, self.level_with(table))) {
+            None => self.levels.len() - 1,
+            Some((_, Some(depth))) => depth,
+            Some((table, None)) => {
+                let missing =
+                    || error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{table}\"");
+                return self.record_fields(node).ok_or_else(missing)?.map(Some);
+            }
+        };
+        let names = self.levels[depth].names.clone().into_iter().filter(|name| name.is_in(table));
+        Ok(Some(names.map(|name| (name.name, self.taken_from(depth, name.value))).collect()))
+    }
+}

@@ -1,0 +1,373 @@
+//! Queries: `SELECT`, `VALUES`, and set operations between them.
+
+use pg_raw_parse::nodes::{ResTarget, SelectStmt, SortBy};
+use pg_raw_parse::raw::{
+    LimitOption, LockClauseStrength, LockWaitPolicy, SetOperation, SortByDir, SortByNulls,
+};
+use pg_raw_parse::{ConstValue, Node};
+use shardline_transaction::Mode;
+use shardline_value::{Coercion, Result, Type, common_type};
+
+use super::expression::column_name;
+use super::grouping::{group, has_aggregate};
+use super::scope::Name;
+use super::{Binder, Rows, Typed};
+use crate::parse::tree;
+use crate::plan::{Expr, Operator, Order, Plan, SortKey};
+use crate::{Column, bail, refuse};
+
+/// A select list, or the list of `RETURNING`.
+pub type Targets = Vec<(String, Typed)>;
+
+/// The clauses that arrange a query's rows. Their expressions are over the same row as its targets.
+struct Arrangement {
+    /// The columns of its keys are positions in `exprs`.
+    order: Order,
+    /// Positions in `exprs`.
+    distinct_on: Vec<usize>,
+    exprs: Vec<Expr>,
+}
+
+impl Binder<'_> {
+    /// A target of unknown type takes the type that is `expected` of its column, if one is.
+    pub fn query(&mut self, node: Node, expected: &[Type]) -> Result<Rows> {
+        let Node::SelectStmt(select) = node else { bail!(SYNTAX_ERROR, "expected a query") };
+        if select.into_clause().is_some() {
+            refuse!("SELECT INTO a new table");
+        }
+        self.with(select.with_clause(), |binder| {
+            binder.level().may_hoist = !select.from_clause().is_empty();
+            let rows = match select.op {
+                SetOperation::SETOP_NONE if select.values_lists().is_empty() => {
+                    return binder.select(select, expected);
+                }
+                SetOperation::SETOP_NONE => binder.values(select)?,
+                _ => binder.set_operation(select, expected)?,
+            };
+            let names = rows.columns.iter().map(|column| column.name.clone());
+            let targets: Targets = names.zip(rows.outputs()).collect();
+            let names = targets.iter().map(|(name, value)| Name::new(None, name, value.clone()));
+            binder.level().names = names.collect();
+            binder.level().clause = Some("ORDER BY");
+            let arrangement = binder.arrangement(select, &targets)?;
+            Ok(arrange(rows.plan, targets, arrangement))
+        })
+    }
+
+    fn select(&mut self, select: &SelectStmt, expected: &[Type]) -> Result<Rows> {
+        if !select.window_clause().is_empty() {
+            refuse!("WINDOW");
+        }
+        let source = self.sources(None, select.from_clause())?;
+        let mut plan = source.plan;
+        lock(select, &mut plan)?;
+        self.level().names = source.names;
+        plan = plan.filter(self.conditions("WHERE", select.where_clause())?);
+
+        self.level().generated_column = Some(plan.width);
+        let mut targets = self.targets(select.target_list(), expected)?;
+        let mut arrangement = self.arrangement(select, &targets)?;
+        self.level().generated_column = None;
+        if select.from_clause().is_empty() && targets.is_empty() && !select.target_list().is_empty()
+        {
+            bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+        }
+
+        let keys = select.group_clause().iter().map(|node| self.group_key(node, &targets));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let having = tree::present(select.having_clause()).map(|node| {
+            let condition = self.expression(node)?;
+            self.require(condition, Type::BOOL, "HAVING")
+        });
+        let mut having = having.transpose()?;
+        let is_grouped = !keys.is_empty() || having.is_some();
+        let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
+        let exprs: Vec<&mut Expr> =
+            exprs.chain(&mut arrangement.exprs).chain(&mut having).collect();
+        let is_grouped = is_grouped || exprs.iter().any(|expr| has_aggregate(expr));
+        match self.level().generator.take() {
+            Some(_) if is_grouped => refuse!("a set-returning function beside grouping"),
+            Some((generator, arguments)) => plan = plan.expand(generator, arguments, 1),
+            None if is_grouped => plan = group(plan, keys, exprs, &self.level().names)?,
+            None => {}
+        }
+        plan = plan.filter(having.map(Expr::into_conjuncts).unwrap_or_default());
+
+        let is_distinct = select.distinct_clause().first().is_some_and(tree::is_absent);
+        if is_distinct {
+            plan = distinct(plan, &mut targets, &mut arrangement)?;
+        }
+        Ok(arrange(plan, targets, arrangement))
+    }
+
+    pub(super) fn targets<'n>(
+        &mut self,
+        list: impl IntoIterator<Item = &'n ResTarget>,
+        expected: &[Type],
+    ) -> Result<Targets> {
+        let mut targets = Vec::new();
+        for target in list {
+            if let Some(columns) = self.star(target.val())? {
+                targets.extend(columns);
+                continue;
+            }
+            let mut value = self.expression(target.val())?;
+            let is_parameter = matches!(value.expr, Expr::Variable(_));
+            let wanted = expected.get(targets.len()).copied().filter(|&ty| ty != Type::UNKNOWN);
+            if let Some(ty) = wanted.or(is_parameter.then_some(Type::TEXT))
+                && value.ty == Type::UNKNOWN
+            {
+                value = Typed::new(self.cast(value, ty.base(), Coercion::Implicit)?, ty.base());
+            }
+            let name = target.name().or_else(|| column_name(target.val())).unwrap_or("?column?");
+            targets.push((name.to_string(), value));
+        }
+        Ok(targets)
+    }
+
+    /// The values in a list, in which `record.*` stands for several.
+    pub(super) fn list(&mut self, clause: &'static str, node: Node) -> Result<Vec<Option<Typed>>> {
+        let mut values = Vec::new();
+        for node in tree::members(node) {
+            match (node, self.star(node)?) {
+                (Node::SetToDefault(_), _) => values.push(None),
+                (_, Some(fields)) => {
+                    values.extend(fields.into_iter().map(|(_, value)| Some(value)))
+                }
+                (_, None) => values.push(Some(self.in_clause(clause, node)?)),
+            }
+        }
+        Ok(values)
+    }
+
+    fn values(&mut self, select: &SelectStmt) -> Result<Rows> {
+        let mut by_column: Vec<Vec<Typed>> = Vec::new();
+        for (position, list) in select.values_lists().iter().enumerate() {
+            let Some(row) = self.list("VALUES", list)?.into_iter().collect::<Option<Vec<_>>>()
+            else {
+                bail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")
+            };
+            if position == 0 {
+                by_column.resize(row.len(), Vec::new());
+            } else if row.len() != by_column.len() {
+                bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
+            }
+            by_column.iter_mut().zip(row).for_each(|(column, value)| column.push(value));
+        }
+        let mut rows = vec![Vec::new(); select.values_lists().len()];
+        let mut columns = Vec::new();
+        for values in by_column {
+            let (exprs, ty) = self.unify("VALUES", values)?;
+            rows.iter_mut().zip(exprs).for_each(|(row, expr)| row.push(expr));
+            columns.push(Column { name: format!("column{}", columns.len() + 1), ty });
+        }
+        Ok(Rows { plan: Plan::leaf(Operator::Values(rows), columns.len()), columns })
+    }
+
+    fn set_operation(&mut self, select: &SelectStmt, expected: &[Type]) -> Result<Rows> {
+        let (name, operator) = match select.op {
+            SetOperation::SETOP_UNION => ("UNION", Operator::Append),
+            SetOperation::SETOP_INTERSECT => ("INTERSECT", Operator::Intersect { all: select.all }),
+            _ => ("EXCEPT", Operator::Except { all: select.all }),
+        };
+        if !select.locking_clause().is_empty() {
+            bail!(FEATURE_NOT_SUPPORTED, "FOR UPDATE is not allowed with UNION/INTERSECT/EXCEPT");
+        }
+        let left = self.query(select.larg().map_or(Node::None, Node::SelectStmt), expected)?;
+        let right = self.query(select.rarg().map_or(Node::None, Node::SelectStmt), expected)?;
+        if left.columns.len() != right.columns.len() {
+            bail!(SYNTAX_ERROR, "each {name} query must have the same number of columns");
+        }
+        let columns = left.columns.iter().zip(&right.columns).map(|(left, right)| {
+            Ok(Column { name: left.name.clone(), ty: common_type(name, &[left.ty, right.ty])? })
+        });
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        let inputs = vec![self.retyped(left, &columns)?, self.retyped(right, &columns)?];
+        let mut plan = Plan { operator, inputs, width: columns.len() };
+        if select.op == SetOperation::SETOP_UNION && !select.all {
+            plan = plan.then(Operator::Distinct((0..columns.len()).collect()));
+        }
+        Ok(Rows { plan, columns })
+    }
+
+    pub(super) fn retyped(&mut self, rows: Rows, columns: &[Column]) -> Result<Plan> {
+        let types: Vec<Type> = columns.iter().map(|column| column.ty).collect();
+        let exprs = self.cast_all(rows.outputs().collect(), &types)?;
+        Ok(rows.plan.project(exprs))
+    }
+
+    fn group_key(&mut self, node: Node, targets: &Targets) -> Result<Expr> {
+        if matches!(node, Node::GroupingSet(_)) {
+            refuse!("GROUPING SETS, ROLLUP and CUBE");
+        }
+        let is_input = bare_name(node).is_some_and(|name| self.has_own_column(name));
+        let target = if is_input { None } else { target_meant(node, targets, "GROUP BY")? };
+        let key =
+            target.map_or_else(|| self.in_clause("GROUP BY", node).map(|key| key.expr), Ok)?;
+        if has_aggregate(&key) {
+            bail!(GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+        }
+        Ok(key)
+    }
+
+    fn arrangement(&mut self, select: &SelectStmt, targets: &Targets) -> Result<Arrangement> {
+        if select.limit_option == LimitOption::LIMIT_OPTION_WITH_TIES {
+            refuse!("WITH TIES");
+        }
+        let count = self.bound("LIMIT", select.limit_count())?;
+        let offset = self.bound("OFFSET", select.limit_offset())?;
+        let mut exprs: Vec<Expr> = Vec::new();
+        let mut position_of = |binder: &mut Self, node, clause| -> Result<usize> {
+            let expr = match target_meant(node, targets, clause)? {
+                Some(target) => target,
+                None => binder.expression(node)?.expr,
+            };
+            Ok(position_in(&mut exprs, expr))
+        };
+        let mut keys = Vec::new();
+        for item in select.sort_clause() {
+            keys.push(sort_key(item, position_of(self, item.node(), "ORDER BY")?)?);
+        }
+        let distinct_on = select.distinct_clause().iter().filter_map(tree::present);
+        let distinct_on = distinct_on.map(|node| position_of(self, node, "DISTINCT ON"));
+        let distinct_on = distinct_on.collect::<Result<Vec<_>>>()?;
+        let leading = keys.iter().take_while(|key| distinct_on.contains(&key.column)).count();
+        let is_led = |&column: &usize| keys[..leading].iter().any(|key| key.column == column);
+        if leading < keys.len() && !distinct_on.iter().all(is_led) {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
+            );
+        }
+        Ok(Arrangement {
+            order: Order { keys, count, offset, is_partial: false },
+            distinct_on,
+            exprs,
+        })
+    }
+
+    fn bound(&mut self, clause: &'static str, node: Node) -> Result<Expr> {
+        let Some(node) = tree::present(node) else { return Ok(Expr::NULL) };
+        let value = self.in_clause(clause, node)?;
+        if !value.expr.columns().is_empty() {
+            bail!(INVALID_COLUMN_REFERENCE, "argument of {clause} must not contain variables");
+        }
+        self.require(value, Type::INT8, clause)
+    }
+}
+
+pub fn sort_key(item: &SortBy, column: usize) -> Result<SortKey> {
+    if item.sortby_dir == SortByDir::SORTBY_USING {
+        refuse!("ORDER BY with USING");
+    }
+    let is_descending = item.sortby_dir == SortByDir::SORTBY_DESC;
+    let nulls_first = match item.sortby_nulls {
+        SortByNulls::SORTBY_NULLS_DEFAULT => is_descending,
+        other => other == SortByNulls::SORTBY_NULLS_FIRST,
+    };
+    Ok(SortKey { column, is_descending, nulls_first })
+}
+
+/// Finds an expression in a list, adding it if need be.
+pub fn position_in(exprs: &mut Vec<Expr>, expr: Expr) -> usize {
+    exprs.iter().position(|known| *known == expr).unwrap_or_else(|| {
+        exprs.push(expr);
+        exprs.len() - 1
+    })
+}
+
+fn bare_name(node: Node<'_>) -> Option<&str> {
+    match node {
+        Node::ColumnRef(reference) if reference.fields().len() == 1 => {
+            reference.fields().first()?.as_str()
+        }
+        _ => None,
+    }
+}
+
+/// The target that a node names by its number or its name, if it does.
+fn target_meant(node: Node, targets: &Targets, clause: &str) -> Result<Option<Expr>> {
+    if let Node::A_Const(constant) = node {
+        let Some(ConstValue::Integer(number)) = constant.val() else {
+            bail!(SYNTAX_ERROR, "non-integer constant in {clause}")
+        };
+        return match usize::try_from(number - 1).ok().and_then(|position| targets.get(position)) {
+            Some((_, value)) => Ok(Some(value.expr.clone())),
+            None => {
+                bail!(INVALID_COLUMN_REFERENCE, "{clause} position {number} is not in select list")
+            }
+        };
+    }
+    let Some(name) = bare_name(node) else { return Ok(None) };
+    let mut found =
+        targets.iter().filter(|(target, _)| target == name).map(|(_, value)| &value.expr);
+    let first = found.next();
+    if found.any(|other| Some(other) != first) {
+        bail!(AMBIGUOUS_COLUMN, "{clause} \"{name}\" is ambiguous");
+    }
+    Ok(first.cloned())
+}
+
+/// Applies `FOR UPDATE`. Every read already takes the lock that `FOR SHARE` asks for.
+fn lock(select: &SelectStmt, plan: &mut Plan) -> Result<()> {
+    fn make_exclusive(plan: &mut Plan) {
+        if let Operator::Scan(scan) = &mut plan.operator {
+            scan.mode = Mode::Exclusive;
+        }
+        plan.inputs.iter_mut().for_each(make_exclusive);
+    }
+    for clause in select.locking_clause() {
+        if clause.wait_policy != LockWaitPolicy::LockWaitBlock {
+            refuse!("NOWAIT or SKIP LOCKED");
+        }
+        if clause.strength > LockClauseStrength::LCS_FORSHARE {
+            make_exclusive(plan);
+        }
+    }
+    Ok(())
+}
+
+/// Computes the targets and drops repeated rows. Afterwards everything refers to the result.
+fn distinct(plan: Plan, targets: &mut Targets, arrangement: &mut Arrangement) -> Result<Plan> {
+    let values = targets.iter_mut().enumerate();
+    let exprs = values.map(|(i, (_, value))| std::mem::replace(&mut value.expr, Expr::Column(i)));
+    let exprs: Vec<Expr> = exprs.collect();
+    for key in &mut arrangement.exprs {
+        let Some(position) = exprs.iter().position(|expr| expr == key) else {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
+            )
+        };
+        *key = Expr::Column(position);
+    }
+    Ok(plan.project(exprs).then(Operator::Distinct((0..targets.len()).collect())))
+}
+
+/// Sorts and limits before computing the targets, so that a function in them runs only for the rows
+/// that are returned.
+fn arrange(mut plan: Plan, targets: Targets, arrangement: Arrangement) -> Rows {
+    let Arrangement { mut order, distinct_on, exprs } = arrangement;
+    let mut row: Vec<Expr> = (0..plan.width).map(Expr::Column).collect();
+    let positions: Vec<usize> = exprs.into_iter().map(|expr| position_in(&mut row, expr)).collect();
+    order.keys.iter_mut().for_each(|key| key.column = positions[key.column]);
+    let columns = targets.iter().map(|(name, value)| Column { name: name.clone(), ty: value.ty });
+    let columns = columns.collect();
+    let outputs = targets.into_iter().map(|(_, value)| {
+        row.iter().position(|known| *known == value.expr).map_or(value.expr, Expr::Column)
+    });
+    let outputs = outputs.collect();
+    plan = plan.project(row);
+    let ordered = |plan: Plan, order: Order| match order.keys.is_empty() && !order.is_limited() {
+        true => plan,
+        false => plan.then(Operator::Order(Box::new(order))),
+    };
+    if !distinct_on.is_empty() {
+        let keys = std::mem::take(&mut order.keys);
+        plan =
+            ordered(plan, Order { keys, count: Expr::NULL, offset: Expr::NULL, is_partial: false });
+        plan =
+            plan.then(Operator::Distinct(distinct_on.iter().map(|&key| positions[key]).collect()));
+    }
+    Rows { plan: ordered(plan, order).project(outputs), columns }
+}

@@ -1,0 +1,177 @@
+//! Whole statements, as they are kept in the plan cache.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::rc::Rc;
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::{CopyStmt, ExplainStmt};
+use pg_raw_parse::raw::OverridingKind;
+use shardline_transaction::Mode;
+use shardline_value::{Context, Result, Type, Value};
+
+use super::{Binder, Rows, Typed};
+use crate::catalog::Database;
+use crate::parse::lexer::{Kind, Lexer};
+use crate::parse::tree::{self, Tree};
+use crate::plan::{self, Action, Expr, Footprint, Operator, Plan, Scan, Slot, Write};
+use crate::{Column, Tag, bail, refuse};
+
+/// The protocol counts parameters in 16 bits.
+const MOST_PARAMETERS: usize = u16::MAX as usize;
+
+pub struct Planned {
+    pub text: String,
+    /// `None` for DDL and the like, which are worked out as they run.
+    pub plan: Option<Plan>,
+    pub tag: Tag,
+    pub parameters: Vec<Type>,
+    /// The parameters that arrive as text, because their types were not declared.
+    untyped: Vec<usize>,
+    /// For `COPY FROM`, the types of the columns. Its rows are its one parameter.
+    pub copied: Option<Vec<Type>>,
+    pub columns: Option<Rc<[Column]>>,
+    /// A digest of the types that it exchanges with the client.
+    pub shape: u32,
+    pub footprint: Footprint,
+}
+
+/// A statement that has a plan, before that is optimized.
+pub struct Bound {
+    pub rows: Rows,
+    pub tag: Tag,
+    pub returns_rows: bool,
+    copied: Option<Vec<Type>>,
+}
+
+impl Planned {
+    /// Makes the first variables of its frame.
+    pub fn arguments(&self, mut values: Vec<Value>, context: &Context) -> Result<Vec<Value>> {
+        if values.len() != self.parameters.len() {
+            let (given, needed) = (values.len(), self.parameters.len());
+            bail!(
+                PROTOCOL_VIOLATION,
+                "{given} parameters were given, but the statement has {needed}"
+            );
+        }
+        for &position in &self.untyped {
+            if let Some(text) = values[position].as_str() {
+                values[position] = Value::from_text(text, self.parameters[position], context)?;
+            }
+        }
+        Ok(values)
+    }
+}
+
+pub fn count_parameters(text: &str) -> usize {
+    let parameters = Lexer::new(text).filter(|token| token.kind == Kind::Parameter);
+    let numbers = parameters.filter_map(|token| token.text[1..].parse().ok());
+    numbers.filter(|&number| number <= MOST_PARAMETERS).max().unwrap_or(0)
+}
+
+pub fn plan_statement(database: &Database, text: &str, declared: Vec<Type>) -> Result<Planned> {
+    let tree = Tree::parse(text)?;
+    let mut binder = Binder { text: Some(text), ..Binder::new(database, declared.clone()) };
+    let mut footprint = Footprint::default();
+    let (mut plan, mut tag, mut columns, mut copied) = (None, Tag::from(""), None, None);
+    match binder.statement(tree.root())? {
+        Some(bound) => {
+            let optimized = binder.optimize(bound.rows.plan)?;
+            footprint.add_plan(database, &optimized);
+            columns = bound.returns_rows.then(|| Rc::<[Column]>::from(bound.rows.columns));
+            (plan, tag, copied) = (Some(optimized), bound.tag, bound.copied);
+        }
+        None => footprint.add_anything(),
+    }
+    let settle = |ty| if ty == Type::UNKNOWN { Type::TEXT } else { ty };
+    let parameters: Vec<Type> = binder.parameters.into_iter().map(settle).collect();
+    let needs_reading = |&i: &usize| declared[i] == Type::UNKNOWN && parameters[i] != Type::TEXT;
+    let untyped = (0..declared.len()).filter(needs_reading).collect();
+    let types: Vec<Type> =
+        columns.iter().flat_map(|columns| columns.iter()).map(|c| c.ty).collect();
+    let shape = BuildHasherDefault::<DefaultHasher>::default().hash_one((types, &copied)) as u32;
+    Ok(Planned {
+        text: text.into(),
+        plan,
+        tag,
+        parameters,
+        untyped,
+        copied,
+        columns,
+        shape,
+        footprint,
+    })
+}
+
+impl Binder<'_> {
+    /// `None` for a statement that has no plan.
+    pub fn statement(&mut self, node: Node) -> Result<Option<Bound>> {
+        let (rows, tag) = match node {
+            Node::SelectStmt(_) => (self.query(node, &[])?, Tag::Select(0)),
+            Node::InsertStmt(_) => (self.write(node)?.0, Tag::Insert(0)),
+            Node::UpdateStmt(_) => (self.write(node)?.0, Tag::Update(0)),
+            Node::DeleteStmt(_) => (self.write(node)?.0, Tag::Delete(0)),
+            Node::CallStmt(statement) => {
+                let Some(call) = statement.funccall() else { return Ok(None) };
+                (self.procedure_call(call)?.0, "CALL".into())
+            }
+            Node::ExplainStmt(explain) => (self.explain(explain)?, "EXPLAIN".into()),
+            Node::CopyStmt(copy) if copy.is_from => return self.copy_from(copy).map(Some),
+            Node::CopyStmt(copy) => (self.copy_to(copy)?, Tag::Copy(0)),
+            _ => return Ok(None),
+        };
+        let returns_rows = !rows.columns.is_empty() || tag == Tag::Select(0);
+        Ok(Some(Bound { rows: rows.settled(), tag, returns_rows, copied: None }))
+    }
+
+    fn explain(&mut self, explain: &ExplainStmt) -> Result<Rows> {
+        for option in explain.options() {
+            match tree::option_name(option) {
+                "verbose" | "costs" => {}
+                "format" if tree::scalar_text(option.arg()).as_deref() == Some("text") => {}
+                "analyze" if !tree::option_is_on(option)? => {}
+                other => refuse!("the EXPLAIN option {other}"),
+            }
+        }
+        let Some(bound) = self.statement(explain.query())? else {
+            refuse!("EXPLAIN of this statement")
+        };
+        let lines = plan::explain(self.database, &self.optimize(bound.rows.plan)?);
+        let rows = lines.into_iter().map(|line| vec![Expr::constant(line)]).collect();
+        let columns = vec![Column { name: "QUERY PLAN".into(), ty: Type::TEXT }];
+        Ok(Rows { plan: Plan::leaf(Operator::Values(rows), 1), columns })
+    }
+
+    fn copy_from(&mut self, copy: &CopyStmt) -> Result<Bound> {
+        let table = self.written_table(copy.relation())?;
+        let listed = tree::names(copy.attlist()).into_iter().map(|name| table.column_named(name));
+        let overriding = OverridingKind::OVERRIDING_SYSTEM_VALUE;
+        let mut filler = self.filler(table, listed.collect::<Result<_>>()?, overriding)?;
+        let types: Vec<Type> = filler.columns.iter().map(|&c| table.columns[c].ty.base()).collect();
+        (self.parameters, self.slots.0) = (vec![Type::TEXT], 1);
+        let values = types.iter().enumerate().map(|(i, &ty)| Some(Typed::new(Expr::Column(i), ty)));
+        let row = self.fill(&mut filler, values.collect())?;
+        let write = Operator::Write(Box::new(Write::new(table.id, Action::Insert, Vec::new())));
+        let plan = Plan::unpack(Expr::Variable(Slot(0)), types.len()).project(row).then(write);
+        let rows = Rows { plan: plan.project(Vec::new()), columns: Vec::new() };
+        Ok(Bound { rows, tag: Tag::Copy(0), returns_rows: false, copied: Some(types) })
+    }
+
+    fn copy_to(&mut self, copy: &CopyStmt) -> Result<Rows> {
+        if copy.relation().is_none() {
+            return match self.statement(copy.query())? {
+                Some(bound) if bound.returns_rows => Ok(bound.rows),
+                _ => bail!(FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause"),
+            };
+        }
+        let table = self.database.schema.table_named(tree::relation_name(copy.relation())?)?;
+        let listed = tree::names(copy.attlist()).into_iter().map(|name| table.column_named(name));
+        let overriding = OverridingKind::OVERRIDING_NOT_SET;
+        let positions = self.filler(table, listed.collect::<Result<_>>()?, overriding)?.columns;
+        let columns = positions.iter().map(|&position| &table.columns[position]);
+        let columns =
+            columns.map(|column| Column { name: column.name.clone(), ty: column.ty }).collect();
+        let plan = Scan::whole(table, Mode::Shared)
+            .project(positions.into_iter().map(Expr::Column).collect());
+        Ok(Rows { plan, columns })
+    }
+}

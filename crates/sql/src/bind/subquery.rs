@@ -1,0 +1,104 @@
+//! Subqueries in expressions.
+//!
+//! One that takes nothing from the row is hoisted: it runs once, before its query, which sees only
+//! a variable. So `WHERE id IN (SELECT …)` looks up keys like any list, and can run where the rows are.
+
+use pg_raw_parse::nodes::SubLink;
+use pg_raw_parse::raw::SubLinkType::*;
+use shardline_value::{Coercion, Result, Type};
+
+use super::operator::{Binary, membership};
+use super::{Binder, Rows, Typed};
+use crate::parse::tree;
+use crate::plan::{Comparison, Expr, Op, Plan, Slot, Subquery, SubqueryKind};
+use crate::{bail, refuse};
+
+type Captures = Vec<(Slot, Expr)>;
+
+pub fn subquery(kind: SubqueryKind, plan: Plan, captures: Captures) -> Expr {
+    let (slots, arguments) = captures.into_iter().unzip();
+    Expr::Apply(Op::Subquery(Box::new(Subquery { kind, slots, plan })), arguments)
+}
+
+impl Binder<'_> {
+    pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Typed> {
+        let (rows, captures) = self.capturing(|binder| binder.query(link.subselect(), &[]))?;
+        let rows = rows.settled();
+        let (kind, ty) = match (link.sub_link_type, &rows.columns[..]) {
+            (EXISTS_SUBLINK, _) => {
+                let plan = rows.plan.project(Vec::new());
+                return Ok(Typed::boolean(self.once(SubqueryKind::Exists, plan, captures)));
+            }
+            (ANY_SUBLINK | ALL_SUBLINK, _) => return self.quantified(link, rows, captures),
+            (EXPR_SUBLINK, [column]) => (SubqueryKind::Scalar, column.ty),
+            (ARRAY_SUBLINK, [column]) => (SubqueryKind::Array, column.ty.array()),
+            (EXPR_SUBLINK | ARRAY_SUBLINK, _) => {
+                bail!(SYNTAX_ERROR, "subquery must return only one column")
+            }
+            _ => refuse!("this kind of subquery"),
+        };
+        Ok(Typed::new(self.once(kind, rows.plan, captures), ty))
+    }
+
+    /// A subquery, hoisted if it can be.
+    fn once(&mut self, kind: SubqueryKind, plan: Plan, captures: Captures) -> Expr {
+        if !captures.is_empty() || !self.level().may_hoist {
+            return subquery(kind, plan, captures);
+        }
+        let slot = self.slots.take();
+        self.level().hoisted.push((slot, subquery(kind, plan, captures)));
+        Expr::Variable(slot)
+    }
+
+    fn quantified(&mut self, link: &SubLink, rows: Rows, captures: Captures) -> Result<Typed> {
+        let symbol = tree::names(link.oper_name()).pop().unwrap_or("=");
+        let all = link.sub_link_type == ALL_SUBLINK;
+        let mut left = self.fields(link.testexpr())?;
+        let mut right: Vec<Typed> = rows.outputs().collect();
+        if left.len() != right.len() {
+            let amount = if left.len() < right.len() { "many" } else { "few" };
+            bail!(SYNTAX_ERROR, "subquery has too {amount} columns");
+        }
+        if left.len() > 1 {
+            let array = self.once(SubqueryKind::Rows, rows.plan, captures);
+            return self.quantified_rows(symbol, all, left, array, right);
+        }
+        let (left, right) = (left.remove(0), right.remove(0));
+        let binary = Binary::resolve(symbol, left.ty, right.ty)?;
+        let left = self.cast(left, binary.left, Coercion::Implicit)?;
+        let plan = rows.plan.project(vec![self.cast(right, binary.right, Coercion::Implicit)?]);
+        if binary.is_membership(all) {
+            let set = self.once(SubqueryKind::Set, plan, captures);
+            return Ok(Typed::boolean(membership(all, left, set)));
+        }
+        binary.quantified(all, left, self.once(SubqueryKind::Array, plan, captures))
+    }
+
+    /// Compares the row with each of an array's, then asks whether any or all of the answers are true.
+    fn quantified_rows(
+        &mut self,
+        symbol: &str,
+        all: bool,
+        left: Vec<Typed>,
+        array: Expr,
+        right: Vec<Typed>,
+    ) -> Result<Typed> {
+        let mut captures = Vec::new();
+        let mut capture = |expr: Expr| {
+            if expr.is_steady() {
+                return expr;
+            }
+            let slot = self.slots.take();
+            captures.push((slot, expr));
+            Expr::Variable(slot)
+        };
+        let rows = Plan::unpack(capture(array), right.len());
+        let left =
+            left.into_iter().map(|field| Typed::new(capture(field.expr), field.ty)).collect();
+        let answer = self.compare_rows(symbol, left, right)?;
+        let answer = self.require(answer, Type::BOOL, "ANY")?;
+        let answers = subquery(SubqueryKind::Set, rows.project(vec![answer]), captures);
+        let op = Op::Quantified { test: Box::new(Op::Compare(Comparison::Equal)), all };
+        Ok(Typed::boolean(Expr::Apply(op, vec![Expr::constant(true), answers])))
+    }
+}

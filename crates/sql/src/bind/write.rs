@@ -1,0 +1,336 @@
+//! `INSERT`, `UPDATE` and `DELETE`.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::list::{CastNodeList, NodeList};
+use pg_raw_parse::nodes::{InsertStmt, OnConflictClause, RangeVar, ResTarget, ReturningClause};
+use pg_raw_parse::raw::{OnConflictAction, OverridingKind};
+use shardline_transaction::Mode;
+use shardline_value::{Result, SqlError};
+
+use super::from::Source;
+use super::scope::{Name, table_names};
+use super::{Binder, Rows, Typed};
+use crate::catalog::{Attribute, Identity, Oid, Table};
+use crate::parse::tree;
+use crate::plan::{Action, Expr, Operator, Plan, Scan, Write};
+use crate::{Column, bail, error, refuse};
+
+impl<'a> Binder<'a> {
+    /// Gives one row for each that is written, with the columns of `RETURNING`, and names the table.
+    pub(super) fn write(&mut self, node: Node) -> Result<(Rows, Oid)> {
+        let (with, relation, returning) = match node {
+            Node::InsertStmt(s) => (s.with_clause(), s.relation(), s.returning_clause()),
+            Node::UpdateStmt(s) => (s.with_clause(), s.relation(), s.returning_clause()),
+            Node::DeleteStmt(s) => (s.with_clause(), s.relation(), s.returning_clause()),
+            _ => refuse!("this kind of statement in a query"),
+        };
+        let table = self.written_table(relation)?;
+        let alias = relation.and_then(RangeVar::alias).and_then(|alias| alias.aliasname());
+        let names = table_names(table, alias.unwrap_or(&table.name));
+        let rows = self.with(with, |binder| {
+            binder.reads.push(table.id);
+            binder.level().may_hoist = true;
+            let (input, write) = match node {
+                Node::InsertStmt(insert) => binder.insert(insert, table, names)?,
+                Node::UpdateStmt(update) => {
+                    let input = binder.victims(
+                        table,
+                        names,
+                        update.from_clause(),
+                        update.where_clause(),
+                    )?;
+                    let assignments = binder.assignments(table, update.target_list())?;
+                    (input, Write::new(table.id, Action::Update, assignments))
+                }
+                Node::DeleteStmt(delete) => {
+                    let input = binder.victims(
+                        table,
+                        names,
+                        delete.using_clause(),
+                        delete.where_clause(),
+                    )?;
+                    (input, Write::new(table.id, Action::Delete, Vec::new()))
+                }
+                _ => refuse!("this kind of statement in a query"),
+            };
+            binder.returning(input.then(Operator::Write(Box::new(write))), returning)
+        })?;
+        Ok((rows, table.id))
+    }
+
+    pub(super) fn written_table(&self, relation: Option<&RangeVar>) -> Result<&'a Table> {
+        let name = tree::relation_name(relation)?;
+        if self.database.schema.find_view(name).is_some() {
+            refuse!("writing through a view");
+        }
+        self.at(
+            relation.map_or(-1, |relation| relation.location),
+            self.database.schema.table_named(name),
+        )
+    }
+
+    fn returning(&mut self, plan: Plan, clause: Option<&ReturningClause>) -> Result<Rows> {
+        self.level().clause = Some("RETURNING");
+        let list = clause.into_iter().flat_map(|clause| clause.exprs()).filter_map(as_target);
+        let targets = self.targets(list, &[])?;
+        let columns =
+            targets.iter().map(|(name, value)| Column { name: name.clone(), ty: value.ty });
+        let columns = columns.collect();
+        let plan = plan.project(targets.into_iter().map(|(_, value)| value.expr).collect());
+        Ok(Rows { plan, columns })
+    }
+
+    /// The rows to update or delete, each followed by the rows that it is joined with.
+    fn victims(
+        &mut self,
+        table: &Table,
+        names: Vec<Name>,
+        others: &NodeList,
+        filter: Node,
+    ) -> Result<Plan> {
+        let target = Source { plan: Scan::whole(table, Mode::Exclusive), names };
+        let source = self.sources(Some(target), others)?;
+        self.level().names = source.names;
+        Ok(source.plan.filter(self.conditions("WHERE", filter)?))
+    }
+
+    fn assignments(
+        &mut self,
+        table: &Table,
+        list: &CastNodeList<ResTarget>,
+    ) -> Result<Vec<(usize, Expr)>> {
+        let mut assignments: Vec<(usize, Expr)> = Vec::new();
+        for target in list {
+            let position = self.target_column(table, target)?;
+            let column = &table.columns[position];
+            if assignments.iter().any(|(assigned, _)| *assigned == position) {
+                bail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name);
+            }
+            let node = match target.val() {
+                Node::MultiAssignRef(several) => match several.source() {
+                    Node::RowExpr(row) if row.args().len() == several.ncolumns as usize => {
+                        row.args().get(several.colno as usize - 1).unwrap_or(Node::None)
+                    }
+                    Node::RowExpr(_) => {
+                        bail!(SYNTAX_ERROR, "number of columns does not match number of values")
+                    }
+                    _ => refuse!("assigning several columns from a subquery"),
+                },
+                node => node,
+            };
+            let value = match node {
+                Node::SetToDefault(_) => self.default_of(column)?,
+                _ if column.identity == Some(Identity::Always) => {
+                    let message =
+                        format!("column \"{}\" can only be updated to DEFAULT", column.name);
+                    return Err(generated_always(&message, column));
+                }
+                node => {
+                    let value = self.in_clause("UPDATE", node)?;
+                    self.assigned(value, column)?
+                }
+            };
+            assignments.push((position, value));
+        }
+        Ok(assignments)
+    }
+
+    fn target_column(&self, table: &Table, target: &ResTarget) -> Result<usize> {
+        let position =
+            self.at(target.location, table.column_named(target.name().unwrap_or_default()))?;
+        if !target.indirection().is_empty() {
+            refuse!("assigning to part of a column");
+        }
+        Ok(position)
+    }
+
+    fn insert(
+        &mut self,
+        insert: &InsertStmt,
+        table: &Table,
+        names: Vec<Name>,
+    ) -> Result<(Plan, Write)> {
+        let listed = insert.cols().iter().filter_map(as_target);
+        let listed =
+            listed.map(|target| self.target_column(table, target)).collect::<Result<_>>()?;
+        let mut filler = self.filler(table, listed, insert.override_)?;
+        let input = match insert.select_stmt() {
+            Node::None => Plan::row(self.fill(&mut filler, Vec::new())?),
+            Node::SelectStmt(select) if is_plain_values(select) => {
+                let (mut rows, mut length) = (Vec::new(), None);
+                for list in select.values_lists() {
+                    let values = self.list("VALUES", list)?;
+                    if *length.get_or_insert(values.len()) != values.len() {
+                        bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
+                    }
+                    rows.push(self.fill(&mut filler, values)?);
+                }
+                Plan::leaf(Operator::Values(rows), table.columns.len())
+            }
+            query => {
+                let types: Vec<_> = filler.columns.iter().map(|&c| table.columns[c].ty).collect();
+                let rows = self.query(query, &types)?;
+                let exprs = self.fill(&mut filler, rows.outputs().map(Some).collect())?;
+                rows.plan.project(exprs)
+            }
+        };
+        self.level().names = names;
+        let write = match insert.on_conflict_clause() {
+            Some(clause) => self.on_conflict(table, clause)?,
+            None => Write::new(table.id, Action::Insert, Vec::new()),
+        };
+        Ok((input, write))
+    }
+
+    pub(super) fn filler<'t>(
+        &mut self,
+        table: &'t Table,
+        listed: Vec<usize>,
+        overriding: OverridingKind::Type,
+    ) -> Result<Filler<'t>> {
+        if let Some((_, &twice)) = listed.iter().enumerate().find(|(i, c)| listed[..*i].contains(c))
+        {
+            bail!(
+                DUPLICATE_COLUMN,
+                "column \"{}\" specified more than once",
+                table.columns[twice].name
+            );
+        }
+        let is_listed = !listed.is_empty();
+        let all = || table.visible_columns().map(|(position, _)| position).collect();
+        let columns = if is_listed { listed } else { all() };
+        Ok(Filler {
+            table,
+            columns,
+            is_listed,
+            overriding,
+            defaults: vec![None; table.columns.len()],
+        })
+    }
+
+    /// A whole new row, from the values that were given. `None` stands for `DEFAULT`.
+    pub(super) fn fill(
+        &mut self,
+        filler: &mut Filler,
+        values: Vec<Option<Typed>>,
+    ) -> Result<Vec<Expr>> {
+        if values.len() > filler.columns.len() {
+            bail!(SYNTAX_ERROR, "INSERT has more expressions than target columns");
+        }
+        if values.len() < filler.columns.len() && filler.is_listed {
+            bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
+        }
+        let mut given = vec![None; filler.table.columns.len()];
+        filler.columns.iter().zip(values).for_each(|(&column, value)| given[column] = value);
+        let columns = filler.table.columns.iter().zip(given).zip(&mut filler.defaults);
+        let exprs = columns.map(|((column, value), default)| {
+            let overriding = filler.overriding;
+            let is_ignored =
+                column.identity.is_some() && overriding == OverridingKind::OVERRIDING_USER_VALUE;
+            match value.filter(|_| !is_ignored) {
+                Some(_)
+                    if column.identity == Some(Identity::Always)
+                        && overriding == OverridingKind::OVERRIDING_NOT_SET =>
+                {
+                    let message = format!(
+                        "cannot insert a non-DEFAULT value into column \"{}\"",
+                        column.name
+                    );
+                    Err(generated_always(&message, column)
+                        .with_hint("Use OVERRIDING SYSTEM VALUE to override."))
+                }
+                Some(value) => self.assigned(value, column),
+                None => match default {
+                    Some(default) => Ok(default.clone()),
+                    None => Ok(default.insert(self.default_of(column)?).clone()),
+                },
+            }
+        });
+        exprs.collect()
+    }
+
+    fn on_conflict(&mut self, table: &Table, clause: &OnConflictClause) -> Result<Write> {
+        let arbiters = arbiters(table, clause)?;
+        if clause.action == OnConflictAction::ONCONFLICT_NOTHING {
+            return Ok(Write::new(table.id, Action::InsertOrSkip(arbiters), Vec::new()));
+        }
+        let (Some(_), Some(&arbiter)) = (clause.infer(), arbiters.first()) else {
+            bail!(
+                SYNTAX_ERROR,
+                "ON CONFLICT DO UPDATE requires inference specification or constraint name"
+            )
+        };
+        let refused = table_names(table, "excluded").into_iter();
+        let refused = refused.map(|name| name.shifted(table.columns.len()));
+        let names: Vec<Name> = self.level().names.iter().cloned().chain(refused).collect();
+        self.seeing(&names, |binder| {
+            let assignments = binder.assignments(table, clause.target_list())?;
+            let conditions = binder.conditions("WHERE", clause.where_clause())?;
+            Ok(Write { conditions, ..Write::new(table.id, Action::Upsert(arbiter), assignments) })
+        })
+    }
+}
+
+/// Makes whole rows of a table from values for some of its columns.
+pub struct Filler<'t> {
+    table: &'t Table,
+    pub columns: Vec<usize>,
+    is_listed: bool,
+    overriding: OverridingKind::Type,
+    /// Each is bound when it is first needed.
+    defaults: Vec<Option<Expr>>,
+}
+
+/// The unique indexes in which a clash is handled and is no error.
+fn arbiters(table: &Table, clause: &OnConflictClause) -> Result<Vec<usize>> {
+    let unique = (0..table.indexes.len()).filter(|&index| table.indexes[index].is_unique());
+    let Some(target) = clause.infer() else { return Ok(unique.collect()) };
+    if let Some(name) = target.conname() {
+        let named = unique.filter(|&index| table.indexes[index].name == name).collect::<Vec<_>>();
+        if named.is_empty() {
+            bail!(
+                UNDEFINED_OBJECT,
+                "constraint \"{name}\" for table \"{}\" does not exist",
+                table.name
+            );
+        }
+        return Ok(named);
+    }
+    let columns = target.index_elems().iter().map(|element| match element {
+        Node::IndexElem(element) if tree::is_absent(element.expr()) => {
+            table.column_named(element.name().unwrap_or_default())
+        }
+        _ => refuse!("an expression in ON CONFLICT"),
+    });
+    let columns = columns.collect::<Result<Vec<_>>>()?;
+    let matching: Vec<_> = unique.filter(|&index| table.indexes[index].is_on(&columns)).collect();
+    if matching.is_empty() {
+        bail!(
+            INVALID_COLUMN_REFERENCE,
+            "there is no unique or exclusion constraint matching the ON CONFLICT specification"
+        );
+    }
+    Ok(matching)
+}
+
+fn as_target(node: Node<'_>) -> Option<&ResTarget> {
+    match node {
+        Node::ResTarget(target) => Some(target),
+        _ => None,
+    }
+}
+
+fn is_plain_values(select: &pg_raw_parse::nodes::SelectStmt) -> bool {
+    !select.values_lists().is_empty()
+        && select.with_clause().is_none()
+        && select.sort_clause().is_empty()
+        && tree::is_absent(select.limit_count())
+        && tree::is_absent(select.limit_offset())
+}
+
+fn generated_always(message: &str, column: &Attribute) -> SqlError {
+    let name = &column.name;
+    error!(GENERATED_ALWAYS, "{message}").with_detail(format!(
+        "Column \"{name}\" is an identity column defined as GENERATED ALWAYS."
+    ))
+}

@@ -1,0 +1,96 @@
+//! One version of the schema, with all that a node has worked out from it.
+//!
+//! Nothing in it is ever invalidated. A change of schema makes a new `Database`, which starts empty.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use rustc_hash::FxHashMap;
+use shardline_value::{Result, SqlError, Type};
+
+use super::{Oid, Relation, Schema, Stamp};
+use crate::bind::{self, Planned};
+use crate::cache::Cache;
+use crate::plan::Piece;
+use crate::plpgsql::Function;
+use crate::{bail, job, parse};
+
+/// How long a chain of functions may be while each waits for the next to be compiled.
+const DEEPEST_COMPILATION: usize = 100;
+
+pub struct Database {
+    pub stamp: Stamp,
+    pub schema: Schema,
+    relations: RefCell<FxHashMap<Oid, Rc<Relation>>>,
+    functions: RefCell<FxHashMap<Oid, Rc<Function>>>,
+    compiling: RefCell<Vec<Oid>>,
+    statements: Cache<Rc<Planned>>,
+    pieces: Cache<Rc<Piece>>,
+}
+
+impl Database {
+    pub fn new(stamp: Stamp, schema: Schema) -> Database {
+        let (relations, functions, compiling, statements, pieces) = Default::default();
+        Database { stamp, schema, relations, functions, compiling, statements, pieces }
+    }
+
+    /// For trying definitions against a schema that has not been saved.
+    pub fn draft(schema: &Schema) -> Database {
+        Database::new(Stamp::default(), schema.clone())
+    }
+
+    /// Plans the statement that a job names.
+    pub fn plan(&self, key: &[u8]) -> Result<Rc<Planned>> {
+        self.statements.get_or_make(key, || {
+            let (text, types): (&str, Vec<Type>) = job::decode(key)?;
+            Ok(Rc::new(bind::plan_statement(self, text, types)?))
+        })
+    }
+
+    pub fn plan_text(&self, text: &str, types: &[Type]) -> Result<Rc<Planned>> {
+        self.plan(&parse::statement_key(text, types))
+    }
+
+    /// Plans a statement that may have more parameters than are declared.
+    pub fn plan_with_inference(&self, text: &str, declared: &[Type]) -> Result<Rc<Planned>> {
+        let mut types = declared.to_vec();
+        types.resize(bind::count_parameters(text).max(declared.len()), Type::UNKNOWN);
+        self.plan_text(text, &types)
+    }
+
+    pub fn piece(&self, bytes: &[u8]) -> Result<Rc<Piece>> {
+        self.pieces.get_or_make(bytes, || job::decode(bytes).map(Rc::new))
+    }
+
+    pub fn relation(&self, table: Oid) -> Result<Rc<Relation>> {
+        if let Some(relation) = self.relations.borrow().get(&table) {
+            return Ok(relation.clone());
+        }
+        let definition = self.schema.tables.get(&table).ok_or_else(|| unknown(table))?;
+        let relation = Rc::new(Relation::new(self, definition)?);
+        self.relations.borrow_mut().insert(table, relation.clone());
+        Ok(relation)
+    }
+
+    /// Fails if it is asked for while it is being compiled, which is how recursion shows.
+    pub fn function(&self, routine: Oid) -> Result<Rc<Function>> {
+        if let Some(function) = self.functions.borrow().get(&routine) {
+            return Ok(function.clone());
+        }
+        let definition = self.schema.routines.get(&routine).ok_or_else(|| unknown(routine))?;
+        let chain = self.compiling.borrow().len();
+        if chain >= DEEPEST_COMPILATION || self.compiling.borrow().contains(&routine) {
+            bail!(STATEMENT_TOO_COMPLEX, "functions are nested too deeply");
+        }
+        self.compiling.borrow_mut().push(routine);
+        let function = Function::compile(self, definition);
+        self.compiling.borrow_mut().pop();
+        let function = Rc::new(function?);
+        self.functions.borrow_mut().insert(routine, function.clone());
+        Ok(function)
+    }
+}
+
+fn unknown(object: Oid) -> SqlError {
+    crate::error!(UNDEFINED_OBJECT, "object {} has been dropped", object.0)
+}

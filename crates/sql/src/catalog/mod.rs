@@ -1,0 +1,166 @@
+//! The schema: every table, view, sequence and function, as one value in the cluster's catalog.
+//!
+//! Expressions and bodies are kept as the text that the user wrote, and bound again by each node.
+//! Beside the schema lies its stamp, a hash of its content. Plans are cached by that, because the
+//! catalog's own version also changes with every write to a reference table.
+
+mod database;
+mod relation;
+mod routine;
+mod table;
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hasher};
+
+pub use database::Database;
+pub use relation::Relation;
+pub use routine::{Language, Parameter, Returns, Routine};
+use serde::{Deserialize, Serialize};
+use shardline_store::{Batch, Space};
+use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
+use shardline_value::{Result, SqlError, Type};
+pub use table::*;
+
+use crate::{Column, bail, error, job};
+
+const SCHEMA_SPACE: Space = FIRST_ENGINE_SPACE;
+const SCHEMA_KEY: &[u8] = b"schema";
+const STAMP_KEY: &[u8] = b"stamp";
+
+/// As in PostgreSQL, lower numbers are for what is built in.
+const FIRST_OID: u32 = 16384;
+
+/// Names an object of the schema through all its changes.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Oid(pub u32);
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Stamp(u64);
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Schema {
+    pub tables: BTreeMap<Oid, Table>,
+    pub views: BTreeMap<Oid, View>,
+    pub sequences: BTreeMap<Oid, Sequence>,
+    pub routines: BTreeMap<Oid, Routine>,
+    oids_used: u32,
+    spaces_used: u32,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct View {
+    pub id: Oid,
+    pub name: String,
+    pub columns: Vec<String>,
+    /// The columns that the query had when the view was made, which it must keep.
+    pub outputs: Vec<Column>,
+    pub query: String,
+    /// The tables and views that the query names.
+    pub reads: Vec<Oid>,
+}
+
+/// Its `n`th number is `first + n * increment`, where `n` comes from a counter of the cluster.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Sequence {
+    pub id: Oid,
+    pub name: String,
+    pub ty: Type,
+    /// Counters cannot be set back, so a restart takes a new one.
+    pub counter: u64,
+    pub first: i128,
+    pub start: i64,
+    pub increment: i64,
+    pub min: i64,
+    pub max: i64,
+    pub cache: u64,
+    pub cycles: bool,
+    /// The table and column that it is dropped with.
+    pub owner: Option<(Oid, usize)>,
+}
+
+impl Schema {
+    pub fn stamp_in(catalog: &Catalog) -> Stamp {
+        let bytes =
+            catalog.rows.get(SCHEMA_SPACE, STAMP_KEY).and_then(|bytes| bytes.try_into().ok());
+        Stamp(bytes.map_or(0, u64::from_le_bytes))
+    }
+
+    pub fn load(catalog: &Catalog) -> Result<Schema> {
+        catalog.rows.get(SCHEMA_SPACE, SCHEMA_KEY).map_or(Ok(Schema::default()), job::decode)
+    }
+
+    pub fn save(&self, changes: &mut Batch) {
+        let bytes = job::encode(self);
+        let mut hasher = DefaultHasher::new();
+        hasher.write(&bytes);
+        changes.put(SCHEMA_SPACE, SCHEMA_KEY, &bytes);
+        changes.put(SCHEMA_SPACE, STAMP_KEY, &hasher.finish().to_le_bytes());
+    }
+
+    pub fn is_same_as(&self, other: &Schema) -> bool {
+        job::encode(self) == job::encode(other)
+    }
+
+    pub fn new_oid(&mut self) -> Oid {
+        self.oids_used += 1;
+        Oid(FIRST_OID + self.oids_used)
+    }
+
+    pub fn new_space(&mut self) -> Space {
+        self.spaces_used += 1;
+        Space(SCHEMA_SPACE.0 + self.spaces_used)
+    }
+
+    pub fn find_table(&self, name: &str) -> Option<&Table> {
+        self.tables.values().find(|table| table.name == name)
+    }
+
+    pub fn table_named(&self, name: &str) -> Result<&Table> {
+        match self.find_table(name) {
+            Some(table) => Ok(table),
+            None if self.find_relation(name).is_some() => {
+                bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table")
+            }
+            None => Err(no_such_relation(name)),
+        }
+    }
+
+    pub fn find_view(&self, name: &str) -> Option<&View> {
+        self.views.values().find(|view| view.name == name)
+    }
+
+    pub fn find_sequence(&self, name: &str) -> Option<&Sequence> {
+        self.sequences.values().find(|sequence| sequence.name == name)
+    }
+
+    pub fn find_index(&self, name: &str) -> Option<(&Table, &Index)> {
+        self.indexes().find(|(_, index)| index.name == name)
+    }
+
+    pub fn indexes(&self) -> impl Iterator<Item = (&Table, &Index)> {
+        self.tables.values().flat_map(|table| table.indexes.iter().map(move |index| (table, index)))
+    }
+
+    /// Tables, views, sequences and indexes share one set of names.
+    pub fn find_relation(&self, name: &str) -> Option<Oid> {
+        (self.find_table(name).map(|table| table.id))
+            .or_else(|| self.find_view(name).map(|view| view.id))
+            .or_else(|| self.find_sequence(name).map(|sequence| sequence.id))
+            .or_else(|| self.find_index(name).map(|(_, index)| index.id))
+    }
+
+    pub fn routines_named(&self, name: &str) -> Vec<&Routine> {
+        self.routines.values().filter(|routine| routine.name == name).collect()
+    }
+
+    /// The foreign keys that point at a table, each with the table that it belongs to.
+    pub fn references_to(&self, parent: Oid) -> impl Iterator<Item = (&Table, &ForeignKey)> {
+        let tables = self.tables.values();
+        let keys = tables.flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)));
+        keys.filter(move |(_, key)| key.parent == parent)
+    }
+}
+
+pub fn no_such_relation(name: &str) -> SqlError {
+    error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")
+}

@@ -1,0 +1,125 @@
+//! A table made ready for use: how its rows and index entries become bytes, and its bound checks.
+//!
+//! A row is stored under its key columns, and holds the other columns in order. A key column is
+//! repeated in the row only if the key's encoding loses something, as it does the scale of `1.50`.
+//! An index entry maps the index's columns to the row's key. Where those columns may repeat, the
+//! row's key is appended to them as well.
+
+use std::cell::Cell;
+
+use shardline_value::{Result, Value, key, row};
+
+use super::{Database, Index, Presence, Table};
+use crate::bind;
+use crate::plan::Expr;
+
+pub struct Relation {
+    pub table: Table,
+    /// The columns in a stored row, in order.
+    pub stored: Vec<usize>,
+    /// The conditions of `table.checks`.
+    pub checks: Vec<Expr>,
+    pub not_null: Vec<usize>,
+    /// Whether any foreign key points at it.
+    pub is_referenced: bool,
+    /// Whether this node has planned or run an escrow update of it.
+    pub takes_escrow: Cell<bool>,
+}
+
+impl Relation {
+    pub fn new(database: &Database, table: &Table) -> Result<Relation> {
+        let positions = 0..table.columns.len();
+        let is_stored = |&column: &usize| {
+            !table.key.contains(&column) || !key::is_lossless(table.columns[column].ty)
+        };
+        let checks =
+            table.checks.iter().map(|check| bind::check(database, table, &check.condition));
+        Ok(Relation {
+            table: table.clone(),
+            stored: positions.clone().filter(is_stored).collect(),
+            checks: checks.collect::<Result<_>>()?,
+            not_null: positions.filter(|&column| table.columns[column].not_null).collect(),
+            is_referenced: database.schema.references_to(table.id).next().is_some(),
+            takes_escrow: Cell::new(false),
+        })
+    }
+
+    pub fn width(&self) -> usize {
+        self.table.columns.len()
+    }
+
+    pub fn append_key(&self, values: &[Value], bytes: &mut Vec<u8>) {
+        self.table.key.iter().for_each(|&column| key::encode(&values[column], bytes));
+    }
+
+    pub fn key(&self, values: &[Value]) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(32);
+        self.append_key(values, &mut bytes);
+        bytes
+    }
+
+    pub fn append_row(&self, values: &[Value], bytes: &mut Vec<u8>) {
+        for &column in &self.stored {
+            let is_dropped = self.table.columns[column].presence == Presence::Dropped;
+            row::push(if is_dropped { &Value::Null } else { &values[column] }, bytes);
+        }
+    }
+
+    /// Fills in the columns that are `wanted`, and leaves the other values as they are.
+    pub fn decode(
+        &self,
+        mut key: &[u8],
+        row: &[u8],
+        wanted: impl Fn(usize) -> bool,
+        values: &mut [Value],
+    ) {
+        let columns = &self.table.columns;
+        for &column in &self.table.key {
+            match wanted(column) {
+                true => values[column] = key::decode(&mut key, columns[column].ty),
+                false => key::skip(&mut key, columns[column].ty),
+            }
+        }
+        let mut reader = row::Reader::new(row);
+        let mut skipped = 0;
+        for &column in &self.stored {
+            if wanted(column) {
+                let value = reader.nth(std::mem::take(&mut skipped));
+                values[column] = value.unwrap_or_else(|| columns[column].missing.clone());
+            } else {
+                skipped += 1;
+            }
+        }
+    }
+
+    pub fn decode_whole(&self, key: &[u8], row: &[u8]) -> Vec<Value> {
+        let mut values = vec![Value::Null; self.width()];
+        self.decode(key, row, |_| true, &mut values);
+        values
+    }
+
+    /// The value that a stored key is distributed by.
+    pub fn distribution_value(&self, mut key: &[u8]) -> Option<Value> {
+        let wanted = self.table.distribution_column()?;
+        let values = self
+            .table
+            .key
+            .iter()
+            .map(|&column| (column, key::decode(&mut key, self.table.columns[column].ty)));
+        values.into_iter().find(|(column, _)| *column == wanted).map(|(_, value)| value)
+    }
+
+    /// Whether no other row may have this row's values in the index. NULLs never clash.
+    pub fn must_be_unique(index: &Index, values: &[Value]) -> bool {
+        index.is_unique() && index.columns.iter().all(|&column| !values[column].is_null())
+    }
+
+    pub fn index_key(&self, index: &Index, values: &[Value]) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(32);
+        index.columns.iter().for_each(|&column| key::encode(&values[column], &mut bytes));
+        if !Relation::must_be_unique(index, values) {
+            self.append_key(values, &mut bytes);
+        }
+        bytes
+    }
+}

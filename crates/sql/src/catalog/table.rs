@@ -1,0 +1,211 @@
+//! The definition of a table.
+//!
+//! A column keeps its position for ever, even once dropped, so rows need no rewriting when columns
+//! come and go. The key that rows are stored under always includes the distribution column.
+
+use serde::{Deserialize, Serialize};
+use shardline_store::Space;
+use shardline_value::{Result, Type, Value};
+
+use super::Oid;
+use crate::{Column, error};
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Table {
+    pub id: Oid,
+    pub name: String,
+    pub columns: Vec<Attribute>,
+    pub space: Space,
+    /// The columns that rows are stored under: the primary key if it can serve, else a made-up one.
+    pub key: Vec<usize>,
+    pub distribution: Distribution,
+    pub indexes: Vec<Index>,
+    pub checks: Vec<Check>,
+    pub foreign_keys: Vec<ForeignKey>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Distribution {
+    /// By the first column of the key, whichever that is.
+    Default,
+    By(usize),
+    /// A whole copy on every node, in the catalog.
+    Reference,
+}
+
+/// A column of a table.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Attribute {
+    pub name: String,
+    pub ty: Type,
+    pub not_null: bool,
+    pub default: Option<String>,
+    pub identity: Option<Identity>,
+    /// Its value in rows that were written before it was added.
+    pub missing: Value,
+    pub presence: Presence,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Identity {
+    Always,
+    ByDefault,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Presence {
+    Visible,
+    /// The random id that tells apart the rows of a table without a primary key.
+    RowId,
+    Dropped,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Index {
+    pub id: Oid,
+    pub name: String,
+    pub kind: IndexKind,
+    pub columns: Vec<usize>,
+    /// Where its entries are, distributed by its first column. `None` if it is the table's own key.
+    pub space: Option<Space>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum IndexKind {
+    PrimaryKey,
+    UniqueConstraint,
+    Unique,
+    Plain,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Check {
+    pub id: Oid,
+    pub name: String,
+    pub condition: String,
+    pub columns: Vec<usize>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct ForeignKey {
+    pub id: Oid,
+    pub name: String,
+    pub columns: Vec<usize>,
+    pub parent: Oid,
+    pub parent_columns: Vec<usize>,
+    /// The unique index of the parent that has those columns.
+    pub parent_index: Oid,
+    pub on_delete: Reaction,
+    pub on_update: Reaction,
+}
+
+/// What becomes of rows when the key that they refer to goes away.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Reaction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+impl Attribute {
+    pub fn new(name: &str, ty: Type) -> Attribute {
+        Attribute {
+            name: name.into(),
+            ty,
+            not_null: false,
+            default: None,
+            identity: None,
+            missing: Value::Null,
+            presence: Presence::Visible,
+        }
+    }
+
+    pub fn retire(&mut self) {
+        *self = Attribute { presence: Presence::Dropped, ..Attribute::new("", self.ty) };
+    }
+}
+
+impl Index {
+    pub fn is_unique(&self) -> bool {
+        self.kind != IndexKind::Plain
+    }
+
+    pub fn is_constraint(&self) -> bool {
+        matches!(self.kind, IndexKind::PrimaryKey | IndexKind::UniqueConstraint)
+    }
+
+    /// Whether it has just these columns, in any order.
+    pub fn is_on(&self, columns: &[usize]) -> bool {
+        self.columns.iter().all(|column| columns.contains(column))
+            && columns.iter().all(|column| self.columns.contains(column))
+    }
+}
+
+impl Table {
+    /// `None` for a reference table.
+    pub fn distribution_column(&self) -> Option<usize> {
+        match self.distribution {
+            Distribution::Default => self.key.first().copied(),
+            Distribution::By(column) => Some(column),
+            Distribution::Reference => None,
+        }
+    }
+
+    pub fn is_reference(&self) -> bool {
+        self.distribution == Distribution::Reference
+    }
+
+    /// The columns that users see, with their positions.
+    pub fn visible_columns(&self) -> impl Iterator<Item = (usize, &Attribute)> {
+        self.columns.iter().enumerate().filter(|(_, column)| column.presence == Presence::Visible)
+    }
+
+    pub fn row_type(&self) -> Vec<Column> {
+        self.visible_columns().map(|(_, c)| Column { name: c.name.clone(), ty: c.ty }).collect()
+    }
+
+    pub fn find_column(&self, name: &str) -> Option<usize> {
+        self.visible_columns().find(|(_, column)| column.name == name).map(|(position, _)| position)
+    }
+
+    pub fn column_named(&self, name: &str) -> Result<usize> {
+        self.find_column(name).ok_or_else(|| {
+            error!(
+                UNDEFINED_COLUMN,
+                "column \"{name}\" of relation \"{}\" does not exist", self.name
+            )
+        })
+    }
+
+    pub fn column_names(&self, columns: &[usize]) -> Vec<&str> {
+        columns.iter().map(|&column| self.columns[column].name.as_str()).collect()
+    }
+
+    pub fn primary_key(&self) -> Option<&Index> {
+        self.indexes.iter().find(|index| index.kind == IndexKind::PrimaryKey)
+    }
+
+    /// Whether an index keeps each entry on the same partition as its row.
+    pub fn is_beside_rows(&self, index: &Index) -> bool {
+        index.space.is_none()
+            || self.distribution_column().is_none_or(|column| column == index.columns[0])
+    }
+
+    /// The column whose value tells which partition to ask about a key of this index.
+    pub fn routing_column(&self, index: &Index) -> Option<usize> {
+        let column = self.distribution_column()?;
+        Some(if index.space.is_some() { index.columns[0] } else { column })
+    }
+
+    pub fn spaces(&self) -> impl Iterator<Item = Space> {
+        self.indexes.iter().filter_map(|index| index.space).chain([self.space])
+    }
+
+    pub fn has_constraint(&self, name: &str) -> bool {
+        self.indexes.iter().any(|index| index.is_constraint() && index.name == name)
+            || self.checks.iter().any(|check| check.name == name)
+            || self.foreign_keys.iter().any(|key| key.name == name)
+    }
+}

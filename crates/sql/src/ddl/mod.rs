@@ -1,0 +1,131 @@
+//! Changes of schema.
+//!
+//! Each edits a copy of the schema and installs it, which waits out all other transactions. From
+//! then on nobody else can run, so existing rows can be checked, indexed or moved at leisure with
+//! ordinary reads and writes, and all of it commits or rolls back with the transaction.
+
+mod alter;
+mod constraint;
+mod drop;
+mod rewrite;
+mod routine;
+mod sequence;
+mod table;
+mod view;
+
+use pg_raw_parse::Node;
+pub use rewrite::distribute;
+pub use sequence::set_sequence;
+use shardline_store::Space;
+use shardline_value::{Result, SqlError, SqlState};
+
+use crate::catalog::{Oid, Schema, Table};
+use crate::execute::{Boxed, Flow, Run};
+use crate::parse::tree::{self, Tree};
+use crate::{Severity, Tag, error, refuse};
+
+/// PostgreSQL's limit on the bytes in a name.
+const LONGEST_NAME: usize = 63;
+
+/// Runs a statement that has no plan.
+pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
+    Box::pin(async move {
+        let tree = Tree::parse(text)?;
+        let mut editor = Editor::new(run, text);
+        let tag = match tree.root() {
+            Node::DoStmt(block) => return routine::run_block(run, block).await,
+            Node::VacuumStmt(vacuum) => {
+                // There are no dead rows to reclaim and no statistics to gather.
+                for relation in vacuum.rels() {
+                    editor.schema.table_named(tree::relation_name(relation.relation())?)?;
+                }
+                return Ok(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" }.into());
+            }
+            Node::CreateTableAsStmt(create) => return editor.create_table_as(create).await,
+            Node::CreateStmt(create) => editor.create_table(create).map(|()| "CREATE TABLE")?,
+            Node::IndexStmt(create) => {
+                editor.create_index(create).await.map(|()| "CREATE INDEX")?
+            }
+            Node::AlterTableStmt(alter) => {
+                editor.alter_table(alter).await.map(|()| "ALTER TABLE")?
+            }
+            Node::RenameStmt(rename) => editor.rename(rename)?,
+            Node::ViewStmt(create) => editor.create_view(create).map(|()| "CREATE VIEW")?,
+            Node::CreateSeqStmt(create) => {
+                editor.create_sequence(create).map(|()| "CREATE SEQUENCE")?
+            }
+            Node::AlterSeqStmt(alter) => {
+                editor.alter_sequence(alter).await.map(|()| "ALTER SEQUENCE")?
+            }
+            Node::CreateFunctionStmt(create) => editor.create_routine(create)?,
+            Node::DropStmt(drop) => editor.drop(drop)?,
+            Node::TruncateStmt(truncate) => editor.truncate(truncate).map(|()| "TRUNCATE TABLE")?,
+            _ => refuse!("{}", tree::leading_words(text)),
+        };
+        run.check_writable(tag)?;
+        editor.install().await?;
+        Ok(tag.into())
+    })
+}
+
+/// A schema that is being changed.
+struct Editor<'a> {
+    run: &'a Run,
+    /// The statement, from which expressions are cut.
+    text: &'a str,
+    schema: Schema,
+    /// The spaces that have gone out of use since the schema was last installed.
+    dropped: Vec<Space>,
+}
+
+impl<'a> Editor<'a> {
+    fn new(run: &'a Run, text: &'a str) -> Editor<'a> {
+        Editor { run, text, schema: run.database().schema.clone(), dropped: Vec::new() }
+    }
+
+    async fn install(&mut self) -> Flow<()> {
+        if self.dropped.is_empty() && self.schema.is_same_as(&self.run.database().schema) {
+            return Ok(());
+        }
+        view::check_views(&self.schema)?;
+        self.run.change_schema(&self.schema, &std::mem::take(&mut self.dropped)).await
+    }
+
+    fn table(&mut self, id: Oid) -> &mut Table {
+        self.schema.tables.get_mut(&id).expect("the table was found by its name")
+    }
+
+    /// Raises an error, or only mentions it if `IF EXISTS` or `IF NOT EXISTS` excuses it.
+    fn object(&self, error: SqlError, is_excused: bool) -> Result<()> {
+        if !is_excused {
+            return Err(error);
+        }
+        let is_duplicate = error.message.ends_with("already exists");
+        let code = if is_duplicate { error.code } else { SqlState::SUCCESSFUL_COMPLETION };
+        self.run
+            .notify(Severity::Notice, SqlError::new(code, format!("{}, skipping", error.message)))
+    }
+
+    /// Whether a new relation can have this name.
+    fn is_free(&self, name: &str, is_excused: bool) -> Result<bool> {
+        if self.schema.find_relation(name).is_none() {
+            return Ok(true);
+        }
+        self.object(error!(DUPLICATE_TABLE, "relation \"{name}\" already exists"), is_excused)?;
+        Ok(false)
+    }
+
+    /// Makes up a name for something of a table's, as PostgreSQL does: `wallets_balance_check`.
+    fn name_for(&self, table: &Table, columns: &[usize], suffix: &str) -> String {
+        let stem = [vec![table.name.as_str()], table.column_names(columns)].concat().join("_");
+        let mut names = (0..).map(|attempt| {
+            let suffix =
+                if attempt == 0 { format!("_{suffix}") } else { format!("_{suffix}{attempt}") };
+            format!("{}{suffix}", &stem[..stem.floor_char_boundary(LONGEST_NAME - suffix.len())])
+        });
+        let is_unused = |name: &String| {
+            self.schema.find_relation(name).is_none() && !table.has_constraint(name)
+        };
+        names.find(is_unused).unwrap_or_default()
+    }
+}

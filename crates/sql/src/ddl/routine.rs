@@ -1,0 +1,202 @@
+//! Defining functions and procedures, and running `DO`.
+
+use std::rc::Rc;
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::{
+    CreateFunctionStmt, DefElem, DoStmt, FunctionParameter, ObjectWithArgs, TypeName,
+};
+use pg_raw_parse::raw::FunctionParameterMode::*;
+use shardline_value::{Coercion, Result, SqlState, Type};
+
+use super::Editor;
+use crate::bind::Binder;
+use crate::catalog::{Database, Language, Oid, Parameter, Returns, Routine};
+use crate::execute::{Flow, Run};
+use crate::parse::lexer::Lexer;
+use crate::parse::tree;
+use crate::plpgsql::{self, Function};
+use crate::{Column, Tag, bail, error, refuse};
+
+pub async fn run_block(run: &Run, block: &DoStmt) -> Flow<Tag> {
+    let mut routine = blank(Oid(0), "inline_code_block");
+    block.args().iter().try_for_each(|option| configure(&mut routine, option))?;
+    if routine.language != Language::PlPgSql {
+        bail!(FEATURE_NOT_SUPPORTED, "language \"sql\" does not support inline code execution");
+    }
+    let function = Rc::new(Function::compile(&run.database(), &routine)?);
+    plpgsql::invoke(run, function, &run.frame(Vec::new())).await?;
+    Ok("DO".into())
+}
+
+fn blank(id: Oid, name: &str) -> Routine {
+    Routine {
+        id,
+        name: name.into(),
+        parameters: Vec::new(),
+        returns: Returns::Nothing,
+        returns_set: false,
+        is_procedure: false,
+        is_strict: false,
+        is_stable: false,
+        language: Language::PlPgSql,
+        body: String::new(),
+    }
+}
+
+fn configure(routine: &mut Routine, option: &DefElem) -> Result<()> {
+    let first = option.arg().as_node_list().map_or(Some(option.arg()), |list| list.first());
+    let text = first.and_then(tree::scalar_text).unwrap_or_default();
+    match (tree::option_name(option), text.as_str()) {
+        ("as", _) => routine.body = text,
+        ("language", "plpgsql") => routine.language = Language::PlPgSql,
+        ("language", "sql") => routine.language = Language::Sql,
+        ("language", other) => refuse!("the language {other}"),
+        ("strict", _) => routine.is_strict = tree::option_is_on(option)?,
+        ("volatility", volatility) => routine.is_stable = volatility != "volatile",
+        // These are hints to PostgreSQL's planner, or say what is so anyway.
+        ("parallel" | "cost" | "rows" | "leakproof", _) | ("security", "false") => {}
+        (other, _) => refuse!("the function option {other}"),
+    }
+    Ok(())
+}
+
+impl Editor<'_> {
+    pub(super) fn create_routine(&mut self, create: &CreateFunctionStmt) -> Result<&'static str> {
+        let name = tree::unqualified(&tree::names(create.funcname()))?;
+        let mut routine =
+            Routine { is_procedure: create.is_procedure, ..blank(self.schema.new_oid(), name) };
+        create.options().iter().try_for_each(|option| configure(&mut routine, option))?;
+        if !tree::is_absent(create.sql_body()) {
+            refuse!("a function whose body is not a string");
+        }
+        if !create.options().iter().any(|option| tree::option_name(option) == "language") {
+            bail!(INVALID_FUNCTION_DEFINITION, "no language specified");
+        }
+        routine.parameters =
+            create.parameters().iter().map(|p| self.parameter(p)).collect::<Result<_>>()?;
+        routine.returns_set = create.return_type().is_some_and(|name| name.setof);
+        routine.returns = self.returns(&routine, create.return_type())?;
+
+        let same = self
+            .schema
+            .routines_named(name)
+            .into_iter()
+            .find(|old| old.signature() == routine.signature());
+        match same {
+            None => {}
+            Some(_) if !create.replace => {
+                bail!(
+                    DUPLICATE_FUNCTION,
+                    "function \"{name}\" already exists with same argument types"
+                )
+            }
+            Some(old) if old.is_procedure != routine.is_procedure => {
+                bail!(WRONG_OBJECT_TYPE, "cannot change routine kind")
+            }
+            Some(old)
+                if (&old.returns, old.returns_set) != (&routine.returns, routine.returns_set) =>
+            {
+                bail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function")
+            }
+            Some(old) => routine.id = old.id,
+        }
+        self.schema.routines.insert(routine.id, routine.clone());
+        // PL/pgSQL may name tables that are yet to come. But what is not supported never will be,
+        // so it is refused now and not in the middle of a payment.
+        match Database::draft(&self.schema).function(routine.id)?.errors().find(|error| {
+            routine.language == Language::Sql || error.code == SqlState::FEATURE_NOT_SUPPORTED
+        }) {
+            Some(error) => Err(error.clone()),
+            None => Ok(if create.is_procedure { "CREATE PROCEDURE" } else { "CREATE FUNCTION" }),
+        }
+    }
+
+    fn parameter(&self, parameter: &FunctionParameter) -> Result<Parameter> {
+        if parameter.mode == FUNC_PARAM_VARIADIC {
+            refuse!("VARIADIC");
+        }
+        let ty = self.scalar_type(parameter.arg_type())?;
+        let default = tree::present(parameter.defexpr()).map(|_| {
+            let mut tokens = Lexer::from_location(self.text, parameter.location);
+            tokens.find(|token| token.is_any(&["default", "="]));
+            tree::expression_text(self.text, tokens, usize::MAX).to_string()
+        });
+        if let Some(default) = &default {
+            let database = self.run.database();
+            let mut binder = Binder::new(&database, Vec::new());
+            let value = binder.stored(default, None, "DEFAULT expressions")?;
+            binder.cast(value, ty, Coercion::Assignment)?;
+        }
+        Ok(Parameter {
+            name: parameter.name().unwrap_or_default().into(),
+            is_input: !matches!(parameter.mode, FUNC_PARAM_OUT | FUNC_PARAM_TABLE),
+            is_output: matches!(
+                parameter.mode,
+                FUNC_PARAM_OUT | FUNC_PARAM_INOUT | FUNC_PARAM_TABLE
+            ),
+            ty,
+            default,
+        })
+    }
+
+    /// As in PostgreSQL, a function's types lose their modifiers.
+    fn scalar_type(&self, name: Option<&TypeName>) -> Result<Type> {
+        match name.filter(|name| name.pct_type).map(tree::type_name_parts).as_deref() {
+            Some([.., table, column]) => {
+                let table = self.schema.table_named(table)?;
+                Ok(table.columns[table.column_named(column)?].ty.base())
+            }
+            _ => tree::resolve_type(name).map(Type::base),
+        }
+    }
+
+    fn returns(&self, routine: &Routine, declared: Option<&TypeName>) -> Result<Returns> {
+        let outputs = routine.parameters.iter().filter(|parameter| parameter.is_output).zip(1..);
+        let outputs = outputs.map(|(output, number)| match output.name.as_str() {
+            "" => Column { name: format!("column{number}"), ty: output.ty },
+            name => Column { name: name.into(), ty: output.ty },
+        });
+        let outputs: Vec<Column> = outputs.collect();
+        let last_name =
+            declared.and_then(|name| tree::type_name_parts(name).pop()).unwrap_or_default();
+        Ok(match &outputs[..] {
+            [] if routine.is_procedure => Returns::Nothing,
+            [] if declared.is_none() => {
+                bail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified")
+            }
+            [] if ["record", "trigger"].contains(&last_name) => {
+                refuse!("a function that returns {last_name}")
+            }
+            [] => match (self.scalar_type(declared), self.schema.find_table(last_name)) {
+                (Ok(Type::VOID), _) => Returns::Nothing,
+                (Err(_), Some(table)) => Returns::Row(table.row_type()),
+                (ty, _) => Returns::Scalar(ty?),
+            },
+            [only] if !routine.is_procedure => Returns::Scalar(only.ty),
+            _ => Returns::Row(outputs),
+        })
+    }
+
+    pub(super) fn find_routine(&self, kind: &str, wanted: &ObjectWithArgs) -> Result<Oid> {
+        let name = tree::unqualified(&tree::names(wanted.objname()))?;
+        let types = wanted.objargs().iter().map(|node| match node {
+            Node::TypeName(name) => self.scalar_type(Some(name)),
+            _ => Err(error!(SYNTAX_ERROR, "a type is missing")),
+        });
+        let types = types.collect::<Result<Vec<_>>>()?;
+        let mut routines = self.schema.routines_named(name);
+        routines.retain(|routine| wanted.args_unspecified || routine.signature() == types);
+        match routines[..] {
+            [] => {
+                let types: Vec<String> = types.iter().map(Type::to_string).collect();
+                bail!(UNDEFINED_FUNCTION, "{kind} {name}({}) does not exist", types.join(", "))
+            }
+            [only] if kind == "routine" || only.is_procedure == (kind == "procedure") => {
+                Ok(only.id)
+            }
+            [only] => bail!(WRONG_OBJECT_TYPE, "{} is not a {kind}", only.describe()),
+            _ => bail!(AMBIGUOUS_FUNCTION, "{kind} name \"{name}\" is not unique"),
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! `CREATE TABLE`, and the definition of a column.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::{ColumnDef, Constraint, CreateStmt, CreateTableAsStmt, DefElem};
+use pg_raw_parse::raw::{ConstrType, ObjectType};
+use shardline_value::{Result, Type};
+
+use super::Editor;
+use crate::bind::Binder;
+use crate::catalog::{Attribute, Database, Distribution, Identity, Oid, Table};
+use crate::execute::{Charge, Flow};
+use crate::parse::lexer::{Lexer, quote_if_needed, quote_name};
+use crate::parse::tree;
+use crate::{Tag, bail, refuse};
+
+/// PostgreSQL's limit. It counts dropped columns too.
+const MOST_COLUMNS: usize = 1600;
+
+/// A constraint, with the column that it was written beside.
+pub type Placed<'n> = (&'n Constraint, Option<usize>);
+
+impl Editor<'_> {
+    pub(super) fn create_table(&mut self, create: &CreateStmt) -> Result<()> {
+        let name = tree::relation_name(create.relation())?;
+        if !create.inh_relations().is_empty()
+            || create.partspec().is_some()
+            || create.of_typename().is_some()
+        {
+            refuse!("a table that inherits, is partitioned or is typed");
+        }
+        tree::options(create.options()).try_for_each(storage_option)?;
+        if !self.is_free(name, create.if_not_exists)? {
+            return Ok(());
+        }
+        let id = self.new_table(name);
+        let mut constraints = Vec::new();
+        for element in create.table_elts() {
+            match element {
+                Node::ColumnDef(column) => constraints.extend(self.add_column(id, column)?),
+                Node::Constraint(constraint) => constraints.push((constraint, None)),
+                _ => refuse!("LIKE in CREATE TABLE"),
+            }
+        }
+        // A foreign key may refer to a key of this very table.
+        constraints.sort_by_key(|(constraint, _)| match constraint.contype {
+            ConstrType::CONSTR_PRIMARY => 0,
+            ConstrType::CONSTR_FOREIGN => 2,
+            _ => 1,
+        });
+        constraints.into_iter().try_for_each(|placed| self.add_constraint(id, placed).map(drop))?;
+        self.lay_out(id);
+        Ok(())
+    }
+
+    pub(super) async fn create_table_as(&mut self, create: &CreateTableAsStmt) -> Flow<Tag> {
+        let (Some(into), ObjectType::OBJECT_TABLE) = (create.into(), create.objtype) else {
+            refuse!("a materialized view")
+        };
+        let name = tree::relation_name(into.rel())?;
+        if !self.is_free(name, create.if_not_exists)? {
+            return Ok("CREATE TABLE AS".into());
+        }
+        let query = without_closing_clause(tree::text_after(self.text, "as"));
+        let planned = self.run.database().plan_text(query, &[])?;
+        let (id, mut names) = (self.new_table(name), tree::names(into.col_names()).into_iter());
+        for column in planned.columns.iter().flat_map(|columns| columns.iter()) {
+            self.push_column(id, Attribute::new(names.next().unwrap_or(&column.name), column.ty))?;
+        }
+        self.lay_out(id);
+        self.install().await?;
+        if into.skip_data {
+            return Ok("CREATE TABLE AS".into());
+        }
+        let insert = self
+            .run
+            .database()
+            .plan_text(&format!("INSERT INTO {} {query}", quote_name(name)), &[])?;
+        let outcome = self.run.execute(&insert, Vec::new(), &mut Charge::new(self.run)).await?;
+        Ok(Tag::Select(outcome.tag.count()))
+    }
+
+    /// It has no key until it is laid out.
+    fn new_table(&mut self, name: &str) -> Oid {
+        let (id, space) = (self.schema.new_oid(), self.schema.new_space());
+        let (columns, key, indexes, checks, foreign_keys) = Default::default();
+        let (name, distribution) = (name.into(), Distribution::Default);
+        let table =
+            Table { id, name, columns, space, key, distribution, indexes, checks, foreign_keys };
+        self.schema.tables.insert(id, table);
+        id
+    }
+
+    fn push_column(&mut self, id: Oid, column: Attribute) -> Result<usize> {
+        let table = self.table(id);
+        if table.find_column(&column.name).is_some() {
+            bail!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", column.name);
+        }
+        if table.columns.len() >= MOST_COLUMNS {
+            bail!(TOO_MANY_COLUMNS, "tables can have at most {MOST_COLUMNS} columns");
+        }
+        if [Type::VOID, Type::UNKNOWN].contains(&column.ty) {
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "column \"{}\" has pseudo-type {}",
+                column.name,
+                column.ty
+            );
+        }
+        table.columns.push(column);
+        Ok(table.columns.len() - 1)
+    }
+
+    /// Returns those of its constraints that are the table's business.
+    pub(super) fn add_column<'n>(
+        &mut self,
+        id: Oid,
+        definition: &'n ColumnDef,
+    ) -> Result<Vec<Placed<'n>>> {
+        use ConstrType::*;
+        if definition.coll_clause().is_some() {
+            refuse!("COLLATE on a column");
+        }
+        let serial =
+            definition.type_name().and_then(|name| serial_type(&tree::type_name_parts(name)));
+        let ty = serial.map_or_else(|| tree::resolve_type(definition.type_name()), Ok)?;
+        let position =
+            self.push_column(id, Attribute::new(definition.colname().unwrap_or_default(), ty))?;
+        if serial.is_some() {
+            self.give_sequence(id, position, None)?;
+        }
+        let constraints = definition.constraints().iter().filter_map(|node| match node {
+            Node::Constraint(constraint) => Some(constraint),
+            _ => None,
+        });
+        let (mut constraints, mut others) = (constraints.peekable(), Vec::new());
+        while let Some(constraint) = constraints.next() {
+            let Table { name, columns, .. } = self.table(id);
+            if matches!(constraint.contype, CONSTR_DEFAULT | CONSTR_IDENTITY)
+                && columns[position].default.is_some()
+            {
+                let column = &columns[position].name;
+                bail!(
+                    SYNTAX_ERROR,
+                    "multiple default values specified for column \"{column}\" of table \"{name}\""
+                );
+            }
+            match constraint.contype {
+                CONSTR_NULL | CONSTR_ATTR_NOT_DEFERRABLE | CONSTR_ATTR_IMMEDIATE => {}
+                CONSTR_NOTNULL => columns[position].not_null = true,
+                CONSTR_DEFAULT => {
+                    let end = constraints.peek().map_or(usize::MAX, |next| next.location as usize);
+                    let default = self.expression_after("default", constraint.location, end);
+                    self.set_default(id, position, Some(default))?;
+                }
+                CONSTR_IDENTITY => self.make_identity(id, position, constraint)?,
+                _ => others.push((constraint, Some(position))),
+            }
+        }
+        Ok(others)
+    }
+
+    /// The expression that follows the first `word` from `location` on.
+    pub(super) fn expression_after(&self, word: &str, location: i32, end: usize) -> String {
+        let mut tokens = Lexer::from_location(self.text, location);
+        tokens.find(|token| token.is(word));
+        tree::expression_text(self.text, tokens, end).into()
+    }
+
+    pub(super) fn set_default(
+        &mut self,
+        id: Oid,
+        position: usize,
+        default: Option<String>,
+    ) -> Result<()> {
+        let database = Database::draft(&self.schema);
+        let column = &mut self.table(id).columns[position];
+        column.default = default;
+        Binder::new(&database, Vec::new()).default_of(column).map(drop)
+    }
+
+    pub(super) fn make_identity(
+        &mut self,
+        id: Oid,
+        position: usize,
+        constraint: &Constraint,
+    ) -> Result<()> {
+        let column = &mut self.table(id).columns[position];
+        if !column.ty.is_integer() {
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "identity column type must be smallint, integer, or bigint"
+            );
+        }
+        let is_always = constraint.generated_when as u8 == b'a';
+        column.identity = Some(if is_always { Identity::Always } else { Identity::ByDefault });
+        self.give_sequence(id, position, Some(constraint))
+    }
+
+    fn give_sequence(
+        &mut self,
+        id: Oid,
+        position: usize,
+        identity: Option<&Constraint>,
+    ) -> Result<()> {
+        let table = &self.schema.tables[&id];
+        let (name, ty) = (self.name_for(table, &[position], "seq"), table.columns[position].ty);
+        let options: Vec<_> =
+            identity.into_iter().flat_map(|c| tree::options(c.options())).collect();
+        self.new_sequence(&name, ty, Some((id, position)), &options)?;
+        let column = &mut self.table(id).columns[position];
+        column.not_null = true;
+        column.default =
+            Some(format!("nextval('{}'::regclass)", quote_if_needed(&name).replace('\'', "''")));
+        Ok(())
+    }
+}
+
+/// How full to make pages means nothing in memory, and changes no answer.
+pub fn storage_option(option: &DefElem) -> Result<()> {
+    match tree::option_name(option) {
+        "fillfactor" => Ok(()),
+        other => refuse!("the storage parameter {other}"),
+    }
+}
+
+fn serial_type(name: &[&str]) -> Option<Type> {
+    match name {
+        ["smallserial" | "serial2"] => Some(Type::INT2),
+        ["serial" | "serial4"] => Some(Type::INT4),
+        ["bigserial" | "serial8"] => Some(Type::INT8),
+        _ => None,
+    }
+}
+
+/// A query without the `WITH [NO] DATA` that may follow it.
+fn without_closing_clause(query: &str) -> &str {
+    let tokens: Vec<_> = Lexer::new(query).collect();
+    match tokens[..] {
+        [.., with, data] if with.is("with") && data.is("data") => &query[..with.start],
+        [.., with, no, data] if with.is("with") && no.is("no") && data.is("data") => {
+            &query[..with.start]
+        }
+        _ => query,
+    }
+}

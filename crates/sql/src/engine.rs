@@ -1,0 +1,115 @@
+//! One node's engine: its caches, and the entry points for connections and for jobs.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use shardline_transaction::{Catalog, Engine, Halt, PartitionId, Task, Txn};
+use shardline_value::{Result, Type, row};
+
+use crate::cache::Cache;
+use crate::catalog::{Database, Schema};
+use crate::execute::{self, Frame, SequenceBlocks};
+use crate::script::Entry;
+use crate::{Prepared, Query, Script, Statement, parse};
+
+/// How many schemas keep their plans. Several are in use only around a change.
+const SCHEMAS_KEPT: usize = 4;
+
+/// Cheap to clone. Deeply nested SQL needs a stack of several megabytes.
+#[derive(Clone, Default)]
+pub struct SqlEngine(Rc<Caches>);
+
+#[derive(Default)]
+struct Caches {
+    statements: Cache<Statement>,
+    databases: RefCell<Vec<Rc<Database>>>,
+    sequence_blocks: SequenceBlocks,
+}
+
+impl SqlEngine {
+    pub fn new() -> SqlEngine {
+        SqlEngine::default()
+    }
+
+    /// Splits text into statements, checks their syntax and tells what kind each is.
+    pub fn parse(&self, text: &str) -> Result<Vec<Statement>> {
+        parse::split(text).map(|text| self.classify(text, &[])).collect()
+    }
+
+    /// Like `parse`, but makes hidden parameters of literals, so that statements which differ only
+    /// in those share a plan. The results are for [`Script::push`].
+    pub fn parse_simple(&self, text: &str) -> Result<Vec<Statement>> {
+        let statements = parse::split(text).map(|text| {
+            if let Some(lifted) = parse::lift_literals(text)
+                && let Ok(Statement::Query(query)) = self.classify(&lifted.text, &lifted.types)
+            {
+                return Ok(Statement::Query(Query { literals: lifted.values, ..query }));
+            }
+            self.classify(text, &[])
+        });
+        statements.collect()
+    }
+
+    fn classify(&self, text: &str, types: &[Type]) -> Result<Statement> {
+        let key = parse::statement_key(text, types);
+        self.0.statements.get_or_make(&key, || parse::classify(text, types))
+    }
+
+    /// Finds the types of a statement's columns, and of the parameters that are not `declared`.
+    pub fn prepare(&self, catalog: &Catalog, query: &Query, declared: &[Type]) -> Result<Prepared> {
+        let database = self.database(catalog)?;
+        let planned = database.plan_with_inference(query.text(), declared)?;
+        let query = Query::new(query.text(), &planned.parameters);
+        let (columns, shape) = (planned.columns.clone(), planned.shape);
+        let parameters = planned.copied.as_ref().unwrap_or(&planned.parameters).as_slice().into();
+        Ok(Prepared { query, parameters, columns, shape })
+    }
+
+    /// The partition of the first row that a script is known to touch. The catalog may be stale.
+    pub fn home(
+        &self,
+        catalog: &Catalog,
+        partition_count: u32,
+        script: &Script,
+    ) -> Option<PartitionId> {
+        let database = self.database(catalog).ok()?;
+        script.entries.iter().find_map(|entry| {
+            let Entry::Statement { query, values, .. } = entry else { return None };
+            let planned = database.plan(&query.source.key).ok()?;
+            let place = planned.footprint.first_place()?;
+            let context = &script.session.context;
+            let frame = Frame::new(context, planned.arguments(values.clone(), context).ok()?);
+            execute::partition_of(&frame.eval(place, &[]).ok()?, partition_count)
+        })
+    }
+
+    pub(crate) fn database(&self, catalog: &Catalog) -> Result<Rc<Database>> {
+        let stamp = Schema::stamp_in(catalog);
+        let mut databases = self.0.databases.borrow_mut();
+        if let Some(database) = databases.iter().find(|database| database.stamp == stamp) {
+            return Ok(database.clone());
+        }
+        let database = Rc::new(Database::new(stamp, Schema::load(catalog)?));
+        databases.truncate(SCHEMAS_KEPT - 1);
+        databases.insert(0, database.clone());
+        Ok(database)
+    }
+
+    pub(crate) fn sequence_blocks(&self) -> &SequenceBlocks {
+        &self.0.sequence_blocks
+    }
+}
+
+impl Engine for SqlEngine {
+    fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
+        Box::pin(execute::run_job(self.clone(), txn, job))
+    }
+
+    fn counter(&self, row: &[u8], column: u16) -> Option<i128> {
+        row::counter(row, column)
+    }
+
+    fn add_to_counter(&self, row: &[u8], column: u16, delta: i128) -> Vec<u8> {
+        row::add_to_counter(row, column, delta)
+    }
+}

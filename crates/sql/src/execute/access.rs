@@ -1,0 +1,274 @@
+//! Reads and writes by key, wherever the keys are: for indexes, foreign keys, and rows that move.
+//!
+//! A list of accesses is split by partition and sent all at once, so it costs one round trip however
+//! long it is. Each partition's share is carried out in order.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use shardline_store::{Batch, Space};
+use shardline_transaction::{Mode, PartitionId};
+use shardline_value::{SqlError, Value};
+
+use super::{Charge, Flow, Run, breathe};
+use crate::catalog::{Index, Relation};
+use crate::error;
+use crate::job::{self, Job};
+use crate::plan::Credit;
+
+/// Writes to more partitions than this are a bulk load, which gains nothing by being deferred.
+const MOST_PARTITIONS_DEFERRED: usize = 8;
+/// An access costs about as much as reading this many rows of a scan.
+pub(super) const ROWS_AN_ACCESS: usize = 8;
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Place {
+    Partition(PartitionId),
+    Catalog,
+}
+
+/// Where a row or an index entry is, or would be.
+#[derive(Clone, Eq, Ord, PartialEq, PartialOrd)]
+pub struct Spot {
+    pub place: Place,
+    pub space: Space,
+    pub key: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Access {
+    pub space: Space,
+    #[serde(with = "serde_bytes")]
+    pub key: Vec<u8>,
+    pub verb: Verb,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Verb {
+    Get(Mode),
+    /// Reads from the key up to another.
+    Range {
+        #[serde(with = "serde_bytes")]
+        to: Vec<u8>,
+    },
+    /// Fails if the key is absent.
+    Require(Mode),
+    /// Fails if the key is present.
+    Insert(#[serde(with = "serde_bytes")] Vec<u8>),
+    Put(#[serde(with = "serde_bytes")] Vec<u8>),
+    Delete,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Answer {
+    Done,
+    Failed,
+    Rows(Vec<ByteBuf>),
+}
+
+impl Answer {
+    fn rows<'a>(rows: impl IntoIterator<Item = &'a [u8]>) -> Answer {
+        Answer::Rows(rows.into_iter().map(ByteBuf::from).collect())
+    }
+
+    pub fn into_rows(self) -> impl Iterator<Item = Vec<u8>> {
+        let rows = match self {
+            Answer::Rows(rows) => rows,
+            Answer::Done | Answer::Failed => Vec::new(),
+        };
+        rows.into_iter().map(ByteBuf::into_vec)
+    }
+}
+
+impl Verb {
+    /// The answer to any verb but `Range`, given what the key holds.
+    fn answer(&self, found: Option<&[u8]>) -> Answer {
+        match (self, found) {
+            (Verb::Get(_), _) => Answer::rows(found),
+            (Verb::Require(_), None) | (Verb::Insert(_), Some(_)) => Answer::Failed,
+            _ => Answer::Done,
+        }
+    }
+}
+
+impl Spot {
+    pub fn of_row(run: &Run, relation: &Relation, values: &[Value]) -> Spot {
+        let place =
+            run.place_by(relation.table.distribution_column().map(|column| &values[column]));
+        Spot { place, space: relation.table.space, key: relation.key(values) }
+    }
+
+    pub fn of_key(run: &Run, relation: &Relation, key: &[u8]) -> Spot {
+        let place = run.place_by(relation.distribution_value(key).as_ref());
+        Spot { place, space: relation.table.space, key: key.to_vec() }
+    }
+
+    pub fn of_entry(run: &Run, relation: &Relation, index: &Index, values: &[Value]) -> Spot {
+        let Some(space) = index.space else { return Spot::of_row(run, relation, values) };
+        let place =
+            run.place_by(relation.table.routing_column(index).map(|column| &values[column]));
+        Spot { place, space, key: relation.index_key(index, values) }
+    }
+
+    pub fn access(self, verb: Verb) -> (Place, Access) {
+        (self.place, Access { space: self.space, key: self.key, verb })
+    }
+}
+
+/// Accesses by where they go, each with its position in the whole list.
+type Shares = BTreeMap<Place, (Vec<usize>, Vec<Access>)>;
+
+fn split(accesses: Vec<(Place, Access)>) -> Shares {
+    let mut shares = Shares::new();
+    for (position, (place, access)) in accesses.into_iter().enumerate() {
+        let (positions, share) = shares.entry(place).or_default();
+        positions.push(position);
+        share.push(access);
+    }
+    shares
+}
+
+impl Run {
+    fn place_by(&self, distribution_value: Option<&Value>) -> Place {
+        distribution_value
+            .map_or(Place::Catalog, |value| Place::Partition(self.partition_of(value)))
+    }
+
+    fn remote(&self, place: Place) -> Option<PartitionId> {
+        match place {
+            Place::Partition(partition) if Some(partition) != self.here => Some(partition),
+            Place::Partition(_) | Place::Catalog => None,
+        }
+    }
+
+    /// One answer for each access.
+    pub(super) async fn exchange(&self, accesses: Vec<(Place, Access)>) -> Flow<Vec<Answer>> {
+        self.exchange_shares(accesses.len(), split(accesses)).await
+    }
+
+    /// Carries out accesses that are expected to succeed, and names the first that did not.
+    pub(super) async fn apply(
+        &self,
+        accesses: Vec<(Place, Access)>,
+        credit: &Credit,
+    ) -> Flow<Option<usize>> {
+        let count = accesses.len();
+        let mut shares = split(accesses);
+        let remote: Vec<_> = shares.keys().filter_map(|&place| self.remote(place)).collect();
+        if (1..=MOST_PARTITIONS_DEFERRED).contains(&remote.len()) && self.may_defer(credit) {
+            for &partition in &remote {
+                let (_, accesses) = shares.remove(&Place::Partition(partition)).unwrap_or_default();
+                self.defer(partition, &Job::Accesses { accesses, assumed: true });
+            }
+        }
+        let answers = self.exchange_shares(count, shares).await?;
+        let failure = answers.iter().position(|answer| *answer == Answer::Failed);
+        if !remote.is_empty() {
+            credit.record(failure.is_none());
+        }
+        Ok(failure)
+    }
+
+    async fn exchange_shares(&self, count: usize, mut shares: Shares) -> Flow<Vec<Answer>> {
+        let mut answers = vec![Answer::Done; count];
+        let mut note = |positions: &[usize], share: Vec<Answer>| {
+            positions.iter().zip(share).for_each(|(&position, answer)| answers[position] = answer);
+        };
+        // A change of catalog waits for everything else, so it is not overlapped with calls.
+        if let Some((positions, accesses)) = shares.remove(&Place::Catalog) {
+            note(&positions, self.access_catalog(accesses).await?);
+        }
+        let own = self.here.and_then(|here| shares.remove(&Place::Partition(here)));
+        let (mut calls, mut sent) = (Vec::new(), Vec::new());
+        for (place, (positions, accesses)) in shares {
+            let Place::Partition(partition) = place else { continue };
+            calls.push(self.send(partition, &Job::Accesses { accesses, assumed: false })?);
+            sent.push(positions);
+        }
+        let own = match own {
+            Some((positions, accesses)) => {
+                self.access_here(accesses).await.map(|share| note(&positions, share))
+            }
+            None => Ok(()),
+        };
+        let (replies, _charge) = self.finish_calls(calls, own).await?;
+        for (positions, reply) in sent.iter().zip(replies) {
+            note(positions, job::decode(&reply)?);
+        }
+        Ok(answers)
+    }
+
+    pub(super) async fn access_here(&self, accesses: Vec<Access>) -> Flow<Vec<Answer>> {
+        if accesses.iter().any(|access| matches!(access.verb, Verb::Insert(_))) {
+            self.check_room()?;
+        }
+        let mut answers = Vec::with_capacity(accesses.len());
+        let mut charge = Charge::new(self);
+        for Access { space, key, verb } in accesses {
+            breathe!(self, ROWS_AN_ACCESS);
+            let mode = match &verb {
+                Verb::Range { to } => {
+                    let tree = self.lock_range(space, &key, to, Mode::Shared).await?;
+                    let mut rows = Vec::new();
+                    for (_, row) in tree.range(&key, Some(to)) {
+                        charge.add(size_of::<ByteBuf>() + row.len())?;
+                        rows.push(ByteBuf::from(row));
+                        breathe!(self);
+                    }
+                    answers.push(Answer::Rows(rows));
+                    continue;
+                }
+                Verb::Get(mode) | Verb::Require(mode) => *mode,
+                Verb::Insert(_) | Verb::Put(_) | Verb::Delete => Mode::Exclusive,
+            };
+            let answer = verb.answer(self.txn.get(space, &key, mode).await?.as_deref());
+            match verb {
+                Verb::Insert(row) | Verb::Put(row) if answer == Answer::Done => {
+                    self.txn.put(space, &key, &row)
+                }
+                Verb::Delete => self.txn.delete(space, &key),
+                _ => {}
+            }
+            answers.push(answer);
+        }
+        Ok(answers)
+    }
+
+    async fn access_catalog(&self, accesses: Vec<Access>) -> Flow<Vec<Answer>> {
+        let mut rows = self.txn.catalog().rows.clone();
+        let (mut changes, mut answers) = (Batch::new(), Vec::new());
+        for Access { space, key, verb } in accesses {
+            let answer = match &verb {
+                Verb::Range { to } => {
+                    Answer::rows(rows.tree(space).range(&key, Some(to)).map(|(_, row)| row))
+                }
+                verb => verb.answer(rows.get(space, &key)),
+            };
+            let earlier = changes.as_bytes().len();
+            match verb {
+                Verb::Insert(row) | Verb::Put(row) if answer == Answer::Done => {
+                    changes.put(space, &key, &row)
+                }
+                Verb::Delete => changes.delete(space, &key),
+                _ => {}
+            }
+            rows.apply(&changes.as_bytes()[earlier..]);
+            answers.push(answer);
+            breathe!(self, ROWS_AN_ACCESS);
+        }
+        if !changes.is_empty() && !answers.contains(&Answer::Failed) {
+            self.txn.change_catalog(changes, &[]).await?;
+        }
+        Ok(answers)
+    }
+
+    pub(super) fn check_room(&self) -> Result<(), SqlError> {
+        if !self.txn.memory_is_short() {
+            return Ok(());
+        }
+        Err(error!(OUT_OF_MEMORY, "out of memory")
+            .with_detail("The node that would hold the new rows is at its memory limit.")
+            .with_hint("Add nodes, or delete rows."))
+    }
+}

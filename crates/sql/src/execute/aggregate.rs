@@ -1,0 +1,122 @@
+//! Grouping, by a hash table. Groups come out in the order in which they were first seen.
+
+use rustc_hash::FxHashMap;
+use shardline_value::{Accumulator, Result, SqlError, Value};
+
+use super::operators::Seen;
+use super::{Buffer, Charge, Flow, Frame, Row, Run, Sink, breathe};
+use crate::job;
+use crate::plan::{AggregateCall, Aggregation, Plan, SortKey, Stage};
+
+/// One aggregate of one group.
+struct State<'a> {
+    accumulator: Accumulator,
+    /// For an aggregate with `DISTINCT` or `ORDER BY`, which can start only when it has all its rows.
+    held: Option<Box<(Buffer<'a>, Seen<'a>)>>,
+}
+
+impl<'a> State<'a> {
+    fn new(run: &'a Run, call: &AggregateCall) -> State<'a> {
+        let must_hold = call.is_distinct || !call.order.is_empty();
+        let held = must_hold.then(|| Box::new((Buffer::new(run), Seen::new(run))));
+        State { accumulator: call.aggregate.start(), held }
+    }
+
+    #[inline]
+    fn add(&mut self, call: &AggregateCall, row: &[Value], charge: &mut Charge) -> Result<()> {
+        let arguments = &row[call.arguments.clone()];
+        if call.filter.is_some_and(|filter| row[filter].as_bool() != Some(true)) {
+            return Ok(());
+        }
+        if let Some((rows, seen)) = self.held.as_deref_mut() {
+            let is_wanted = !call.is_distinct || seen.is_new(arguments)?;
+            return if is_wanted { rows.push(row.to_vec()) } else { Ok(()) };
+        }
+        self.grow(charge, |accumulator| accumulator.add(arguments))
+    }
+
+    fn merge(&mut self, partial: &Value, charge: &mut Charge) -> Result<()> {
+        let Value::Bytes(bytes) = partial else {
+            return Err(SqlError::internal("malformed aggregate"));
+        };
+        self.grow(charge, |accumulator| accumulator.merge(job::decode(bytes)?))
+    }
+
+    #[inline]
+    fn grow(
+        &mut self,
+        charge: &mut Charge,
+        change: impl FnOnce(&mut Accumulator) -> Result<()>,
+    ) -> Result<()> {
+        let before = self.accumulator.heap_size();
+        change(&mut self.accumulator)?;
+        match self.accumulator.heap_size().saturating_sub(before) {
+            0 => Ok(()),
+            growth => charge.add(growth),
+        }
+    }
+
+    async fn finish(mut self, run: &Run, call: &AggregateCall, stage: Stage) -> Flow<Value> {
+        if let Some((rows, _)) = self.held.as_deref_mut() {
+            let ascending = |column| SortKey { column, is_descending: false, nulls_first: false };
+            let by_arguments: Vec<_> = call.arguments.clone().map(ascending).collect();
+            let keys = if call.order.is_empty() { &by_arguments } else { &call.order };
+            for row in run.sort(std::mem::take(&mut rows.rows), keys).await? {
+                self.accumulator.add(&row[call.arguments.clone()])?;
+                breathe!(run);
+            }
+        }
+        Ok(match stage {
+            Stage::Partial => Value::Bytes(job::encode(&self.accumulator).into()),
+            Stage::Whole | Stage::Final => self.accumulator.finish()?,
+        })
+    }
+}
+
+impl Run {
+    pub(super) async fn aggregate(
+        &self,
+        frame: &Frame<'_>,
+        aggregation: &Aggregation,
+        input: &Plan,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let Aggregation { groups: width, calls, stage } = aggregation;
+        let start = || calls.iter().map(|call| State::new(self, call)).collect::<Vec<_>>();
+        let mut positions = FxHashMap::<Row, usize>::default();
+        let mut groups = Vec::from_iter((*width == 0).then(|| (Row::new(), start())));
+        let mut charge = Charge::new(self);
+        // Rows often come in the order of their groups.
+        let mut last = 0;
+        let mut add = |row: &[Value]| {
+            let (key, partials) = row.split_at(*width);
+            if groups.get(last).is_none_or(|(known, _)| known != key) {
+                last = positions.get(key).copied().unwrap_or(groups.len());
+            }
+            if last == groups.len() {
+                charge.add_row(key)?;
+                charge.add(size_of_val(key) + (calls.len() + 1) * size_of::<State>())?;
+                positions.insert(key.to_vec(), last);
+                groups.push((key.to_vec(), start()));
+            }
+            for (position, (state, call)) in groups[last].1.iter_mut().zip(calls).enumerate() {
+                match stage {
+                    Stage::Final => state.merge(&partials[position], &mut charge)?,
+                    Stage::Whole | Stage::Partial => state.add(call, row, &mut charge)?,
+                }
+            }
+            Ok(true)
+        };
+        self.stream(frame, input, &mut add).await?;
+        for (mut row, states) in groups {
+            for (state, call) in states.into_iter().zip(calls) {
+                row.push(state.finish(self, call, *stage).await?);
+            }
+            if !sink(&row)? {
+                return Ok(false);
+            }
+            breathe!(self, 4);
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,210 @@
+//! Evaluates the expressions that need not wait, which is nearly all of them.
+
+use std::cell::{Cell, RefCell};
+
+use shardline_value::{Context, Result, SqlError, Value};
+use smallvec::SmallVec;
+
+use crate::plan::{Expr, Op, Slot};
+use crate::{bail, refuse};
+
+/// The variables of one statement, or of one call of a function.
+pub struct Frame<'a> {
+    context: &'a Context,
+    variables: RefCell<Vec<Value>>,
+    /// How often the job had changed the schema when the plans that use this frame were made.
+    pub(super) schema_changes: Cell<u32>,
+}
+
+/// Walks the arguments of an operation that evaluates only those it needs. Both evaluators use it.
+pub(super) struct Lazy<'a> {
+    op: &'a Op,
+    count: usize,
+    /// The argument to evaluate next.
+    pub next: usize,
+    /// The subject of a `Switch`, or what `And` and `Or` will be if nothing decides them.
+    kept: Value,
+}
+
+impl<'a> Lazy<'a> {
+    pub fn new(op: &'a Op, count: usize) -> Lazy<'a> {
+        Lazy { op, count, next: 0, kept: Value::Bool(*op == Op::And) }
+    }
+
+    /// Takes the value of argument `next`, and gives the result once it is known.
+    #[inline]
+    pub fn take(&mut self, value: Value) -> Option<Value> {
+        let position = self.next;
+        let is_last = position + 1 == self.count;
+        self.next += 1;
+        let is_test = match self.op {
+            Op::And | Op::Or => {
+                match value.as_bool() {
+                    Some(decides) if decides == matches!(self.op, Op::Or) => return Some(value),
+                    Some(_) => {}
+                    None => self.kept = Value::Null,
+                }
+                return is_last.then(|| self.kept.clone());
+            }
+            Op::Switch if position == 0 => {
+                self.kept = value;
+                return None;
+            }
+            Op::Switch => position % 2 == 1,
+            Op::Case => position.is_multiple_of(2),
+            _ => return (is_last || !value.is_null()).then_some(value),
+        };
+        if is_last || !is_test {
+            return Some(value);
+        }
+        let holds = match self.op {
+            Op::Switch => !value.is_null() && value == self.kept,
+            _ => value.as_bool() == Some(true),
+        };
+        self.next += usize::from(!holds);
+        None
+    }
+}
+
+impl<'a> Frame<'a> {
+    pub fn new(context: &'a Context, variables: Vec<Value>) -> Frame<'a> {
+        Frame { context, variables: RefCell::new(variables), schema_changes: Cell::new(0) }
+    }
+
+    /// Gives the slots that have no value yet the ones in `initial`.
+    pub fn fill(&self, initial: &[Value]) {
+        let mut variables = self.variables.borrow_mut();
+        let rest = initial.get(variables.len()..).unwrap_or_default();
+        variables.extend_from_slice(rest);
+    }
+
+    pub fn into_variables(self) -> Vec<Value> {
+        self.variables.into_inner()
+    }
+
+    #[inline]
+    pub fn get(&self, slot: Slot) -> Value {
+        self.variables.borrow().get(slot.0).cloned().unwrap_or(Value::Null)
+    }
+
+    #[inline]
+    pub fn set(&self, slot: Slot, value: Value) {
+        let mut variables = self.variables.borrow_mut();
+        if slot.0 >= variables.len() {
+            variables.resize(slot.0 + 1, Value::Null);
+        }
+        variables[slot.0] = value;
+    }
+
+    #[inline]
+    pub fn eval(&self, expr: &Expr, row: &[Value]) -> Result<Value> {
+        match expr {
+            Expr::Constant(value) => Ok(value.clone()),
+            Expr::Column(column) => Ok(row[*column].clone()),
+            Expr::Variable(slot) => Ok(self.get(*slot)),
+            Expr::Apply(op, arguments) => self.eval_operation(op, arguments, row),
+        }
+    }
+
+    /// Replaces the contents of `values`.
+    pub fn eval_all(&self, exprs: &[Expr], row: &[Value], values: &mut Vec<Value>) -> Result<()> {
+        values.clear();
+        values.reserve(exprs.len());
+        exprs.iter().try_for_each(|expr| self.eval(expr, row).map(|value| values.push(value)))
+    }
+
+    pub fn holds(&self, conditions: &[Expr], row: &[Value]) -> Result<bool> {
+        for condition in conditions {
+            if self.eval(condition, row)?.as_bool() != Some(true) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn eval_operation(&self, op: &Op, arguments: &[Expr], row: &[Value]) -> Result<Value> {
+        match arguments {
+            _ if op.is_lazy() => {
+                let mut lazy = Lazy::new(op, arguments.len());
+                while let Some(argument) = arguments.get(lazy.next) {
+                    if let Some(result) = lazy.take(self.eval(argument, row)?) {
+                        return Ok(result);
+                    }
+                }
+                Ok(lazy.kept)
+            }
+            [only] => self.apply(op, &[self.eval(only, row)?]),
+            [left, right] => self.apply(op, &[self.eval(left, row)?, self.eval(right, row)?]),
+            _ => {
+                let values = arguments.iter().map(|argument| self.eval(argument, row));
+                self.apply(op, &values.collect::<Result<SmallVec<[Value; 4]>>>()?)
+            }
+        }
+    }
+
+    /// Applies an operation that needs all its arguments and nothing else.
+    pub(super) fn apply(&self, op: &Op, values: &[Value]) -> Result<Value> {
+        let known = || values.iter().filter(|value| !value.is_null());
+        Ok(match (op, values) {
+            (Op::Function(function), _) => function.call(values, self.context)?,
+            (Op::Compare(_), [Value::Null, _] | [_, Value::Null]) => Value::Null,
+            (Op::Compare(comparison), [left, right]) => comparison.holds(left.cmp(right)).into(),
+            (Op::Cast(cast), [value]) => cast.apply(value.clone(), self.context)?,
+            (Op::Not, [value]) => value.as_bool().map(|truth| !truth).into(),
+            (Op::IsNull, [value]) => value.is_null().into(),
+            (Op::IsDistinct, [left, right]) => (left != right).into(),
+            (Op::NullIf, [left, right]) if left == right => Value::Null,
+            (Op::NullIf, [left, _]) => left.clone(),
+            (Op::Greatest, _) => known().max().cloned().unwrap_or(Value::Null),
+            (Op::Least, _) => known().min().cloned().unwrap_or(Value::Null),
+            (Op::Array, _) => Value::Array(values.into()),
+            (Op::Element, [array, position]) => {
+                element(array, position).cloned().unwrap_or(Value::Null)
+            }
+            (Op::Field { shape, index }, [record]) => match record.as_array() {
+                Some([Value::Int(held), fields @ ..]) if held == shape => fields[*index].clone(),
+                Some(_) => refuse!("a record whose columns depend on the path taken to it"),
+                None => bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record is not assigned yet"),
+            },
+            (Op::RowText, [row]) => row.as_array().map(|fields| self.row_text(fields)).into(),
+            (Op::InSorted, [value, array]) => {
+                array.as_array().and_then(|set| is_in(value, set)).into()
+            }
+            (Op::Quantified { test, all }, [value, array]) => {
+                let mut verdict = array.as_array().map(|_| *all);
+                for element in array.as_array().unwrap_or_default() {
+                    match self.apply(test, &[value.clone(), element.clone()])?.as_bool() {
+                        Some(truth) if truth != *all => return Ok(truth.into()),
+                        Some(_) => {}
+                        None => verdict = None,
+                    }
+                }
+                verdict.into()
+            }
+            _ => return Err(SqlError::internal("an expression cannot be evaluated in this place")),
+        })
+    }
+
+    fn row_text(&self, fields: &[Value]) -> String {
+        let fields = fields.iter().map(|field| {
+            let text = field.to_text(self.context);
+            let is_special = |c: char| c.is_ascii_whitespace() || "(),\"\\".contains(c);
+            match !field.is_null() && (text.is_empty() || text.contains(is_special)) {
+                true => format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\"\"")),
+                false => text,
+            }
+        });
+        format!("({})", fields.collect::<Vec<_>>().join(","))
+    }
+}
+
+fn element<'v>(array: &'v Value, position: &Value) -> Option<&'v Value> {
+    array.as_array()?.get(usize::try_from(position.as_int()? - 1).ok()?)
+}
+
+/// NULL sorts last, and makes a miss unknown.
+fn is_in(value: &Value, sorted: &[Value]) -> Option<bool> {
+    let Some(last) = sorted.last() else { return Some(false) };
+    let is_found = sorted.binary_search(value).is_ok();
+    (!value.is_null() && (is_found || !last.is_null())).then_some(is_found)
+}

@@ -1,0 +1,220 @@
+//! Sending work to other partitions, and not waiting for it where that can be helped.
+//!
+//! A write or a call whose result nobody needs yet is deferred: the job goes on as if it had had its
+//! usual result, and it travels with the prepare. If it turns out otherwise, it fails there, and the
+//! whole transaction is run again with nothing deferred. So deferring never changes an answer.
+
+use shardline_transaction::{Call, Halt, PartitionId};
+use shardline_value::{Result, SqlError, Value, row};
+
+use super::{Boxed, Charge, Flow, Frame, Run, Sink, Stop, breathe};
+use crate::catalog::Oid;
+use crate::job::{self, Job};
+use crate::plan::{Credit, Expr, Gather, Op, Operator, Plan, Reach, Route};
+use crate::{Session, plpgsql};
+
+impl Run {
+    pub(super) fn gather<'a>(
+        &'a self,
+        frame: &'a Frame,
+        gather: &'a Gather,
+        input: &'a Plan,
+        sink: Sink<'a>,
+    ) -> Boxed<'a, bool> {
+        let partitions = match &gather.route {
+            Route::One(value) => {
+                match frame.eval(value, &[]).map(|value| self.partition_of(&value)) {
+                    Ok(partition) if Some(partition) == self.here => {
+                        return self.stream(frame, input, sink);
+                    }
+                    partition => partition.map(|partition| vec![partition]),
+                }
+            }
+            Route::Several(array) => frame.eval(array, &[]).map(|array| {
+                let values = array.as_array().unwrap_or_default().iter();
+                let mut partitions: Vec<_> = values.map(|value| self.partition_of(value)).collect();
+                partitions.sort_unstable();
+                partitions.dedup();
+                partitions
+            }),
+            Route::All => Ok(self.partitions().collect()),
+        };
+        Box::pin(async move { self.gather_from(frame, gather, input, &partitions?, sink).await })
+    }
+
+    pub async fn gather_from(
+        &self,
+        frame: &Frame<'_>,
+        gather: &Gather,
+        input: &Plan,
+        partitions: &[PartitionId],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        self.check_current(frame)?;
+        let job = piece(frame, gather, input, false);
+        let remote = partitions.iter().filter(|&&partition| Some(partition) != self.here);
+        let calls =
+            remote.map(|&partition| self.send(partition, &job)).collect::<Result<Vec<_>>>()?;
+        let own = match calls.len() < partitions.len() {
+            true => self.stream(frame, input, sink).await,
+            false => Ok(true),
+        };
+        let wants_more = matches!(own, Ok(true));
+        let (replies, _charge) = self.finish_calls(calls, own.map(drop)).await?;
+        let mut values = Vec::with_capacity(input.width);
+        for reply in replies.iter().take_while(|_| wants_more) {
+            let mut reader = row::Reader::new(reply);
+            // A row of no columns is sent as one NULL.
+            while !reader.rest().is_empty() {
+                values.clear();
+                values.extend(reader.by_ref().take(input.width.max(1)));
+                if !sink(&values[..input.width])? {
+                    return Ok(false);
+                }
+                breathe!(self);
+            }
+        }
+        Ok(wants_more)
+    }
+
+    /// Runs a plan whose rows are not needed, and counts them. If `is_count_needed` is false the
+    /// count may be wrong.
+    pub async fn perform(
+        &self,
+        frame: &Frame<'_>,
+        plan: &Plan,
+        is_count_needed: bool,
+    ) -> Flow<u64> {
+        if let Some([Expr::Apply(Op::Routine(routine), arguments)]) = plan.as_row() {
+            let arguments = self.evaluate_all(frame, arguments, &[]).await?;
+            return Box::pin(self.call(*routine, arguments, false)).await.map(|_| 1);
+        }
+        let mut credit = None;
+        if let Operator::Gather(gather) = &plan.operator
+            && let Route::One(value) = &gather.route
+            && self.is_coordinator
+            && let partition = self.partition_of(&frame.eval(value, &[])?)
+            && Some(partition) != self.here
+            && plan.writes()
+        {
+            if self.may_defer(&gather.credit) {
+                self.defer(partition, &piece(frame, gather, &plan.inputs[0], is_count_needed));
+                gather.credit.record(true);
+                return Ok(1);
+            }
+            credit = Some(&gather.credit);
+        }
+        let mut count = 0;
+        let mut tally = |_: &[Value]| {
+            count += 1;
+            Ok(true)
+        };
+        let outcome = self.stream(frame, plan, &mut tally).await;
+        if let (Some(credit), Ok(_) | Err(Stop::Error(_))) = (credit, &outcome) {
+            credit.record(outcome.is_ok() && (count == 1 || !is_count_needed));
+        }
+        outcome.map(|_| count)
+    }
+
+    /// Calls a function: on another partition, if that holds all the rows that it needs.
+    pub async fn call(
+        &self,
+        routine: Oid,
+        arguments: Vec<Value>,
+        is_result_needed: bool,
+    ) -> Flow<Value> {
+        let function = self.database.borrow().function(routine)?;
+        if function.routine.is_strict && arguments.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        let frame = self.frame(arguments);
+        // If the place cannot be worked out, the function will meet that error at its proper time.
+        let partition = match function.footprint.reach() {
+            Reach::One(place) if self.is_coordinator => frame.eval(place, &[]).ok(),
+            Reach::One(_) | Reach::Nowhere | Reach::Many => None,
+        };
+        let partition = partition.map(|value| self.partition_of(&value));
+        let Some(partition) = partition.filter(|&partition| Some(partition) != self.here) else {
+            return plpgsql::invoke(self, function, &frame).await;
+        };
+        let job = Job::Call { function: routine, arguments: frame.into_variables() };
+        if !is_result_needed && self.may_defer(&function.credit) {
+            self.defer(partition, &job);
+            function.credit.record(true);
+            return Ok(Value::Null);
+        }
+        let reply = self.send(partition, &job)?.await;
+        if !matches!(reply, Err(Halt::Abort(_))) {
+            function.credit.record(reply.is_ok());
+        }
+        Ok(job::decode(&reply.map_err(stop)?)?)
+    }
+
+    pub(super) fn send(&self, partition: PartitionId, job: &Job) -> Result<Call> {
+        if !self.is_coordinator {
+            return Err(SqlError::internal("work that was sent to one partition needs another"));
+        }
+        Ok(self.txn.call(partition, self.encode(job)))
+    }
+
+    /// Awaits all the calls, even after an error, so that none is running when that is caught.
+    pub(super) async fn finish_calls(
+        &self,
+        calls: Vec<Call>,
+        mut outcome: Flow<()>,
+    ) -> Flow<(Vec<Vec<u8>>, Charge<'_>)> {
+        let (mut replies, mut charge) = (Vec::with_capacity(calls.len()), Charge::new(self));
+        for call in calls {
+            if matches!(outcome, Err(Stop::Abort(_))) {
+                break;
+            }
+            match call.await.map_err(stop) {
+                Err(Stop::Abort(abort)) => outcome = Err(abort.into()),
+                _ if outcome.is_err() => {}
+                Err(error) => outcome = Err(error),
+                Ok(reply) => {
+                    outcome = charge.add(reply.len()).map_err(Stop::Error);
+                    replies.push(reply);
+                }
+            }
+        }
+        outcome.map(|()| (replies, charge))
+    }
+
+    pub(super) fn may_defer(&self, credit: &Credit) -> bool {
+        self.deferrals_left.get() > 0 && credit.is_good() && self.txn.may_defer()
+    }
+
+    pub(super) fn defer(&self, partition: PartitionId, job: &Job) {
+        self.deferrals_left.update(|left| left.saturating_sub(1));
+        self.txn.defer(partition, self.encode(job));
+    }
+
+    fn encode(&self, job: &Job) -> Vec<u8> {
+        let Session { context, role, read_only, settings, .. } = &self.session;
+        let session = Session {
+            context: context.fork(),
+            role: role.clone(),
+            read_only: *read_only,
+            sequences: Default::default(),
+            settings: settings.clone(),
+        };
+        job::encode(&(session, job))
+    }
+}
+
+fn piece<'a>(frame: &Frame, gather: &'a Gather, input: &Plan, must_find_one: bool) -> Job<'a> {
+    let parcel = gather.parcel(input);
+    let values = parcel.variables.iter().map(|&slot| frame.get(slot)).collect();
+    Job::Piece { piece: &parcel.bytes, values, must_find_one }
+}
+
+fn stop(halt: Halt) -> Stop {
+    match halt {
+        Halt::Abort(abort) => Stop::Abort(abort),
+        Halt::Error(bytes) => {
+            let error = crate::Reply::decode(&bytes).error;
+            Stop::Error(error.unwrap_or_else(|| SqlError::internal("a failure without an error")))
+        }
+    }
+}

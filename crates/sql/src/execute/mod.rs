@@ -1,0 +1,254 @@
+//! Running plans.
+//!
+//! Rows are pushed: an operator hands each of its rows to a sink, which cannot wait. So a scan, its
+//! filter, a projection and an aggregate make one loop, and only an operator that needs all its
+//! input, or must itself wait, keeps rows. What it keeps is charged to the job's memory.
+//!
+//! A job shares its thread with the whole node, so every loop that can be long counts its work and
+//! pauses now and then.
+
+mod access;
+mod aggregate;
+mod eval;
+mod foreign_key;
+mod gather;
+mod join;
+mod memory;
+mod operators;
+mod order;
+mod scan;
+mod sequence;
+mod serve;
+mod update;
+mod upsert;
+mod wait;
+mod write;
+
+use std::cell::{Cell, RefCell};
+use std::pin::Pin;
+use std::rc::Rc;
+
+pub use access::Access;
+pub use eval::Frame;
+pub use memory::{Buffer, Charge};
+pub use sequence::SequenceBlocks;
+pub use serve::run_job;
+use shardline_store::{Batch, Space};
+use shardline_transaction::{Abort, PartitionId, Savepoint, Txn};
+use shardline_value::{Result, SqlError, Value, key};
+pub use write::Change;
+
+use crate::catalog::{Database, Oid, Relation, Schema};
+use crate::{Notice, Sequences, Session, Severity, SqlEngine, bail};
+
+/// About how many rows a job handles between pauses.
+const ROWS_BETWEEN_PAUSES: usize = 1024;
+/// How deeply functions and cascades may call each other.
+const DEEPEST_CALLS: u32 = 400;
+
+pub type Row = Vec<Value>;
+
+/// Why work stopped early.
+#[derive(Debug)]
+pub enum Stop {
+    Error(SqlError),
+    /// The attempt is over. Nothing may catch this.
+    Abort(Abort),
+}
+
+pub type Flow<T> = Result<T, Stop>;
+pub type Boxed<'a, T> = Pin<Box<dyn Future<Output = Flow<T>> + 'a>>;
+
+/// Takes a row, and says whether it wants more.
+pub type Sink<'a> = &'a mut dyn FnMut(&[Value]) -> Result<bool>;
+
+impl From<SqlError> for Stop {
+    fn from(error: SqlError) -> Stop {
+        Stop::Error(error)
+    }
+}
+
+impl From<Abort> for Stop {
+    fn from(abort: Abort) -> Stop {
+        Stop::Abort(abort)
+    }
+}
+
+/// `None` until the node belongs to a cluster.
+pub fn partition_of(value: &Value, partition_count: u32) -> Option<PartitionId> {
+    let partition = key::distribution_hash(value).checked_rem(partition_count.into())?;
+    Some(PartitionId(partition as u32))
+}
+
+/// One job, while it runs.
+pub struct Run {
+    pub txn: Txn,
+    pub session: Session,
+    engine: SqlEngine,
+    here: Option<PartitionId>,
+    partition_count: u32,
+    /// Whether it may call other partitions.
+    is_coordinator: bool,
+    database: RefCell<Rc<Database>>,
+    schema_changes: Cell<u32>,
+    notices: RefCell<Vec<Notice>>,
+    /// The session's sequences, once they have changed.
+    sequences: RefCell<Option<Sequences>>,
+    work: Cell<usize>,
+    memory: Cell<usize>,
+    depth: Cell<u32>,
+    /// How much more work may be deferred. It is 0 wherever an error could be caught.
+    deferrals_left: Cell<u32>,
+}
+
+/// Counts one level of nesting for as long as it lives.
+pub struct Nesting<'a>(&'a Cell<u32>);
+
+impl Drop for Nesting<'_> {
+    fn drop(&mut self) {
+        self.0.update(|depth| depth - 1);
+    }
+}
+
+/// The start of work whose errors will be caught. Nothing is deferred while it lives, since a
+/// deferred error would come too late.
+pub struct Attempt<'a> {
+    run: &'a Run,
+    savepoint: Savepoint,
+    deferrals_left: u32,
+}
+
+impl Attempt<'_> {
+    pub fn undo(self) -> Result<()> {
+        self.run.txn.roll_back(&self.savepoint);
+        self.run.reload_schema()
+    }
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        self.run.deferrals_left.set(self.deferrals_left);
+    }
+}
+
+impl Run {
+    pub fn database(&self) -> Rc<Database> {
+        self.database.borrow().clone()
+    }
+
+    pub fn frame(&self, variables: Vec<Value>) -> Frame<'_> {
+        let frame = Frame::new(&self.session.context, variables);
+        frame.schema_changes.set(self.schema_changes.get());
+        frame
+    }
+
+    /// Whether the schema has changed since this was last asked of the frame, or since it was made.
+    pub fn has_outdated(&self, frame: &Frame) -> bool {
+        frame.schema_changes.replace(self.schema_changes.get()) != self.schema_changes.get()
+    }
+
+    /// Fails if the plans that were made along with the frame are for an earlier schema.
+    fn check_current(&self, frame: &Frame) -> Result<()> {
+        if frame.schema_changes.get() != self.schema_changes.get() {
+            bail!(OBJECT_IN_USE, "cannot use a table in the statement that has changed the schema");
+        }
+        Ok(())
+    }
+
+    fn relation(&self, frame: &Frame, table: Oid) -> Result<Rc<Relation>> {
+        self.check_current(frame)?;
+        self.database.borrow().relation(table)
+    }
+
+    /// Replaces the schema for the rest of the transaction, and for everyone once that commits.
+    pub async fn change_schema(&self, schema: &Schema, dropped: &[Space]) -> Flow<()> {
+        self.check_writable("a change of schema")?;
+        let mut changes = Batch::new();
+        schema.save(&mut changes);
+        // The space may have been a reference table's.
+        dropped.iter().for_each(|&space| changes.clear_space(space));
+        self.txn.change_catalog(changes, dropped).await?;
+        Ok(self.reload_schema()?)
+    }
+
+    fn reload_schema(&self) -> Result<()> {
+        let database = self.engine.database(&self.txn.catalog())?;
+        if database.stamp != self.database.replace(database.clone()).stamp {
+            self.schema_changes.update(|count| count + 1);
+        }
+        Ok(())
+    }
+
+    pub fn check_writable(&self, action: &str) -> Result<()> {
+        if self.session.read_only {
+            bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {action} in a read-only transaction");
+        }
+        Ok(())
+    }
+
+    pub fn partition_of(&self, value: &Value) -> PartitionId {
+        partition_of(value, self.partition_count).unwrap_or(PartitionId::SYSTEM)
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        (0..self.partition_count).map(PartitionId)
+    }
+
+    pub fn setting(&self, name: &str) -> Option<&str> {
+        let mut settings = self.session.settings.iter();
+        settings
+            .find(|(known, _)| known.eq_ignore_ascii_case(name))
+            .map(|(_, value)| value.as_str())
+    }
+
+    pub fn notify(&self, severity: Severity, report: SqlError) -> Result<()> {
+        // Notices are kept until the job ends, and so is their charge.
+        let mut charge = Charge::new(self);
+        charge.add(size_of::<shardline_value::ErrorFields>() + report.message.len())?;
+        std::mem::forget(charge);
+        self.notices.borrow_mut().push(Notice { severity, report });
+        Ok(())
+    }
+
+    pub fn nest(&self) -> Result<Nesting<'_>> {
+        if self.depth.get() >= DEEPEST_CALLS {
+            bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+        }
+        self.depth.update(|depth| depth + 1);
+        Ok(Nesting(&self.depth))
+    }
+
+    pub fn attempt(&self) -> Attempt<'_> {
+        Attempt {
+            run: self,
+            savepoint: self.txn.savepoint(),
+            deferrals_left: self.deferrals_left.take(),
+        }
+    }
+
+    /// Counts the work of some rows, and says whether it is time to [`Run::pause`].
+    #[inline]
+    pub fn is_tired(&self, rows: usize) -> bool {
+        self.work.update(|work| work + rows);
+        self.work.get() >= ROWS_BETWEEN_PAUSES
+    }
+
+    pub fn pause(&self) -> Boxed<'_, ()> {
+        self.work.set(0);
+        Box::pin(async { Ok(self.txn.pause().await?) })
+    }
+}
+
+/// Counts work, and pauses if it is time to.
+macro_rules! breathe {
+    ($run:expr) => {
+        $crate::execute::breathe!($run, 1)
+    };
+    ($run:expr, $rows:expr) => {
+        if $run.is_tired($rows) {
+            $run.pause().await?;
+        }
+    };
+}
+
+pub(crate) use breathe;

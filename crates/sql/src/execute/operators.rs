@@ -1,0 +1,294 @@
+//! Starts each operator, and holds the ones that are too small for a file of their own.
+//!
+//! Each returns whether its sink still wants rows.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use shardline_value::{Function, Interval, Result, Value};
+
+use super::{Boxed, Buffer, Charge, Flow, Frame, Row, Run, Sink, breathe};
+use crate::plan::{Action, Expr, Generator, Operator, Plan, Slot};
+use crate::{bail, system};
+
+impl Run {
+    pub fn stream<'a>(
+        &'a self,
+        frame: &'a Frame,
+        plan: &'a Plan,
+        sink: Sink<'a>,
+    ) -> Boxed<'a, bool> {
+        let inputs = &plan.inputs;
+        match &plan.operator {
+            Operator::Values(rows) => Box::pin(self.values(frame, rows, sink)),
+            Operator::Scan(scan) => self.scan(frame, scan, sink),
+            Operator::System(table) => {
+                Box::pin(async { self.emit(&(system::TABLES[*table].rows)(self)?, sink).await })
+            }
+            Operator::Expand(generator, arguments) => {
+                Box::pin(self.expand(frame, plan, *generator, arguments, sink))
+            }
+            Operator::Filter(conditions) => {
+                Box::pin(self.filter(frame, &inputs[0], conditions, sink))
+            }
+            Operator::Project(exprs) if exprs.iter().any(Expr::waits) => {
+                Box::pin(self.project_waiting(frame, &inputs[0], exprs, sink))
+            }
+            Operator::Project(exprs) => Box::pin(self.project(frame, &inputs[0], exprs, sink)),
+            Operator::Join(join) => Box::pin(self.join(frame, join, inputs, sink)),
+            Operator::Aggregate(aggregation) => {
+                Box::pin(self.aggregate(frame, aggregation, &inputs[0], sink))
+            }
+            Operator::Order(order) => Box::pin(self.order(frame, order, &inputs[0], sink)),
+            Operator::Distinct(columns) => {
+                Box::pin(self.distinct(frame, &inputs[0], columns, sink))
+            }
+            Operator::Append => Box::pin(async move {
+                Ok(self.stream(frame, &inputs[0], sink).await?
+                    && self.stream(frame, &inputs[1], sink).await?)
+            }),
+            Operator::Intersect { all } => {
+                Box::pin(self.compare_sets(frame, inputs, true, *all, sink))
+            }
+            Operator::Except { all } => {
+                Box::pin(self.compare_sets(frame, inputs, false, *all, sink))
+            }
+            Operator::Let(variables) => Box::pin(async move {
+                for (slot, value) in variables {
+                    frame.set(*slot, self.evaluate(frame, value, &[]).await?);
+                }
+                self.stream(frame, &inputs[0], sink).await
+            }),
+            Operator::Recurse { slot, all } => {
+                Box::pin(self.recurse(frame, inputs, *slot, *all, sink))
+            }
+            Operator::Gather(gather) => self.gather(frame, gather, &inputs[0], sink),
+            Operator::Write(write) => match (&write.action, &inputs[0].operator) {
+                (Action::UpdateInPlace(escrow), Operator::Scan(scan)) => {
+                    Box::pin(self.update_in_place(frame, write, scan, escrow.as_ref(), sink))
+                }
+                (Action::Insert, Operator::Values(rows)) if rows.len() == 1 => {
+                    Box::pin(self.insert_one(frame, write, &rows[0], sink))
+                }
+                _ => Box::pin(self.write(frame, write, &inputs[0], sink)),
+            },
+        }
+    }
+
+    pub async fn collect(&self, frame: &Frame<'_>, plan: &Plan) -> Flow<Buffer<'_>> {
+        let mut rows = Buffer::new(self);
+        self.stream(frame, plan, &mut |row| rows.push(row.to_vec()).map(|()| true)).await?;
+        Ok(rows)
+    }
+
+    pub(super) async fn emit(&self, rows: &[Row], sink: Sink<'_>) -> Flow<bool> {
+        for row in rows {
+            if !sink(row)? {
+                return Ok(false);
+            }
+            breathe!(self);
+        }
+        Ok(true)
+    }
+
+    async fn values(&self, frame: &Frame<'_>, rows: &[Vec<Expr>], sink: Sink<'_>) -> Flow<bool> {
+        for exprs in rows {
+            if !sink(&self.evaluate_all(frame, exprs, &[]).await?)? {
+                return Ok(false);
+            }
+            breathe!(self);
+        }
+        Ok(true)
+    }
+
+    async fn filter(
+        &self,
+        frame: &Frame<'_>,
+        input: &Plan,
+        conditions: &[Expr],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        if !conditions.iter().any(Expr::waits) {
+            let mut pass = |row: &[Value]| Ok(!frame.holds(conditions, row)? || sink(row)?);
+            return self.stream(frame, input, &mut pass).await;
+        }
+        for row in self.collect(frame, input).await?.iter() {
+            if self.holds(frame, conditions, row).await? && !sink(row)? {
+                return Ok(false);
+            }
+            breathe!(self);
+        }
+        Ok(true)
+    }
+
+    async fn project(
+        &self,
+        frame: &Frame<'_>,
+        input: &Plan,
+        exprs: &[Expr],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let mut values = Vec::new();
+        let mut pass = |row: &[Value]| match exprs {
+            [only] => sink(&[frame.eval(only, row)?]),
+            _ => frame.eval_all(exprs, row, &mut values).and_then(|()| sink(&values)),
+        };
+        self.stream(frame, input, &mut pass).await
+    }
+
+    async fn project_waiting(
+        &self,
+        frame: &Frame<'_>,
+        input: &Plan,
+        exprs: &[Expr],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        for row in self.collect(frame, input).await?.iter() {
+            if !sink(&self.evaluate_all(frame, exprs, row).await?)? {
+                return Ok(false);
+            }
+            breathe!(self);
+        }
+        Ok(true)
+    }
+
+    async fn expand(
+        &self,
+        frame: &Frame<'_>,
+        plan: &Plan,
+        generator: Generator,
+        arguments: &[Expr],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let mut input = self.collect(frame, &plan.inputs[0]).await?;
+        for row in &mut input.rows {
+            let arguments = self.evaluate_all(frame, arguments, row).await?;
+            let own = row.len();
+            let items: Box<dyn Iterator<Item = Value>> = match generator {
+                Generator::Series(add) => Box::new(self.series(add, &arguments)?),
+                _ => Box::new(arguments[0].as_array().unwrap_or_default().iter().cloned()),
+            };
+            for item in items {
+                row.truncate(own);
+                match generator {
+                    Generator::Rows => row.extend_from_slice(item.as_array().unwrap_or_default()),
+                    Generator::Series(_) | Generator::Elements => row.push(item),
+                }
+                row.resize(plan.width, Value::Null);
+                if !sink(row)? {
+                    return Ok(false);
+                }
+                breathe!(self);
+            }
+        }
+        Ok(true)
+    }
+
+    fn series<'a>(
+        &'a self,
+        add: Function,
+        arguments: &'a [Value],
+    ) -> Result<impl Iterator<Item = Value>> {
+        let (start, stop, step) = (&arguments[0], &arguments[1], &arguments[2]);
+        let is_defined = !arguments.iter().any(Value::is_null);
+        let direction = step.cmp(&match step {
+            Value::Numeric(_) => Value::Numeric(0.into()),
+            Value::Interval(_) => Value::Interval(Interval::default()),
+            _ => Value::Int(0),
+        });
+        if is_defined && direction.is_eq() {
+            bail!(INVALID_PARAMETER_VALUE, "step size cannot equal zero");
+        }
+        // A step beyond the type's range is beyond the stop too.
+        let next =
+            move |last: &Value| add.call(&[last.clone(), step.clone()], &self.session.context).ok();
+        let values = std::iter::successors(is_defined.then(|| start.clone()), next);
+        Ok(values.take_while(move |value| value.cmp(stop) != direction))
+    }
+
+    async fn distinct(
+        &self,
+        frame: &Frame<'_>,
+        input: &Plan,
+        columns: &[usize],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let mut seen = Seen::new(self);
+        let mut key = Vec::new();
+        let mut pass = |row: &[Value]| {
+            key.clear();
+            key.extend(columns.iter().map(|&column| row[column].clone()));
+            Ok(!seen.is_new(&key)? || sink(row)?)
+        };
+        self.stream(frame, input, &mut pass).await
+    }
+
+    /// Yields the rows of the first input that the second has, or those that it lacks.
+    async fn compare_sets(
+        &self,
+        frame: &Frame<'_>,
+        inputs: &[Plan],
+        wants_shared: bool,
+        all: bool,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let (mut counts, mut charge) = (FxHashMap::<Row, usize>::default(), Charge::new(self));
+        let mut count = |row: &[Value]| {
+            *counts.entry(row.to_vec()).or_default() += 1;
+            charge.add_row(row).map(|()| true)
+        };
+        self.stream(frame, &inputs[1], &mut count).await?;
+        let mut seen = Seen::new(self);
+        let mut pass = |row: &[Value]| {
+            let is_shared =
+                counts.get_mut(row).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
+            Ok(!(all || seen.is_new(row)?) || is_shared != wants_shared || sink(row)?)
+        };
+        self.stream(frame, &inputs[0], &mut pass).await
+    }
+
+    async fn recurse(
+        &self,
+        frame: &Frame<'_>,
+        inputs: &[Plan],
+        slot: Slot,
+        all: bool,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let mut seen = Seen::new(self);
+        let mut input = &inputs[0];
+        loop {
+            let mut fresh = Buffer::new(self);
+            let mut keep = |row: &[Value]| {
+                if all || seen.is_new(row)? {
+                    fresh.push(row.to_vec())?;
+                }
+                Ok(true)
+            };
+            self.stream(frame, input, &mut keep).await?;
+            if fresh.is_empty() || !self.emit(&fresh, sink).await? {
+                return Ok(fresh.is_empty());
+            }
+            frame.set(slot, fresh.into_value());
+            input = &inputs[1];
+        }
+    }
+}
+
+/// The rows that have been seen so far.
+pub(super) struct Seen<'a> {
+    rows: FxHashSet<Row>,
+    charge: Charge<'a>,
+}
+
+impl<'a> Seen<'a> {
+    pub fn new(run: &'a Run) -> Seen<'a> {
+        Seen { rows: FxHashSet::default(), charge: Charge::new(run) }
+    }
+
+    pub fn is_new(&mut self, row: &[Value]) -> Result<bool> {
+        if self.rows.contains(row) {
+            return Ok(false);
+        }
+        self.charge.add_row(row)?;
+        Ok(self.rows.insert(row.to_vec()))
+    }
+}

@@ -1,0 +1,248 @@
+//! Reading a table, by its own key or through an index.
+
+use shardline_store::{Space, Tree};
+use shardline_transaction::{Mode, PartitionId};
+use shardline_value::{Result, Value, key};
+
+use super::access::{Access, Place, Spot, Verb};
+use super::{Boxed, Flow, Frame, Run, Sink, breathe};
+use crate::catalog::{Index, Relation, Table};
+use crate::plan::{KeyPart, Scan};
+
+/// No encoded value starts with this, so it ends the range of keys that share a prefix.
+const AFTER_ALL: u8 = 0xFF;
+/// How many combinations of listed values are looked up before a shorter prefix is used.
+const MOST_COMBINATIONS: usize = 10_000;
+
+#[derive(Clone)]
+struct KeyRange {
+    from: Vec<u8>,
+    /// `None` for the one key `from`.
+    to: Option<Vec<u8>>,
+    /// The partition that it lies in, if it names the distribution column.
+    partition: Option<PartitionId>,
+}
+
+/// Turns stored rows into the rows of a scan.
+struct Reader<'a> {
+    frame: &'a Frame<'a>,
+    relation: &'a Relation,
+    scan: &'a Scan,
+    values: Vec<Value>,
+}
+
+impl<'a> Reader<'a> {
+    fn new(frame: &'a Frame, relation: &'a Relation, scan: &'a Scan) -> Reader<'a> {
+        Reader { frame, relation, scan, values: vec![Value::Null; relation.width()] }
+    }
+
+    #[inline]
+    fn read(&mut self, key: &[u8], row: &[u8], sink: Sink) -> Result<bool> {
+        self.relation.decode(key, row, |column| self.scan.wanted[column], &mut self.values);
+        Ok(!self.frame.holds(&self.scan.conditions, &self.values)? || sink(&self.values)?)
+    }
+}
+
+/// The key that a scan of one row names. `None` if part of it is NULL, which equals nothing.
+pub(super) fn point_key(frame: &Frame, scan: &Scan) -> Result<Option<Vec<u8>>> {
+    let mut bytes = Vec::with_capacity(32);
+    for KeyPart::Is(part) | KeyPart::In(part) in &scan.prefix {
+        match frame.eval(part, &[])? {
+            Value::Null => return Ok(None),
+            value => key::encode(&value, &mut bytes),
+        }
+    }
+    Ok(Some(bytes))
+}
+
+impl Run {
+    pub(super) fn scan<'a>(
+        &'a self,
+        frame: &'a Frame,
+        scan: &'a Scan,
+        sink: Sink<'a>,
+    ) -> Boxed<'a, bool> {
+        Box::pin(async move {
+            if scan.mode != Mode::Shared {
+                self.check_writable("SELECT FOR UPDATE")?;
+            }
+            let relation = self.relation(frame, scan.table)?;
+            let (table, mut reader) = (&relation.table, Reader::new(frame, &relation, scan));
+            if scan.is_point(table) {
+                let Some(key) = point_key(frame, scan)? else { return Ok(true) };
+                return self.read_key(&mut reader, &key, sink).await;
+            }
+            let ranges = self.key_ranges(frame, scan, table)?;
+            match scan.index {
+                Some(index) => {
+                    Box::pin(self.read_index(reader, &table.indexes[index], ranges, sink)).await
+                }
+                None => Box::pin(self.read_ranges(reader, ranges, sink)).await,
+            }
+        })
+    }
+
+    async fn read_key(&self, reader: &mut Reader<'_>, key: &[u8], sink: Sink<'_>) -> Flow<bool> {
+        let table = &reader.relation.table;
+        Ok(if table.is_reference() {
+            let catalog = self.txn.catalog();
+            catalog
+                .rows
+                .get(table.space, key)
+                .map_or(Ok(true), |row| reader.read(key, row, sink))?
+        } else {
+            let row = self.txn.get(table.space, key, reader.scan.mode).await?;
+            row.map_or(Ok(true), |row| reader.read(key, &row, sink))?
+        })
+    }
+
+    async fn read_ranges(
+        &self,
+        mut reader: Reader<'_>,
+        ranges: Vec<KeyRange>,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let (table, scan) = (&reader.relation.table, reader.scan);
+        for KeyRange { from, to, .. } in ranges.into_iter().filter(|range| self.may_hold(range)) {
+            breathe!(self, 8);
+            let Some(to) = to else {
+                match self.read_key(&mut reader, &from, sink).await? {
+                    true => continue,
+                    false => return Ok(false),
+                }
+            };
+            let tree = match table.is_reference() {
+                true => self.txn.catalog().rows.tree(table.space).clone(),
+                false => self.lock_range(table.space, &from, &to, scan.mode).await?,
+            };
+            let mut rows = tree.range(&from, Some(&to));
+            while let Some((key, row)) =
+                if scan.is_backward { rows.next_back() } else { rows.next() }
+            {
+                if !reader.read(key, row, sink)? {
+                    return Ok(false);
+                }
+                breathe!(self);
+            }
+        }
+        Ok(true)
+    }
+
+    pub(super) async fn lock_range(
+        &self,
+        space: Space,
+        from: &[u8],
+        to: &[u8],
+        mode: Mode,
+    ) -> Flow<Tree> {
+        Ok(self.txn.scan(space, from, Some(to).filter(|to| *to != [AFTER_ALL]), mode).await?)
+    }
+
+    fn may_hold(&self, range: &KeyRange) -> bool {
+        range.partition.is_none() || range.partition == self.here
+    }
+
+    async fn read_index(
+        &self,
+        mut reader: Reader<'_>,
+        index: &Index,
+        ranges: Vec<KeyRange>,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let (relation, mode) = (reader.relation, reader.scan.mode);
+        let table = &relation.table;
+        let mut lookups = Vec::new();
+        for range in ranges {
+            let places: Vec<Place> = match range.partition {
+                _ if table.is_reference() => vec![Place::Catalog],
+                _ if table.is_beside_rows(index) => self
+                    .here
+                    .into_iter()
+                    .filter(|_| self.may_hold(&range))
+                    .map(Place::Partition)
+                    .collect(),
+                Some(partition) => vec![Place::Partition(partition)],
+                None => self.partitions().map(Place::Partition).collect(),
+            };
+            // The entries are only read, whatever becomes of their rows.
+            let verb = range.to.map_or(Verb::Get(Mode::Shared), |to| Verb::Range { to });
+            let access =
+                Access { space: index.space.unwrap_or(table.space), key: range.from, verb };
+            lookups.extend(places.into_iter().map(|place| (place, access.clone())));
+        }
+        let keys: Vec<_> =
+            self.exchange(lookups).await?.into_iter().flat_map(|a| a.into_rows()).collect();
+        let fetches =
+            keys.iter().map(|key| Spot::of_key(self, relation, key).access(Verb::Get(mode)));
+        for (key, answer) in keys.iter().zip(self.exchange(fetches.collect()).await?) {
+            if !answer.into_rows().next().map_or(Ok(true), |row| reader.read(key, &row, sink))? {
+                return Ok(false);
+            }
+            breathe!(self);
+        }
+        Ok(true)
+    }
+
+    /// The ranges of keys that a scan covers, in order and without overlap.
+    fn key_ranges(&self, frame: &Frame, scan: &Scan, table: &Table) -> Result<Vec<KeyRange>> {
+        let index = scan.index.map(|index| &table.indexes[index]);
+        let routing =
+            index.map_or(table.distribution_column(), |index| table.routing_column(index));
+        let columns = scan.key_columns(table);
+        let mut prefixes = vec![(Vec::new(), None)];
+        let mut named = 0;
+        for (part, &column) in scan.prefix.iter().zip(columns) {
+            let mut values = match part {
+                KeyPart::Is(value) => vec![frame.eval(value, &[])?],
+                KeyPart::In(array) => {
+                    frame.eval(array, &[])?.as_array().unwrap_or_default().to_vec()
+                }
+            };
+            values.retain(|value| !value.is_null());
+            values.sort_unstable();
+            values.dedup();
+            if prefixes.len() > 1
+                && values.len() > 1
+                && prefixes.len() * values.len() > MOST_COMBINATIONS
+            {
+                break;
+            }
+            let longer = prefixes.iter().flat_map(|(prefix, partition)| {
+                values.iter().map(|value| {
+                    let routed = (Some(column) == routing).then(|| self.partition_of(value));
+                    (extended(prefix, value, false), routed.or(*partition))
+                })
+            });
+            prefixes = longer.collect();
+            named += 1;
+        }
+        let is_whole_key = named == columns.len() && index.is_none_or(Index::is_unique);
+        let bound = |bound: &Option<(_, bool)>| {
+            let bound = bound.as_ref().filter(|_| named == scan.prefix.len());
+            bound
+                .map(|(value, inclusive)| frame.eval(value, &[]).map(|v| (v, *inclusive)))
+                .transpose()
+        };
+        let (low, high) = (bound(&scan.low)?, bound(&scan.high)?);
+        if low.iter().chain(&high).any(|(value, _)| value.is_null()) {
+            return Ok(Vec::new());
+        }
+        let ranges = prefixes.into_iter().map(|(prefix, partition)| {
+            let to = (!is_whole_key).then(|| match &high {
+                Some((value, inclusive)) => extended(&prefix, value, *inclusive),
+                None => [&prefix[..], &[AFTER_ALL]].concat(),
+            });
+            let from = low.as_ref().map(|(value, inclusive)| extended(&prefix, value, !inclusive));
+            KeyRange { from: from.unwrap_or(prefix), to, partition }
+        });
+        Ok(ranges.filter(|range| range.to.as_ref().is_none_or(|to| range.from < *to)).collect())
+    }
+}
+
+/// A prefix and one more value; or, if `is_after`, what follows all the keys that start so.
+fn extended(prefix: &[u8], value: &Value, is_after: bool) -> Vec<u8> {
+    let mut bytes = prefix.to_vec();
+    key::encode(value, &mut bytes);
+    bytes.extend(is_after.then_some(AFTER_ALL));
+    bytes
+}

@@ -1,0 +1,112 @@
+//! Drawing numbers from sequences.
+//!
+//! Each number is saved before it is used, which costs a round trip. So a node takes them in blocks,
+//! sized by how many it has drawn: a quiet sequence counts 1, 2, 3 on whichever node is asked, and
+//! a busy one behaves like PostgreSQL's with `CACHE`.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use shardline_value::Result;
+
+use super::{Flow, Run};
+use crate::bail;
+use crate::catalog::{Schema, Sequence, no_such_relation};
+
+/// A block is this many times smaller than all that the node has drawn, which bounds the gaps.
+const DRAWN_FOR_EACH_RESERVED: u64 = 64;
+const LARGEST_BLOCK: u64 = 4096;
+
+#[derive(Default)]
+pub struct SequenceBlocks(RefCell<FxHashMap<u64, Block>>);
+
+#[derive(Default)]
+struct Block {
+    left: Range<u64>,
+    drawn: u64,
+}
+
+impl SequenceBlocks {
+    fn with<T>(&self, sequence: &Sequence, change: impl FnOnce(&mut Block) -> T) -> T {
+        change(self.0.borrow_mut().entry(sequence.counter).or_default())
+    }
+}
+
+fn sequence_named<'a>(schema: &'a Schema, name: &str) -> Result<&'a Sequence> {
+    match schema.find_sequence(name) {
+        Some(sequence) => Ok(sequence),
+        None if schema.find_relation(name).is_none() => Err(no_such_relation(name)),
+        None => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a sequence"),
+    }
+}
+
+impl Sequence {
+    /// The number after `count` others.
+    pub fn number(&self, count: u64) -> Result<i64> {
+        let Sequence { name, min, max, .. } = self;
+        let step = i128::from(self.increment);
+        let (start, end, limit) =
+            if step > 0 { (*min, *max, "maximum") } else { (*max, *min, "minimum") };
+        let fitting = |from: i128| ((i128::from(end) - from + step) / step).max(0);
+        let number = match i128::from(count) - fitting(self.first) {
+            ..0 => self.first + i128::from(count) * step,
+            beyond if self.cycles => i128::from(start) + beyond % fitting(start.into()) * step,
+            _ => bail!(
+                SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+                "nextval: reached {limit} value of sequence \"{name}\" ({end})"
+            ),
+        };
+        Ok(number as i64)
+    }
+}
+
+impl Run {
+    pub async fn next_value(&self, name: &str) -> Flow<i64> {
+        self.check_writable("nextval()")?;
+        let (database, blocks) = (self.database(), self.engine.sequence_blocks());
+        let sequence = sequence_named(&database.schema, name)?;
+        let (cached, drawn) = blocks.with(sequence, |block| {
+            block.drawn += 1;
+            (block.left.next(), block.drawn)
+        });
+        let count = match cached {
+            Some(count) => count,
+            None => {
+                let size = (drawn / DRAWN_FOR_EACH_RESERVED).min(LARGEST_BLOCK).max(sequence.cache);
+                let first = self.txn.reserve(sequence.counter, size).await?;
+                blocks.with(sequence, |block| block.left = first + 1..first + size);
+                first
+            }
+        };
+        let number = sequence.number(count)?;
+        self.remember(sequence, number);
+        Ok(number)
+    }
+
+    pub fn remember(&self, sequence: &Sequence, number: i64) {
+        let mut sequences = self.sequences.borrow_mut();
+        let sequences = &mut sequences.get_or_insert_with(|| self.session.sequences.clone()).0;
+        sequences.retain(|(known, _)| *known != sequence.id);
+        sequences.push((sequence.id, number));
+    }
+
+    /// The number that the session last drew from a sequence, or from any.
+    pub fn current_value(&self, name: Option<&str>) -> Result<i64> {
+        let database = self.database();
+        let wanted = name.map(|name| sequence_named(&database.schema, name)).transpose()?;
+        let changed = self.sequences.borrow();
+        let drawn = &changed.as_ref().unwrap_or(&self.session.sequences).0;
+        match (drawn.iter().rfind(|(id, _)| wanted.is_none_or(|wanted| wanted.id == *id)), name) {
+            (Some((_, number)), _) => Ok(*number),
+            (None, Some(name)) => bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "currval of sequence \"{name}\" is not yet defined in this session"
+            ),
+            (None, None) => bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "lastval is not yet defined in this session"
+            ),
+        }
+    }
+}

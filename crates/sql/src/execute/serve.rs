@@ -1,0 +1,194 @@
+//! Where a job comes in and its answer goes out.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use shardline_store::Space;
+use shardline_transaction::{Halt, Txn};
+use shardline_value::{Result, SqlError, Value, row};
+use smallvec::SmallVec;
+
+use super::access::Answer;
+use super::{Charge, Flow, Run, Stop};
+use crate::bind::Planned;
+use crate::catalog::Table;
+use crate::job::{self, Job, Step};
+use crate::{Outcome, Reply, Session, SqlEngine, Tag, bail, ddl};
+
+/// A loop that waits for a write to find nothing would never end if all its writes were assumed to
+/// find something. After this many, work is waited for again.
+const MOST_DEFERRALS: u32 = 64;
+
+pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<u8>, Halt> {
+    let fail = |error: SqlError| Halt::Error(job::encode(&Reply::from(error)));
+    let (mut session, mut job): (Session, Job) = job::decode(&bytes).map_err(fail)?;
+    let mut is_coordinator = false;
+    if let Job::Script { settings, .. } = &mut job {
+        is_coordinator = true;
+        if !settings.is_empty() {
+            session.settings = Rc::new(std::mem::take(settings));
+        }
+    }
+    let run = Run {
+        here: txn.here(),
+        partition_count: txn.partition_count(),
+        database: RefCell::new(engine.database(&txn.catalog()).map_err(fail)?),
+        deferrals_left: Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 }),
+        schema_changes: Cell::default(),
+        notices: RefCell::default(),
+        sequences: RefCell::default(),
+        work: Cell::default(),
+        memory: Cell::default(),
+        depth: Cell::default(),
+        is_coordinator,
+        txn,
+        session,
+        engine,
+    };
+    let answer = match job {
+        Job::Script { steps, .. } => return run.script(steps).await,
+        Job::Piece { piece, values, must_find_one } => {
+            run.piece(piece, values, must_find_one).await
+        }
+        Job::Call { function, arguments } => {
+            Box::pin(run.call(function, arguments, true)).await.map(|result| job::encode(&result))
+        }
+        Job::Accesses { accesses, assumed } => match Box::pin(run.access_here(accesses)).await {
+            Ok(answers) if assumed && answers.contains(&Answer::Failed) => Err(misjudged()),
+            answers => answers.map(|answers| job::encode(&answers)),
+        },
+    };
+    answer.map_err(|stop| match stop {
+        Stop::Error(error) => fail(error),
+        Stop::Abort(abort) => Halt::Abort(abort),
+    })
+}
+
+/// No client sees this, since it makes the transaction run again.
+fn misjudged() -> Stop {
+    SqlError::internal("deferred work did not go as assumed").into()
+}
+
+impl Run {
+    async fn piece(
+        &self,
+        bytes: &[u8],
+        values: SmallVec<[Value; 4]>,
+        must_find_one: bool,
+    ) -> Flow<Vec<u8>> {
+        let piece = self.database.borrow().piece(bytes)?;
+        let frame = self.frame(Vec::new());
+        piece.variables.iter().zip(values).rev().for_each(|(&slot, value)| frame.set(slot, value));
+        let (mut rows, mut count, mut charge) = (Vec::new(), 0, Charge::new(self));
+        let mut append = |values: &[Value]| {
+            let before = rows.len();
+            let values = if values.is_empty() { &[Value::Null] } else { values };
+            values.iter().for_each(|value| row::push(value, &mut rows));
+            count += 1;
+            charge.add(rows.len() - before).map(|()| true)
+        };
+        self.stream(&frame, &piece.plan, &mut append).await?;
+        if must_find_one && count != 1 { Err(misjudged()) } else { Ok(rows) }
+    }
+
+    async fn script(&self, steps: SmallVec<[Step<'_>; 1]>) -> Result<Vec<u8>, Halt> {
+        let mut reply = Reply::default();
+        let mut charge = Charge::new(self);
+        if let Some(spaces) = self.spaces_to_freeze(&steps) {
+            Box::pin(self.txn.freeze(&spaces)).await?;
+        }
+        for step in steps {
+            let outcome = match step {
+                Step::Statement { key, shape, values } => {
+                    self.statement(key, shape, values.into_owned(), &mut charge).await
+                }
+                Step::Freeze => Box::pin(self.freeze_everything()).await,
+            };
+            match outcome {
+                Ok(outcome) => {
+                    reply.outcomes.push(Outcome { notices: self.notices.take(), ..outcome })
+                }
+                Err(Stop::Abort(abort)) => return Err(abort.into()),
+                Err(Stop::Error(error)) => {
+                    (reply.error, reply.notices) = (Some(error), self.notices.take());
+                    break;
+                }
+            }
+        }
+        reply.sequences = self.sequences.take();
+        let bytes = job::encode(&reply);
+        if reply.error.is_some() { Err(Halt::Error(bytes)) } else { Ok(bytes) }
+    }
+
+    /// A whole transaction that only reads, and reads all partitions, would hold up every writer
+    /// if it took locks. It reads a frozen view instead.
+    fn spaces_to_freeze(&self, steps: &[Step]) -> Option<Vec<Space>> {
+        self.here?;
+        let database = self.database.borrow();
+        let plans = steps.iter().map(|step| match step {
+            Step::Statement { key, .. } => database.plan(key).ok().filter(|p| !p.footprint.writes),
+            Step::Freeze => None,
+        });
+        let plans = plans.collect::<Option<SmallVec<[_; 1]>>>()?;
+        plans.iter().find(|planned| planned.footprint.scatters)?;
+        let mut spaces: Vec<_> = plans.iter().flat_map(|p| p.footprint.spaces(&database)).collect();
+        spaces.sort_unstable();
+        spaces.dedup();
+        (!spaces.is_empty()).then_some(spaces)
+    }
+
+    async fn freeze_everything(&self) -> Flow<Outcome> {
+        let database = self.database();
+        let tables = database.schema.tables.values().filter(|table| !table.is_reference());
+        self.txn.freeze(&tables.flat_map(Table::spaces).collect::<Vec<_>>()).await?;
+        Ok(outcome("BEGIN".into()))
+    }
+
+    async fn statement(
+        &self,
+        key: &[u8],
+        shape: Option<u32>,
+        values: Vec<Value>,
+        charge: &mut Charge<'_>,
+    ) -> Flow<Outcome> {
+        let planned = self.database.borrow().plan(key)?;
+        if shape.is_some_and(|shape| shape != planned.shape) {
+            bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        }
+        let mut outcome = self.execute(&planned, values, charge).await?;
+        outcome.columns = planned.columns.clone().filter(|_| shape.is_none());
+        Ok(outcome)
+    }
+
+    /// Runs a statement in a frame of its own. Its rows are added to `charge`.
+    pub async fn execute(
+        &self,
+        planned: &Planned,
+        values: Vec<Value>,
+        charge: &mut Charge<'_>,
+    ) -> Flow<Outcome> {
+        let Some(plan) = &planned.plan else {
+            return Ok(outcome(ddl::run(self, &planned.text).await?));
+        };
+        let frame = self.frame(planned.arguments(values, &self.session.context)?);
+        if planned.columns.is_none() {
+            return Ok(outcome(planned.tag.with_count(self.perform(&frame, plan, true).await?)));
+        }
+        let mut rows = Vec::new();
+        let mut keep = |row: &[Value]| {
+            rows.push(row.to_vec());
+            charge.add_row(row).map(|()| true)
+        };
+        self.stream(&frame, plan, &mut keep).await?;
+        Ok(Outcome {
+            tag: planned.tag.with_count(rows.len() as u64),
+            columns: None,
+            rows,
+            notices: Vec::new(),
+        })
+    }
+}
+
+fn outcome(tag: Tag) -> Outcome {
+    Outcome { tag, columns: None, rows: Vec::new(), notices: Vec::new() }
+}

@@ -1,0 +1,149 @@
+//! Updates one row in place: under an escrow lock if the plan allows and the row's counters do,
+//! else under an exclusive one. Escrow only ever says yes; every refusal comes from the exact value.
+
+use shardline_transaction::{Claim, Mode};
+use shardline_value::{Kind, Type, Value};
+use smallvec::SmallVec;
+
+use super::scan::point_key;
+use super::{Flow, Frame, Run, Sink};
+use crate::catalog::Relation;
+use crate::plan::{Comparison, Escrow, Expr, Limit, Scan, Term, Write};
+
+/// Counters and amounts stay within this, so that sums of many of them fit in 128 bits.
+const LARGEST_COUNT: i128 = 10_i128.pow(30);
+
+type Claims = SmallVec<[Claim; 2]>;
+
+impl Run {
+    pub(super) async fn update_in_place(
+        &self,
+        frame: &Frame<'_>,
+        write: &Write,
+        scan: &Scan,
+        escrow: Option<&Escrow>,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        self.check_writable("UPDATE")?;
+        let relation = self.relation(frame, write.table)?;
+        let space = relation.table.space;
+        let Some(key) = point_key(frame, scan)? else { return Ok(true) };
+        if let Some(escrow) = escrow {
+            relation.takes_escrow.set(true);
+            let Some(stored) = self.txn.get(space, &key, Mode::Escrow).await? else {
+                return Ok(true);
+            };
+            let row = relation.decode_whole(&key, &stored);
+            let claimant = Claimant { frame, relation: &relation, row: &row };
+            if claimant.claims(escrow).is_some_and(|claims| self.txn.claim(space, &key, &claims)) {
+                return Ok(sink(&row)?);
+            }
+        }
+        let Some(stored) = self.txn.get(space, &key, Mode::Exclusive).await? else {
+            return Ok(true);
+        };
+        let mut row = relation.decode_whole(&key, &stored);
+        if !frame.holds(&scan.conditions, &row)? {
+            return Ok(true);
+        }
+        let values = write.assignments.iter().map(|(_, value)| frame.eval(value, &row));
+        let values = values.collect::<Result<SmallVec<[Value; 4]>, _>>()?;
+        write.assignments.iter().zip(values).for_each(|((column, _), value)| row[*column] = value);
+        self.check_row(frame, &relation, &row)?;
+        let mut updated = Vec::with_capacity(stored.len() + 32);
+        relation.append_row(&row, &mut updated);
+        self.txn.put(space, &key, &updated);
+        Ok(sink(&row)?)
+    }
+}
+
+/// Works out what an update must claim of a row. `None` anywhere means that escrow will not do.
+struct Claimant<'a> {
+    frame: &'a Frame<'a>,
+    relation: &'a Relation,
+    row: &'a [Value],
+}
+
+impl Claimant<'_> {
+    fn claims(&self, escrow: &Escrow) -> Option<Claims> {
+        self.frame.holds(&escrow.conditions, self.row).ok()?.then_some(())?;
+        let mut claims = Claims::new();
+        for (column, term) in &escrow.additions {
+            let (min, max) = range_of(self.relation.table.columns[*column].ty);
+            let delta = self.term(term, *column)?;
+            let mut claim = Claim { column: self.position(*column)?, delta, min, max };
+            for limit in escrow.limits.iter().filter(|limit| limit.column == *column) {
+                let (low, high) = self.allowed(limit, (min, max))?;
+                let shift = if limit.is_guard { delta } else { 0 };
+                (claim.min, claim.max) = (claim.min.max(low + shift), claim.max.min(high + shift));
+            }
+            claims.push(claim);
+        }
+        // No claim can change a NULL.
+        for &column in escrow.pinned.iter().filter(|&&column| !self.row[column].is_null()) {
+            let value = self.units(&self.row[column], column)?;
+            claims.push(Claim { column: self.position(column)?, delta: 0, min: value, max: value });
+        }
+        Some(claims)
+    }
+
+    /// The values of its column for which a limit holds, and is computed without overflow.
+    fn allowed(&self, limit: &Limit, (min, max): (i128, i128)) -> Option<(i128, i128)> {
+        let bound = self.amount(&limit.bound, limit.column)?;
+        let offset = limit.offset.as_ref().map_or(Some(0), |term| self.term(term, limit.column))?;
+        let (low, high) = match limit.comparison {
+            Comparison::Less => (min, bound - 1),
+            Comparison::LessOrEqual => (min, bound),
+            Comparison::Equal => (bound, bound),
+            Comparison::GreaterOrEqual => (bound, max),
+            Comparison::Greater => (bound + 1, max),
+            Comparison::NotEqual => return None,
+        };
+        let (low, high) = (low.max(min) - offset, high.min(max) - offset);
+        Some(if limit.is_negated { (-high, -low) } else { (low, high) })
+    }
+
+    fn term(&self, term: &Term, column: usize) -> Option<i128> {
+        self.amount(&term.amount, column)
+            .map(|amount| if term.is_negated { -amount } else { amount })
+    }
+
+    fn amount(&self, expr: &Expr, column: usize) -> Option<i128> {
+        self.units(&self.frame.eval(expr, self.row).ok()?, column)
+    }
+
+    /// A value in the units that a counter is stored in, if adding it would keep those units.
+    fn units(&self, value: &Value, column: usize) -> Option<i128> {
+        let units = match (value, &self.row[column]) {
+            (Value::Int(value), Value::Int(_)) => i128::from(*value),
+            (Value::Numeric(value), Value::Numeric(counter)) => {
+                let limits = self.relation.table.columns[column].ty.numeric_limits();
+                let keeps_scale = match limits {
+                    Some((_, scale)) => scale == counter.scale(),
+                    None => value.scale() <= counter.scale(),
+                };
+                value.unscaled_at(counter.scale().try_into().ok().filter(|_| keeps_scale)?)?
+            }
+            _ => return None,
+        };
+        (units.unsigned_abs() <= LARGEST_COUNT.unsigned_abs()).then_some(units)
+    }
+
+    fn position(&self, column: usize) -> Option<u16> {
+        self.relation.stored.iter().position(|&stored| stored == column)?.try_into().ok()
+    }
+}
+
+fn range_of(ty: Type) -> (i128, i128) {
+    match ty.kind() {
+        Kind::Int2 => (i16::MIN.into(), i16::MAX.into()),
+        Kind::Int4 => (i32::MIN.into(), i32::MAX.into()),
+        Kind::Int8 => (i64::MIN.into(), i64::MAX.into()),
+        _ => {
+            let beyond =
+                ty.numeric_limits().and_then(|(digits, _)| 10_i128.checked_pow(digits as u32));
+            let largest = beyond.unwrap_or(LARGEST_COUNT).min(LARGEST_COUNT) - 1;
+            (-largest, largest)
+        }
+    }
+}

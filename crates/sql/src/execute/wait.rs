@@ -1,0 +1,107 @@
+//! Evaluates the expressions that may have to wait: subqueries, and calls that reach the database.
+
+use shardline_value::{Result, SqlError, Value};
+
+use super::eval::Lazy;
+use super::{Boxed, Buffer, Flow, Frame, Row, Run};
+use crate::bail;
+use crate::plan::{Expr, Op, SortKey, Subquery, SubqueryKind};
+
+impl Run {
+    #[inline]
+    pub async fn evaluate(&self, frame: &Frame<'_>, expr: &Expr, row: &[Value]) -> Flow<Value> {
+        match expr {
+            Expr::Apply(op, arguments) if expr.waits() => {
+                self.wait_for(frame, op, arguments, row).await
+            }
+            _ => Ok(frame.eval(expr, row)?),
+        }
+    }
+
+    pub async fn evaluate_all(
+        &self,
+        frame: &Frame<'_>,
+        exprs: &[Expr],
+        row: &[Value],
+    ) -> Flow<Row> {
+        // A function's arguments become its frame, so leave room for a few variables.
+        let mut values = Vec::with_capacity(exprs.len() + 4);
+        for expr in exprs {
+            values.push(self.evaluate(frame, expr, row).await?);
+        }
+        Ok(values)
+    }
+
+    pub async fn holds(&self, frame: &Frame<'_>, conditions: &[Expr], row: &[Value]) -> Flow<bool> {
+        for condition in conditions {
+            if self.evaluate(frame, condition, row).await?.as_bool() != Some(true) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn wait_for<'a>(
+        &'a self,
+        frame: &'a Frame,
+        op: &'a Op,
+        arguments: &'a [Expr],
+        row: &'a [Value],
+    ) -> Boxed<'a, Value> {
+        match op {
+            Op::Routine(routine) => Box::pin(async move {
+                let arguments = self.evaluate_all(frame, arguments, row).await?;
+                self.call(*routine, arguments, true).await
+            }),
+            Op::Subquery(subquery) => Box::pin(async move {
+                let values = self.evaluate_all(frame, arguments, row).await?;
+                subquery.slots.iter().zip(values).for_each(|(&slot, value)| frame.set(slot, value));
+                self.subquery(frame, subquery).await
+            }),
+            Op::Builtin(builtin) => Box::pin(async move {
+                builtin.call(self, &self.evaluate_all(frame, arguments, row).await?).await
+            }),
+            _ if op.is_lazy() => Box::pin(async move {
+                let mut lazy = Lazy::new(op, arguments.len());
+                while let Some(argument) = arguments.get(lazy.next) {
+                    if let Some(result) = lazy.take(self.evaluate(frame, argument, row).await?) {
+                        return Ok(result);
+                    }
+                }
+                Err(SqlError::internal("an operation ran out of arguments").into())
+            }),
+            _ => Box::pin(async move {
+                Ok(frame.apply(op, &self.evaluate_all(frame, arguments, row).await?)?)
+            }),
+        }
+    }
+
+    async fn subquery(&self, frame: &Frame<'_>, subquery: &Subquery) -> Flow<Value> {
+        let kind = subquery.kind;
+        let mut rows = Buffer::new(self);
+        let mut take = |row: &[Value]| -> Result<bool> {
+            if kind == SubqueryKind::Scalar && !rows.is_empty() {
+                bail!(
+                    CARDINALITY_VIOLATION,
+                    "more than one row returned by a subquery used as an expression"
+                );
+            }
+            rows.push(row.to_vec())?;
+            Ok(kind != SubqueryKind::Exists)
+        };
+        self.stream(frame, &subquery.plan, &mut take).await?;
+        if kind == SubqueryKind::Set {
+            let ascending = [SortKey { column: 0, is_descending: false, nulls_first: false }];
+            rows.rows = self.sort(std::mem::take(&mut rows.rows), &ascending).await?;
+            rows.rows.dedup();
+        }
+        Ok(match kind {
+            SubqueryKind::Exists => (!rows.is_empty()).into(),
+            SubqueryKind::Rows => rows.into_value(),
+            SubqueryKind::Scalar => rows.rows.into_iter().flatten().next().unwrap_or(Value::Null),
+            SubqueryKind::Array | SubqueryKind::Set => {
+                Value::Array(rows.rows.into_iter().flatten().collect())
+            }
+        })
+    }
+}

@@ -1,0 +1,353 @@
+//! Inserts, updates and deletes in general, with the indexes and constraints that they concern.
+//!
+//! A statement reads all its rows before it writes any, so it never meets its own changes. Then
+//! everything old is removed before anything new is added, so keys need be unique only at its end.
+
+use shardline_transaction::Mode;
+use shardline_value::{Result, SqlError, Value};
+
+use super::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb};
+use super::operators::Seen;
+use super::{Buffer, Flow, Frame, Row, Run, Sink, breathe};
+use crate::catalog::{ForeignKey, Index, Relation};
+use crate::error;
+use crate::plan::{Action, Credit, Expr, Plan, Write};
+
+/// A row before and after. Each may have more columns behind the table's.
+#[derive(Clone, Copy)]
+pub struct Change<'a> {
+    pub old: Option<&'a [Value]>,
+    pub new: Option<&'a [Value]>,
+}
+
+impl<'a> Change<'a> {
+    pub fn insert(row: &'a Row) -> Change<'a> {
+        Change { old: None, new: Some(row) }
+    }
+
+    pub(super) fn alters(&self, columns: &[usize]) -> bool {
+        let Change { old: Some(old), new: Some(new) } = self else { return true };
+        columns.iter().any(|&column| old[column] != new[column])
+    }
+}
+
+/// The constraint that is broken if an access fails.
+#[derive(Clone, Copy)]
+enum Guard<'a> {
+    Key,
+    Unique(&'a Index),
+    Parent(&'a ForeignKey),
+}
+
+/// Accesses, each with the row that it is for and what its failure would mean.
+#[derive(Default)]
+struct Edits<'a> {
+    accesses: Vec<(Place, Access)>,
+    purposes: Vec<(&'a [Value], Guard<'a>)>,
+}
+
+impl<'a> Edits<'a> {
+    fn push(&mut self, spot: Spot, verb: Verb, row: &'a [Value], guard: Guard<'a>) {
+        self.accesses.push(spot.access(verb));
+        self.purposes.push((row, guard));
+    }
+}
+
+impl Run {
+    pub(super) async fn write(
+        &self,
+        frame: &Frame<'_>,
+        write: &Write,
+        input: &Plan,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        self.check_writable(write.verb())?;
+        let mut rows = self.collect(frame, input).await?;
+        let relation = self.relation(frame, write.table)?;
+        if !write.inserts() && input.width > relation.width() {
+            rows = self.once_each(&relation, rows)?;
+        }
+        let mut updated = Buffer::new(self);
+        let changes: Vec<Change> = match &write.action {
+            Action::InsertOrSkip(arbiters) => {
+                return self.upsert(frame, write, arbiters, &rows, sink).await;
+            }
+            Action::Upsert(arbiter) => {
+                return self.upsert(frame, write, &[*arbiter], &rows, sink).await;
+            }
+            Action::Insert => rows.iter().map(Change::insert).collect(),
+            Action::Delete => rows.iter().map(|row| Change { old: Some(row), new: None }).collect(),
+            Action::Update | Action::UpdateInPlace(_) => {
+                for row in rows.iter() {
+                    updated.push(self.assign(frame, write, row).await?)?;
+                    breathe!(self);
+                }
+                let pairs = rows.iter().zip(updated.iter());
+                pairs.map(|(old, new)| Change { old: Some(old), new: Some(new) }).collect()
+            }
+        };
+        self.check_current(frame)?;
+        self.make_changes(frame, &relation, &changes, &write.credit).await?;
+        self.emit(if updated.is_empty() { &rows } else { &updated }, sink).await
+    }
+
+    /// The commonest insert needs no lists: one row, on this partition, with nothing else to keep in step.
+    pub(super) async fn insert_one(
+        &self,
+        frame: &Frame<'_>,
+        write: &Write,
+        exprs: &[Expr],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        self.check_writable("INSERT")?;
+        let row = self.evaluate_all(frame, exprs, &[]).await?;
+        let relation = self.relation(frame, write.table)?;
+        let table = &relation.table;
+        let is_plain =
+            table.foreign_keys.is_empty() && table.indexes.iter().all(|i| i.space.is_none());
+        let partition = table.distribution_column().map(|column| self.partition_of(&row[column]));
+        if !is_plain || partition.is_none() || partition != self.here {
+            Box::pin(self.make_changes(frame, &relation, &[Change::insert(&row)], &write.credit))
+                .await?;
+            return Ok(sink(&row)?);
+        }
+        self.check_row(frame, &relation, &row)?;
+        self.check_room()?;
+        let mut bytes = Vec::with_capacity(128);
+        relation.append_key(&row, &mut bytes);
+        let key_length = bytes.len();
+        relation.append_row(&row, &mut bytes);
+        let (key, stored) = bytes.split_at(key_length);
+        if self.txn.get(table.space, key, Mode::Exclusive).await?.is_some() {
+            return Err(self.violation(&relation, &row, Guard::Key).into());
+        }
+        self.txn.put(table.space, key, stored);
+        Ok(sink(&row)?)
+    }
+
+    /// A row that a join has matched several times is changed only once.
+    fn once_each<'a>(&'a self, relation: &Relation, mut rows: Buffer<'a>) -> Result<Buffer<'a>> {
+        let mut seen = Seen::new(self);
+        for row in std::mem::take(&mut rows.rows) {
+            let key: Row = relation.table.key.iter().map(|&column| row[column].clone()).collect();
+            if seen.is_new(&key)? {
+                rows.rows.push(row);
+            }
+        }
+        Ok(rows)
+    }
+
+    pub(super) async fn assign(
+        &self,
+        frame: &Frame<'_>,
+        write: &Write,
+        old: &[Value],
+    ) -> Flow<Row> {
+        let mut new = old.to_vec();
+        for (column, value) in &write.assignments {
+            new[*column] = self.evaluate(frame, value, old).await?;
+        }
+        Ok(new)
+    }
+
+    pub async fn make_changes(
+        &self,
+        frame: &Frame<'_>,
+        relation: &Relation,
+        changes: &[Change<'_>],
+        credit: &Credit,
+    ) -> Flow<()> {
+        let table = &relation.table;
+        let indexes = || table.indexes.iter().filter(|index| index.space.is_some());
+        let moves_entry = |change: &Change, index: &Index| {
+            change.alters(&index.columns) || change.alters(&table.key)
+        };
+        let mut edits = Edits::default();
+        for change in changes {
+            let Some(old) = change.old else { continue };
+            if change.alters(&table.key) {
+                edits.push(Spot::of_row(self, relation, old), Verb::Delete, old, Guard::Key);
+            }
+            for index in indexes().filter(|index| moves_entry(change, index)) {
+                edits.push(
+                    Spot::of_entry(self, relation, index, old),
+                    Verb::Delete,
+                    old,
+                    Guard::Key,
+                );
+            }
+            breathe!(self, ROWS_AN_ACCESS);
+        }
+        for change in changes {
+            let Some(new) = change.new else { continue };
+            self.check_row(frame, relation, new)?;
+            let mut stored = Vec::with_capacity(64);
+            relation.append_row(new, &mut stored);
+            let verb =
+                if change.alters(&table.key) { Verb::Insert(stored) } else { Verb::Put(stored) };
+            edits.push(Spot::of_row(self, relation, new), verb, new, Guard::Key);
+            indexes()
+                .filter(|index| moves_entry(change, index))
+                .for_each(|i| self.add_entry(relation, i, new, &mut edits));
+            breathe!(self, ROWS_AN_ACCESS);
+        }
+        for key in &table.foreign_keys {
+            self.require_parents(key, changes, &mut edits).await?;
+        }
+        self.carry_out(relation, edits, credit).await?;
+        if relation.is_referenced && changes.iter().any(|change| change.old.is_some()) {
+            self.settle_references(relation, changes).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives a new index its entries for some rows.
+    pub async fn fill_index(&self, relation: &Relation, index: &Index, rows: &[Row]) -> Flow<()> {
+        let mut edits = Edits::default();
+        for row in rows {
+            self.add_entry(relation, index, row, &mut edits);
+            breathe!(self, ROWS_AN_ACCESS);
+        }
+        self.carry_out(relation, edits, &Credit::none()).await
+    }
+
+    /// Checks some rows against a new foreign key.
+    pub async fn check_parents(
+        &self,
+        relation: &Relation,
+        key: &ForeignKey,
+        rows: &[Row],
+    ) -> Flow<()> {
+        let (mut edits, changes) =
+            (Edits::default(), Vec::from_iter(rows.iter().map(Change::insert)));
+        self.require_parents(key, &changes, &mut edits).await?;
+        self.carry_out(relation, edits, &Credit::none()).await
+    }
+
+    fn add_entry<'a>(
+        &self,
+        relation: &Relation,
+        index: &'a Index,
+        row: &'a [Value],
+        edits: &mut Edits<'a>,
+    ) {
+        let spot = Spot::of_entry(self, relation, index, row);
+        edits.push(spot, Verb::Insert(relation.key(row)), row, Guard::Unique(index));
+    }
+
+    async fn require_parents<'a>(
+        &self,
+        key: &'a ForeignKey,
+        changes: &[Change<'a>],
+        edits: &mut Edits<'a>,
+    ) -> Flow<()> {
+        let parent = self.database.borrow().relation(key.parent)?;
+        let index = parent.table.indexes.iter().find(|index| index.id == key.parent_index);
+        let index = index.ok_or_else(|| SqlError::internal("a foreign key has lost its index"))?;
+        // Either lock keeps the key from going away. Take the one that the parent's other users share.
+        let mode = if parent.takes_escrow.get() && index.space.is_none() {
+            Mode::Escrow
+        } else {
+            Mode::Shared
+        };
+        let mut wanted = vec![Value::Null; parent.width()];
+        for new in changes.iter().filter(|change| change.alters(&key.columns)).filter_map(|c| c.new)
+        {
+            key.columns
+                .iter()
+                .zip(&key.parent_columns)
+                .for_each(|(&own, &its)| wanted[its] = new[own].clone());
+            if Relation::must_be_unique(index, &wanted) {
+                let spot = Spot::of_entry(self, &parent, index, &wanted);
+                edits.push(spot, Verb::Require(mode), new, Guard::Parent(key));
+            }
+            breathe!(self, ROWS_AN_ACCESS);
+        }
+        Ok(())
+    }
+
+    async fn carry_out(&self, relation: &Relation, edits: Edits<'_>, credit: &Credit) -> Flow<()> {
+        match self.apply(edits.accesses, credit).await?.map(|failure| edits.purposes[failure]) {
+            Some((row, guard)) => Err(self.violation(relation, row, guard).into()),
+            None => Ok(()),
+        }
+    }
+
+    pub fn check_row(&self, frame: &Frame, relation: &Relation, row: &[Value]) -> Result<()> {
+        let (table, name) = (&relation.table, &relation.table.name);
+        let refuse = |error: SqlError| {
+            let columns: Vec<usize> =
+                table.visible_columns().map(|(position, _)| position).collect();
+            let detail = format!("Failing row contains ({}).", self.list(row, &columns));
+            Err(error.with_detail(detail).with_table(name))
+        };
+        if let Some(&column) = relation.not_null.iter().find(|&&column| row[column].is_null()) {
+            let column = &table.columns[column].name;
+            let error = error!(
+                NOT_NULL_VIOLATION,
+                "null value in column \"{column}\" of relation \"{name}\" violates not-null constraint"
+            );
+            return refuse(error.with_column(column));
+        }
+        for (condition, check) in relation.checks.iter().zip(&table.checks) {
+            if frame.eval(condition, row)?.as_bool() == Some(false) {
+                let check = &check.name;
+                let error = error!(
+                    CHECK_VIOLATION,
+                    "new row for relation \"{name}\" violates check constraint \"{check}\""
+                );
+                return refuse(error.with_constraint(check));
+            }
+        }
+        Ok(())
+    }
+
+    fn violation(&self, relation: &Relation, row: &[Value], guard: Guard) -> SqlError {
+        let table = &relation.table;
+        let index = match guard {
+            Guard::Key => table.primary_key(),
+            Guard::Unique(index) => Some(index),
+            Guard::Parent(key) => {
+                let (name, parent) =
+                    (&key.name, &self.database().schema.tables[&key.parent].name.clone());
+                let described = self.describe_key(relation, row, &key.columns);
+                return error!(
+                    FOREIGN_KEY_VIOLATION,
+                    "insert or update on table \"{}\" violates foreign key constraint \"{name}\"",
+                    table.name
+                )
+                .with_detail(format!("{described} is not present in table \"{parent}\"."))
+                .with_table(&table.name)
+                .with_constraint(name);
+            }
+        };
+        let Some(Index { name, columns, .. }) = index else {
+            return SqlError::internal("two rows were given the same id");
+        };
+        error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"")
+            .with_detail(format!("{} already exists.", self.describe_key(relation, row, columns)))
+            .with_table(&table.name)
+            .with_constraint(name)
+    }
+
+    pub(super) fn describe_key(
+        &self,
+        relation: &Relation,
+        row: &[Value],
+        columns: &[usize],
+    ) -> String {
+        format!(
+            "Key ({})=({})",
+            relation.table.column_names(columns).join(", "),
+            self.list(row, columns)
+        )
+    }
+
+    fn list(&self, row: &[Value], columns: &[usize]) -> String {
+        let texts = columns.iter().map(|&column| match &row[column] {
+            Value::Null => "null".into(),
+            value => value.to_text(&self.session.context),
+        });
+        texts.collect::<Vec<_>>().join(", ")
+    }
+}

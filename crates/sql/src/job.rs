@@ -1,0 +1,62 @@
+//! The jobs that nodes send each other. On the wire each follows the [`crate::Session`] it runs in.
+//!
+//! A job holds all that is needed to run it. A statement goes as its text and a piece as its plan;
+//! either way the bytes are the key to the receiver's cache, so that a warm node never looks inside.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use shardline_value::{Result, SqlError, Value};
+use smallvec::SmallVec;
+
+use crate::catalog::Oid;
+use crate::execute::Access;
+
+#[derive(Deserialize, Serialize)]
+pub enum Job<'a> {
+    /// A client's statements. Answered by a [`crate::Reply`].
+    Script {
+        #[serde(borrow)]
+        steps: SmallVec<[Step<'a>; 1]>,
+        settings: Vec<(String, String)>,
+    },
+    /// Part of a plan, with the values of the variables that it uses. Answered by its rows.
+    Piece {
+        #[serde(with = "serde_bytes")]
+        piece: &'a [u8],
+        values: SmallVec<[Value; 4]>,
+        /// The sender has gone on as if there were one row, so any other number is an error.
+        must_find_one: bool,
+    },
+    /// A call of a function that stays within the partition. Answered by its result.
+    Call { function: Oid, arguments: Vec<Value> },
+    /// Reads and writes by key. Answered one for one, unless the sender has assumed that all succeed.
+    Accesses { accesses: Vec<Access>, assumed: bool },
+}
+
+#[derive(Deserialize, Serialize)]
+pub enum Step<'a> {
+    Statement {
+        /// The statement's text and the types of its parameters.
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        /// A digest of the types that the client was told to expect.
+        shape: Option<u32>,
+        values: Cow<'a, [Value]>,
+    },
+    Freeze,
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(128);
+    append(value, &mut bytes);
+    bytes
+}
+
+pub fn append(value: &(impl Serialize + ?Sized), bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("our own types always encode");
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|_| SqlError::internal("malformed message from a peer"))
+}

@@ -1,0 +1,54 @@
+//! The SQL engine: what gives the transaction layer's bytes a meaning.
+//!
+//! A connection turns text into [`Statement`]s and packs them into a [`Script`], which travels as
+//! one job to the partition that [`SqlEngine::home`] names. There each statement passes through:
+//!
+//! - `parse`: PostgreSQL's own grammar;
+//! - `bind`: names and types, against the schema in `catalog`;
+//! - `plan`: which keys to read, under which locks, and which parts to send to which partitions;
+//! - `execute`: with `plpgsql` for functions and `ddl` for changes of schema.
+//!
+//! Only the last step is repeated: every node keeps the plans that it has made for the current
+//! schema. What is not supported is refused with SQLSTATE 0A000, never ignored.
+
+mod bind;
+mod cache;
+mod catalog;
+mod ddl;
+mod engine;
+mod execute;
+mod job;
+mod parse;
+mod plan;
+mod plpgsql;
+mod reply;
+mod script;
+mod system;
+
+pub use engine::SqlEngine;
+pub use parse::{Control, Copy, Modes, Query, Statement};
+pub use reply::{Column, Notice, Outcome, Reply, Severity, Tag};
+pub use script::{Prepared, Script, Sequences, Session};
+
+/// Builds an error from the name of its SQLSTATE and a format string.
+macro_rules! error {
+    ($state:ident, $($message:tt)+) => {
+        shardline_value::SqlError::new(shardline_value::SqlState::$state, format!($($message)+))
+    };
+}
+
+/// Returns an [`error!`].
+macro_rules! bail {
+    ($($error:tt)+) => {
+        return Err($crate::error!($($error)+).into())
+    };
+}
+
+/// Returns the error for something that PostgreSQL has and this engine lacks.
+macro_rules! refuse {
+    ($($feature:tt)+) => {
+        return Err(shardline_value::SqlError::unsupported(format!($($feature)+).as_str()).into())
+    };
+}
+
+pub(crate) use {bail, error, refuse};

@@ -1,0 +1,142 @@
+//! The statements that a connection carries out by itself.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::list::NodeList;
+use pg_raw_parse::nodes::{TransactionStmt, VariableSetStmt};
+use pg_raw_parse::raw::{DiscardMode, TransactionStmtKind, VariableSetKind};
+use shardline_value::{Result, Type};
+
+use super::Query;
+use super::lexer::Lexer;
+use super::tree::{self, option_is_on, option_name, scalar_text};
+use crate::refuse;
+
+#[derive(Clone, Debug)]
+pub enum Control {
+    Begin {
+        modes: Modes,
+        /// Written as `START TRANSACTION`.
+        is_start: bool,
+    },
+    Commit {
+        chain: bool,
+    },
+    Rollback {
+        chain: bool,
+    },
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    SetTransaction(Modes),
+    SetSessionCharacteristics(Modes),
+    Set {
+        /// In lower case.
+        name: String,
+        /// `None` for `DEFAULT`. A list is joined by commas.
+        value: Option<String>,
+        local: bool,
+    },
+    /// `None` for `ALL`.
+    Reset(Option<String>),
+    Show(String),
+    Prepare {
+        name: String,
+        types: Vec<Type>,
+        query: Query,
+    },
+    Execute {
+        name: String,
+        /// A query whose one row holds the arguments.
+        arguments: Query,
+    },
+    /// `None` for `ALL`.
+    Deallocate(Option<String>),
+    DiscardAll,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Modes {
+    pub isolation: Option<String>,
+    pub read_only: Option<bool>,
+    pub deferrable: Option<bool>,
+}
+
+impl Control {
+    pub(super) fn recognize(node: Node, text: &str) -> Result<Option<Control>> {
+        let owned = |name: Option<&str>| name.unwrap_or_default().to_string();
+        Ok(Some(match node {
+            Node::TransactionStmt(statement) => transaction(statement)?,
+            Node::VariableSetStmt(statement) => set(statement)?,
+            Node::VariableShowStmt(show) => Control::Show(owned(show.name()).to_ascii_lowercase()),
+            Node::PrepareStmt(prepare) => {
+                let types = prepare.argtypes().iter().map(|name| tree::resolve_type(Some(name)));
+                let types = types.collect::<Result<_>>()?;
+                let query = Query::new(tree::text_after(text, "as"), &[]);
+                Control::Prepare { name: owned(prepare.name()), types, query }
+            }
+            Node::ExecuteStmt(execute) => {
+                let open = Lexer::new(text).find(|token| token.is("("));
+                let list = open.map_or("", |open| &text[open.end()..text.len() - 1]);
+                let arguments = Query::new(&format!("SELECT {list}"), &[]);
+                Control::Execute { name: owned(execute.name()), arguments }
+            }
+            Node::DeallocateStmt(statement) => {
+                Control::Deallocate(statement.name().map(Into::into))
+            }
+            Node::DiscardStmt(discard) if discard.target == DiscardMode::DISCARD_ALL => {
+                Control::DiscardAll
+            }
+            _ => return Ok(None),
+        }))
+    }
+}
+
+fn transaction(statement: &TransactionStmt) -> Result<Control> {
+    use TransactionStmtKind::*;
+    let name = statement.savepoint_name().unwrap_or_default().to_string();
+    Ok(match statement.kind {
+        TRANS_STMT_BEGIN | TRANS_STMT_START => {
+            let is_start = statement.kind == TRANS_STMT_START;
+            Control::Begin { modes: modes(statement.options())?, is_start }
+        }
+        TRANS_STMT_COMMIT => Control::Commit { chain: statement.chain },
+        TRANS_STMT_ROLLBACK => Control::Rollback { chain: statement.chain },
+        TRANS_STMT_SAVEPOINT => Control::Savepoint(name),
+        TRANS_STMT_RELEASE => Control::Release(name),
+        TRANS_STMT_ROLLBACK_TO => Control::RollbackTo(name),
+        _ => refuse!("a transaction prepared by the client"),
+    })
+}
+
+fn set(statement: &VariableSetStmt) -> Result<Control> {
+    use VariableSetKind::*;
+    let name = statement.name().unwrap_or_default().to_ascii_lowercase();
+    let local = statement.is_local;
+    Ok(match (statement.kind, name.as_str()) {
+        (VAR_SET_VALUE, _) => {
+            let values: Vec<String> = statement.args().iter().filter_map(scalar_text).collect();
+            Control::Set { name, value: Some(values.join(", ")), local }
+        }
+        (VAR_SET_DEFAULT, _) => Control::Set { name, value: None, local },
+        (VAR_SET_MULTI, "transaction") => Control::SetTransaction(modes(statement.args())?),
+        (VAR_SET_MULTI, "session characteristics") => {
+            Control::SetSessionCharacteristics(modes(statement.args())?)
+        }
+        (VAR_RESET, _) => Control::Reset(Some(name)),
+        (VAR_RESET_ALL, _) => Control::Reset(None),
+        _ => refuse!("this form of SET"),
+    })
+}
+
+fn modes(options: &NodeList) -> Result<Modes> {
+    let mut modes = Modes::default();
+    for option in tree::options(options) {
+        match option_name(option) {
+            "transaction_isolation" => modes.isolation = scalar_text(option.arg()),
+            "transaction_read_only" => modes.read_only = Some(option_is_on(option)?),
+            "transaction_deferrable" => modes.deferrable = Some(option_is_on(option)?),
+            other => refuse!("the transaction mode {other}"),
+        }
+    }
+    Ok(modes)
+}

@@ -1,0 +1,250 @@
+//! Finds where SQL's tokens begin and end, and judges nothing: that is left to the real parser.
+//!
+//! It serves the jobs that need no grammar or have none in PostgreSQL's parser: splitting statements,
+//! lifting literals, cutting expressions out of DDL, and PL/pgSQL.
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Kind {
+    Word,
+    QuotedWord,
+    Number,
+    /// In any kind of quotes.
+    String,
+    Parameter,
+    /// Punctuation or an operator.
+    Symbol,
+    /// A comment that never ends.
+    Invalid,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Token<'a> {
+    pub kind: Kind,
+    pub text: &'a str,
+    pub start: usize,
+}
+
+impl Token<'_> {
+    pub fn end(&self) -> usize {
+        self.start + self.text.len()
+    }
+
+    /// Whether this is the given symbol or key word.
+    pub fn is(&self, text: &str) -> bool {
+        self.text.eq_ignore_ascii_case(text)
+    }
+
+    pub fn is_any(&self, texts: &[&str]) -> bool {
+        texts.iter().any(|text| self.is(text))
+    }
+
+    /// 1 for a bracket that opens, -1 for one that closes.
+    pub fn nesting(&self) -> i32 {
+        match self.text {
+            "(" | "[" => 1,
+            ")" | "]" => -1,
+            _ => 0,
+        }
+    }
+
+    /// The identifier that this stands for.
+    pub fn name(&self) -> Option<String> {
+        match self.kind {
+            Kind::Word => Some(self.text.to_ascii_lowercase()),
+            Kind::QuotedWord => unquote(self.text, '"'),
+            _ => None,
+        }
+    }
+
+    /// The value of a string in plain single quotes.
+    pub fn plain_string(&self) -> Option<String> {
+        unquote(self.text, '\'')
+    }
+}
+
+fn unquote(text: &str, quote: char) -> Option<String> {
+    let mut inside = text.strip_prefix(quote)?.strip_suffix(quote)?.chars();
+    let mut value = String::with_capacity(text.len());
+    while let Some(next) = inside.next() {
+        if next == quote {
+            inside.next()?;
+        }
+        value.push(next);
+    }
+    Some(value)
+}
+
+pub fn quote_name(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// For names in strings, where key words need no quotes.
+pub fn quote_if_needed(name: &str) -> String {
+    let is_plain = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_';
+    let starts_well = name.starts_with(|first: char| !first.is_ascii_digit());
+    if starts_well && name.bytes().all(is_plain) { name.into() } else { quote_name(name) }
+}
+
+#[derive(Clone)]
+pub struct Lexer<'a> {
+    text: &'a str,
+    at: usize,
+}
+
+impl<'a> Lexer<'a> {
+    pub fn new(text: &'a str) -> Lexer<'a> {
+        Lexer { text, at: 0 }
+    }
+
+    /// Starts at a location that the parser gave.
+    pub fn from_location(text: &'a str, location: i32) -> Lexer<'a> {
+        Lexer { text, at: usize::try_from(location).unwrap_or(0) }
+    }
+
+    fn peek(&self, ahead: usize) -> u8 {
+        self.text.as_bytes().get(self.at + ahead).copied().unwrap_or(0)
+    }
+
+    fn sees(&self, bytes: &[u8]) -> bool {
+        self.text.as_bytes()[self.at..].starts_with(bytes)
+    }
+
+    fn skip_while(&mut self, test: impl Fn(u8) -> bool) {
+        while self.at < self.text.len() && test(self.peek(0)) {
+            self.at += 1;
+        }
+    }
+
+    /// Returns whether the comment ends.
+    fn skip_block_comment(&mut self) -> bool {
+        let mut depth = 0;
+        while self.at < self.text.len() {
+            let change = i32::from(self.sees(b"/*")) - i32::from(self.sees(b"*/"));
+            depth += change;
+            self.at += if change == 0 { 1 } else { 2 };
+            if depth == 0 {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn skip_quoted(&mut self, has_escapes: bool) {
+        let quote = self.peek(0);
+        self.at += 1;
+        while self.at < self.text.len() {
+            let byte = self.peek(0);
+            let is_pair =
+                (has_escapes && byte == b'\\') || (byte == quote && self.peek(1) == quote);
+            self.at += if is_pair { 2 } else { 1 };
+            if byte == quote && !is_pair {
+                break;
+            }
+        }
+        self.at = self.at.min(self.text.len());
+    }
+
+    fn dollar(&mut self) -> Kind {
+        let start = self.at;
+        self.at += 1;
+        if self.peek(0).is_ascii_digit() {
+            self.skip_while(|byte| byte.is_ascii_digit());
+            return Kind::Parameter;
+        }
+        self.skip_while(is_word);
+        if self.peek(0) != b'$' {
+            return Kind::Symbol;
+        }
+        let (tag, rest) = self.text[start..].split_at(self.at + 1 - start);
+        self.at += 1 + rest.find(tag).map_or(rest.len(), |end| end + tag.len());
+        Kind::String
+    }
+
+    fn number(&mut self) {
+        self.skip_while(|byte| byte.is_ascii_digit());
+        // Two dots are PL/pgSQL's range.
+        if self.peek(0) == b'.' && self.peek(1) != b'.' {
+            self.at += 1;
+            self.skip_while(|byte| byte.is_ascii_digit());
+        }
+        if matches!((self.peek(0), self.peek(1)), (b'e' | b'E', b'+' | b'-')) {
+            self.at += 2;
+        }
+        self.skip_while(is_word);
+    }
+
+    /// An ordinary operator does not end in a sign, so that `=-1` is two tokens and a number.
+    fn operator(&mut self) {
+        let start = self.at;
+        self.at += 1;
+        while is_operator(self.peek(0)) && !self.sees(b"--") && !self.sees(b"/*") {
+            self.at += 1;
+        }
+        let symbol = &self.text[start..self.at];
+        if symbol.len() > 1 && !symbol.bytes().any(|byte| b"~!@#%^&|`?".contains(&byte)) {
+            self.at = start + symbol.trim_end_matches(['+', '-']).len().max(1);
+        }
+    }
+
+    fn kind_of_next(&mut self) -> Kind {
+        match (self.peek(0), self.peek(1)) {
+            (b'\'', _) => self.skip_quoted(false),
+            (b'e' | b'E', b'\'') => {
+                self.at += 1;
+                self.skip_quoted(true);
+            }
+            (b'"', _) => {
+                self.skip_quoted(false);
+                return Kind::QuotedWord;
+            }
+            (b'$', _) => return self.dollar(),
+            (b'0'..=b'9', _) | (b'.', b'0'..=b'9') => {
+                self.number();
+                return Kind::Number;
+            }
+            (byte, _) if is_word(byte) => {
+                self.skip_while(|byte| is_word(byte) || byte == b'$');
+                return Kind::Word;
+            }
+            (byte, next) => {
+                match (byte, next) {
+                    (b':', b':' | b'=') | (b'.', b'.') => self.at += 2,
+                    _ if is_operator(byte) => self.operator(),
+                    _ => self.at += 1,
+                }
+                return Kind::Symbol;
+            }
+        }
+        Kind::String
+    }
+}
+
+impl<'a> Iterator for Lexer<'a> {
+    type Item = Token<'a>;
+
+    fn next(&mut self) -> Option<Token<'a>> {
+        loop {
+            self.skip_while(|byte| byte.is_ascii_whitespace());
+            let start = self.at;
+            let kind = match (self.peek(0), self.peek(1)) {
+                _ if start >= self.text.len() => return None,
+                (b'-', b'-') => {
+                    self.skip_while(|byte| byte != b'\n' && byte != b'\r');
+                    continue;
+                }
+                (b'/', b'*') if self.skip_block_comment() => continue,
+                (b'/', b'*') => Kind::Invalid,
+                _ => self.kind_of_next(),
+            };
+            return Some(Token { kind, text: &self.text[start..self.at], start });
+        }
+    }
+}
+
+fn is_word(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'_' || byte >= 0x80
+}
+
+fn is_operator(byte: u8) -> bool {
+    b"+-*/<>=~!@#%^&|`?".contains(&byte)
+}

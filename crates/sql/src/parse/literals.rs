@@ -1,0 +1,86 @@
+//! Turns a statement's literals into parameters, so that it shares a plan with its like.
+//!
+//! A parameter gets the type that its literal would have had, and a string stays of unknown type.
+//! Some literals are not values, such as those in `ORDER BY 1` and `numeric(10, 2)`, and grouping
+//! needs to see that two expressions are the same. Wherever that may be so, the text is left alone.
+
+use std::fmt::Write;
+
+use shardline_value::{Type, Value};
+
+use super::lexer::{Kind, Lexer, Token};
+
+/// Longer statements are bulk loads, which rarely have a like.
+const LONGEST_TEXT: usize = 4096;
+
+const VERBS: &[&str] = &["select", "insert", "update", "delete", "call", "with"];
+const BEFORE_A_VALUE: &[&str] =
+    &["(", ",", "=", "<", ">", "<=", ">=", "<>", "!=", "+", "-", "*", "/", "and", "between"];
+const NEED_LITERALS: &[&str] = &["group", "distinct", "union", "intersect", "except"];
+const SIZED_TYPES: &[&str] = &["numeric", "decimal", "dec", "bpchar", "timestamptz", "bit"];
+
+pub struct Lifted {
+    pub text: String,
+    pub types: Vec<Type>,
+    pub values: Vec<Value>,
+}
+
+pub fn lift_literals(text: &str) -> Option<Lifted> {
+    let mut tokens = Lexer::new(text);
+    let mut previous =
+        tokens.next().filter(|verb| verb.is_any(VERBS) && text.len() < LONGEST_TEXT)?;
+    let mut lifted =
+        Lifted { text: String::with_capacity(text.len() + 8), types: vec![], values: vec![] };
+    let mut copied = 0;
+    let mut is_ordering = false;
+    while let Some(mut token) = tokens.next() {
+        let start = token.start;
+        match token.kind {
+            Kind::Parameter => return None,
+            Kind::Word if token.is_any(NEED_LITERALS) => {
+                return None;
+            }
+            Kind::Word => is_ordering |= token.is("order"),
+            Kind::Symbol if token.is("(") && previous.is_any(SIZED_TYPES) => return None,
+            Kind::Number | Kind::String | Kind::Symbol if !is_ordering => {
+                if let Some((value, ty)) = literal(previous, &mut token, &mut tokens) {
+                    lifted.values.push(value);
+                    lifted.types.push(ty);
+                    write!(lifted.text, "{}${}", &text[copied..start], lifted.values.len()).ok()?;
+                    copied = token.end();
+                }
+            }
+            _ => {}
+        }
+        previous = token;
+    }
+    lifted.text.push_str(&text[copied..]);
+    (!lifted.values.is_empty()).then_some(lifted)
+}
+
+/// Reads a literal that starts at `token`, and leaves `token` at its end.
+fn literal<'a>(
+    previous: Token,
+    token: &mut Token<'a>,
+    rest: &mut Lexer<'a>,
+) -> Option<(Value, Type)> {
+    if (token.kind == Kind::Symbol && !token.is("-")) || !previous.is_any(BEFORE_A_VALUE) {
+        return None;
+    }
+    match token.kind {
+        Kind::String if token.text.contains('\0') => None,
+        Kind::String => Some((token.plain_string()?.into(), Type::UNKNOWN)),
+        Kind::Number => Value::number_literal(token.text).ok(),
+        _ => {
+            // The sign is part of the number, unless a cast binds more tightly.
+            let mut ahead = rest.clone();
+            let number = ahead.next().filter(|number| number.kind == Kind::Number)?;
+            if ahead.clone().next().is_some_and(|next| next.is("::")) {
+                return None;
+            }
+            let literal = Value::number_literal(&format!("-{}", number.text)).ok()?;
+            (*token, *rest) = (number, ahead);
+            Some(literal)
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! From text to statements, by PostgreSQL's own grammar.
+//!
+//! A connection only needs to know what kind each statement is, so that is all that is kept here.
+//! The node that plans a statement parses it again, once.
+
+mod control;
+mod copy;
+pub(crate) mod lexer;
+mod literals;
+pub(crate) mod tree;
+
+use std::rc::Rc;
+
+pub use control::{Control, Modes};
+pub use copy::Copy;
+use lexer::{Kind, Lexer};
+pub(crate) use literals::lift_literals;
+use pg_raw_parse::Node;
+use shardline_value::{Result, Type, Value};
+use tree::Tree;
+
+use crate::job;
+
+#[derive(Clone, Debug)]
+pub enum Statement {
+    /// Whatever the engine runs, DDL included.
+    Query(Query),
+    Copy(Copy),
+    /// Whatever concerns only the connection.
+    Control(Control),
+}
+
+/// One statement that is known to be well formed.
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub(crate) source: Rc<Source>,
+    /// The values of the parameters that stand for its literals.
+    pub(crate) literals: Vec<Value>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Source {
+    text: String,
+    pub key: Vec<u8>,
+    pub reads_settings: bool,
+}
+
+impl Query {
+    pub(crate) fn new(text: &str, types: &[Type]) -> Query {
+        let reads_settings = Lexer::new(text).any(|token| token.is("current_setting"));
+        let source = Source { text: text.into(), key: statement_key(text, types), reads_settings };
+        Query { source: Rc::new(source), literals: Vec::new() }
+    }
+
+    pub fn text(&self) -> &str {
+        &self.source.text
+    }
+
+    /// Whether it is plainly meant to change the schema.
+    pub fn is_ddl(&self) -> bool {
+        let verb = Lexer::new(self.text()).next();
+        verb.is_some_and(|verb| verb.is_any(&["create", "alter", "drop", "do"]))
+    }
+
+    pub(crate) fn without_literals(&self) -> Query {
+        Query { source: self.source.clone(), literals: Vec::new() }
+    }
+}
+
+/// Names a statement in jobs and in caches.
+pub(crate) fn statement_key(text: &str, types: &[Type]) -> Vec<u8> {
+    job::encode(&(text, types))
+}
+
+/// The statements in a text, without their semicolons and the comments around them.
+pub(crate) fn split(text: &str) -> impl Iterator<Item = &str> {
+    let mut tokens = Lexer::new(text);
+    std::iter::from_fn(move || {
+        let first = tokens.find(|token| !token.is(";"))?;
+        let (mut end, mut depth) = (first.end(), first.nesting());
+        for token in tokens.by_ref() {
+            if token.kind == Kind::Symbol && token.is(";") && depth <= 0 {
+                break;
+            }
+            depth += token.nesting();
+            end = token.end();
+        }
+        Some(&text[first.start..end])
+    })
+}
+
+pub(crate) fn classify(text: &str, types: &[Type]) -> Result<Statement> {
+    let tree = Tree::parse(text)?;
+    Ok(match tree.root() {
+        Node::CopyStmt(copy) => Statement::Copy(Copy::new(copy, text)?),
+        node => match Control::recognize(node, text)? {
+            Some(control) => Statement::Control(control),
+            None => Statement::Query(Query::new(text, types)),
+        },
+    })
+}

@@ -1,0 +1,178 @@
+//! PostgreSQL's parse tree, and readers for the parts of it that turn up everywhere.
+
+use pg_raw_parse::list::NodeList;
+use pg_raw_parse::nodes::{DefElem, RangeVar, TypeName};
+use pg_raw_parse::{ConstValue, Error, Node, ParseResult};
+use shardline_value::{Result, Type};
+
+use super::lexer::{Kind, Lexer};
+use crate::{bail, error, refuse};
+
+/// One parsed statement.
+pub struct Tree(ParseResult);
+
+impl Tree {
+    pub fn parse(text: &str) -> Result<Tree> {
+        match pg_raw_parse::parse(text) {
+            Ok(tree) if tree.len() == 1 => Ok(Tree(tree)),
+            Ok(_) => bail!(SYNTAX_ERROR, "expected exactly one statement"),
+            Err(Error::Parse(error)) => {
+                let error = error!(SYNTAX_ERROR, "{error}");
+                Err(match position_of_culprit(text, &error.message) {
+                    Some(position) => error.with_position(position),
+                    None => error,
+                })
+            }
+            Err(error) => bail!(SYNTAX_ERROR, "{error}"),
+        }
+    }
+
+    pub fn root(&self) -> Node<'_> {
+        self.0.first().map_or(Node::None, |statement| statement.stmt())
+    }
+}
+
+/// The parser's bindings give only the message, which quotes the token. That may be enough.
+fn position_of_culprit(text: &str, message: &str) -> Option<u32> {
+    let start = if message.ends_with("at end of input") {
+        text.len()
+    } else {
+        let culprit = message.split_once("at or near \"")?.1.strip_suffix('"')?;
+        let mut matches = Lexer::new(text).filter(|token| token.text == culprit);
+        matches.next().filter(|_| matches.next().is_none())?.start
+    };
+    u32::try_from(text[..start].chars().count() + 1).ok()
+}
+
+pub fn is_absent(node: Node) -> bool {
+    matches!(node, Node::None)
+}
+
+pub fn present(node: Node) -> Option<Node> {
+    (!is_absent(node)).then_some(node)
+}
+
+/// The members of a list, or nothing if the node is none.
+pub fn members(node: Node<'_>) -> Vec<Node<'_>> {
+    node.as_node_list().map(|list| list.iter().collect()).unwrap_or_default()
+}
+
+pub fn names(list: &NodeList) -> Vec<&str> {
+    list.iter().filter_map(Node::as_str).collect()
+}
+
+/// The last part of a name whose schema, if it has one, must be one that exists.
+pub fn unqualified<'a>(parts: &[&'a str]) -> Result<&'a str> {
+    match *parts {
+        [name] | ["public" | "pg_catalog", name] => Ok(name),
+        [schema, _] => bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist"),
+        _ => refuse!("a reference to another database"),
+    }
+}
+
+/// The name of a relation that a user owns.
+pub fn relation_name(relation: Option<&RangeVar>) -> Result<&str> {
+    let Some(relation) = relation else { bail!(SYNTAX_ERROR, "a relation is missing") };
+    if relation.relpersistence as u8 == b't' {
+        refuse!("a temporary relation");
+    }
+    match relation.schemaname() {
+        None | Some("public") => Ok(relation.relname().unwrap_or_default()),
+        Some(schema @ ("pg_catalog" | "information_schema")) => {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {schema}")
+        }
+        Some(schema) => bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist"),
+    }
+}
+
+pub fn type_name_parts(name: &TypeName) -> Vec<&str> {
+    name.names().iter().filter_map(|part| part.sval()).collect()
+}
+
+pub fn resolve_type(name: Option<&TypeName>) -> Result<Type> {
+    let Some(name) = name else { bail!(SYNTAX_ERROR, "a type is missing") };
+    let modifiers = name.typmods().iter().map(|modifier| match constant(modifier) {
+        Some(ConstValue::Integer(modifier)) => Ok(modifier),
+        _ => Err(error!(SYNTAX_ERROR, "type modifiers must be simple constants")),
+    });
+    let modifiers = modifiers.collect::<Result<Vec<_>>>()?;
+    let ty = Type::from_name(unqualified(&type_name_parts(name))?, &modifiers)?;
+    match name.array_bounds().len() {
+        0 => Ok(ty),
+        1 => Ok(ty.array()),
+        _ => refuse!("an array of several dimensions"),
+    }
+}
+
+pub fn constant(node: Node<'_>) -> Option<ConstValue<'_>> {
+    match node {
+        Node::A_Const(constant) => constant.val(),
+        _ => None,
+    }
+}
+
+/// A setting's or an option's value, however it was written.
+pub fn scalar_text(node: Node) -> Option<String> {
+    match node {
+        Node::A_Const(constant) => constant.val().map(|value| value.to_string()),
+        Node::String(text) => text.sval().map(String::from),
+        Node::Integer(integer) => Some(integer.ival.to_string()),
+        Node::Float(float) => float.fval().map(String::from),
+        Node::Boolean(boolean) => Some(boolean.boolval.to_string()),
+        Node::TypeCast(cast) => scalar_text(cast.arg()),
+        _ => None,
+    }
+}
+
+pub fn option_name(option: &DefElem) -> &str {
+    option.defname().unwrap_or_default()
+}
+
+/// An option without a value is on.
+pub fn option_is_on(option: &DefElem) -> Result<bool> {
+    match scalar_text(option.arg()).map(|text| text.to_ascii_lowercase()).as_deref() {
+        None | Some("true" | "on" | "1") => Ok(true),
+        Some("false" | "off" | "0") => Ok(false),
+        Some(_) => bail!(SYNTAX_ERROR, "{} requires a Boolean value", option_name(option)),
+    }
+}
+
+pub fn options(list: &NodeList) -> impl Iterator<Item = &DefElem> {
+    list.iter().filter_map(|node| match node {
+        Node::DefElem(option) => Some(option),
+        _ => None,
+    })
+}
+
+/// The words that a statement starts with, for saying what is not supported.
+pub fn leading_words(text: &str) -> String {
+    let mut words = Lexer::new(text).take_while(|token| token.kind == Kind::Word);
+    let verb = words.next().map(|verb| verb.text.to_ascii_uppercase()).unwrap_or_default();
+    match words.find(|word| !word.is_any(&["or", "replace"])) {
+        Some(noun) if ["CREATE", "ALTER", "DROP"].contains(&verb.as_str()) => {
+            format!("{verb} {}", noun.text.to_ascii_uppercase())
+        }
+        _ => verb,
+    }
+}
+
+/// What follows the first key word `word` that is outside brackets.
+pub fn text_after<'a>(text: &'a str, word: &str) -> &'a str {
+    let mut depth = 0;
+    let found = Lexer::new(text).find(|token| {
+        depth += token.nesting();
+        depth == 0 && token.is(word)
+    });
+    found.map_or("", |token| text[token.end()..].trim())
+}
+
+/// The text of the tokens up to a comma, a bracket that they did not open, or the offset `limit`.
+pub fn expression_text<'a>(text: &'a str, tokens: Lexer, limit: usize) -> &'a str {
+    let mut depth = 0;
+    let mut inside = tokens.take_while(|token| {
+        depth += token.nesting();
+        token.start < limit && depth >= 0 && !(depth == 0 && token.is(","))
+    });
+    let Some(first) = inside.next() else { return "" };
+    &text[first.start..inside.last().unwrap_or(first).end()]
+}

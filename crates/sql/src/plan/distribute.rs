@@ -1,0 +1,237 @@
+//! Decides where each operator runs. Work stays with the rows for as long as it can, and a
+//! `Gather` goes in below the first operator that needs rows from several partitions at once, or
+//! that may itself have to call another partition.
+
+use shardline_value::Result;
+
+use super::{
+    Action, Aggregation, Escrow, Expr, Gather, Join, JoinKind, Operator, Order, Plan, Route, Scan,
+    Stage, Write,
+};
+use crate::catalog::{Database, Table};
+use crate::system;
+
+#[derive(Clone, Debug, PartialEq)]
+enum Locus {
+    /// It needs no partition's rows, so any node gets the same answer.
+    Anywhere,
+    Coordinator,
+    /// Each of these partitions yields its share. `key` lists the columns that hold the value which
+    /// a row is distributed by, so that rows equal in one of them are in the same share.
+    Partitions {
+        route: Route,
+        key: Vec<usize>,
+    },
+}
+
+struct Placed {
+    plan: Plan,
+    locus: Locus,
+}
+
+pub fn distribute(database: &Database, plan: Plan) -> Result<Plan> {
+    Ok(place(database, plan)?.gathered())
+}
+
+impl Placed {
+    fn gathered(self) -> Plan {
+        match self.locus {
+            Locus::Partitions { route, .. } => {
+                self.plan.then(Operator::Gather(Box::new(Gather::new(route))))
+            }
+            Locus::Anywhere | Locus::Coordinator => self.plan,
+        }
+    }
+
+    /// Whether all rows that are equal in the listed columns are in one place.
+    fn keeps_together(&self, is_listed: impl Fn(usize) -> bool) -> bool {
+        match &self.locus {
+            Locus::Anywhere | Locus::Coordinator => true,
+            Locus::Partitions { route, key } => {
+                matches!(route, Route::One(_)) || key.iter().any(|&column| is_listed(column))
+            }
+        }
+    }
+
+    /// Runs `top` where this runs. `moved` tells where it puts a column of its input.
+    fn under(mut self, top: Plan, moved: impl Fn(usize) -> Option<usize>) -> Placed {
+        if let Locus::Partitions { key, .. } = &mut self.locus {
+            *key = key.iter().filter_map(|&column| moved(column)).collect();
+        }
+        Placed { plan: Plan { inputs: vec![self.plan], ..top }, locus: self.locus }
+    }
+}
+
+fn at_coordinator(top: Plan, inputs: Vec<Placed>) -> Placed {
+    let inputs = inputs.into_iter().map(Placed::gathered).collect();
+    Placed { plan: Plan { inputs, ..top }, locus: Locus::Coordinator }
+}
+
+fn place(database: &Database, mut top: Plan) -> Result<Placed> {
+    let inputs = std::mem::take(&mut top.inputs).into_iter().map(|input| place(database, input));
+    let mut inputs = inputs.collect::<Result<Vec<_>>>()?;
+    if top.operator.exprs().into_iter().any(Expr::waits) {
+        return Ok(at_coordinator(top, inputs));
+    }
+    Ok(match &top.operator {
+        Operator::Values(_) => Placed { plan: top, locus: Locus::Anywhere },
+        Operator::Scan(scan) => {
+            Placed { locus: scan_locus(scan, &database.schema.tables[&scan.table]), plan: top }
+        }
+        Operator::System(table) if system::TABLES[*table].is_per_partition => {
+            Placed { plan: top, locus: Locus::Partitions { route: Route::All, key: Vec::new() } }
+        }
+        Operator::Filter(_) | Operator::Expand(..) => inputs.remove(0).under(top, Some),
+        Operator::Project(exprs) => {
+            let sources: Vec<_> = exprs.iter().map(Expr::as_column).collect();
+            inputs.remove(0).under(top, |column| sources.iter().position(|&s| s == Some(column)))
+        }
+        Operator::Distinct(columns) if inputs[0].keeps_together(|c| columns.contains(&c)) => {
+            inputs.remove(0).under(top, Some)
+        }
+        Operator::Distinct(_) => {
+            at_coordinator(top.clone(), vec![inputs.remove(0).under(top, Some)])
+        }
+        Operator::Aggregate(aggregation) => {
+            place_aggregate(aggregation, top.width, inputs.remove(0))
+        }
+        Operator::Order(order) => place_order(database, (**order).clone(), inputs.remove(0)),
+        Operator::Join(join) => match join_locus(join, &inputs) {
+            Locus::Coordinator => at_coordinator(top, inputs),
+            locus => {
+                top.inputs = inputs.into_iter().map(|input| input.plan).collect();
+                Placed { plan: top, locus }
+            }
+        },
+        Operator::Write(write) => place_write(database, (**write).clone(), inputs.remove(0))?,
+        Operator::System(_)
+        | Operator::Append
+        | Operator::Intersect { .. }
+        | Operator::Except { .. }
+        | Operator::Let(_)
+        | Operator::Recurse { .. }
+        | Operator::Gather(_) => at_coordinator(top, inputs),
+    })
+}
+
+fn scan_locus(scan: &Scan, table: &Table) -> Locus {
+    match table.distribution_column() {
+        None => Locus::Anywhere,
+        Some(_) if scan.index.is_some_and(|i| !table.is_beside_rows(&table.indexes[i])) => {
+            Locus::Coordinator
+        }
+        Some(column) => {
+            Locus::Partitions { route: scan.route_by(table, column), key: vec![column] }
+        }
+    }
+}
+
+fn place_aggregate(aggregation: &Aggregation, width: usize, input: Placed) -> Placed {
+    let groups = aggregation.groups;
+    let top = |stage| {
+        Plan::leaf(Operator::Aggregate(Aggregation { stage, ..aggregation.clone() }), width)
+    };
+    if input.keeps_together(|column| column < groups) {
+        input.under(top(Stage::Whole), |column| (column < groups).then_some(column))
+    } else if aggregation.calls.iter().any(|call| call.is_distinct || !call.order.is_empty()) {
+        at_coordinator(top(Stage::Whole), vec![input])
+    } else {
+        at_coordinator(top(Stage::Final), vec![input.under(top(Stage::Partial), |_| None)])
+    }
+}
+
+fn place_order(database: &Database, order: Order, mut input: Placed) -> Placed {
+    let width = input.plan.width;
+    let top = |order| Plan::leaf(Operator::Order(Box::new(order)), width);
+    let mut nearby = order.clone();
+    if let Operator::Scan(scan) = &mut input.plan.operator
+        && scan.try_order(&database.schema.tables[&scan.table], &order.keys)
+    {
+        nearby.keys.clear();
+    }
+    if input.keeps_together(|_| false) {
+        return input.under(top(nearby), Some);
+    }
+    if order.count != Expr::NULL && order.count.is_steady() && order.offset.is_steady() {
+        input = input.under(top(Order { is_partial: true, ..nearby }), Some);
+    }
+    at_coordinator(top(order), vec![input])
+}
+
+fn join_locus(join: &Join, inputs: &[Placed]) -> Locus {
+    let (left, right) = (&inputs[0], &inputs[1]);
+    let is_narrowed_elsewhere = inputs.get(2).is_some_and(|n| n.locus == Locus::Coordinator);
+    if !join.lateral.is_empty() || is_narrowed_elsewhere {
+        return Locus::Coordinator;
+    }
+    let is_inner = join.kind == JoinKind::Inner;
+    let shifted = |key: &[usize]| key.iter().map(|column| column + left.plan.width).collect();
+    let (route, key) = match (&left.locus, &right.locus) {
+        (Locus::Anywhere, Locus::Anywhere) => return Locus::Anywhere,
+        (Locus::Partitions { route, key }, Locus::Anywhere)
+            if join.kind != JoinKind::Full && right.plan.is_repeatable() =>
+        {
+            (route, key.clone())
+        }
+        // With a narrowed side, a few rows on the left lead to a few partitions and not to all.
+        (Locus::Anywhere, Locus::Partitions { route, key })
+            if is_inner
+                && left.plan.is_repeatable()
+                && (*route != Route::All || inputs.len() < 3) =>
+        {
+            (route, shifted(key))
+        }
+        (Locus::Partitions { route, key }, Locus::Partitions { route: other, key: other_key }) => {
+            let is_in =
+                |expr: &Expr, key: &[usize]| expr.as_column().is_some_and(|c| key.contains(&c));
+            let on_key = join.keys.iter().any(|(l, r)| is_in(l, key) && is_in(r, other_key));
+            let are_together = on_key || (matches!(route, Route::One(_)) && route == other);
+            match join.kind {
+                _ if !are_together => return Locus::Coordinator,
+                JoinKind::Full if route == other => (route, Vec::new()),
+                JoinKind::Full => return Locus::Coordinator,
+                JoinKind::Inner => {
+                    let narrower = if *route == Route::All { other } else { route };
+                    (narrower, [key.clone(), shifted(other_key)].concat())
+                }
+                JoinKind::Left | JoinKind::Semi | JoinKind::Anti => (route, key.clone()),
+            }
+        }
+        _ => return Locus::Coordinator,
+    };
+    Locus::Partitions { route: route.clone(), key }
+}
+
+fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Result<Placed> {
+    let relation = database.relation(write.table)?;
+    let table = &relation.table;
+    if let (Action::Update, Operator::Scan(scan)) = (&write.action, &input.plan.operator)
+        && scan.is_point(table)
+        && write.is_self_contained(table)
+        && !table.is_reference()
+    {
+        let escrow = Escrow::recognize(&relation, &write, scan);
+        relation.takes_escrow.update(|before| before || escrow.is_some());
+        write.action = Action::UpdateInPlace(escrow);
+    }
+    let mut stays = write.stays_beside_row(&database.schema, table);
+    if write.inserts() {
+        match insert_route(table, &input.plan).filter(|_| stays && input.locus == Locus::Anywhere) {
+            Some(value) => {
+                input.locus = Locus::Partitions { route: Route::One(value), key: vec![] }
+            }
+            None => stays = false,
+        }
+    }
+    let is_with_rows = stays && matches!(input.locus, Locus::Partitions { .. });
+    let top = Plan::leaf(Operator::Write(Box::new(write)), input.plan.width);
+    Ok(if is_with_rows { input.under(top, Some) } else { at_coordinator(top, vec![input]) })
+}
+
+/// The value that all the new rows are distributed by, if it is known without making them.
+pub fn insert_route(table: &Table, rows: &Plan) -> Option<Expr> {
+    let Operator::Values(rows) = &rows.operator else { return None };
+    let column = table.distribution_column()?;
+    let value = &rows.first()?[column];
+    (value.is_steady() && rows.iter().all(|row| row[column] == *value)).then(|| value.clone())
+}

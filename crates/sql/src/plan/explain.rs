@@ -1,0 +1,146 @@
+//! `EXPLAIN`: a plan in words, with the shards that it visits and the locks that it takes.
+
+use shardline_transaction::Mode;
+
+use super::{Action, Expr, Op, Operator, Plan, Reach, Route, Scan, Stage, Write};
+use crate::catalog::{Database, Oid};
+use crate::system;
+
+pub fn explain(database: &Database, plan: &Plan) -> Vec<String> {
+    let mut explainer = Explainer { database, lines: Vec::new(), shown: Vec::new() };
+    explainer.plan(plan, 0);
+    explainer.lines
+}
+
+struct Explainer<'a> {
+    database: &'a Database,
+    lines: Vec<String>,
+    /// Each function's statements are shown only at its first call.
+    shown: Vec<Oid>,
+}
+
+impl Explainer<'_> {
+    fn line(&mut self, depth: usize, text: &str) {
+        let arrow = if depth == 0 { "" } else { "-> " };
+        self.lines.push(format!("{}{arrow}{text}", "  ".repeat(depth)));
+    }
+
+    fn plan(&mut self, plan: &Plan, depth: usize) {
+        let text = self.describe(plan);
+        self.line(depth, &text);
+        match &plan.operator {
+            Operator::Write(write) if matches!(write.action, Action::UpdateInPlace(_)) => {}
+            _ => plan.inputs.iter().for_each(|input| self.plan(input, depth + 1)),
+        }
+        plan.operator.exprs().into_iter().for_each(|expr| self.expr(expr, depth + 1));
+    }
+
+    fn expr(&mut self, expr: &Expr, depth: usize) {
+        expr.visit(&mut |expr| match expr {
+            Expr::Apply(Op::Subquery(subquery), _) => {
+                self.line(depth, "Subquery");
+                self.plan(&subquery.plan, depth + 1);
+            }
+            Expr::Apply(Op::Routine(routine), _) => self.function(*routine, depth),
+            _ => {}
+        });
+    }
+
+    fn function(&mut self, routine: Oid, depth: usize) {
+        let Ok(function) = self.database.function(routine) else { return };
+        let shards = match function.footprint.reach() {
+            Reach::Nowhere => "none",
+            Reach::One(_) => "1, sent whole",
+            Reach::Many => "several",
+        };
+        self.line(depth, &format!("Call {} (shards: {shards})", function.routine.name));
+        if !self.shown.contains(&routine) {
+            self.shown.push(routine);
+            for plan in function.plans() {
+                match plan.as_row() {
+                    Some(exprs) => exprs.iter().for_each(|expr| self.expr(expr, depth + 1)),
+                    None => self.plan(plan, depth + 1),
+                }
+            }
+        }
+    }
+
+    fn describe(&self, plan: &Plan) -> String {
+        let text = match &plan.operator {
+            Operator::Scan(scan) => return self.scan(scan),
+            Operator::Write(write) => return self.write(write),
+            Operator::System(table) => return format!("Scan on {}", system::TABLES[*table].name),
+            Operator::Join(join) => {
+                let method = match (join.keys.is_empty(), join.narrowing.is_empty()) {
+                    (true, _) => "nested loop",
+                    (false, true) => "hash",
+                    (false, false) => "the last input if the first is small, else the second",
+                };
+                return format!("{:?} Join ({method})", join.kind);
+            }
+            Operator::Gather(gather) => match gather.route {
+                Route::One(_) => "Gather (shards: 1)",
+                Route::Several(_) => "Gather (shards: those of the listed keys)",
+                Route::All => "Gather (shards: all)",
+            },
+            Operator::Aggregate(aggregation) => match aggregation.stage {
+                Stage::Whole => "Aggregate",
+                Stage::Partial => "Partial Aggregate",
+                Stage::Final => "Finalize Aggregate",
+            },
+            Operator::Order(order) => match (order.keys.is_empty(), order.is_limited()) {
+                (true, true) => "Limit",
+                (true, false) => "Key Order",
+                (false, true) => "Top-N Sort",
+                (false, false) => "Sort",
+            },
+            Operator::Values(_) => "Values",
+            Operator::Expand(..) => "Generate",
+            Operator::Filter(_) => "Filter",
+            Operator::Project(_) => "Project",
+            Operator::Distinct(_) => "Distinct",
+            Operator::Append => "Append",
+            Operator::Intersect { .. } => "Intersect",
+            Operator::Except { .. } => "Except",
+            Operator::Let(_) => "Evaluate Once",
+            Operator::Recurse { .. } => "Recursive Union",
+        };
+        text.into()
+    }
+
+    fn scan(&self, scan: &Scan) -> String {
+        let table = &self.database.schema.tables[&scan.table];
+        let named = scan.prefix.len() + usize::from(scan.low.is_some() || scan.high.is_some());
+        let (method, extent) = match (scan.index, named) {
+            (Some(index), _) => (format!("Index Scan using {}", table.indexes[index].name), "rows"),
+            (None, 0) => ("Full Scan".into(), "table"),
+            (None, _) if scan.prefix.len() == table.key.len() => ("Key Lookup".into(), "row"),
+            (None, _) => ("Range Scan".into(), "range"),
+        };
+        let by = match named {
+            0 => String::new(),
+            _ => {
+                format!(" by {}", table.column_names(&scan.key_columns(table)[..named]).join(", "))
+            }
+        };
+        let lock = match scan.mode {
+            _ if table.is_reference() => "none, a reference table".into(),
+            Mode::Shared => format!("shared, on the {extent}"),
+            Mode::Escrow | Mode::Exclusive => format!("exclusive, on the {extent}"),
+        };
+        format!("{method} on {}{by} (lock: {lock})", table.name)
+    }
+
+    fn write(&self, write: &Write) -> String {
+        let table = &self.database.schema.tables[&write.table];
+        let (verb, lock) = match &write.action {
+            Action::Insert | Action::InsertOrSkip(_) | Action::Upsert(_) => ("Insert", "exclusive"),
+            Action::Update => ("Update", "exclusive"),
+            Action::UpdateInPlace(None) => ("Update by Key", "exclusive"),
+            Action::UpdateInPlace(Some(_)) => ("Update by Key", "escrow"),
+            Action::Delete => ("Delete", "exclusive"),
+        };
+        let lock = if table.is_reference() { "the catalog, on all shards" } else { lock };
+        format!("{verb} on {} (lock: {lock})", table.name)
+    }
+}

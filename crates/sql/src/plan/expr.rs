@@ -1,0 +1,298 @@
+//! Expressions, with every name and type resolved.
+//!
+//! There are three kinds of leaf and one kind of branch, so that a rewrite need not know the
+//! operations. Even a subquery is an operation: its arguments are what it takes from the outer row.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+use shardline_value::{Aggregate, Cast, Context, Function, Value, Volatility};
+
+use super::{Plan, SortKey};
+use crate::catalog::Oid;
+use crate::execute::Frame;
+use crate::system::Builtin;
+
+/// The place of a parameter, a PL/pgSQL variable, or a value that one part of a plan hands to another.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Slot(pub usize);
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Expr {
+    Constant(Value),
+    /// A column of the row at hand.
+    Column(usize),
+    Variable(Slot),
+    Apply(Op, Vec<Expr>),
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Op {
+    Compare(Comparison),
+    Function(Function),
+    Cast(Cast),
+    Not,
+    IsNull,
+    IsDistinct,
+    NullIf,
+    Greatest,
+    Least,
+    Array,
+    /// An element of an array, counted from 1.
+    Element,
+    /// A field of a PL/pgSQL record, which is an array that starts with a digest of its `shape`.
+    Field {
+        shape: i64,
+        index: usize,
+    },
+    /// A row, which is an array, in the form `(1,two)`.
+    RowText,
+    /// `x op ANY (array)` or `x op ALL (array)`.
+    Quantified {
+        test: Box<Op>,
+        all: bool,
+    },
+    /// `x = ANY (array)`, for a sorted array.
+    InSorted,
+
+    // These evaluate only the arguments that they need.
+    And,
+    Or,
+    Coalesce,
+    /// Conditions and results in turn, then the result for when none holds.
+    Case,
+    /// A value, then as for `Case`, with values to compare it with in place of conditions.
+    Switch,
+
+    // These may have to wait, and run only where the transaction is coordinated.
+    Subquery(Box<Subquery>),
+    Routine(Oid),
+    Builtin(Builtin),
+
+    /// Exists only until its query is bound. Its positions are among its own arguments.
+    Aggregate(Box<AggregateCall>),
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Subquery {
+    pub kind: SubqueryKind,
+    /// Where the plan finds the operation's arguments.
+    pub slots: Vec<Slot>,
+    pub plan: Plan,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum SubqueryKind {
+    Scalar,
+    Exists,
+    /// Its one column as an array.
+    Array,
+    /// The same, sorted and without repeats.
+    Set,
+    /// An array of its rows.
+    Rows,
+}
+
+/// One aggregate of a grouping. The positions are columns of its input.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct AggregateCall {
+    pub aggregate: Aggregate,
+    pub arguments: std::ops::Range<usize>,
+    pub filter: Option<usize>,
+    pub is_distinct: bool,
+    pub order: Vec<SortKey>,
+}
+
+impl Comparison {
+    pub fn from_symbol(symbol: &str) -> Option<Comparison> {
+        Some(match symbol {
+            "=" => Comparison::Equal,
+            "<>" => Comparison::NotEqual,
+            "<" => Comparison::Less,
+            "<=" => Comparison::LessOrEqual,
+            ">" => Comparison::Greater,
+            ">=" => Comparison::GreaterOrEqual,
+            _ => return None,
+        })
+    }
+
+    pub fn holds(self, ordering: Ordering) -> bool {
+        match self {
+            Comparison::Equal => ordering.is_eq(),
+            Comparison::NotEqual => ordering.is_ne(),
+            Comparison::Less => ordering.is_lt(),
+            Comparison::LessOrEqual => ordering.is_le(),
+            Comparison::Greater => ordering.is_gt(),
+            Comparison::GreaterOrEqual => ordering.is_ge(),
+        }
+    }
+
+    /// The same test with its sides swapped.
+    pub fn mirrored(self) -> Comparison {
+        match self {
+            Comparison::Equal | Comparison::NotEqual => self,
+            Comparison::Less => Comparison::Greater,
+            Comparison::LessOrEqual => Comparison::GreaterOrEqual,
+            Comparison::Greater => Comparison::Less,
+            Comparison::GreaterOrEqual => Comparison::LessOrEqual,
+        }
+    }
+}
+
+impl Op {
+    pub fn waits(&self) -> bool {
+        matches!(self, Op::Subquery(_) | Op::Routine(_) | Op::Builtin(_))
+    }
+
+    pub fn is_lazy(&self) -> bool {
+        matches!(self, Op::And | Op::Or | Op::Coalesce | Op::Case | Op::Switch)
+    }
+
+    fn volatility(&self) -> Volatility {
+        match self {
+            Op::Function(function) => function.volatility(),
+            Op::Cast(cast) => cast.volatility(),
+            Op::Quantified { test, .. } => test.volatility(),
+            Op::RowText | Op::Aggregate(_) => Volatility::Stable,
+            Op::Subquery(subquery) if subquery.plan.is_repeatable() => Volatility::Stable,
+            Op::Builtin(builtin) if !builtin.writes() => Volatility::Stable,
+            Op::Subquery(_) | Op::Routine(_) | Op::Builtin(_) => Volatility::Volatile,
+            _ => Volatility::Immutable,
+        }
+    }
+}
+
+impl Expr {
+    pub const NULL: Expr = Expr::Constant(Value::Null);
+
+    pub fn constant(value: impl Into<Value>) -> Expr {
+        Expr::Constant(value.into())
+    }
+
+    /// Works out now what can be. An error is left for run time, which may never come.
+    pub fn apply(op: Op, arguments: Vec<Expr>) -> Expr {
+        let is_constant = op.volatility() == Volatility::Immutable
+            && arguments.iter().all(|argument| matches!(argument, Expr::Constant(_)));
+        let expr = Expr::Apply(op, arguments);
+        if is_constant && let Ok(value) = Frame::new(&Context::default(), vec![]).eval(&expr, &[]) {
+            return Expr::Constant(value);
+        }
+        expr
+    }
+
+    pub fn equal(left: Expr, right: Expr) -> Expr {
+        Expr::Apply(Op::Compare(Comparison::Equal), vec![left, right])
+    }
+
+    pub fn negated(self) -> Expr {
+        Expr::apply(Op::Not, vec![self])
+    }
+
+    /// Whether `test` holds for this or any expression in it, outside the plans of subqueries.
+    pub fn contains(&self, test: &impl Fn(&Expr) -> bool) -> bool {
+        test(self)
+            || matches!(self, Expr::Apply(_, arguments) if arguments.iter().any(|a| a.contains(test)))
+    }
+
+    /// Visits arguments before what is applied to them, which is the order of evaluation.
+    pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Expr)) {
+        if let Expr::Apply(_, arguments) = self {
+            arguments.iter().for_each(|argument| argument.visit(visitor));
+        }
+        visitor(self);
+    }
+
+    pub fn visit_mut(&mut self, visitor: &mut impl FnMut(&mut Expr)) {
+        if let Expr::Apply(_, arguments) = self {
+            arguments.iter_mut().for_each(|argument| argument.visit_mut(visitor));
+        }
+        visitor(self);
+    }
+
+    pub fn waits(&self) -> bool {
+        matches!(self, Expr::Apply(op, arguments) if op.waits() || arguments.iter().any(Expr::waits))
+    }
+
+    /// Whether evaluating it twice may give two answers, or have an effect twice.
+    pub fn is_volatile(&self) -> bool {
+        self.contains(
+            &|e| matches!(e, Expr::Apply(op, _) if op.volatility() == Volatility::Volatile),
+        )
+    }
+
+    /// Whether it may be evaluated anywhere, and as often as suits.
+    pub fn is_movable(&self) -> bool {
+        !self.waits() && !self.is_volatile()
+    }
+
+    /// Whether it is movable and needs no row, so that it can name a key or a partition.
+    pub fn is_steady(&self) -> bool {
+        self.is_movable() && self.uses_only(|_| false)
+    }
+
+    pub fn uses_only(&self, allowed: impl Fn(usize) -> bool) -> bool {
+        !self.contains(&|expr| matches!(expr, Expr::Column(column) if !allowed(*column)))
+    }
+
+    pub fn columns(&self) -> Vec<usize> {
+        let mut columns = Vec::new();
+        self.visit(&mut |expr| columns.extend(expr.as_column()));
+        columns.sort_unstable();
+        columns.dedup();
+        columns
+    }
+
+    pub fn as_column(&self) -> Option<usize> {
+        match self {
+            Expr::Column(column) => Some(*column),
+            _ => None,
+        }
+    }
+
+    pub fn with_columns(mut self, replacement: impl Fn(usize) -> Expr) -> Expr {
+        self.visit_mut(&mut |expr| {
+            if let Expr::Column(column) = expr {
+                *expr = replacement(*column);
+            }
+        });
+        self
+    }
+
+    /// The same expression for a row that has `count` more columns in front.
+    pub fn shifted(self, count: usize) -> Expr {
+        self.with_columns(|column| Expr::Column(column + count))
+    }
+
+    /// The conditions that this one is the `AND` of.
+    pub fn into_conjuncts(self) -> Vec<Expr> {
+        match self {
+            Expr::Apply(Op::And, parts) => {
+                parts.into_iter().flat_map(Expr::into_conjuncts).collect()
+            }
+            Expr::Constant(Value::Bool(true)) => Vec::new(),
+            other => vec![other],
+        }
+    }
+
+    /// If this is a comparison, both ways of reading it.
+    pub fn readings(&self) -> impl Iterator<Item = (&Expr, Comparison, &Expr)> {
+        let readings = match self {
+            Expr::Apply(Op::Compare(comparison), sides) => Some([
+                (&sides[0], *comparison, &sides[1]),
+                (&sides[1], comparison.mirrored(), &sides[0]),
+            ]),
+            _ => None,
+        };
+        readings.into_iter().flatten()
+    }
+}

@@ -1,0 +1,101 @@
+//! The seam in a plan between the coordinator and the partitions that hold the rows.
+
+use std::cell::{Cell, OnceCell};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Expr, Operator, Plan, Slot};
+use crate::job;
+
+/// Runs its input on some partitions, and yields all their rows.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Gather {
+    pub route: Route,
+    #[serde(skip)]
+    parcel: OnceCell<Parcel>,
+    #[serde(skip)]
+    pub credit: Credit,
+}
+
+/// Partitions, named by values of a distribution column.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Route {
+    One(Expr),
+    /// By the elements of an array.
+    Several(Expr),
+    All,
+}
+
+/// The input of a `Gather`, as another node receives it.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Piece {
+    pub plan: Plan,
+    /// The variables whose values travel with it.
+    pub variables: Vec<Slot>,
+}
+
+/// A piece, encoded once for all the times that it is sent.
+#[derive(Clone, Debug)]
+pub struct Parcel {
+    pub bytes: Vec<u8>,
+    pub variables: Vec<Slot>,
+}
+
+impl Gather {
+    pub fn new(route: Route) -> Gather {
+        Gather { route, parcel: OnceCell::new(), credit: Credit::default() }
+    }
+
+    pub fn parcel(&self, input: &Plan) -> &Parcel {
+        self.parcel.get_or_init(|| {
+            let mut variables = Vec::new();
+            input.visit_exprs(&mut |expr| {
+                if let Expr::Variable(slot) = expr {
+                    variables.push(*slot);
+                }
+            });
+            variables.sort_unstable();
+            variables.dedup();
+            let is_set_within = |slot: &Slot| {
+                input.contains(&|plan| {
+                    matches!(&plan.operator, Operator::Join(join) if join.narrowing.contains(slot))
+                })
+            };
+            variables.retain(|slot| !is_set_within(slot));
+            let piece = Piece { plan: input.clone(), variables };
+            Parcel { bytes: job::encode(&piece), variables: piece.variables }
+        })
+    }
+}
+
+impl PartialEq for Gather {
+    fn eq(&self, other: &Gather) -> bool {
+        self.route == other.route
+    }
+}
+
+/// Whether some work has lately gone as usual often enough to assume that it will again.
+///
+/// A wrong assumption costs a whole second attempt, in which the work is waited for and its miss
+/// is seen. So work that misses more than about one time in `PENALTY` stops being assumed.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Credit(Cell<i32>);
+
+impl Credit {
+    const PENALTY: i32 = 8;
+    const LIMIT: i32 = 64;
+
+    /// For work that must be waited for.
+    pub fn none() -> Credit {
+        Credit(Cell::new(-Credit::LIMIT))
+    }
+
+    pub fn is_good(&self) -> bool {
+        self.0.get() >= 0
+    }
+
+    pub fn record(&self, went_as_usual: bool) {
+        let change = if went_as_usual { 1 } else { -Credit::PENALTY };
+        self.0.set((self.0.get() + change).clamp(-Credit::LIMIT, Credit::LIMIT));
+    }
+}

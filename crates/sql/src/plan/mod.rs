@@ -1,0 +1,343 @@
+//! Plans: trees of operators, each of which turns the rows of its inputs into rows of its own.
+//!
+//! The binder makes a plan that reads whole tables and knows nothing of partitions. [`optimize`]
+//! then rewrites it in three passes:
+//!
+//! 1. `pushdown` moves conditions to the scans, which choose their keys, and plans the joins;
+//! 2. `prune` finds the columns that nobody reads;
+//! 3. `distribute` decides what runs where the rows are, and puts a `Gather` above it.
+//!
+//! There are no statistics. A plan is judged only by how much of each key it names.
+
+mod distribute;
+mod escrow;
+mod explain;
+mod expr;
+mod footprint;
+mod gather;
+mod prune;
+mod pushdown;
+mod scan;
+mod write;
+
+use std::cmp::Ordering;
+
+pub use escrow::{Escrow, Limit, Term};
+pub use explain::explain;
+pub use expr::*;
+pub use footprint::{Footprint, Reach};
+pub use gather::{Credit, Gather, Piece, Route};
+pub use scan::{KeyPart, Scan};
+use serde::{Deserialize, Serialize};
+use shardline_value::{Function, Result, Value};
+pub use write::*;
+
+use crate::catalog::Database;
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Plan {
+    pub operator: Operator,
+    pub inputs: Vec<Plan>,
+    /// How many columns its rows have.
+    pub width: usize,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Operator {
+    Values(Vec<Vec<Expr>>),
+    Scan(Box<Scan>),
+    /// The rows of one of [`crate::system::TABLES`].
+    System(usize),
+    /// Each input row, followed by each row that is generated from it.
+    Expand(Generator, Vec<Expr>),
+    Filter(Vec<Expr>),
+    Project(Vec<Expr>),
+    Join(Box<Join>),
+    Aggregate(Aggregation),
+    Order(Box<Order>),
+    /// The first row for each value of these columns.
+    Distinct(Vec<usize>),
+    Append,
+    Intersect {
+        all: bool,
+    },
+    Except {
+        all: bool,
+    },
+    /// Sets variables, then runs its input.
+    Let(Vec<(Slot, Expr)>),
+    /// Runs its first input, then its second for as long as the last run, kept in `slot`, gave rows.
+    Recurse {
+        slot: Slot,
+        all: bool,
+    },
+    Gather(Box<Gather>),
+    Write(Box<Write>),
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Generator {
+    /// From a start to a stop by a step, with this function for adding.
+    Series(Function),
+    Elements,
+    /// The rows in an array of rows.
+    Rows,
+}
+
+/// Its inputs are the left side, the right side, and perhaps a narrowed right side.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Join {
+    pub kind: JoinKind,
+    /// Pairs that must be equal, each over its own side's row.
+    pub keys: Vec<(Expr, Expr)>,
+    /// Over the two rows end to end.
+    pub conditions: Vec<Expr>,
+    /// What the right side takes from the left row, for which it must be run again each time.
+    pub lateral: Vec<(Slot, Expr)>,
+    /// Where the narrowed side finds the left side's values of each key, so as to look up only those.
+    pub narrowing: Vec<Slot>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+    /// The left rows that have a match.
+    Semi,
+    /// The left rows that have none.
+    Anti,
+}
+
+/// Groups by the first `groups` columns, and yields those followed by the aggregates.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Aggregation {
+    pub groups: usize,
+    pub calls: Vec<AggregateCall>,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Stage {
+    Whole,
+    /// Yields the aggregates' states.
+    Partial,
+    /// Merges the states that `Partial` yields.
+    Final,
+}
+
+/// `ORDER BY`, `LIMIT` and `OFFSET`. Any of them may be missing.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Order {
+    pub keys: Vec<SortKey>,
+    pub count: Expr,
+    pub offset: Expr,
+    /// Yields the rows before the offset too, since it sees only one partition's share.
+    pub is_partial: bool,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct SortKey {
+    pub column: usize,
+    pub is_descending: bool,
+    pub nulls_first: bool,
+}
+
+impl SortKey {
+    pub fn compare(keys: &[SortKey], left: &[Value], right: &[Value]) -> Ordering {
+        let mut orderings = keys.iter().map(|key| {
+            let (left, right) = (&left[key.column], &right[key.column]);
+            let has_null = left.is_null() || right.is_null();
+            let is_reversed = if has_null { key.nulls_first } else { key.is_descending };
+            if is_reversed { right.cmp(left) } else { left.cmp(right) }
+        });
+        orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+    }
+}
+
+impl Order {
+    pub fn is_limited(&self) -> bool {
+        self.count != Expr::NULL || self.offset != Expr::NULL
+    }
+}
+
+impl Join {
+    pub fn new(kind: JoinKind, conditions: Vec<Expr>) -> Join {
+        Join { kind, keys: vec![], conditions, lateral: vec![], narrowing: vec![] }
+    }
+}
+
+/// Hands out the slots that a statement's parameters and variables have left free.
+pub struct Slots(pub usize);
+
+impl Slots {
+    pub fn take(&mut self) -> Slot {
+        self.0 += 1;
+        Slot(self.0 - 1)
+    }
+}
+
+impl Plan {
+    pub fn leaf(operator: Operator, width: usize) -> Plan {
+        Plan { operator, inputs: Vec::new(), width }
+    }
+
+    /// One row of these values.
+    pub fn row(values: Vec<Expr>) -> Plan {
+        let width = values.len();
+        Plan::leaf(Operator::Values(vec![values]), width)
+    }
+
+    /// The rows that a value holds as an array of arrays.
+    pub fn unpack(rows: Expr, width: usize) -> Plan {
+        Plan::row(vec![]).expand(Generator::Rows, vec![rows], width)
+    }
+
+    /// Puts an operator that keeps the width on top.
+    pub fn then(self, operator: Operator) -> Plan {
+        Plan { operator, width: self.width, inputs: vec![self] }
+    }
+
+    pub fn expand(self, generator: Generator, arguments: Vec<Expr>, added: usize) -> Plan {
+        Plan { width: self.width + added, ..self.then(Operator::Expand(generator, arguments)) }
+    }
+
+    pub fn filter(self, conditions: Vec<Expr>) -> Plan {
+        if conditions.is_empty() { self } else { self.then(Operator::Filter(conditions)) }
+    }
+
+    pub fn project(mut self, exprs: Vec<Expr>) -> Plan {
+        let is_identity = exprs.iter().map(Expr::as_column).eq((0..self.width).map(Some));
+        let is_selection = exprs.iter().all(|expr| expr.as_column().is_some());
+        match &mut self.operator {
+            _ if is_identity => self,
+            Operator::Values(rows) if self.width == 0 && rows.len() == 1 => Plan::row(exprs),
+            Operator::Project(inner) if is_selection && inner.iter().all(Expr::is_movable) => {
+                let merged = exprs.into_iter().map(|expr| expr.with_columns(|c| inner[c].clone()));
+                let merged = merged.collect();
+                self.inputs.remove(0).project(merged)
+            }
+            _ => Plan { width: exprs.len(), ..self.then(Operator::Project(exprs)) },
+        }
+    }
+
+    pub fn join(self, join: Join, right: Plan) -> Plan {
+        let is_filter = matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
+        let width = self.width + if is_filter { 0 } else { right.width };
+        Plan { operator: Operator::Join(Box::new(join)), inputs: vec![self, right], width }
+    }
+
+    pub fn with_variables(self, variables: Vec<(Slot, Expr)>) -> Plan {
+        if variables.is_empty() { self } else { self.then(Operator::Let(variables)) }
+    }
+
+    /// The expressions of a plan that is nothing but one row of them.
+    pub fn as_row(&self) -> Option<&[Expr]> {
+        match &self.operator {
+            Operator::Values(rows) if rows.len() == 1 => Some(&rows[0]),
+            _ => None,
+        }
+    }
+
+    /// Whether `test` holds for this or any plan below it, outside subqueries.
+    pub fn contains(&self, test: &impl Fn(&Plan) -> bool) -> bool {
+        test(self) || self.inputs.iter().any(|input| input.contains(test))
+    }
+
+    /// Visits every expression, in subqueries too.
+    pub fn visit_exprs(&self, visitor: &mut dyn FnMut(&Expr)) {
+        self.inputs.iter().for_each(|input| input.visit_exprs(visitor));
+        for expr in self.operator.exprs() {
+            expr.visit(&mut |expr| {
+                if let Expr::Apply(Op::Subquery(subquery), _) = expr {
+                    subquery.plan.visit_exprs(visitor);
+                }
+                visitor(expr);
+            });
+        }
+    }
+
+    pub fn writes(&self) -> bool {
+        self.contains(&|plan| matches!(plan.operator, Operator::Write(_)))
+    }
+
+    /// Whether running it twice is as good as running it once.
+    pub fn is_repeatable(&self) -> bool {
+        let is_volatile = |plan: &Plan| plan.operator.exprs().into_iter().any(Expr::is_volatile);
+        !self.writes() && !self.contains(&is_volatile)
+    }
+
+    pub fn size(&self) -> usize {
+        1 + self.inputs.iter().map(Plan::size).sum::<usize>()
+    }
+}
+
+/// Defines a method that lists an operator's own expressions, once to read and once to change them.
+macro_rules! list_exprs {
+    ($name:ident, $iter:ident $(, $mut:tt)?) => {
+        pub fn $name(&$($mut)? self) -> Vec<&$($mut)? Expr> {
+            match self {
+                Operator::Values(rows) => rows.$iter().flatten().collect(),
+                Operator::Expand(_, exprs) | Operator::Filter(exprs) | Operator::Project(exprs) => {
+                    exprs.$iter().collect()
+                }
+                Operator::Scan(scan) => {
+                    let parts = scan.prefix.$iter().map(|(KeyPart::Is(e) | KeyPart::In(e))| e);
+                    let bounds = scan.low.$iter().chain(&$($mut)? scan.high).map(|(e, _)| e);
+                    parts.chain(bounds).chain(&$($mut)? scan.conditions).collect()
+                }
+                Operator::Join(join) => {
+                    let keys = join.keys.$iter().flat_map(|(left, right)| [left, right]);
+                    let lateral = join.lateral.$iter().map(|(_, expr)| expr);
+                    keys.chain(lateral).chain(&$($mut)? join.conditions).collect()
+                }
+                Operator::Order(order) => vec![&$($mut)? order.count, &$($mut)? order.offset],
+                Operator::Let(variables) => variables.$iter().map(|(_, expr)| expr).collect(),
+                Operator::Gather(gather) => match &$($mut)? gather.route {
+                    Route::One(expr) | Route::Several(expr) => vec![expr],
+                    Route::All => vec![],
+                },
+                Operator::Write(write) => {
+                    let assigned = write.assignments.$iter().map(|(_, expr)| expr);
+                    assigned.chain(&$($mut)? write.conditions).collect()
+                }
+                Operator::System(_)
+                | Operator::Aggregate(_)
+                | Operator::Distinct(_)
+                | Operator::Append
+                | Operator::Intersect { .. }
+                | Operator::Except { .. }
+                | Operator::Recurse { .. } => vec![],
+            }
+        }
+    };
+}
+
+impl Operator {
+    list_exprs!(exprs, iter);
+    list_exprs!(exprs_mut, iter_mut, mut);
+}
+
+pub fn optimize(database: &Database, slots: &mut Slots, plan: Plan) -> Result<Plan> {
+    let mut plan = pushdown::push_down(&database.schema, slots, plan);
+    optimize_subqueries(database, slots, &mut plan)?;
+    let everything = vec![true; plan.width];
+    prune::prune(&mut plan, everything);
+    distribute::distribute(database, plan)
+}
+
+fn optimize_subqueries(database: &Database, slots: &mut Slots, plan: &mut Plan) -> Result<()> {
+    for input in &mut plan.inputs {
+        optimize_subqueries(database, slots, input)?;
+    }
+    plan.operator.exprs_mut().into_iter().try_for_each(|expr| optimize_expr(database, slots, expr))
+}
+
+fn optimize_expr(database: &Database, slots: &mut Slots, expr: &mut Expr) -> Result<()> {
+    let Expr::Apply(op, arguments) = expr else { return Ok(()) };
+    if let Op::Subquery(subquery) = op {
+        let plan = std::mem::replace(&mut subquery.plan, Plan::row(vec![]));
+        subquery.plan = optimize(database, slots, plan)?;
+    }
+    arguments.iter_mut().try_for_each(|argument| optimize_expr(database, slots, argument))
+}

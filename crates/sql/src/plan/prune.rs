@@ -1,0 +1,57 @@
+//! Finds the columns that nobody reads, so that they are neither decoded, computed nor sent.
+//! They stay in the rows as NULL, which spares renumbering the others.
+
+use super::{Expr, Operator, Plan};
+
+/// `wanted` says which of the plan's columns are read above it.
+pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
+    let width = plan.inputs.first().map_or(0, |input| input.width);
+    match &mut plan.operator {
+        Operator::Scan(scan) => {
+            mark(&mut wanted, &scan.conditions);
+            scan.wanted = wanted;
+            return;
+        }
+        Operator::Project(exprs) => {
+            for (expr, is_wanted) in exprs.iter_mut().zip(wanted) {
+                if !is_wanted && !expr.is_volatile() {
+                    *expr = Expr::NULL;
+                }
+            }
+            wanted = vec![false; width];
+            mark(&mut wanted, &*exprs);
+        }
+        Operator::Filter(exprs) | Operator::Expand(_, exprs) => {
+            wanted.truncate(width);
+            mark(&mut wanted, &*exprs);
+        }
+        Operator::Order(order) => order.keys.iter().for_each(|key| wanted[key.column] = true),
+        Operator::Distinct(columns) => columns.iter().for_each(|&column| wanted[column] = true),
+        Operator::Join(join) => {
+            wanted.resize(width + plan.inputs[1].width, false);
+            mark(&mut wanted, &join.conditions);
+            let mut right = wanted.split_off(width);
+            mark(&mut right, join.keys.iter().map(|(_, key)| key));
+            mark(&mut wanted, join.keys.iter().map(|(key, _)| key));
+            mark(&mut wanted, join.lateral.iter().map(|(_, value)| value));
+            plan.inputs[1..].iter_mut().for_each(|input| prune(input, right.clone()));
+            return prune(&mut plan.inputs[0], wanted);
+        }
+        Operator::Write(write) => {
+            write.returned = (0..wanted.len()).filter(|&column| wanted[column]).collect();
+            wanted = vec![true; width];
+        }
+        Operator::Append | Operator::Let(_) | Operator::Gather(_) => {}
+        Operator::Values(_)
+        | Operator::System(_)
+        | Operator::Aggregate(_)
+        | Operator::Intersect { .. }
+        | Operator::Except { .. }
+        | Operator::Recurse { .. } => wanted = vec![true; width],
+    }
+    plan.inputs.iter_mut().for_each(|input| prune(input, wanted.clone()));
+}
+
+fn mark<'a>(wanted: &mut [bool], exprs: impl IntoIterator<Item = &'a Expr>) {
+    exprs.into_iter().flat_map(Expr::columns).for_each(|column| wanted[column] = true);
+}

@@ -1,0 +1,177 @@
+//! Moves each condition as near to the rows as it can go, and plans joins on the way.
+//!
+//! Tables are joined in the order written, except that the side which names more of its key goes
+//! first. The other side also gets a narrowed plan, if knowing the join's keys would help it.
+
+use super::{Comparison, Expr, Join, JoinKind, Op, Operator, Plan, Slots, Subquery, SubqueryKind};
+use crate::catalog::Schema;
+
+/// A side of a join is planned twice, so bigger ones are left alone lest planning take for ever.
+const LARGEST_REPLANNED: usize = 16;
+
+pub fn push_down(schema: &Schema, slots: &mut Slots, plan: Plan) -> Plan {
+    Pusher { schema, slots }.push(plan, Vec::new())
+}
+
+struct Pusher<'a> {
+    schema: &'a Schema,
+    slots: &'a mut Slots,
+}
+
+impl Pusher<'_> {
+    /// Gives the rows of `plan` for which the `conditions` hold, all of which are movable.
+    fn push(&mut self, mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
+        let mut take = |passes: &dyn Fn(&Expr) -> bool| -> Vec<Expr> {
+            conditions.extract_if(.., |condition| passes(condition)).collect()
+        };
+        let passed = match &mut plan.operator {
+            Operator::Scan(scan) => {
+                scan.restrict(&self.schema.tables[&scan.table], conditions);
+                return plan;
+            }
+            Operator::Filter(own) => {
+                let (movable, fixed): (Vec<_>, _) = own.drain(..).partition(Expr::is_movable);
+                conditions.splice(0..0, movable);
+                return self.filter(plan.inputs.remove(0), conditions, fixed);
+            }
+            Operator::Join(join) => {
+                let join = std::mem::replace(&mut **join, Join::new(JoinKind::Inner, vec![]));
+                let (right, left) = (plan.inputs.remove(1), plan.inputs.remove(0));
+                return self.join(join, left, right, conditions);
+            }
+            Operator::Project(exprs) => {
+                let passed = take(&|c| c.uses_only(|column| exprs[column].is_movable()));
+                passed.into_iter().map(|c| c.with_columns(|column| exprs[column].clone())).collect()
+            }
+            Operator::Aggregate(aggregation) if aggregation.groups > 0 => {
+                take(&|condition| condition.uses_only(|column| column < aggregation.groups))
+            }
+            Operator::Expand(..) => take(&|c| c.uses_only(|column| column < plan.inputs[0].width)),
+            Operator::Distinct(on) => take(&|c| c.uses_only(|column| on.contains(&column))),
+            Operator::Order(order) if !order.is_limited() => take(&|_| true),
+            Operator::Append | Operator::Let(_) => take(&|_| true),
+            _ => Vec::new(),
+        };
+        let inputs = std::mem::take(&mut plan.inputs).into_iter();
+        plan.inputs = inputs.map(|input| self.push(input, passed.clone())).collect();
+        plan.filter(conditions)
+    }
+
+    fn filter(&mut self, input: Plan, movable: Vec<Expr>, mut fixed: Vec<Expr>) -> Plan {
+        let mut plan = self.push(input, movable);
+        for condition in std::mem::take(&mut fixed) {
+            match as_semi_join(&condition, plan.width) {
+                Some((join, right)) => plan = self.join(join, plan, right, Vec::new()),
+                None => fixed.push(condition),
+            }
+        }
+        plan.filter(fixed)
+    }
+
+    fn join(&mut self, mut join: Join, left: Plan, right: Plan, mut above: Vec<Expr>) -> Plan {
+        let width = left.width;
+        let is_left = |expr: &Expr| expr.is_movable() && expr.uses_only(|column| column < width);
+        let is_right = |expr: &Expr| expr.is_movable() && expr.uses_only(|column| column >= width);
+        let unshift = |expr: Expr| expr.with_columns(|column| Expr::Column(column - width));
+        let (mut to_left, mut to_right) = (Vec::new(), Vec::new());
+        if join.kind == JoinKind::Inner {
+            join.conditions.append(&mut above);
+            to_left.extend(join.conditions.extract_if(.., |condition| is_left(condition)));
+        }
+        if join.kind != JoinKind::Full {
+            to_left.extend(above.extract_if(.., |condition| is_left(condition)));
+            to_right.extend(join.conditions.extract_if(.., |c| is_right(c)).map(unshift));
+        }
+        for condition in std::mem::take(&mut join.conditions) {
+            let key = condition.readings().find(|&(one, comparison, other)| {
+                comparison == Comparison::Equal && is_left(one) && is_right(other)
+            });
+            match key.map(|(one, _, other)| (one.clone(), unshift(other.clone()))) {
+                Some(key) if join.lateral.is_empty() => join.keys.push(key),
+                _ => join.conditions.push(condition),
+            }
+        }
+        let (left, right) = (self.push(left, to_left), self.push(right, to_right));
+        let should_swap = join.kind == JoinKind::Inner
+            && !join.keys.is_empty()
+            && left.size() <= LARGEST_REPLANNED
+            && self.cost(&right) < self.cost(&left);
+        let plan = match should_swap {
+            true => self.swapped(join, left, right),
+            false => self.narrowed(join, left, right),
+        };
+        plan.filter(above)
+    }
+
+    fn swapped(&mut self, mut join: Join, left: Plan, right: Plan) -> Plan {
+        let (before, after) = (left.width, right.width);
+        let moved = |c| Expr::Column(if c < before { c + after } else { c - before });
+        join.keys = join.keys.into_iter().map(|(left, right)| (right, left)).collect();
+        join.conditions = join.conditions.into_iter().map(|c| c.with_columns(moved)).collect();
+        self.narrowed(join, right, left).project((0..before + after).map(moved).collect())
+    }
+
+    fn narrowed(&mut self, mut join: Join, left: Plan, right: Plan) -> Plan {
+        join.narrowing.clear();
+        let mut narrowed = None;
+        if join.kind != JoinKind::Full
+            && !join.keys.is_empty()
+            && right.size() <= LARGEST_REPLANNED
+            && right.is_repeatable()
+        {
+            let slots: Vec<_> = join.keys.iter().map(|_| self.slots.take()).collect();
+            let conditions = join.keys.iter().zip(&slots).map(|((_, key), &slot)| {
+                Expr::Apply(Op::InSorted, vec![key.clone(), Expr::Variable(slot)])
+            });
+            let candidate = self.push(right.clone(), conditions.collect());
+            if self.cost(&candidate) < self.cost(&right) {
+                (join.narrowing, narrowed) = (slots, Some(candidate));
+            }
+        }
+        let mut plan = left.join(join, right);
+        plan.inputs.extend(narrowed);
+        plan
+    }
+
+    /// The cost of the worst scan that the plan cannot avoid.
+    fn cost(&self, plan: &Plan) -> usize {
+        match (&plan.operator, plan.inputs.as_slice()) {
+            (Operator::Scan(scan), _) => scan.cost(&self.schema.tables[&scan.table]),
+            (Operator::Join(_), [left, _, narrowed]) => self.cost(left).max(self.cost(narrowed)),
+            (_, inputs) => inputs.iter().map(|input| self.cost(input)).max().unwrap_or(0),
+        }
+    }
+}
+
+/// Turns `[NOT] EXISTS (SELECT … WHERE …)` into a join, if only its `WHERE` refers to the outer row.
+fn as_semi_join(condition: &Expr, outer_width: usize) -> Option<(Join, Plan)> {
+    let (kind, exists) = match condition {
+        Expr::Apply(Op::Not, negated) => (JoinKind::Anti, &negated[0]),
+        other => (JoinKind::Semi, other),
+    };
+    let Expr::Apply(Op::Subquery(subquery), arguments) = exists else { return None };
+    let Subquery { kind: SubqueryKind::Exists, slots, plan } = &**subquery else { return None };
+    let filter = match &plan.operator {
+        Operator::Project(_) => &plan.inputs[0],
+        _ => plan,
+    };
+    let Operator::Filter(conditions) = &filter.operator else { return None };
+    let right = &filter.inputs[0];
+    let mut is_correlated = false;
+    right.visit_exprs(&mut |expr| {
+        is_correlated |= matches!(expr, Expr::Variable(slot) if slots.contains(slot));
+    });
+    if is_correlated || !plan.is_repeatable() || !conditions.iter().all(Expr::is_movable) {
+        return None;
+    }
+    let conditions = conditions.iter().map(|condition| {
+        let mut condition = condition.clone().shifted(outer_width);
+        condition.visit_mut(&mut |expr| {
+            if let Some(taken) = slots.iter().position(|&slot| *expr == Expr::Variable(slot)) {
+                *expr = arguments[taken].clone();
+            }
+        });
+        condition
+    });
+    Some((Join::new(kind, conditions.collect()), right.clone()))
+}

@@ -1,0 +1,190 @@
+//! Reading a table: which keys its conditions name, in the table's own order or in an index's.
+
+use serde::{Deserialize, Serialize};
+use shardline_transaction::Mode;
+
+use super::{Comparison, Expr, Op, Operator, Plan, Route, SortKey};
+use crate::catalog::{Oid, Table};
+
+/// The cost of reading a whole table, beside 0 for one key.
+const WHOLE_TABLE: usize = 1000;
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Scan {
+    pub table: Oid,
+    /// Which of the table's indexes the keys belong to, if not to the table itself.
+    pub index: Option<usize>,
+    /// The values of the key's first columns.
+    pub prefix: Vec<KeyPart>,
+    /// Bounds on the column after the prefix, and whether each is inclusive.
+    pub low: Option<(Expr, bool)>,
+    pub high: Option<(Expr, bool)>,
+    /// All the conditions but those that the prefix's leading [`KeyPart::Is`] stand for.
+    pub conditions: Vec<Expr>,
+    pub mode: Mode,
+    pub is_backward: bool,
+    /// The columns that anyone reads. The others are left NULL.
+    pub wanted: Vec<bool>,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum KeyPart {
+    Is(Expr),
+    /// Any element of an array.
+    In(Expr),
+}
+
+impl Scan {
+    /// A plan that reads all of a table.
+    pub fn whole(table: &Table, mode: Mode) -> Plan {
+        let width = table.columns.len();
+        let scan = Scan {
+            table: table.id,
+            index: None,
+            prefix: Vec::new(),
+            low: None,
+            high: None,
+            conditions: Vec::new(),
+            mode,
+            is_backward: false,
+            wanted: vec![true; width],
+        };
+        Plan::leaf(Operator::Scan(Box::new(scan)), width)
+    }
+
+    pub fn key_columns<'a>(&self, table: &'a Table) -> &'a [usize] {
+        self.index.map_or(&table.key, |index| &table.indexes[index].columns)
+    }
+
+    /// Whether it names one key of the table itself.
+    pub fn is_point(&self, table: &Table) -> bool {
+        self.index.is_none() && self.prefix.len() == table.key.len() && self.has_one_prefix()
+    }
+
+    fn has_one_prefix(&self) -> bool {
+        self.prefix.iter().all(|part| matches!(part, KeyPart::Is(_)))
+    }
+
+    /// Adds movable conditions, and chooses the key again.
+    pub fn restrict(&mut self, table: &Table, added: Vec<Expr>) {
+        let mut conditions = self.all_conditions(table);
+        conditions.extend(added);
+        let indexes = table.indexes.iter().enumerate().filter(|(_, index)| index.space.is_some());
+        let candidates = [None].into_iter().chain(indexes.map(|(position, _)| Some(position)));
+        let candidates = candidates.map(|index| self.by(table, index, conditions.clone()));
+        if let Some(best) = candidates.min_by_key(|scan| scan.cost(table)) {
+            *self = best;
+        }
+    }
+
+    fn all_conditions(&self, table: &Table) -> Vec<Expr> {
+        let parts = self.key_columns(table).iter().zip(&self.prefix);
+        let named = parts.map_while(|(&column, part)| match part {
+            KeyPart::Is(value) => Some(Expr::equal(Expr::Column(column), value.clone())),
+            KeyPart::In(_) => None,
+        });
+        named.chain(self.conditions.iter().cloned()).collect()
+    }
+
+    fn by(&self, table: &Table, index: Option<usize>, conditions: Vec<Expr>) -> Scan {
+        use Comparison::*;
+        let mut scan = Scan { index, prefix: vec![], low: None, high: None, ..self.clone() };
+        scan.conditions = conditions;
+        for &column in scan.key_columns(table) {
+            let find = |wanted| find_comparison(&scan.conditions, column, wanted);
+            if let Some((position, value)) = find(Equal) {
+                // After a list the scan may stop short, if the combinations would be too many.
+                if scan.has_one_prefix() {
+                    scan.conditions.remove(position);
+                }
+                scan.prefix.push(KeyPart::Is(value));
+            } else if let Some(array) = find_list(&scan.conditions, column) {
+                scan.prefix.push(KeyPart::In(array));
+            } else {
+                let bound = |wanted, inclusive| find(wanted).map(|(_, value)| (value, inclusive));
+                scan.low = bound(Greater, false).or_else(|| bound(GreaterOrEqual, true));
+                scan.high = bound(Less, false).or_else(|| bound(LessOrEqual, true));
+                break;
+            }
+        }
+        scan
+    }
+
+    /// A guess, good only for comparing: the less of the key is named, the more rows are read.
+    pub fn cost(&self, table: &Table) -> usize {
+        let index = self.index.map(|index| &table.indexes[index]);
+        let bounds = usize::from(self.low.is_some()) + usize::from(self.high.is_some());
+        let is_whole_key = self.prefix.len() == self.key_columns(table).len();
+        // Fetching rows one by one pays only if they are likely to be few.
+        let detour = usize::from(index.is_some());
+        if is_whole_key && index.is_none_or(|index| index.is_unique()) {
+            detour + 2 * usize::from(!self.has_one_prefix())
+        } else if !self.prefix.is_empty() {
+            WHOLE_TABLE / 2 - 10 * self.prefix.len().min(32) - 2 * bounds + detour
+        } else {
+            WHOLE_TABLE - 2 * bounds + 3 * detour
+        }
+    }
+
+    /// The partitions that may hold rows with the values that the conditions give to `column`.
+    pub fn route_by(&self, table: &Table, column: usize) -> Route {
+        let conditions = self.all_conditions(table);
+        match find_comparison(&conditions, column, Comparison::Equal) {
+            Some((_, value)) => Route::One(value),
+            None => find_list(&conditions, column).map_or(Route::All, Route::Several),
+        }
+    }
+
+    /// Arranges for each partition's rows to come in this order, if the key has it.
+    pub fn try_order(&mut self, table: &Table, keys: &[SortKey]) -> bool {
+        let Some(first) = keys.first() else { return true };
+        let rest = &self.key_columns(table)[self.prefix.len()..];
+        let follows = |(key, &column): (&SortKey, &usize)| {
+            key.column == column
+                && key.is_descending == first.is_descending
+                && (key.nulls_first == key.is_descending || table.columns[column].not_null)
+        };
+        let is_ordered = self.index.is_none()
+            && self.has_one_prefix()
+            && keys.len() <= rest.len()
+            && keys.iter().zip(rest).all(follows);
+        self.is_backward = is_ordered && first.is_descending;
+        is_ordered
+    }
+}
+
+fn find_comparison(
+    conditions: &[Expr],
+    column: usize,
+    wanted: Comparison,
+) -> Option<(usize, Expr)> {
+    conditions.iter().enumerate().find_map(|(position, condition)| {
+        let (.., value) = condition.readings().find(|&(subject, comparison, value)| {
+            subject.as_column() == Some(column) && comparison == wanted && value.is_steady()
+        })?;
+        Some((position, value.clone()))
+    })
+}
+
+fn find_list(conditions: &[Expr], column: usize) -> Option<Expr> {
+    conditions.iter().find_map(|condition| list_for(condition, column))
+}
+
+/// An array with every value of `column` for which the condition can hold.
+fn list_for(condition: &Expr, column: usize) -> Option<Expr> {
+    let Expr::Apply(op, arguments) = condition else { return None };
+    let is_membership = match op {
+        Op::InSorted => true,
+        Op::Quantified { test, all: false } => **test == Op::Compare(Comparison::Equal),
+        Op::Or => {
+            let values = arguments.iter().map(|choice| {
+                let conditions = choice.clone().into_conjuncts();
+                find_comparison(&conditions, column, Comparison::Equal).map(|(_, value)| value)
+            });
+            return Some(Expr::apply(Op::Array, values.collect::<Option<_>>()?));
+        }
+        _ => false,
+    };
+    let applies = is_membership && arguments[0].as_column() == Some(column);
+    (applies && arguments[1].is_steady()).then(|| arguments[1].clone())
+}

@@ -1,0 +1,87 @@
+//! Changing a table, and whether a change can be made wholly on its row's own partition.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Credit, Escrow, Expr};
+use crate::catalog::{ForeignKey, Oid, Schema, Table};
+
+/// Changes one row of a table for each input row, which starts with the table's columns: the new
+/// ones for an insert, else the old ones. It yields the input rows as they are after the change.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Write {
+    pub table: Oid,
+    pub action: Action,
+    /// For an update, over the input row. For an upsert, over the old row and the refused one.
+    pub assignments: Vec<(usize, Expr)>,
+    /// When an upsert updates.
+    pub conditions: Vec<Expr>,
+    /// The columns of its rows that anyone reads.
+    pub returned: Vec<usize>,
+    #[serde(skip)]
+    pub credit: Credit,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Action {
+    Insert,
+    /// Skips rows that clash in one of these indexes.
+    InsertOrSkip(Vec<usize>),
+    /// Updates the row that a new one clashes with in this index.
+    Upsert(usize),
+    Update,
+    /// An update of one row, named by its key, that no index or foreign key is concerned with.
+    UpdateInPlace(Option<Escrow>),
+    Delete,
+}
+
+impl Write {
+    pub fn new(table: Oid, action: Action, assignments: Vec<(usize, Expr)>) -> Write {
+        let (conditions, returned, credit) = Default::default();
+        Write { table, action, assignments, conditions, returned, credit }
+    }
+
+    pub fn inserts(&self) -> bool {
+        matches!(self.action, Action::Insert | Action::InsertOrSkip(_) | Action::Upsert(_))
+    }
+
+    pub fn verb(&self) -> &'static str {
+        match self.action {
+            Action::Insert | Action::InsertOrSkip(_) | Action::Upsert(_) => "INSERT",
+            Action::Update | Action::UpdateInPlace(_) => "UPDATE",
+            Action::Delete => "DELETE",
+        }
+    }
+
+    pub fn assigns_any(&self, columns: &[usize]) -> bool {
+        self.assignments.iter().any(|(column, _)| columns.contains(column))
+    }
+
+    /// Whether it concerns nothing but the stored row itself.
+    pub fn is_self_contained(&self, table: &Table) -> bool {
+        !self.assigns_any(&table.key)
+            && !table.indexes.iter().any(|index| self.assigns_any(&index.columns))
+            && !table.foreign_keys.iter().any(|key| self.assigns_any(&key.columns))
+    }
+
+    /// Whether all that it reads and writes for a row is on that row's partition.
+    pub fn stays_beside_row(&self, schema: &Schema, table: &Table) -> bool {
+        let Some(distribution) = table.distribution_column() else { return false };
+        let deletes = self.action == Action::Delete;
+        let adds = |columns: &[usize]| self.inserts() || self.assigns_any(columns);
+        let removes = |columns: &[usize]| deletes || self.assigns_any(columns);
+        let moves_entry = |columns| adds(columns) || removes(columns) || removes(&table.key);
+        let is_near = |key| is_parent_near(schema, distribution, key);
+        !self.assigns_any(&[distribution])
+            && table.indexes.iter().all(|i| table.is_beside_rows(i) || !moves_entry(&i.columns))
+            && table.foreign_keys.iter().all(|key| !adds(&key.columns) || is_near(key))
+            && schema.references_to(table.id).all(|(_, key)| !removes(&key.parent_columns))
+    }
+}
+
+/// Whether the key that a row refers to is found on the row's own partition.
+fn is_parent_near(schema: &Schema, distribution: usize, key: &ForeignKey) -> bool {
+    let parent = &schema.tables[&key.parent];
+    let index = parent.indexes.iter().find(|index| index.id == key.parent_index);
+    let Some(routing) = index.and_then(|index| parent.routing_column(index)) else { return true };
+    key.columns.iter().zip(&key.parent_columns).any(|pair| pair == (&distribution, &routing))
+}

@@ -1,0 +1,314 @@
+//! Plans a program's fragments against a schema, and works out its footprint.
+
+use std::rc::Rc;
+
+use pg_raw_parse::Node;
+use shardline_value::{Result, SqlError, Type, Value};
+
+use super::parser;
+use super::program::{Declared, Fragment, Program, Purpose, Target};
+use crate::bind::{Binder, Rows, Shape, Typed, Variable, shape_digest};
+use crate::catalog::{Database, Language, Routine};
+use crate::parse::lexer::Lexer;
+use crate::parse::tree::{self, Tree};
+use crate::plan::{Credit, Expr, Footprint, Op, Plan, Slot};
+use crate::{Column, Tag, bail, error, refuse};
+
+pub struct Function {
+    pub routine: Routine,
+    pub footprint: Footprint,
+    /// How calls that were sent to another partition have gone.
+    pub credit: Credit,
+    pub(super) program: Program,
+    /// One for each of the program's declarations.
+    pub(super) variables: Vec<Variable>,
+    pub(super) initial_values: Vec<Value>,
+    /// One for each of the program's fragments.
+    pub(super) units: Vec<Result<Unit>>,
+}
+
+/// A planned fragment.
+pub(super) struct Unit {
+    /// `None` for DDL.
+    pub plan: Option<Plan>,
+    pub columns: Vec<Column>,
+    pub tag: Tag,
+    /// The variables that it sets, each from the row that it gives.
+    pub stores: Vec<(Slot, Expr)>,
+}
+
+impl Function {
+    pub fn compile(database: &Database, routine: &Routine) -> Result<Function> {
+        let program = parser::parse(routine)?;
+        let mut variables: Vec<Variable> = Vec::new();
+        for (position, declaration) in program.declarations.iter().enumerate() {
+            let shape = match &declaration.ty {
+                Declared::As(ty) => Shape::Scalar(*ty),
+                Declared::Inferred => Shape::Scalar(Type::UNKNOWN),
+                Declared::Written(text, scope) => {
+                    shape_of(database, text, scope.iter().map(|slot| &variables[slot.0]))?
+                }
+            };
+            let (name, label) = (declaration.name.clone(), declaration.label.clone());
+            variables.push(Variable { name, label, slot: Slot(position), shape });
+        }
+        let mut initial_values: Vec<Value> = variables.iter().map(initial_value).collect();
+        if let Some((found, row_count)) = program.counters {
+            (initial_values[found.0], initial_values[row_count.0]) = (false.into(), Value::Int(0));
+        }
+        let is_fixed =
+            variables.iter().map(|v| matches!(v.shape, Shape::Record(Some(_)))).collect();
+        let mut compiler = Compiler { database, routine, program: &program, variables, is_fixed };
+        let units: Vec<_> =
+            program.fragments.iter().map(|fragment| compiler.unit(fragment)).collect();
+        let footprint = compiler.footprint(&units);
+        let (routine, variables, credit) = (routine.clone(), compiler.variables, Credit::default());
+        Ok(Function { routine, footprint, credit, program, variables, initial_values, units })
+    }
+
+    pub fn plans(&self) -> impl Iterator<Item = &Plan> {
+        self.units.iter().flatten().filter_map(|unit| unit.plan.as_ref())
+    }
+
+    /// The errors of the statements that could not be planned.
+    pub fn errors(&self) -> impl Iterator<Item = &SqlError> {
+        self.units.iter().filter_map(|unit| unit.as_ref().err())
+    }
+}
+
+fn initial_value(variable: &Variable) -> Value {
+    let Shape::Record(Some(fields)) = &variable.shape else { return Value::Null };
+    let nulls = fields.iter().map(|_| Value::Null);
+    Value::Array([Value::Int(shape_digest(fields))].into_iter().chain(nulls).collect())
+}
+
+fn shape_of<'v>(
+    database: &Database,
+    text: &str,
+    scope: impl DoubleEndedIterator<Item = &'v Variable>,
+) -> Result<Shape> {
+    let tokens: Vec<_> = Lexer::new(text).filter(|token| !token.is(".")).collect();
+    let (path, suffix) = match &tokens[..] {
+        [path @ .., percent, suffix] if percent.is("%") => (path, suffix.name()),
+        path => (path, None),
+    };
+    let names: Vec<String> = path.iter().filter_map(|token| token.name()).collect();
+    let names: Vec<&str> = names.iter().map(String::as_str).collect();
+    let schema = &database.schema;
+    let row_of =
+        |table: &str| Ok(Shape::Record(Some(schema.table_named(table)?.row_type().into())));
+    match (&names[..], suffix.as_deref()) {
+        (["record"], None) => Ok(Shape::Record(None)),
+        ([.., table], Some("rowtype")) => row_of(table),
+        ([.., table, column], Some("type")) => {
+            let table = schema.table_named(table)?;
+            Ok(Shape::Scalar(table.columns[table.column_named(column)?].ty))
+        }
+        ([name], Some("type")) => {
+            let variable = scope.rev().find(|variable| variable.name == *name);
+            let missing = || error!(UNDEFINED_OBJECT, "variable \"{name}\" does not exist");
+            Ok(variable.ok_or_else(missing)?.shape.clone())
+        }
+        _ => {
+            match Binder::new(database, Vec::new()).stored(&format!("NULL::{text}"), None, "a type")
+            {
+                Ok(null) => Ok(Shape::Scalar(null.ty)),
+                Err(error) => row_of(names.last().unwrap_or(&"")).map_err(|_: SqlError| error),
+            }
+        }
+    }
+}
+
+struct Compiler<'a> {
+    database: &'a Database,
+    routine: &'a Routine,
+    program: &'a Program,
+    /// The shapes of records change as the fragments go by.
+    variables: Vec<Variable>,
+    /// Which variables are records of a declared type.
+    is_fixed: Vec<bool>,
+}
+
+impl<'a> Compiler<'a> {
+    fn binder(&self, fragment: &Fragment) -> Binder<'a> {
+        // PL/pgSQL numbers its outputs too, and those have no place among the arguments.
+        let is_plpgsql = self.routine.language == Language::PlPgSql && !self.routine.is_procedure;
+        let numbered = match is_plpgsql {
+            true => {
+                self.routine.parameters.iter().take_while(|parameter| parameter.is_input).count()
+            }
+            false => usize::MAX,
+        };
+        let parameters = self.routine.arguments().take(numbered).map(|parameter| parameter.ty);
+        let visible = fragment.scope.iter().map(|slot| self.variables[slot.0].clone());
+        let binder = Binder::new(self.database, parameters.collect());
+        binder.with_variables(visible.collect(), self.program.precedence, self.variables.len())
+    }
+
+    fn unit(&mut self, fragment: &Fragment) -> Result<Unit> {
+        let tree = Tree::parse(&fragment.sql)?;
+        let mut binder = self.binder(fragment);
+        let Some(bound) = binder.statement(tree.root())? else {
+            if !matches!(fragment.purpose, Purpose::Effect) {
+                bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data");
+            }
+            return Ok(Unit {
+                plan: None,
+                columns: Vec::new(),
+                tag: "".into(),
+                stores: Vec::new(),
+            });
+        };
+        let (mut rows, mut stores) = (bound.rows, Vec::new());
+        if self.routine.is_stable && rows.plan.writes() {
+            bail!(FEATURE_NOT_SUPPORTED, "a write is not allowed in a non-volatile function");
+        }
+        match (&fragment.purpose, tree.root()) {
+            (Purpose::Value(ty), _) => rows = converted(&mut binder, rows, &[*ty])?,
+            (Purpose::Result, _) => {
+                let types: Vec<Type> =
+                    self.routine.columns().iter().map(|column| column.ty).collect();
+                rows = converted(&mut binder, rows, &types)?;
+            }
+            (Purpose::Store(_), _) if !bound.returns_rows => {
+                bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data")
+            }
+            (Purpose::Store(targets), _) => stores = self.stores(&mut binder, targets, &rows)?,
+            (Purpose::Effect, Node::CallStmt(call))
+                if self.routine.language == Language::PlPgSql =>
+            {
+                let outputs =
+                    call.funccall().map(|call| binder.procedure_call(call)).transpose()?;
+                let outputs = outputs.into_iter().flat_map(|(_, outputs)| outputs);
+                let targets = outputs.map(|output| self.output_target(fragment, output));
+                let targets = targets.collect::<Result<Vec<_>>>()?;
+                stores = self.stores(&mut binder, &targets, &rows)?;
+            }
+            (Purpose::Values | Purpose::Effect, _) => {}
+        }
+        Ok(Unit {
+            plan: Some(binder.optimize(rows.plan)?),
+            columns: rows.columns,
+            tag: bound.tag,
+            stores,
+        })
+    }
+
+    fn output_target(&self, fragment: &Fragment, argument: Node) -> Result<Target> {
+        let parts = match argument {
+            Node::ColumnRef(reference) => tree::names(reference.fields()),
+            _ => Vec::new(),
+        };
+        let is_named = |slot: &&Slot| Some(&&*self.variables[slot.0].name) == parts.first();
+        match fragment.scope.iter().rfind(is_named) {
+            Some(&slot) => Ok(Target { slot, field: parts.get(1).map(|field| field.to_string()) }),
+            None => bail!(
+                SYNTAX_ERROR,
+                "a procedure's output parameter needs a variable as its argument"
+            ),
+        }
+    }
+
+    fn stores(
+        &mut self,
+        binder: &mut Binder,
+        targets: &[Target],
+        rows: &Rows,
+    ) -> Result<Vec<(Slot, Expr)>> {
+        if let [Target { slot, field: None }] = targets {
+            let variable = &mut self.variables[slot.0];
+            match (&variable.shape, &rows.columns[..]) {
+                (Shape::Scalar(Type::UNKNOWN), [column]) => {
+                    variable.shape = Shape::Scalar(column.ty)
+                }
+                (Shape::Record(_), columns) if !self.is_fixed[slot.0] => {
+                    variable.shape = Shape::Record(Some(Rc::from(columns)));
+                }
+                _ => {}
+            }
+        }
+        stores(binder, &self.variables, targets, &rows.columns)
+    }
+
+    fn footprint(&self, units: &[Result<Unit>]) -> Footprint {
+        let mut footprint = Footprint::default();
+        let mut is_changed = vec![false; self.variables.len()];
+        self.program.outputs.iter().for_each(|slot| is_changed[slot.0] = true);
+        for unit in units {
+            match unit {
+                Ok(Unit { plan: Some(plan), stores, .. }) => {
+                    footprint.add_plan(self.database, plan);
+                    stores.iter().for_each(|(slot, _)| is_changed[slot.0] = true);
+                }
+                Ok(_) | Err(_) => footprint.add_anything(),
+            }
+        }
+        let arguments = self.routine.arguments().count();
+        footprint.keep_known(|slot| slot.0 < arguments && !is_changed[slot.0]);
+        if self.program.is_dynamic {
+            footprint.add_anything();
+        }
+        if self.program.needs_coordinator {
+            footprint.needs_coordinator();
+        }
+        footprint
+    }
+}
+
+fn converted(binder: &mut Binder, rows: Rows, types: &[Type]) -> Result<Rows> {
+    match (rows.columns.len(), types.len()) {
+        (given, wanted) if given == wanted => {}
+        (given, 1) => bail!(SYNTAX_ERROR, "query returned {given} columns"),
+        _ => bail!(DATATYPE_MISMATCH, "structure of query does not match function result type"),
+    }
+    let row = rows.plan.as_row();
+    let values = rows.outputs().enumerate().zip(types).map(|((position, output), &ty)| {
+        binder.convert(
+            row.map_or(output.clone(), |row| Typed::new(row[position].clone(), output.ty)),
+            ty,
+        )
+    });
+    let values = values.collect::<Result<_>>()?;
+    let plan = if row.is_some() { Plan::row(values) } else { rows.plan.project(values) };
+    Ok(Rows { plan, ..rows })
+}
+
+/// How a row of these columns goes into the targets. Any that are left over become NULL.
+pub(super) fn stores(
+    binder: &mut Binder,
+    variables: &[Variable],
+    targets: &[Target],
+    columns: &[Column],
+) -> Result<Vec<(Slot, Expr)>> {
+    let mut column = |position: usize, ty| match columns.get(position) {
+        Some(column) => binder.convert(Typed::new(Expr::Column(position), column.ty), ty),
+        None => Ok(Expr::NULL),
+    };
+    let record = |fields: &[Column], values: Vec<Expr>| {
+        Expr::Apply(Op::Array, [vec![Expr::constant(shape_digest(fields))], values].concat())
+    };
+    let stores = targets.iter().enumerate().map(|(position, Target { slot, field })| {
+        let variable = &variables[slot.0];
+        let value = match (&variable.shape, field) {
+            (Shape::Scalar(ty), None) => column(position, *ty)?,
+            (Shape::Scalar(_), Some(_)) => {
+                bail!(SYNTAX_ERROR, "\"{}\" is not a record", variable.name)
+            }
+            (Shape::Record(Some(fields)), None) if targets.len() == 1 => {
+                let values =
+                    fields.iter().enumerate().map(|(position, field)| column(position, field.ty));
+                record(fields, values.collect::<Result<_>>()?)
+            }
+            (Shape::Record(Some(fields)), Some(name)) => {
+                variable.field(name)?;
+                let values = variable.fields()?.into_iter().map(|(own, value)| {
+                    if own == *name { column(position, value.ty) } else { Ok(value.expr) }
+                });
+                record(fields, values.collect::<Result<_>>()?)
+            }
+            (Shape::Record(_), _) => refuse!("putting this into the record \"{}\"", variable.name),
+        };
+        Ok((*slot, value))
+    });
+    stores.collect()
+}

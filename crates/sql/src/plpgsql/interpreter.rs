@@ -1,0 +1,435 @@
+//! Runs one call of a function.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use shardline_value::{Result, SqlError, Type, Value};
+use smallvec::SmallVec;
+
+use super::compile::{self, Function, Unit};
+use super::program::*;
+use super::raise::error_items;
+use crate::bind::Binder;
+use crate::catalog::{Language, Returns};
+use crate::execute::{Boxed, Buffer, Charge, Flow, Frame, Row, Run, Stop, breathe};
+use crate::plan::{Expr, Plan, Slot};
+use crate::{Tag, bail, ddl, error};
+
+/// A statement costs about as much as reading this many rows.
+const ROWS_A_STATEMENT: usize = 8;
+
+pub(super) struct Interpreter<'a> {
+    pub run: &'a Run,
+    frame: &'a Frame<'a>,
+    program: &'a Program,
+    /// Compiled again if the call changes the schema.
+    function: RefCell<Rc<Function>>,
+    line: Cell<usize>,
+    /// The rows of a function that returns a set.
+    results: RefCell<Buffer<'a>>,
+    /// The errors that are being handled, the innermost last.
+    handling: RefCell<Vec<SqlError>>,
+}
+
+/// Where to go after a statement.
+enum Next<'a> {
+    Onward,
+    Exit { label: &'a Option<String>, continues: bool },
+    Return(Option<Value>),
+}
+
+type ShortRow = SmallVec<[Value; 2]>;
+
+/// The frame holds the arguments.
+pub async fn invoke(run: &Run, function: Rc<Function>, frame: &Frame<'_>) -> Flow<Value> {
+    let _nesting = run.nest()?;
+    frame.fill(&function.initial_values);
+    let interpreter = Interpreter {
+        run,
+        frame,
+        program: &function.program,
+        function: RefCell::new(function.clone()),
+        line: Cell::new(0),
+        results: RefCell::new(Buffer::new(run)),
+        handling: RefCell::default(),
+    };
+    let routine = &function.routine;
+    let returned = match interpreter.statements(&function.program.body).await {
+        Ok(Next::Return(value)) => value,
+        Ok(Next::Onward | Next::Exit { .. }) => None,
+        Err(Stop::Error(error)) => return Err(interpreter.locate(error).into()),
+        Err(abort) => return Err(abort),
+    };
+    Ok(match (returned, &routine.returns) {
+        _ if routine.returns_set => interpreter.results.into_inner().into_value(),
+        (Some(value), _) => value,
+        (None, Returns::Nothing) => "".into(),
+        (None, _) if !function.program.outputs.is_empty() => {
+            interpreter.result(interpreter.outputs())
+        }
+        (None, _) => bail!(
+            FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
+            "control reached end of function without RETURN"
+        ),
+    })
+}
+
+impl Interpreter<'_> {
+    fn statements<'a>(&'a self, statements: &'a [Statement]) -> Boxed<'a, Next<'a>> {
+        Box::pin(async move {
+            for statement in statements {
+                self.line.set(statement.line);
+                breathe!(self.run, ROWS_A_STATEMENT);
+                match self.statement(&statement.kind).await? {
+                    Next::Onward => {}
+                    elsewhere => return Ok(elsewhere),
+                }
+            }
+            Ok(Next::Onward)
+        })
+    }
+
+    /// The rarer statements are boxed, which keeps the future of the common ones small.
+    async fn statement<'a>(&'a self, kind: &'a Kind) -> Flow<Next<'a>> {
+        match kind {
+            Kind::Block(block) => return Box::pin(self.block(block)).await,
+            Kind::Reset(slot) => {
+                self.frame.set(*slot, self.function.borrow().initial_values[slot.0].clone())
+            }
+            Kind::Assign(value) => {
+                let function = self.current()?;
+                let (unit, plan) = planned(&function, *value)?;
+                let row = self.only_row(plan).await?;
+                self.store(&unit.stores, &row)?;
+            }
+            Kind::If { branches, otherwise } => {
+                let mut taken = otherwise;
+                for (condition, body) in branches {
+                    if self.value(*condition).await?.as_bool() == Some(true) {
+                        taken = body;
+                        break;
+                    }
+                }
+                if !taken.is_empty() {
+                    return self.statements(taken).await;
+                }
+            }
+            Kind::Loop { label, iteration, body } => {
+                return Box::pin(self.repeat(label, iteration, body)).await;
+            }
+            Kind::Exit { label, continues } => {
+                return Ok(Next::Exit { label, continues: *continues });
+            }
+            Kind::Return(None) => return Ok(Next::Return(None)),
+            Kind::Return(Some(value)) => {
+                let function = self.current()?;
+                let row = self.only_row(planned(&function, *value)?.1).await?;
+                return Ok(Next::Return(Some(self.result(row))));
+            }
+            Kind::ReturnFirst(query) => {
+                let function = self.current()?;
+                let (row, _) = self.first_row(planned(&function, *query)?.1, false).await?;
+                return Ok(Next::Return(Some(self.result(row))));
+            }
+            Kind::ReturnNext(value) => Box::pin(self.return_next(*value)).await?,
+            Kind::ReturnQuery(query) => Box::pin(self.return_query(*query)).await?,
+            Kind::Raise(raise) => Box::pin(self.raise(raise)).await?,
+            Kind::RaiseAgain => {
+                let message =
+                    "RAISE without parameters cannot be used outside an exception handler";
+                let outside =
+                    || error!(STACKED_DIAGNOSTICS_ACCESSED_WITHOUT_ACTIVE_HANDLER, "{message}");
+                return Err(self.handling.borrow().last().cloned().unwrap_or_else(outside).into());
+            }
+            Kind::Perform(statement) => self.perform(*statement, true).await?,
+            Kind::Run(statement) => self.perform(*statement, false).await?,
+            Kind::Select { query, is_strict } => {
+                let function = self.current()?;
+                let (unit, plan) = planned(&function, *query)?;
+                let must_be_one = *is_strict || !matches!(unit.tag, Tag::Select(_));
+                let (row, count) = self.first_row(plan, must_be_one).await?;
+                check_count(count, *is_strict)?;
+                self.store(&unit.stores, &row)?;
+                self.count(count);
+            }
+            Kind::Execute(execute) => Box::pin(self.execute(execute)).await?,
+        }
+        Ok(Next::Onward)
+    }
+
+    /// The function as compiled for the schema of this moment.
+    fn current(&self) -> Result<Rc<Function>> {
+        if self.run.has_outdated(self.frame) {
+            let again = Function::compile(&self.run.database(), &self.function.borrow().routine)?;
+            self.function.replace(Rc::new(again));
+        }
+        Ok(self.function.borrow().clone())
+    }
+
+    pub(super) async fn value(&self, expression: FragmentId) -> Flow<Value> {
+        let function = self.current()?;
+        Ok(self.only_row(planned(&function, expression)?.1).await?.pop().unwrap_or(Value::Null))
+    }
+
+    pub(super) async fn row(&self, list: FragmentId) -> Flow<Row> {
+        let function = self.current()?;
+        Ok(self.only_row(planned(&function, list)?.1).await?.into_vec())
+    }
+
+    async fn only_row(&self, plan: &Plan) -> Flow<ShortRow> {
+        if let Some([expr]) = plan.as_row() {
+            return Ok(ShortRow::from_iter([self.run.evaluate(self.frame, expr, &[]).await?]));
+        }
+        match self.first_row(plan, true).await? {
+            (row, ..2) => Ok(row),
+            _ => bail!(CARDINALITY_VIOLATION, "query returned more than one row"),
+        }
+    }
+
+    /// The first row, or else NULLs, and whether there were none, one, or (if that is asked) two.
+    async fn first_row(&self, plan: &Plan, looks_further: bool) -> Flow<(ShortRow, u64)> {
+        let (mut first, mut count) = (ShortRow::new(), 0);
+        let mut take = |row: &[Value]| {
+            if count == 0 {
+                first.extend(row.iter().cloned());
+            }
+            count += 1;
+            Ok(looks_further && count < 2)
+        };
+        self.run.stream(self.frame, plan, &mut take).await?;
+        first.resize(plan.width, Value::Null);
+        Ok((first, count))
+    }
+
+    fn store(&self, stores: &[(Slot, Expr)], row: &[Value]) -> Result<()> {
+        for (slot, value) in stores {
+            let (value, declaration) =
+                (self.frame.eval(value, row)?, &self.program.declarations[slot.0]);
+            if declaration.not_null && value.is_null() {
+                bail!(
+                    NULL_VALUE_NOT_ALLOWED,
+                    "null value cannot be assigned to variable \"{}\" declared NOT NULL",
+                    declaration.name
+                );
+            }
+            self.frame.set(*slot, value);
+        }
+        Ok(())
+    }
+
+    fn count(&self, rows: u64) {
+        if let Some((found, row_count)) = self.program.counters {
+            self.frame.set(found, (rows > 0).into());
+            self.frame.set(row_count, Value::Int(rows as i64));
+        }
+    }
+
+    fn outputs(&self) -> ShortRow {
+        self.program.outputs.iter().map(|&slot| self.frame.get(slot)).collect()
+    }
+
+    fn result(&self, mut row: ShortRow) -> Value {
+        match self.function.borrow().routine.returns {
+            Returns::Row(_) => Value::Array(row.into_iter().collect()),
+            Returns::Scalar(_) | Returns::Nothing => row.pop().unwrap_or(Value::Null),
+        }
+    }
+
+    async fn perform(&self, statement: FragmentId, may_drop_rows: bool) -> Flow<()> {
+        let function = self.current()?;
+        let unit = function.units[statement.0].as_ref().map_err(Clone::clone)?;
+        let Some(plan) = &unit.plan else {
+            return ddl::run(self.run, &self.program.fragments[statement.0].sql).await.map(drop);
+        };
+        if !unit.stores.is_empty() {
+            return Ok(self.store(&unit.stores, &self.first_row(plan, false).await?.0)?);
+        }
+        if !may_drop_rows && !unit.columns.is_empty() {
+            return Err(error!(SYNTAX_ERROR, "query has no destination for result data")
+                .with_hint("If you want to discard the results of a SELECT, use PERFORM instead.")
+                .into());
+        }
+        let count = self.run.perform(self.frame, plan, self.program.counters.is_some()).await?;
+        if !matches!(unit.tag, Tag::Other(_)) {
+            self.count(count);
+        }
+        Ok(())
+    }
+
+    async fn block<'a>(&'a self, block: &'a Block) -> Flow<Next<'a>> {
+        let attempt = (!block.handlers.is_empty()).then(|| self.run.attempt());
+        let (error, attempt) = match (self.statements(&block.body).await, attempt) {
+            (Ok(Next::Exit { label: label @ Some(_), .. }), _) if *label == block.label => {
+                return Ok(Next::Onward);
+            }
+            (Err(Stop::Error(error)), Some(attempt)) => (error, attempt),
+            (outcome, _) => return outcome,
+        };
+        let Some(handler) = block.handlers.iter().find(|handler| handler.catches(error.code))
+        else {
+            return Err(error.into());
+        };
+        attempt.undo()?;
+        let slots = (block.first_error_item.0..).map(Slot);
+        slots
+            .zip(error_items(&self.locate(error.clone())))
+            .for_each(|(slot, item)| self.frame.set(slot, item));
+        self.handling.borrow_mut().push(error);
+        let outcome = self.statements(&handler.body).await;
+        self.handling.borrow_mut().pop();
+        outcome
+    }
+
+    async fn repeat<'a>(
+        &'a self,
+        own_label: &Option<String>,
+        iteration: &Iteration,
+        body: &'a [Statement],
+    ) -> Flow<Next<'a>> {
+        let function = self.current()?;
+        let (mut rows, mut range) = (Buffer::new(self.run), (0, 0, 0));
+        match iteration {
+            Iteration::Rows(query) => {
+                rows = self.run.collect(self.frame, planned(&function, *query)?.1).await?
+            }
+            Iteration::Range { from, to, step, is_reversed, .. } => {
+                range = self.range([*from, *to, *step], *is_reversed).await?;
+            }
+            Iteration::Forever | Iteration::While(_) => {}
+        }
+        let (mut rounds, (first, last, step)) = (0, range);
+        let next = loop {
+            breathe!(self.run, ROWS_A_STATEMENT);
+            match iteration {
+                Iteration::Forever => {}
+                Iteration::While(condition)
+                    if self.value(*condition).await?.as_bool() == Some(true) => {}
+                Iteration::Range { counter, .. }
+                    if (last - first - rounds * step) * step.signum() >= 0 =>
+                {
+                    self.frame.set(*counter, Value::Int(first + rounds * step));
+                }
+                Iteration::Rows(query) if (rounds as usize) < rows.len() => {
+                    self.store(&planned(&function, *query)?.0.stores, &rows[rounds as usize])?;
+                }
+                _ => break Next::Onward,
+            }
+            rounds += 1;
+            match self.statements(body).await? {
+                Next::Onward => {}
+                Next::Exit { label, continues } if label.is_none() || label == own_label => {
+                    if !continues {
+                        break Next::Onward;
+                    }
+                }
+                elsewhere => break elsewhere,
+            }
+        };
+        if let (Iteration::Range { .. } | Iteration::Rows(_), Some((found, _))) =
+            (iteration, self.program.counters)
+        {
+            self.frame.set(found, (rounds > 0).into());
+        }
+        Ok(next)
+    }
+
+    /// The first value of a counter, its last, and its step.
+    async fn range(&self, bounds: [FragmentId; 3], is_reversed: bool) -> Flow<(i64, i64, i64)> {
+        let mut values = [0; 3];
+        for ((value, bound), name) in
+            values.iter_mut().zip(bounds).zip(["lower bound", "upper bound", "BY value"])
+        {
+            let null = || error!(NULL_VALUE_NOT_ALLOWED, "{name} of FOR loop cannot be null");
+            *value = self.value(bound).await?.as_int().ok_or_else(null)?;
+        }
+        let [first, last, step] = values;
+        if step <= 0 {
+            bail!(INVALID_PARAMETER_VALUE, "BY value of FOR loop must be greater than zero");
+        }
+        Ok((first, last, if is_reversed { -step } else { step }))
+    }
+
+    async fn return_next(&self, value: Option<FragmentId>) -> Flow<()> {
+        let row = match value {
+            Some(value) => self.row(value).await?,
+            None => self.outputs().into_vec(),
+        };
+        Ok(self.results.borrow_mut().push(row)?)
+    }
+
+    async fn return_query(&self, query: FragmentId) -> Flow<()> {
+        let (function, earlier) = (self.current()?, self.results.borrow().len());
+        let mut keep = |row: &[Value]| self.results.borrow_mut().push(row.to_vec()).map(|()| true);
+        self.run.stream(self.frame, planned(&function, query)?.1, &mut keep).await?;
+        self.count((self.results.borrow().len() - earlier) as u64);
+        Ok(())
+    }
+
+    async fn execute(&self, execute: &Execute) -> Flow<()> {
+        let (function, text) = (self.current()?, self.value(execute.text).await?);
+        let Some(text) = text.as_str() else {
+            bail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null")
+        };
+        let (mut types, mut values) = (Vec::<Type>::new(), Vec::new());
+        if let Some(arguments) = execute.arguments {
+            types.extend(planned(&function, arguments)?.0.columns.iter().map(|column| column.ty));
+            values = self.row(arguments).await?;
+        }
+        let mut last = None;
+        let mut charge = Charge::new(self.run);
+        for statement in crate::parse::split(text) {
+            let planned = self.run.database().plan_text(statement, &types)?;
+            last = Some((self.run.execute(&planned, values.clone(), &mut charge).await?, planned));
+        }
+        let Some((outcome, planned)) = last else { return Ok(()) };
+        if let Some((_, row_count)) = self.program.counters {
+            self.frame.set(row_count, Value::Int(outcome.tag.count() as i64));
+        }
+        if execute.targets.is_empty() {
+            return Ok(());
+        }
+        let Some(columns) = &planned.columns else {
+            bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data")
+        };
+        if execute.is_strict {
+            check_count(outcome.rows.len() as u64, true)?;
+        }
+        let database = self.run.database();
+        let mut binder = Binder::new(&database, Vec::new());
+        let stores = compile::stores(&mut binder, &function.variables, &execute.targets, columns)?;
+        let row =
+            outcome.rows.into_iter().next().unwrap_or_else(|| vec![Value::Null; columns.len()]);
+        Ok(self.store(&stores, &row)?)
+    }
+
+    /// Adds this call to an error's account of where it happened.
+    fn locate(&self, mut error: SqlError) -> SqlError {
+        let routine = &self.function.borrow().routine;
+        let here = match routine.language {
+            Language::Sql => format!("SQL function \"{}\"", routine.name),
+            Language::PlPgSql => {
+                format!("PL/pgSQL function {} line {}", routine.describe(), self.line.get())
+            }
+        };
+        error.context =
+            Some(error.context.take().map_or(here.clone(), |inner| format!("{inner}\n{here}")));
+        error.position = None;
+        error
+    }
+}
+
+fn planned(function: &Function, fragment: FragmentId) -> Result<(&Unit, &Plan)> {
+    match &function.units[fragment.0] {
+        Ok(unit @ Unit { plan: Some(plan), .. }) => Ok((unit, plan)),
+        Ok(_) => Err(SqlError::internal("a statement without a plan was asked for rows")),
+        Err(error) => Err(error.clone()),
+    }
+}
+
+fn check_count(rows: u64, needs_one: bool) -> Result<()> {
+    match rows {
+        0 if needs_one => bail!(NO_DATA_FOUND, "query returned no rows"),
+        0 | 1 => Ok(()),
+        _ => bail!(TOO_MANY_ROWS, "query returned more than one row"),
+    }
+}

@@ -1,0 +1,17 @@
+//! Functions and procedures, in PL/pgSQL and in plain SQL.
+//!
+//! A body is parsed into a `Program`: control flow, and fragments of SQL that are still text. Each
+//! fragment is then planned against the schema. One that fails to plan keeps its error until it is
+//! reached, as in PostgreSQL. Planning them all at once gives the function's footprint, which
+//! says before a call starts where it should run.
+
+mod compile;
+mod cursor;
+mod interpreter;
+mod parser;
+mod program;
+mod raise;
+mod statements;
+
+pub use compile::Function;
+pub use interpreter::invoke;

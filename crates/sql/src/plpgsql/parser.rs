@@ -1,0 +1,294 @@
+//! Parses the structure of a body: its parameters, blocks, declarations and handlers.
+
+use shardline_value::{Result, SqlState, Type};
+
+use super::cursor::Cursor;
+use super::program::*;
+use crate::bind::Precedence;
+use crate::catalog::{Language, Parameter, Returns, Routine};
+use crate::parse::tree::Tree;
+use crate::plan::Slot;
+use crate::{bail, error, parse, refuse};
+
+const DEEPEST_NESTING: usize = 100;
+/// The name of a variable that no body can spell by accident.
+pub const ROW_COUNT: &str = "row count";
+
+pub struct Parser<'a> {
+    pub cursor: Cursor<'a>,
+    pub routine: &'a Routine,
+    pub program: Program,
+    pub scope: Vec<Slot>,
+    /// The blocks and loops around this point: each one's label, and whether it is a loop.
+    pub enclosing: Vec<(Option<String>, bool)>,
+    pub handlers_open: usize,
+    depth: usize,
+}
+
+pub fn parse(routine: &Routine) -> Result<Program> {
+    let program = Program {
+        declarations: Vec::new(),
+        fragments: Vec::new(),
+        body: Vec::new(),
+        precedence: Precedence::Neither,
+        outputs: Vec::new(),
+        counters: None,
+        needs_coordinator: false,
+        is_dynamic: false,
+    };
+    let cursor = Cursor::new(&routine.body);
+    let (scope, enclosing) = Default::default();
+    let mut parser =
+        Parser { cursor, routine, program, scope, enclosing, handlers_open: 0, depth: 0 };
+    parser.declare_parameters();
+    match routine.language {
+        Language::Sql => parser.plain_sql()?,
+        Language::PlPgSql => parser.plpgsql()?,
+    }
+    Ok(parser.program)
+}
+
+impl Parser<'_> {
+    fn declare_parameters(&mut self) {
+        let routine = self.routine;
+        let is_argument = |parameter: &&Parameter| parameter.is_input || routine.is_procedure;
+        let mut slots = vec![Slot(0); routine.parameters.len()];
+        for wanted in [true, false] {
+            let parameters = routine.parameters.iter().zip(&mut slots);
+            for (parameter, slot) in parameters.filter(|(p, _)| is_argument(p) == wanted) {
+                *slot = self.declare(&parameter.name, Declared::As(parameter.ty));
+                self.program.declarations[slot.0].label = Some(routine.name.clone());
+            }
+        }
+        for (parameter, slot) in routine.parameters.iter().zip(slots) {
+            self.program.outputs.extend(parameter.is_output.then_some(slot));
+            if !parameter.is_input {
+                self.program.body.push(Statement { line: 0, kind: Kind::Reset(slot) });
+            }
+            if !parameter.is_input && routine.language == Language::Sql {
+                self.scope.retain(|&visible| visible != slot);
+            }
+        }
+    }
+
+    fn plain_sql(&mut self) -> Result<()> {
+        self.program.precedence = Precedence::Column;
+        let mut statements = parse::split(&self.routine.body).peekable();
+        while let Some(sql) = statements.next() {
+            let kind = match (statements.peek(), &self.routine.returns) {
+                (Some(_), _) | (_, Returns::Nothing) => {
+                    Kind::Perform(self.fragment(sql, Purpose::Effect)?)
+                }
+                _ if self.routine.returns_set => {
+                    Kind::ReturnQuery(self.fragment(sql, Purpose::Result)?)
+                }
+                _ => Kind::ReturnFirst(self.fragment(sql, Purpose::Result)?),
+            };
+            self.program.body.push(Statement { line: 0, kind });
+        }
+        Ok(())
+    }
+
+    fn plpgsql(&mut self) -> Result<()> {
+        if self.cursor.takes("#") {
+            self.cursor.expect("variable_conflict")?;
+            self.program.precedence = match self.cursor.name()?.as_str() {
+                "use_column" => Precedence::Column,
+                "use_variable" => Precedence::Variable,
+                _ => Precedence::Neither,
+            };
+        }
+        if self.cursor.mentions(&["found", "row_count"]) {
+            let found = self.declare("found", Declared::As(Type::BOOL));
+            self.program.counters =
+                Some((found, self.declare(ROW_COUNT, Declared::As(Type::INT8))));
+        }
+        let (line, label) = (self.cursor.line(), self.label()?);
+        let block = self.block(label)?;
+        self.cursor.takes(";");
+        if !self.cursor.is_done() {
+            return Err(self.cursor.error());
+        }
+        // The outermost block seldom needs to be one.
+        match block.label.is_none() && block.handlers.is_empty() {
+            true => self.program.body.extend(block.body),
+            false => self.program.body.push(Statement { line, kind: Kind::Block(block) }),
+        }
+        Ok(())
+    }
+
+    pub fn declare(&mut self, name: &str, ty: Declared) -> Slot {
+        let slot = Slot(self.program.declarations.len());
+        let label = self.enclosing.last().and_then(|(label, _)| label.clone());
+        let declaration =
+            Declaration { name: name.into(), label, ty, is_constant: false, not_null: false };
+        self.program.declarations.push(declaration);
+        self.scope.push(slot);
+        slot
+    }
+
+    pub fn find(&self, label: Option<&str>, name: &str) -> Option<Slot> {
+        self.scope.iter().rev().copied().find(|slot| {
+            let declaration = &self.program.declarations[slot.0];
+            declaration.name == name && (label.is_none() || declaration.label.as_deref() == label)
+        })
+    }
+
+    pub fn fragment(&mut self, sql: &str, purpose: Purpose) -> Result<FragmentId> {
+        Tree::parse(sql).map_err(|mut error| {
+            error.position = None;
+            error
+        })?;
+        self.program.fragments.push(Fragment {
+            sql: sql.into(),
+            scope: self.scope.clone(),
+            purpose,
+        });
+        Ok(FragmentId(self.program.fragments.len() - 1))
+    }
+
+    pub fn select(&mut self, list: &str, purpose: Purpose) -> Result<FragmentId> {
+        self.fragment(&format!("SELECT {list}"), purpose)
+    }
+
+    pub fn expression(&mut self, ends: &[&str], ty: Type) -> Result<FragmentId> {
+        let text = self.cursor.until(ends)?;
+        self.select(text, Purpose::Value(ty))
+    }
+
+    pub fn assignment(&mut self, target: Target, value: &str) -> Result<Kind> {
+        self.select(value, Purpose::Store(vec![target])).map(Kind::Assign)
+    }
+
+    pub fn label(&mut self) -> Result<Option<String>> {
+        if !self.cursor.takes("<<") {
+            return Ok(None);
+        }
+        let label = self.cursor.name()?;
+        self.cursor.expect(">>")?;
+        Ok(Some(label))
+    }
+
+    /// Parses a block or a loop up to and including the label after its end.
+    pub fn enclosed<T>(
+        &mut self,
+        label: &Option<String>,
+        is_loop: bool,
+        parse: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let visible = self.scope.len();
+        self.enclosing.push((label.clone(), is_loop));
+        let parsed = parse(self)?;
+        self.enclosing.pop();
+        self.scope.truncate(visible);
+        if self.cursor.peek(0).name().is_some() && Some(self.cursor.name()?) != *label {
+            bail!(SYNTAX_ERROR, "end label differs from block's label");
+        }
+        Ok(parsed)
+    }
+
+    pub fn block(&mut self, label: Option<String>) -> Result<Block> {
+        self.enclosed(&label.clone(), false, |parser| {
+            let mut preamble = Vec::new();
+            let has_declarations = parser.cursor.sees(&["declare"]);
+            while has_declarations && !parser.cursor.sees(&["begin"]) {
+                if !parser.cursor.takes("declare") {
+                    let line = parser.cursor.line();
+                    preamble.extend(parser.declaration()?.map(|kind| Statement { line, kind }));
+                }
+            }
+            let line = parser.cursor.line();
+            parser.cursor.expect("begin")?;
+            let body = parser.statements(&["exception", "end"])?;
+            let first_error_item = Slot(parser.program.declarations.len());
+            let handlers =
+                if parser.cursor.takes("exception") { parser.handlers()? } else { Vec::new() };
+            parser.cursor.expect("end")?;
+            // The handlers do not cover the declarations.
+            let mut block = Block { label: None, body, handlers, first_error_item };
+            match block.handlers.is_empty() {
+                true => preamble.append(&mut block.body),
+                false => preamble.push(Statement { line, kind: Kind::Block(block) }),
+            }
+            Ok(Block { label, body: preamble, handlers: Vec::new(), first_error_item })
+        })
+    }
+
+    fn declaration(&mut self) -> Result<Option<Kind>> {
+        let name = self.cursor.name()?;
+        if self.cursor.sees(&["alias", "cursor", "scroll", "refcursor"]) {
+            refuse!("{} in a declaration", self.cursor.peek(0).text.to_uppercase());
+        }
+        let is_constant = self.cursor.takes("constant");
+        let ty = self.cursor.until(&["not", "default", ":=", "="])?;
+        let not_null = self.cursor.takes("not") && self.cursor.takes("null");
+        let slot = Slot(self.program.declarations.len());
+        let kind = match self.cursor.sees(&["default", ":=", "="]) {
+            true => {
+                self.cursor.advance();
+                let value = self.cursor.until(&[])?;
+                self.assignment(Target { slot, field: None }, value)?
+            }
+            false if not_null => bail!(
+                NULL_VALUE_NOT_ALLOWED,
+                "variable \"{name}\" must have a default value, since it's declared NOT NULL"
+            ),
+            false => Kind::Reset(slot),
+        };
+        self.cursor.expect(";")?;
+        self.declare(&name, Declared::Written(ty.into(), self.scope.clone()));
+        let declaration = &mut self.program.declarations[slot.0];
+        (declaration.is_constant, declaration.not_null) = (is_constant, not_null);
+        // A frame starts out reset, so only a block that may be entered again needs it done.
+        let is_in_loop = self.enclosing.iter().any(|(_, is_loop)| *is_loop);
+        Ok((is_in_loop || !matches!(kind, Kind::Reset(_))).then_some(kind))
+    }
+
+    pub fn statements(&mut self, ends: &[&str]) -> Result<Vec<Statement>> {
+        self.depth += 1;
+        if self.depth > DEEPEST_NESTING {
+            bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+        }
+        let mut statements = Vec::new();
+        while !self.cursor.sees(ends) {
+            let line = self.cursor.line();
+            statements.extend(self.statement()?.into_iter().map(|kind| Statement { line, kind }));
+            self.cursor.expect(";")?;
+        }
+        self.depth -= 1;
+        Ok(statements)
+    }
+
+    fn handlers(&mut self) -> Result<Vec<Handler>> {
+        for (_, variable) in ERROR_ITEMS {
+            self.declare(variable, Declared::As(Type::TEXT));
+        }
+        let mut handlers = Vec::new();
+        self.handlers_open += 1;
+        while self.cursor.takes("when") {
+            let mut conditions = Vec::new();
+            while conditions.is_empty() || self.cursor.takes("or") {
+                conditions.push(if self.cursor.takes("others") {
+                    None
+                } else {
+                    Some(self.condition()?)
+                });
+            }
+            self.cursor.expect("then")?;
+            handlers.push(Handler { conditions, body: self.statements(&["when", "end"])? });
+        }
+        self.handlers_open -= 1;
+        Ok(handlers)
+    }
+
+    /// An error's name, or `SQLSTATE` and its code.
+    pub fn condition(&mut self) -> Result<SqlState> {
+        if self.cursor.takes("sqlstate") {
+            let code = self.cursor.advance().plain_string().and_then(|code| SqlState::parse(&code));
+            return code.ok_or_else(|| error!(SYNTAX_ERROR, "invalid SQLSTATE code"));
+        }
+        let name = self.cursor.name()?;
+        let code = SqlState::from_condition(&name);
+        code.ok_or_else(|| error!(UNDEFINED_OBJECT, "unrecognized exception condition \"{name}\""))
+    }
+}

@@ -1,0 +1,103 @@
+//! `RAISE`, and what a handler learns of an error.
+
+use pg_raw_parse::Node;
+use shardline_value::{Result, SqlError, SqlState, Value};
+
+use super::interpreter::Interpreter;
+use super::program::{Handler, Raise};
+use crate::execute::Flow;
+use crate::parse::tree::{self, Tree};
+use crate::{Severity, bail, error};
+
+/// The text of a format, which is given as a literal, around each `%` that takes an argument.
+pub fn split_format(literal: &str) -> Result<Vec<String>> {
+    let tree = Tree::parse(&format!("SELECT {literal}"))?;
+    let Node::SelectStmt(select) = tree.root() else { bail!(SYNTAX_ERROR, "invalid format") };
+    let format = select.target_list().first().and_then(|target| tree::scalar_text(target.val()));
+    let format = format.unwrap_or_default();
+    let (mut pieces, mut piece) = (Vec::new(), String::new());
+    let mut characters = format.chars().peekable();
+    while let Some(next) = characters.next() {
+        match next != '%' || characters.next_if_eq(&'%').is_some() {
+            true => piece.push(next),
+            false => pieces.push(std::mem::take(&mut piece)),
+        }
+    }
+    pieces.push(piece);
+    Ok(pieces)
+}
+
+impl Handler {
+    /// Unlike PostgreSQL's, `OTHERS` lets pass the error for what is not supported: a function must
+    /// not go on as if its statement had failed on its merits.
+    pub fn catches(&self, code: SqlState) -> bool {
+        let exempt =
+            [SqlState::QUERY_CANCELED, SqlState::ASSERT_FAILURE, SqlState::FEATURE_NOT_SUPPORTED];
+        self.conditions.iter().any(|condition| match condition {
+            Some(condition) => condition.catches(code),
+            None => !exempt.contains(&code),
+        })
+    }
+}
+
+/// The values of [`super::program::ERROR_ITEMS`].
+pub fn error_items(error: &SqlError) -> impl Iterator<Item = Value> {
+    let details = [
+        &error.detail,
+        &error.hint,
+        &error.context,
+        &error.table,
+        &error.column,
+        &error.constraint,
+    ];
+    let details = details.map(|detail| detail.as_deref().unwrap_or_default());
+    [error.code.as_str(), &error.message].into_iter().chain(details).map(Value::from)
+}
+
+impl Interpreter<'_> {
+    pub(super) async fn raise(&self, raise: &Raise) -> Flow<()> {
+        let arguments = match raise.arguments {
+            Some(arguments) => self.row(arguments).await?,
+            None => Vec::new(),
+        };
+        let texts = arguments.iter().map(|value| match value {
+            Value::Null => "<NULL>".into(),
+            value => value.to_text(&self.run.session.context),
+        });
+        let pieces = raise.pieces.iter().zip(texts.chain([String::new()]));
+        let message: String = pieces.map(|(piece, text)| format!("{piece}{text}")).collect();
+        let usual = match raise.severity {
+            None => SqlState::RAISE_EXCEPTION,
+            Some(Severity::Warning) => SqlState::WARNING,
+            Some(_) => SqlState::SUCCESSFUL_COMPLETION,
+        };
+        let mut report = SqlError::new(raise.code.unwrap_or(usual), message);
+        for (option, value) in &raise.options {
+            let Some(text) = self.value(*value).await?.as_str().map(String::from) else {
+                bail!(NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null")
+            };
+            match option.as_str() {
+                "errcode" => {
+                    let code = SqlState::parse(&text).or_else(|| SqlState::from_condition(&text));
+                    let unknown =
+                        || error!(UNDEFINED_OBJECT, "unrecognized exception condition \"{text}\"");
+                    report.code = code.ok_or_else(unknown)?;
+                }
+                "message" => report.message = text,
+                "detail" => report.detail = Some(text),
+                "hint" => report.hint = Some(text),
+                "table" => report.table = Some(text),
+                "column" => report.column = Some(text),
+                "constraint" => report.constraint = Some(text),
+                _ => crate::refuse!("the RAISE option {option}"),
+            }
+        }
+        if raise.pieces.is_empty() && report.message.is_empty() {
+            report.message = report.code.condition().unwrap_or_else(|| report.code.as_str().into());
+        }
+        match raise.severity {
+            Some(severity) => Ok(self.run.notify(severity, report)?),
+            None => Err(report.into()),
+        }
+    }
+}

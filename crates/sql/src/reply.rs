@@ -1,0 +1,126 @@
+//! What a job answers. The reply of a transaction that wrote is saved with it, so it is kept small.
+
+use std::fmt;
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+use shardline_value::{SqlError, Type, Value};
+
+use crate::Sequences;
+
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct Reply {
+    /// One for each statement that succeeded.
+    pub outcomes: Vec<Outcome>,
+    /// The error of the next statement. If there is one, nothing was committed.
+    pub error: Option<SqlError>,
+    /// The notices of the statement that failed.
+    pub notices: Vec<Notice>,
+    /// What the session should remember from now on, if that has changed.
+    pub sequences: Option<Sequences>,
+}
+
+impl Reply {
+    /// Reads the result of a script's job, whether it succeeded or failed with the engine's error.
+    pub fn decode(bytes: &[u8]) -> Reply {
+        postcard::from_bytes(bytes).unwrap_or_else(|_| SqlError::internal("malformed reply").into())
+    }
+}
+
+impl From<SqlError> for Reply {
+    fn from(error: SqlError) -> Reply {
+        Reply { error: Some(error), ..Reply::default() }
+    }
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Outcome {
+    pub tag: Tag,
+    /// Given only for a statement that returns rows and was not prepared.
+    pub columns: Option<Rc<[Column]>>,
+    pub rows: Vec<Vec<Value>>,
+    pub notices: Vec<Notice>,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Column {
+    pub name: String,
+    pub ty: Type,
+}
+
+/// What a statement did. It displays as PostgreSQL's command tag.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Tag {
+    Select(u64),
+    Insert(u64),
+    Update(u64),
+    Delete(u64),
+    Copy(u64),
+    Other(String),
+}
+
+impl Tag {
+    pub fn count(&self) -> u64 {
+        match *self {
+            Tag::Select(n) | Tag::Insert(n) | Tag::Update(n) | Tag::Delete(n) | Tag::Copy(n) => n,
+            Tag::Other(_) => 0,
+        }
+    }
+
+    pub fn with_count(&self, count: u64) -> Tag {
+        match self {
+            Tag::Select(_) => Tag::Select(count),
+            Tag::Insert(_) => Tag::Insert(count),
+            Tag::Update(_) => Tag::Update(count),
+            Tag::Delete(_) => Tag::Delete(count),
+            Tag::Copy(_) => Tag::Copy(count),
+            Tag::Other(_) => self.clone(),
+        }
+    }
+}
+
+impl From<&str> for Tag {
+    fn from(name: &str) -> Tag {
+        Tag::Other(name.into())
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Tag::Select(count) => write!(f, "SELECT {count}"),
+            Tag::Insert(count) => write!(f, "INSERT 0 {count}"),
+            Tag::Update(count) => write!(f, "UPDATE {count}"),
+            Tag::Delete(count) => write!(f, "DELETE {count}"),
+            Tag::Copy(count) => write!(f, "COPY {count}"),
+            Tag::Other(name) => f.write_str(name),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Notice {
+    pub severity: Severity,
+    pub report: SqlError,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum Severity {
+    Debug,
+    Log,
+    Info,
+    Notice,
+    Warning,
+}
+
+impl Severity {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Severity::Debug => "DEBUG",
+            Severity::Log => "LOG",
+            Severity::Info => "INFO",
+            Severity::Notice => "NOTICE",
+            Severity::Warning => "WARNING",
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! What a connection sends: statements that run as one job, with the session that they run in.
+
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+use shardline_value::{Context, Type, Value};
+use smallvec::SmallVec;
+
+use crate::catalog::Oid;
+use crate::job::{self, Job, Step};
+use crate::{Column, Query};
+
+/// All that a statement may know of the connection that sent it.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Session {
+    /// Each script needs a random seed of its own.
+    pub context: Context,
+    pub role: Rc<str>,
+    pub read_only: bool,
+    pub sequences: Sequences,
+    /// For `current_setting`. Built-in settings travel only with a statement that names that function.
+    #[serde(skip)]
+    pub settings: Rc<Vec<(String, String)>>,
+}
+
+/// The number that a session last drew from each sequence, the latest last.
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct Sequences(pub(crate) Vec<(Oid, i64)>);
+
+/// A statement whose parameters and result have been given types.
+#[derive(Clone, Debug)]
+pub struct Prepared {
+    pub(crate) query: Query,
+    pub(crate) parameters: Rc<[Type]>,
+    pub(crate) columns: Option<Rc<[Column]>>,
+    pub(crate) shape: u32,
+}
+
+impl Prepared {
+    pub fn parameters(&self) -> &[Type] {
+        &self.parameters
+    }
+
+    /// `None` if the statement returns no rows.
+    pub fn columns(&self) -> Option<&Rc<[Column]>> {
+        self.columns.as_ref()
+    }
+}
+
+/// Statements that run as one job: a whole transaction, or one step of a block.
+pub struct Script {
+    pub(crate) session: Session,
+    pub(crate) entries: SmallVec<[Entry; 1]>,
+}
+
+pub(crate) enum Entry {
+    Statement { query: Query, shape: Option<u32>, values: Vec<Value> },
+    Freeze,
+}
+
+impl Script {
+    pub fn new(session: Session) -> Script {
+        Script { session, entries: SmallVec::new() }
+    }
+
+    /// Adds a statement whose outcome will describe its columns.
+    pub fn push(&mut self, query: &Query) {
+        let values = query.literals.clone();
+        self.entries.push(Entry::Statement {
+            query: query.without_literals(),
+            shape: None,
+            values,
+        });
+    }
+
+    /// Adds a statement that fails if its columns are no longer the ones that were described.
+    pub fn push_prepared(&mut self, prepared: &Prepared, values: Vec<Value>) {
+        let (query, shape) = (prepared.query.clone(), Some(prepared.shape));
+        self.entries.push(Entry::Statement { query, shape, values });
+    }
+
+    /// Adds some or all of the rows of a `COPY FROM`.
+    pub fn push_rows(&mut self, copy: &Prepared, rows: Vec<Vec<Value>>) {
+        let rows = rows.into_iter().map(|row| Value::Array(row.into()));
+        self.push_prepared(copy, vec![Value::Array(rows.collect())]);
+    }
+
+    /// Pins every table as it is now, for the rest of a transaction that writes nothing.
+    pub fn push_freeze(&mut self) {
+        self.entries.push(Entry::Freeze);
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut all_settings = false;
+        let steps = self.entries.iter().map(|entry| match entry {
+            Entry::Statement { query, shape, values } => {
+                all_settings |= query.source.reads_settings;
+                Step::Statement { key: &query.source.key, shape: *shape, values: values.into() }
+            }
+            Entry::Freeze => Step::Freeze,
+        });
+        let steps = steps.collect();
+        let settings = self.session.settings.iter();
+        let settings = settings.filter(|(name, _)| all_settings || name.contains('.')).cloned();
+        job::encode(&(&self.session, Job::Script { steps, settings: settings.collect() }))
+    }
+}

@@ -1,0 +1,116 @@
+//! The built-in functions that need more than their arguments. They run only at the coordinator.
+
+use serde::{Deserialize, Serialize};
+use shardline_value::{Result, Type, Value};
+
+use crate::execute::{Flow, Run};
+use crate::parse::lexer::{Lexer, quote_if_needed};
+use crate::parse::tree::unqualified;
+use crate::{bail, ddl};
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Builtin {
+    CurrentUser,
+    CurrentSetting,
+    NextValue,
+    CurrentValue,
+    LastValue,
+    SetValue,
+    SerialSequence,
+    CreateDistributedTable,
+    CreateReferenceTable,
+}
+
+pub struct Signature {
+    pub name: &'static str,
+    pub builtin: Builtin,
+    pub arguments: &'static [Type],
+    pub result: Type,
+}
+
+macro_rules! signatures {
+    ($($name:ident($($argument:ident),*) -> $result:ident = $builtin:ident;)*) => {&[$(Signature {
+        name: stringify!($name),
+        builtin: Builtin::$builtin,
+        arguments: &[$(Type::$argument),*],
+        result: Type::$result,
+    }),*]};
+}
+
+static SIGNATURES: &[Signature] = signatures! {
+    current_user() -> NAME = CurrentUser;
+    current_setting(TEXT) -> TEXT = CurrentSetting;
+    current_setting(TEXT, BOOL) -> TEXT = CurrentSetting;
+    nextval(TEXT) -> INT8 = NextValue;
+    currval(TEXT) -> INT8 = CurrentValue;
+    lastval() -> INT8 = LastValue;
+    setval(TEXT, INT8) -> INT8 = SetValue;
+    setval(TEXT, INT8, BOOL) -> INT8 = SetValue;
+    pg_get_serial_sequence(TEXT, TEXT) -> TEXT = SerialSequence;
+    create_distributed_table(TEXT, TEXT) -> VOID = CreateDistributedTable;
+    create_reference_table(TEXT) -> VOID = CreateReferenceTable;
+};
+
+impl Builtin {
+    pub fn named(name: &str) -> Vec<&'static Signature> {
+        SIGNATURES.iter().filter(|signature| signature.name == name).collect()
+    }
+
+    /// Whether it changes something, or sees what the same statement has changed.
+    pub fn writes(self) -> bool {
+        !matches!(self, Builtin::CurrentUser | Builtin::CurrentSetting | Builtin::SerialSequence)
+    }
+
+    pub async fn call(self, run: &Run, arguments: &[Value]) -> Flow<Value> {
+        if arguments.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        let text = |position: usize| arguments[position].as_str().unwrap_or_default();
+        let flag = |position: usize| arguments.get(position).and_then(Value::as_bool);
+        let relation = || relation_in(text(0));
+        Ok(match self {
+            Builtin::CurrentUser => (*run.session.role).into(),
+            Builtin::CurrentSetting => match run.setting(text(0)) {
+                None if flag(1) != Some(true) => {
+                    bail!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{}\"", text(0))
+                }
+                value => value.into(),
+            },
+            Builtin::NextValue => run.next_value(&relation()?).await?.into(),
+            Builtin::CurrentValue => run.current_value(Some(&relation()?))?.into(),
+            Builtin::LastValue => run.current_value(None)?.into(),
+            Builtin::SetValue => {
+                let value = arguments[1].as_int().unwrap_or_default();
+                ddl::set_sequence(run, &relation()?, value, flag(2).unwrap_or(true)).await?;
+                value.into()
+            }
+            Builtin::SerialSequence => {
+                let database = run.database();
+                let table = database.schema.table_named(&relation()?)?;
+                let owner = Some((table.id, table.column_named(text(1))?));
+                let sequence = database.schema.sequences.values().find(|s| s.owner == owner);
+                sequence
+                    .map(|sequence| format!("public.{}", quote_if_needed(&sequence.name)))
+                    .into()
+            }
+            Builtin::CreateDistributedTable => {
+                ddl::distribute(run, &relation()?, Some(text(1))).await?;
+                "".into()
+            }
+            Builtin::CreateReferenceTable => {
+                ddl::distribute(run, &relation()?, None).await?;
+                "".into()
+            }
+        })
+    }
+}
+
+/// The relation that a string names, as it would be written in SQL.
+fn relation_in(text: &str) -> Result<String> {
+    let parts = Lexer::new(text).filter(|token| !token.is(".")).map(|token| token.name());
+    match parts.collect::<Option<Vec<String>>>().as_deref() {
+        Some([name]) => Ok(name.clone()),
+        Some([schema, name]) => Ok(unqualified(&[schema, name])?.into()),
+        _ => bail!(INVALID_NAME, "invalid name syntax"),
+    }
+}

@@ -1,14 +1,45 @@
 //! One client's connection, from startup to close.
+//!
+//! A connection is a task on the node's thread. It logs the client in (`startup`), then reads
+//! messages (`connection`, `extended`, `copy`), gathers their statements (`batch`) and runs them
+//! as jobs of the transaction layer. What a statement means is the SQL crate's business; only those
+//! about the session and its transactions are carried out here (`control`).
+//!
+//! ReadyForQuery outside a block, with no error before it, means that the transaction committed.
+//! 08007 means that nobody here knows. Every other error means that it did not, and never will.
 
+mod admission;
+mod batch;
+mod cancel;
+mod connection;
+mod control;
+mod copy;
+mod extended;
+mod link;
 mod metrics;
+mod refusal;
+mod results;
+mod scram;
+mod settings;
+mod startup;
+mod transaction;
+mod wire;
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use admission::Admission;
+use connection::Connection;
+use link::Link;
 pub use metrics::{Histogram, Metrics};
+use shardline_sql::SqlEngine;
 use shardline_transaction::Client;
 use tokio::net::TcpStream;
+use wire::Closed;
+
+/// How many of its clients' transactions a node works on at once. The rest wait their turn.
+const RUNNING_MAX: usize = 256;
 
 /// What an operator chooses about client connections.
 #[derive(Clone)]
@@ -29,21 +60,49 @@ impl Default for Options {
 /// What all the client connections of one node share.
 pub struct Frontend {
     client: Client,
+    engine: SqlEngine,
     options: Options,
+    admission: Admission,
+    connections: cancel::Registry,
     metrics: RefCell<Metrics>,
+    /// Makes up the salts that are shown for roles that do not exist.
+    decoy_secret: [u8; 32],
 }
 
 impl Frontend {
-    pub fn new(client: Client, options: Options) -> Frontend {
-        Frontend { client, options, metrics: RefCell::default() }
+    pub fn new(client: Client, engine: SqlEngine, options: Options) -> Frontend {
+        Frontend {
+            client,
+            engine,
+            admission: Admission::new(RUNNING_MAX),
+            options,
+            connections: cancel::Registry::default(),
+            metrics: RefCell::default(),
+            decoy_secret: rand::random(),
+        }
     }
 
     pub fn metrics(&self) -> Metrics {
-        self.metrics.borrow().clone()
+        Metrics {
+            connections: self.connections.count() as u64,
+            running: self.admission.running(),
+            waiting: self.admission.waiting(),
+            ..self.metrics.borrow().clone()
+        }
     }
 }
 
 /// Serves one client until it leaves. Spawn it on the node's thread.
 pub async fn serve(stream: TcpStream, frontend: Rc<Frontend>) {
-    let _ = (stream, &frontend.client, &frontend.options);
+    frontend.metrics.borrow_mut().connections_accepted += 1;
+    let Ok(peer) = stream.set_nodelay(true).and_then(|()| stream.peer_addr()) else { return };
+    let mut link = Link::new(stream);
+    let closed = match startup::log_in(&frontend, &mut link, peer).await {
+        Ok(login) => Connection::new(&frontend, &mut link, login).serve().await,
+        Err(closed) => closed,
+    };
+    if let Closed::Fatal(error) = closed {
+        tracing::debug!(%peer, code = error.code.as_str(), "closing a client's connection");
+        link.say_goodbye(&error).await;
+    }
 }

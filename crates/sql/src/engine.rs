@@ -10,7 +10,7 @@ use crate::cache::Cache;
 use crate::catalog::{Database, Schema};
 use crate::execute::{self, Frame, SequenceBlocks};
 use crate::script::Entry;
-use crate::{Prepared, Query, Script, Statement, parse};
+use crate::{Prepared, Query, Role, Script, Statement, parse};
 
 /// How many schemas keep their plans. Several are in use only around a change.
 const SCHEMAS_KEPT: usize = 4;
@@ -81,6 +81,10 @@ impl SqlEngine {
             let frame = Frame::new(context, planned.arguments(values.clone(), context).ok()?);
             execute::partition_of(&frame.eval(place, &[]).ok()?, partition_count)
         })
+    }
+
+    pub fn role(&self, catalog: &Catalog, name: &str) -> Result<Option<Role>> {
+        Ok(self.database(catalog)?.schema.access.roles.get(name).cloned())
     }
 
     pub(crate) fn database(&self, catalog: &Catalog) -> Result<Rc<Database>> {

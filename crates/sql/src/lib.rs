@@ -11,6 +11,8 @@
 //! Only the last step is repeated: every node keeps the plans that it has made for the current
 //! schema. What is not supported is refused with SQLSTATE 0A000, never ignored.
 
+#[expect(dead_code)]
+mod access;
 mod bind;
 mod cache;
 mod catalog;
@@ -25,6 +27,7 @@ mod reply;
 mod script;
 mod system;
 
+pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use engine::SqlEngine;
 pub use parse::{Control, Copy, Modes, Query, Statement};
 pub use reply::{Column, Notice, Outcome, Reply, Severity, Tag};

@@ -19,6 +19,7 @@ use std::time::Instant;
 use anyhow::Result;
 use shardline_postgres::Frontend;
 use shardline_replication::{Config, Incarnation};
+use shardline_sql::SqlEngine;
 use shardline_transaction::Recovery;
 use tokio::net::TcpListener;
 use tokio::runtime::LocalRuntime;
@@ -41,7 +42,6 @@ use memory::MemoryWatch;
 const STACK_BYTES: usize = 512 << 20;
 
 pub fn run(args: Args) -> ExitCode {
-    memory::start_small();
     let log = tracing_subscriber::fmt()
         .with_max_level(args.log_level)
         .with_writer(std::io::stderr)
@@ -90,7 +90,9 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
         config.checkpoint_bytes = bytes.as_u64();
     }
     let (began, clock) = (Instant::now(), Clock::start());
-    let start = |recovery: Recovery| recovery.finish(engine(), clock.time(Instant::now()));
+    let engine = SqlEngine::new();
+    let start =
+        |recovery: Recovery| recovery.finish(Rc::new(engine.clone()), clock.time(Instant::now()));
     let has_nodes_to_join = args.join.iter().any(|address| *address != profile.peer_address);
     let (node, log) = disk::recover(&directory.log(), &config, has_nodes_to_join, start)?;
     info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "read the log");
@@ -108,7 +110,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     let driver = Rc::new(Driver::new(node, clock));
     let server = Rc::new(Server {
         peers: Peers::start(driver.clone(), peer_listener, credentials.clone()),
-        frontend: Rc::new(Frontend::new(driver.node.client(), options)),
+        frontend: Rc::new(Frontend::new(driver.node.client(), engine, options)),
         disk: Disk::start(log, driver.waker())?,
         memory: MemoryWatch::new(args.memory_limit.map(|limit| limit.as_u64())),
         driver,
@@ -132,10 +134,6 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     // As a task, so that it queues behind the input and does not run ahead of it.
     let turns = async move { server.driver.run(&server.peers, &server.disk, &server.memory).await };
     Ok(spawn_local(turns).await?)
-}
-
-fn engine() -> Rc<dyn shardline_transaction::Engine> {
-    todo!()
 }
 
 async fn accept_clients(listener: TcpListener, frontend: Rc<Frontend>) {

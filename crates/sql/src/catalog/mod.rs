@@ -21,6 +21,7 @@ use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
 use shardline_value::{Result, SqlError, Type};
 pub use table::*;
 
+use crate::access::Access;
 use crate::{Column, bail, error, job};
 
 const SCHEMA_SPACE: Space = FIRST_ENGINE_SPACE;
@@ -43,6 +44,7 @@ pub struct Schema {
     pub views: BTreeMap<Oid, View>,
     pub sequences: BTreeMap<Oid, Sequence>,
     pub routines: BTreeMap<Oid, Routine>,
+    pub access: Access,
     oids_used: u32,
     spaces_used: u32,
 }
@@ -147,6 +149,15 @@ impl Schema {
             .or_else(|| self.find_view(name).map(|view| view.id))
             .or_else(|| self.find_sequence(name).map(|sequence| sequence.id))
             .or_else(|| self.find_index(name).map(|(_, index)| index.id))
+    }
+
+    pub fn relation_name(&self, id: Oid) -> Option<&str> {
+        let index = || self.indexes().find(|(_, index)| index.id == id);
+        (self.tables.get(&id).map(|table| &table.name))
+            .or_else(|| self.views.get(&id).map(|view| &view.name))
+            .or_else(|| self.sequences.get(&id).map(|sequence| &sequence.name))
+            .or_else(|| index().map(|(_, index)| &index.name))
+            .map(String::as_str)
     }
 
     pub fn routines_named(&self, name: &str) -> Vec<&Routine> {

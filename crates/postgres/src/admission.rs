@@ -1,0 +1,173 @@
+//! Who may start a transaction on this node, and when.
+//!
+//! Past a point, more transactions at once only fight over locks and finish later. So they wait
+//! here first, in arrival order and holding nothing, and are refused if the wait grows hopeless.
+//!
+//! A place lapses after one or two `PERIOD`s, though its transaction goes on. Whatever runs that
+//! long is waiting for something other than this node, such as a dead partition or a lock, and
+//! must not keep out the transactions that could finish.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{Instant, timeout, timeout_at};
+
+const PERIOD: Duration = Duration::from_millis(100);
+/// The queue needs no other bound, since a connection has at most one transaction in it.
+pub const WAIT_MAX: Duration = Duration::from_secs(1);
+
+pub struct Admission {
+    places: usize,
+    period: Cell<Period>,
+    /// Fair, so it is the queue. Only its holder watches for a free place.
+    head: Mutex<()>,
+    freed: Notify,
+    running: Cell<u64>,
+    waiting: Cell<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Period {
+    number: u64,
+    end: Instant,
+    /// Places still held that were taken in this period, and in the one before.
+    held: [usize; 2],
+}
+
+/// The right to run, until it is dropped.
+pub struct Place<'a> {
+    admission: &'a Admission,
+    period: u64,
+    _running: Counted<'a>,
+}
+
+impl Admission {
+    pub fn new(places: usize) -> Admission {
+        Admission {
+            places,
+            period: Cell::new(Period { number: 0, end: Instant::now(), held: [0, 0] }),
+            head: Mutex::new(()),
+            freed: Notify::new(),
+            running: Cell::new(0),
+            waiting: Cell::new(0),
+        }
+    }
+
+    pub fn running(&self) -> u64 {
+        self.running.get()
+    }
+
+    pub fn waiting(&self) -> u64 {
+        self.waiting.get()
+    }
+
+    /// Waits for a place, and gives up after `WAIT_MAX`.
+    pub async fn enter(&self) -> Option<Place<'_>> {
+        if self.waiting() == 0
+            && let Some(place) = self.take_place()
+        {
+            return Some(place);
+        }
+        let _waiting = Counted::new(&self.waiting);
+        timeout(WAIT_MAX, self.queue()).await.ok()
+    }
+
+    async fn queue(&self) -> Place<'_> {
+        let _head = self.head.lock().await;
+        loop {
+            if let Some(place) = self.take_place() {
+                return place;
+            }
+            // Either outcome may have freed a place.
+            let _ = timeout_at(self.period.get().end, self.freed.notified()).await;
+        }
+    }
+
+    fn take_place(&self) -> Option<Place<'_>> {
+        let mut period = self.period.get();
+        let now = Instant::now();
+        if now >= period.end {
+            period =
+                Period { number: period.number + 1, end: now + PERIOD, held: [0, period.held[0]] };
+        }
+        let free = period.held[0] + period.held[1] < self.places;
+        period.held[0] += usize::from(free);
+        self.period.set(period);
+        free.then(|| Place {
+            admission: self,
+            period: period.number,
+            _running: Counted::new(&self.running),
+        })
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let mut period = self.admission.period.get();
+        if let Some(held) = period.held.get_mut((period.number - self.period) as usize) {
+            *held -= 1;
+            self.admission.period.set(period);
+            if self.admission.waiting() > 0 {
+                self.admission.freed.notify_one();
+            }
+        }
+    }
+}
+
+/// Adds one to a gauge for as long as it lives.
+struct Counted<'a>(&'a Cell<u64>);
+
+impl<'a> Counted<'a> {
+    fn new(gauge: &'a Cell<u64>) -> Counted<'a> {
+        gauge.update(|count| count + 1);
+        Counted(gauge)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.update(|count| count - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Sends transactions of one length all at once, and returns when each was admitted.
+    async fn rush(admission: &Admission, count: usize, length: Duration) -> Vec<Option<Duration>> {
+        let start = Instant::now();
+        join_all((0..count).map(|_| async move {
+            let _place = admission.enter().await?;
+            let waited = start.elapsed();
+            sleep(length).await;
+            Some(waited)
+        }))
+        .await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transactions_take_turns_in_arrival_order() {
+        let waits = rush(&Admission::new(2), 5, Duration::from_millis(10)).await;
+        assert_eq!(waits, [0, 0, 10, 10, 20].map(|wait| Some(Duration::from_millis(wait))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stuck_transactions_do_not_keep_others_out() {
+        let waits = rush(&Admission::new(2), 3, Duration::from_secs(60)).await;
+        assert_eq!(waits[2], Some(2 * PERIOD));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hopeless_wait_is_refused_and_leaves_nothing_behind() {
+        let admission = Admission::new(1);
+        let waits = rush(&admission, 50, Duration::from_millis(30)).await;
+        assert_eq!(waits.iter().flatten().count(), 34);
+        assert_eq!((admission.running(), admission.waiting()), (0, 0));
+        assert_eq!(rush(&admission, 1, Duration::ZERO).await, [Some(Duration::ZERO)]);
+    }
+}

@@ -1,0 +1,217 @@
+//! Statements that wait to run together, as one job.
+//!
+//! A statement is put off until the client needs an answer. If by then the whole transaction is
+//! here, it goes to its home in one message and is retried there, so its client never sees a
+//! conflict. Otherwise the statements are one step of a block, driven from this node.
+//!
+//! Messages that follow a waiting statement are answered at once, and its own answer is slipped in
+//! before theirs later. If it fails, they should have been skipped: their answers are dropped and
+//! what they did is undone.
+
+use std::mem::{swap, take};
+
+use shardline_sql::{Reply, Script, Session};
+use shardline_transaction::{Abort, Failure};
+use shardline_value::{SqlError, SqlState};
+
+use crate::connection::{Connection, Handled};
+use crate::link::Watch;
+use crate::refusal;
+use crate::results::Sink;
+use crate::wire::{Mark, Output, Status};
+
+/// A transaction that is bigger than this runs in several steps.
+const STATEMENTS_MAX: usize = 4096;
+const BYTES_MAX: usize = 4 << 20;
+
+#[derive(Default)]
+pub struct Batch {
+    script: Option<Script>,
+    /// One for each statement of the script.
+    waiting: Vec<Waiting>,
+    /// The size of the messages that have come since the first statement.
+    bytes: usize,
+    pub changes_schema: bool,
+    /// Holds the output while answers are slipped into it. Kept only for its allocation.
+    spare: Output,
+}
+
+/// A statement's place in the conversation.
+struct Waiting {
+    sink: Sink,
+    mark: Mark,
+    status: Status,
+    statement_changes: usize,
+}
+
+/// What follows the statements of a batch.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum Then {
+    Continue,
+    Commit,
+}
+
+impl Batch {
+    pub fn is_empty(&self) -> bool {
+        self.script.is_none()
+    }
+
+    pub fn weigh(&mut self, bytes: usize) {
+        if !self.is_empty() {
+            self.bytes += bytes;
+        }
+    }
+
+    pub fn is_full(&self, output: &Output) -> bool {
+        self.waiting.len() >= STATEMENTS_MAX || self.bytes + output.bytes().len() >= BYTES_MAX
+    }
+}
+
+impl Connection<'_> {
+    /// Makes a place for the answer to one statement, which the caller must push on the script.
+    pub fn defer(&mut self, sink: Sink) -> &mut Script {
+        if !self.transaction.has_statements {
+            self.transaction.has_statements = true;
+            if self.is_read_only() && self.transaction.deferrable {
+                self.defer(Sink::Nowhere).push_freeze();
+            }
+        }
+        self.batch.waiting.push(Waiting {
+            sink,
+            mark: self.link.output.mark(),
+            status: self.transaction.status,
+            statement_changes: self.statements.changes(),
+        });
+        let script = self.batch.script.take().unwrap_or_else(|| Script::new(self.session()));
+        self.batch.script.insert(script)
+    }
+
+    fn session(&mut self) -> Session {
+        Session {
+            context: self.context(),
+            role: self.role.clone(),
+            read_only: self.is_read_only(),
+            sequences: self.sequences.clone(),
+            settings: self.settings.current.listing(),
+        }
+    }
+
+    /// Runs the waiting statements and writes their answers.
+    pub async fn run_batch(&mut self, then: Then) -> Handled {
+        let script = self.batch.script.take();
+        (self.batch.bytes, self.batch.changes_schema) = (0, false);
+        let Some(script) = script else {
+            self.statements.keep_changes();
+            return if then == Then::Commit { Ok(self.commit_block().await?) } else { Ok(()) };
+        };
+        let mut reply = self.run_script(&script, then).await.unwrap_or_else(|error| Reply {
+            outcomes: Vec::new(),
+            error: Some(error),
+            notices: Vec::new(),
+            sequences: None,
+        });
+        if let Some(sequences) = reply.sequences.take() {
+            self.sequences = sequences;
+        }
+        if then == Then::Commit && reply.error.is_none() {
+            reply.error = self.commit_block().await.err();
+        }
+        // Without a COMMIT to fail, the last statement must: a client may take its tag for proof.
+        if reply.error.is_some() && self.transaction.status == Status::Idle {
+            reply.outcomes.truncate(script.len() - 1);
+        }
+        self.answer(reply).await
+    }
+
+    async fn run_script(&mut self, script: &Script, then: Then) -> Result<Reply, SqlError> {
+        let frontend = self.frontend;
+        // The statements cannot be timed apart, so they share what they would have had together.
+        let limit = self.settings.current.statement_timeout.map(|each| each * script.len() as u32);
+        let mut watch = Watch::new(self.link, &self.listener, limit);
+
+        // A block that holds locks never waits here, since others may be waiting for it.
+        let first = !self.transaction.has_run;
+        let _place = if first {
+            let place = watch.over(frontend.admission.enter()).await;
+            Some(place.map_err(refusal::interrupted)?.ok_or_else(|| {
+                frontend.metrics.borrow_mut().shed += 1;
+                refusal::overloaded()
+            })?)
+        } else {
+            None
+        };
+        self.transaction.has_run = true;
+
+        let client = &frontend.client;
+        let result = if first && then == Then::Commit {
+            self.transaction.block = None;
+            let home = frontend.engine.home(&client.catalog(), client.partition_count(), script);
+            let mut request =
+                client.submit(home.unwrap_or_else(|| client.nearby()), script.encode());
+            match watch.over(&mut request).await {
+                Ok(result) => result,
+                Err(interruption) => {
+                    request.cancel();
+                    match request.await {
+                        Err(Failure::Aborted(Abort::Canceled)) => {
+                            return Err(refusal::interrupted(interruption));
+                        }
+                        result => result,
+                    }
+                }
+            }
+        } else {
+            let block = self.transaction.open_block(client, &mut self.inherited_age);
+            let result = watch.over(block.step(script.encode())).await;
+            if !matches!(result, Ok(Ok(_) | Err(Failure::Error(_)))) {
+                self.inherited_age = self.transaction.block.take().map(|block| block.age());
+            }
+            result.map_err(refusal::interrupted)?
+        };
+        match result {
+            Ok(reply) | Err(Failure::Error(reply)) => Ok(Reply::decode(&reply)),
+            Err(failure) => Err(refusal::failed(failure)),
+        }
+    }
+
+    async fn commit_block(&mut self) -> Result<(), SqlError> {
+        let Some(block) = self.transaction.block.take() else { return Ok(()) };
+        let age = block.age();
+        block.commit().await.map_err(|failure| {
+            self.inherited_age = Some(age);
+            refusal::failed(failure)
+        })
+    }
+
+    /// Slips each statement's answer into the output, and stops at the one that failed.
+    async fn answer(&mut self, reply: Reply) -> Handled {
+        let (mut waiting, mut rest) = (take(&mut self.batch.waiting), take(&mut self.batch.spare));
+        swap(&mut rest, &mut self.link.output);
+        let mut outcomes = reply.outcomes.into_iter();
+        let (mut copied, mut end) = (Mark::default(), rest.mark());
+        for statement in waiting.drain(..) {
+            let Some(outcome) = outcomes.next() else {
+                end = statement.mark;
+                self.statements.undo_changes(statement.statement_changes);
+                self.transaction.status = statement.status;
+                self.transaction.committing = false;
+                break;
+            };
+            self.link.output.copy(&rest, copied, statement.mark);
+            copied = statement.mark;
+            self.write_outcome(statement.sink, outcome).await?;
+        }
+        self.link.output.copy(&rest, copied, end);
+        self.write_notices(&reply.notices);
+        self.statements.keep_changes();
+        rest.clear();
+        (self.batch.waiting, self.batch.spare) = (waiting, rest);
+
+        let Some(error) = reply.error else { return Ok(()) };
+        // A ROLLBACK must not seem to settle what may have committed.
+        if error.code == SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
+            self.transaction.committing = true;
+        }
+        Err(error.into())
+    }
+}

@@ -1,0 +1,259 @@
+//! The loop that serves a client once it has logged in.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use shardline_sql::{Sequences, Statement};
+use shardline_transaction::Age;
+use shardline_value::{SqlError, SqlState};
+
+use crate::Frontend;
+use crate::batch::{Batch, Then};
+use crate::cancel::Listener;
+use crate::extended::{Portals, Statements};
+use crate::link::{Link, within};
+use crate::results::{Shape, Sink};
+use crate::settings::{Scopes, Settings};
+use crate::startup::Login;
+use crate::transaction::Transaction;
+use crate::wire::{Closed, Frame, Message, Signal, Status};
+
+/// Output is sent before the client asks for it once there is this much.
+const OUTPUT_HELD_MAX: usize = 64 << 10;
+
+pub struct Connection<'a> {
+    pub frontend: &'a Frontend,
+    pub link: &'a mut Link,
+    pub listener: Listener<'a>,
+    pub role: Rc<str>,
+    pub settings: Scopes,
+    /// The settings at login, which RESET goes back to.
+    pub initial_settings: Rc<Settings>,
+    /// The settings as the client last heard them.
+    reported_settings: Rc<Settings>,
+    pub sequences: Sequences,
+    pub statements: Statements,
+    pub portals: Portals,
+    pub batch: Batch,
+    pub transaction: Transaction,
+    /// The age of the last block, if it was aborted. The next inherits it, so cannot starve.
+    pub inherited_age: Option<Age>,
+    /// After an error in the extended protocol, all up to the next Sync is ignored.
+    skipping: bool,
+    flush_wanted: bool,
+}
+
+/// Why the handling of a message stopped.
+pub enum Stop {
+    /// The transaction fails, and the connection goes on.
+    Error(SqlError),
+    Closed(Closed),
+}
+
+pub type Handled<T = ()> = Result<T, Stop>;
+
+impl From<SqlError> for Stop {
+    fn from(error: SqlError) -> Stop {
+        Stop::Error(error)
+    }
+}
+
+impl From<Closed> for Stop {
+    fn from(closed: Closed) -> Stop {
+        Stop::Closed(closed)
+    }
+}
+
+impl<'a> Connection<'a> {
+    pub fn new(frontend: &'a Frontend, link: &'a mut Link, login: Login) -> Connection<'a> {
+        let settings = Rc::new(login.settings);
+        Connection {
+            frontend,
+            link,
+            listener: frontend.connections.listen(),
+            role: login.role.into(),
+            settings: Scopes::new(settings.clone()),
+            initial_settings: settings.clone(),
+            reported_settings: settings,
+            sequences: Sequences::default(),
+            statements: Statements::default(),
+            portals: Portals::default(),
+            batch: Batch::default(),
+            transaction: Transaction::default(),
+            inherited_age: None,
+            skipping: false,
+            flush_wanted: true,
+        }
+    }
+
+    pub async fn serve(mut self) -> Closed {
+        for (name, value) in self.settings.current.news(None) {
+            self.link.output.parameter_status(name, value);
+        }
+        self.link.output.backend_key(self.listener.key.process, self.listener.key.secret);
+        self.link.output.ready(Status::Idle);
+        loop {
+            if let Err(closed) = self.serve_message().await {
+                if !self.batch.is_empty() {
+                    // It answers messages that follow statements which will never run.
+                    self.link.output.clear();
+                }
+                return closed;
+            }
+        }
+    }
+
+    async fn serve_message(&mut self) -> Result<(), Closed> {
+        let Some(frame) = self.link.socket.take_frame()? else { return self.await_client().await };
+        if self.skipping && !matches!(frame.tag, b'S' | b'X') {
+            return Ok(());
+        }
+        let handled = self.handle(&frame).await;
+        self.recover(handled).await?;
+        if matches!(frame.tag, b'Q' | b'S' | b'F') {
+            self.ready();
+            // The answer to one transaction must not wait for the next.
+            self.flush().await?;
+        }
+        Ok(())
+    }
+
+    async fn await_client(&mut self) -> Result<(), Closed> {
+        // Flush is put off until here, since a Sync close behind it lets the statements before it
+        // run as one whole transaction.
+        if self.flush_wanted {
+            let ran = self.run_batch(Then::Continue).await;
+            self.recover(ran).await?;
+            self.flush().await?;
+        }
+        self.receive().await?;
+        if self.batch.is_empty() {
+            self.listener.clear();
+        }
+        Ok(())
+    }
+
+    async fn handle(&mut self, frame: &Frame) -> Handled {
+        self.batch.weigh(frame.body.len());
+        match frame.decode()? {
+            Message::Query(text) => return self.query(text).await,
+            Message::Sync => return self.sync().await,
+            Message::Parse { name, text, type_oids } => self.parse(name, text, &type_oids).await?,
+            Message::Bind(bind) => self.bind(bind)?,
+            Message::Describe(target) => self.describe(target)?,
+            Message::Execute { portal, limit } => self.execute(portal, limit).await?,
+            Message::Close(target) => self.close(target),
+            Message::Flush => self.flush_wanted = true,
+            Message::FunctionCall => Err(SqlError::unsupported("the fast-path function call"))?,
+            // These are what is left of a COPY that failed.
+            Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_) => {}
+            Message::Terminate => Err(Closed::Gone)?,
+        }
+        self.make_room().await
+    }
+
+    async fn query(&mut self, text: &str) -> Handled {
+        self.forget_unnamed();
+        let statements = self.frontend.engine.parse_simple(text)?;
+        if statements.is_empty() {
+            self.link.output.signal(Signal::EmptyQuery);
+        }
+        for statement in &statements {
+            self.make_room().await?;
+            self.transaction.allow(statement)?;
+            match statement {
+                Statement::Query(query) => {
+                    self.defer(Sink::Rows(Shape::SIMPLE)).push(query);
+                    self.batch.changes_schema |= query.is_ddl();
+                }
+                Statement::Copy(copy) => self.copy(copy).await?,
+                Statement::Control(control) => self.control(control, Shape::SIMPLE).await?,
+            }
+        }
+        self.sync().await
+    }
+
+    /// Runs what has been gathered and, unless the client has opened a block, commits.
+    async fn sync(&mut self) -> Handled {
+        match self.transaction.status {
+            Status::Idle => self.commit().await,
+            Status::InBlock | Status::Failed => self.run_batch(Then::Continue).await,
+        }
+    }
+
+    /// Keeps a client that sends much and waits for nothing from filling the node's memory.
+    async fn make_room(&mut self) -> Handled {
+        if self.batch.is_full(&self.link.output) {
+            self.run_batch(Then::Continue).await?;
+        }
+        if self.batch.is_empty() {
+            self.statements.keep_changes();
+            self.spill().await?;
+        }
+        Ok(())
+    }
+
+    /// If handling a message gave an error, tells the client and fails its transaction.
+    async fn recover(&mut self, handled: Handled) -> Result<(), Closed> {
+        let Err(mut stop) = handled else { return Ok(()) };
+        if let Stop::Error(_) = stop {
+            // The statements before the error are owed their answers, and may fail first.
+            stop = Box::pin(self.run_batch(Then::Continue)).await.err().unwrap_or(stop);
+        }
+        match stop {
+            Stop::Closed(closed) => Err(closed),
+            Stop::Error(error) => {
+                self.link.output.error(&error);
+                self.fail(&error);
+                self.skipping = true;
+                self.flush_wanted = true;
+                Ok(())
+            }
+        }
+    }
+
+    fn ready(&mut self) {
+        self.skipping = false;
+        if !Rc::ptr_eq(&self.reported_settings, &self.settings.current) {
+            for (name, value) in self.settings.current.news(Some(&self.reported_settings)) {
+                self.link.output.parameter_status(name, value);
+            }
+            self.reported_settings = self.settings.current.clone();
+        }
+        self.link.output.ready(self.transaction.status);
+    }
+
+    /// Waits for more bytes from the client.
+    pub async fn receive(&mut self) -> Result<(), Closed> {
+        within(self.patience(), self.link.socket.fill()).await.unwrap_or_else(|| {
+            let (code, setting) = match self.transaction.is_open() {
+                true => (SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "idle-in-transaction"),
+                false => (SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
+            };
+            let message = format!("terminating connection due to {setting} timeout");
+            Err(SqlError::new(code, message).into())
+        })
+    }
+
+    pub async fn flush(&mut self) -> Result<(), Closed> {
+        self.flush_wanted = false;
+        self.link.flush(self.patience()).await
+    }
+
+    /// Sends the output if there is much of it, and then gives the node's other work a turn.
+    pub async fn spill(&mut self) -> Result<(), Closed> {
+        if self.link.output.bytes().len() >= OUTPUT_HELD_MAX {
+            self.link.flush(self.patience()).await?;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// How long the client may keep us waiting, whether to send or to take what we send.
+    fn patience(&self) -> Option<Duration> {
+        match self.transaction.is_open() {
+            true => self.settings.current.idle_in_transaction_timeout,
+            false => self.settings.current.idle_session_timeout,
+        }
+    }
+}

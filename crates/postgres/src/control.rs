@@ -1,0 +1,215 @@
+//! The statements that concern the session and its transaction, and touch no rows.
+
+use std::rc::Rc;
+
+use shardline_sql::{Column, Control, Modes, Query, Sequences, Statement};
+use shardline_value::{Cast, Coercion, Result, SqlError, SqlState, Type, Value};
+
+use crate::batch::Then;
+use crate::connection::{Connection, Handled};
+use crate::results::{Cursor, Ending, Remainder, Shape, Sink};
+use crate::settings::{Scopes, Settings, boolean, on_or_off};
+use crate::wire::Status;
+
+/// Unlike the other parameters, it belongs to the transaction.
+const READ_ONLY: &str = "transaction_read_only";
+
+impl Connection<'_> {
+    pub async fn control(&mut self, control: &Control, shape: Shape) -> Handled {
+        // What cannot be taken back must wait to see whether the statements before it succeed.
+        if !matches!(
+            control,
+            Control::Begin { modes: Modes { read_only: None, .. }, .. } | Control::Commit { .. }
+        ) {
+            self.run_batch(Then::Continue).await?;
+        }
+        let tag = match control {
+            Control::Begin { modes, is_start } => {
+                self.begin(modes)?;
+                if *is_start { "START TRANSACTION" } else { "BEGIN" }
+            }
+            Control::Commit { chain } if self.transaction.status != Status::Failed => {
+                let next = self.leave_block("COMMIT", *chain)?;
+                self.commit().await?;
+                next.map_or(Ok(()), |modes| self.begin(&modes))?;
+                "COMMIT"
+            }
+            Control::Commit { chain } | Control::Rollback { chain } => {
+                let next = self.leave_block("ROLLBACK", *chain)?;
+                self.roll_back();
+                next.map_or(Ok(()), |modes| self.begin(&modes))?;
+                "ROLLBACK"
+            }
+            Control::Savepoint(name) => self.savepoint(name).map(|()| "SAVEPOINT")?,
+            Control::Release(name) => self.release(name).map(|()| "RELEASE")?,
+            Control::RollbackTo(name) => self.roll_back_to(name).map(|()| "ROLLBACK")?,
+            Control::SetTransaction(modes) => self.set_modes(modes).map(|()| "SET")?,
+            Control::SetSessionCharacteristics(modes) => {
+                self.set_defaults(modes).map(|()| "SET")?
+            }
+            Control::Set { name, value, local } => {
+                self.set(name, value.as_deref(), *local).map(|()| "SET")?
+            }
+            Control::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
+            Control::Reset(None) => {
+                *self.change_settings() = Scopes::new(self.initial_settings.clone());
+                "RESET"
+            }
+            Control::Show(name) => return self.show(name, shape).await,
+            Control::Prepare { name, types, query } => {
+                let parsed = self.analyze(Some(Statement::Query(query.clone())), types.clone());
+                let parsed = parsed.await?;
+                self.statements.add(name, parsed).map(|()| "PREPARE")?
+            }
+            Control::Execute { name, arguments } => {
+                return self.execute_named(name, arguments, shape).await;
+            }
+            Control::Deallocate(Some(name)) => {
+                self.statements.get(name)?;
+                self.statements.remove(name);
+                "DEALLOCATE"
+            }
+            Control::Deallocate(None) => {
+                self.statements.remove_named();
+                "DEALLOCATE ALL"
+            }
+            Control::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
+        };
+        self.link.output.complete(tag);
+        Ok(())
+    }
+
+    fn begin(&mut self, modes: &Modes) -> Result<()> {
+        if self.transaction.status == Status::InBlock {
+            self.warn(
+                SqlState::ACTIVE_SQL_TRANSACTION,
+                "there is already a transaction in progress",
+            );
+        }
+        self.set_modes(modes)?;
+        self.transaction.status = Status::InBlock;
+        self.context(); // Fixes the value of `now()`.
+        Ok(())
+    }
+
+    /// Returns the modes of the next block, if one is chained to this.
+    fn leave_block(&mut self, command: &str, chain: bool) -> Result<Option<Modes>> {
+        if chain {
+            self.transaction.require_block(&format!("{command} AND CHAIN"))?;
+        } else if self.transaction.status == Status::Idle {
+            self.warn(SqlState::NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+        }
+        let (read_only, deferrable) = (self.transaction.read_only, self.transaction.deferrable);
+        Ok(chain.then_some(Modes { isolation: None, read_only, deferrable: Some(deferrable) }))
+    }
+
+    /// Whichever isolation level is asked for, serializable is given.
+    fn set_modes(&mut self, modes: &Modes) -> Result<()> {
+        if modes.read_only == Some(false) && self.is_read_only() && self.transaction.has_statements
+        {
+            let message = "transaction read-write mode must be set before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.transaction.read_only = Some(modes.read_only.unwrap_or(self.is_read_only()));
+        self.transaction.deferrable = modes.deferrable.unwrap_or(self.transaction.deferrable);
+        Ok(())
+    }
+
+    fn set_defaults(&mut self, modes: &Modes) -> Result<()> {
+        let Some(read_only) = modes.read_only else { return Ok(()) };
+        self.set("default_transaction_read_only", Some(on_or_off(read_only)), false)
+    }
+
+    /// A value of none stands for DEFAULT.
+    fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        if name == READ_ONLY {
+            let read_only = Some(boolean(name, value.unwrap_or("off"))?);
+            return self.set_modes(&Modes { read_only, ..Modes::default() });
+        }
+        let initial = self.initial_settings.clone();
+        self.change_settings().change(local, |settings: &mut Settings| match value {
+            Some(value) => settings.set(name, value),
+            None => settings.reset(name, &initial),
+        })
+    }
+
+    fn change_settings(&mut self) -> &mut Scopes {
+        // A new default is for later transactions.
+        self.transaction.read_only = Some(self.is_read_only());
+        self.transaction.settings_before.get_or_insert_with(|| self.settings.clone());
+        &mut self.settings
+    }
+
+    pub fn show_columns(&self, name: &str) -> Rc<[Column]> {
+        let names = match name {
+            "all" => vec!["name", "setting"],
+            _ => vec![self.settings.current.get(name).map_or(name, |(spelling, _)| spelling)],
+        };
+        names.into_iter().map(|name| Column { name: name.to_owned(), ty: Type::TEXT }).collect()
+    }
+
+    async fn show(&mut self, name: &str, shape: Shape) -> Handled {
+        let settings = &self.settings.current;
+        let rows = match name {
+            "all" => settings.all().map(|(name, value)| vec![name.into(), value.into()]).collect(),
+            READ_ONLY => vec![vec![on_or_off(self.is_read_only()).into()]],
+            _ => vec![vec![settings.get(name)?.1.into()]],
+        };
+        let remainder = Remainder { rows: rows.into_iter(), ending: Ending::Show };
+        self.write_rows(shape, Some(self.show_columns(name)), remainder).await
+    }
+
+    async fn execute_named(&mut self, name: &str, arguments: &Query, shape: Shape) -> Handled {
+        let parsed = self.statements.get(name)?.clone();
+        let Some(prepared) = &parsed.prepared else {
+            return Err(SqlError::unsupported("EXECUTE of a statement other than a query").into());
+        };
+        let arguments = self.prepare(arguments, &[]).await?;
+        let given = arguments.columns().cloned().unwrap_or_default();
+        if given.len() != prepared.parameters().len() {
+            let message = format!("wrong number of parameters for prepared statement \"{name}\"");
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
+        }
+        let cursor = Cursor::default();
+        self.defer(Sink::Cursor(cursor.clone())).push_prepared(&arguments, Vec::new());
+        self.run_batch(Then::Continue).await?;
+
+        let row = cursor.take().and_then(|mut result| result.rows.next()).unwrap_or_default();
+        let context = self.context();
+        let values = row.into_iter().zip(&*given).zip(prepared.parameters());
+        let values = values.map(|((value, column), &ty)| {
+            // A quoted literal has come back as text, and may stand for any type.
+            let from = if column.ty == Type::TEXT { Type::UNKNOWN } else { column.ty };
+            let cast = Cast::find(from, ty, Coercion::Assignment).ok_or_else(|| {
+                let message = format!("parameter of type {from} cannot be coerced to type {ty}");
+                SqlError::new(SqlState::DATATYPE_MISMATCH, message)
+            })?;
+            cast.apply(value, &context)
+        });
+        let values = values.collect::<Result<Vec<Value>>>()?;
+
+        let columns = prepared.columns().cloned();
+        match (&shape.described, &columns) {
+            (None, Some(columns)) => self.link.output.row_description(columns, &shape.formats),
+            (described, _) if *described != columns => {
+                let message = "cached plan must not change result type";
+                return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
+            }
+            _ => {}
+        }
+        self.call(&parsed, values, Shape { described: columns, ..shape });
+        Ok(())
+    }
+
+    fn discard_all(&mut self) -> Result<()> {
+        if self.transaction.is_open() {
+            let message = "DISCARD ALL cannot run inside a transaction block";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.settings = Scopes::new(self.initial_settings.clone());
+        self.sequences = Sequences::default();
+        self.statements.remove_named();
+        self.portals.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,338 @@
+//! The extended protocol: prepared statements, and the portals that bind them to values.
+//!
+//! A statement's types are fixed when it is prepared, by a catalog that has every change committed
+//! before then. If its result would later have other types, running it is an error.
+
+use std::mem::replace;
+use std::rc::Rc;
+
+use hashbrown::HashMap;
+use shardline_sql::{Column, Control, Prepared, Query, Statement, Tag};
+use shardline_value::{Context, Result, SqlError, SqlState, Type, Value, utf8};
+
+use crate::batch::Then;
+use crate::connection::{Connection, Handled};
+use crate::link::Watch;
+use crate::refusal;
+use crate::results::{Cursor, Shape, Sink};
+use crate::wire::{Bind, Format, Formats, Signal, Target, violation};
+
+/// The most prepared statements, portals or savepoints that one connection may have.
+const NAMES_MAX: usize = 50_000;
+
+/// A statement as Parse or PREPARE leaves it.
+pub struct Parsed {
+    /// None if its text was empty.
+    statement: Option<Statement>,
+    /// Present for a query.
+    pub prepared: Option<Prepared>,
+    parameters: Vec<Type>,
+    columns: Option<Rc<[Column]>>,
+}
+
+/// A connection's prepared statements. The unnamed one is under the empty name.
+#[derive(Default)]
+pub struct Statements {
+    by_name: HashMap<String, Rc<Parsed>>,
+    /// What each name meant before it was changed, while earlier statements may yet fail.
+    changes: Vec<(String, Option<Rc<Parsed>>)>,
+}
+
+#[derive(Default)]
+pub struct Portals {
+    by_name: HashMap<String, Portal>,
+}
+
+struct Portal {
+    parsed: Rc<Parsed>,
+    formats: Formats,
+    state: PortalState,
+}
+
+enum PortalState {
+    Bound(Vec<Value>),
+    Fetching(Cursor),
+    Finished,
+}
+
+impl Parsed {
+    pub fn is_ddl(&self) -> bool {
+        matches!(&self.statement, Some(Statement::Query(query)) if query.is_ddl())
+    }
+}
+
+impl Statements {
+    pub fn get(&self, name: &str) -> Result<&Rc<Parsed>> {
+        self.by_name.get(name).ok_or_else(|| {
+            let message = match name {
+                "" => "unnamed prepared statement does not exist".to_owned(),
+                _ => format!("prepared statement \"{name}\" does not exist"),
+            };
+            SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
+        })
+    }
+
+    pub fn add(&mut self, name: &str, parsed: Parsed) -> Result<()> {
+        if !name.is_empty() && self.by_name.contains_key(name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+        }
+        check_room(self.by_name.len(), "prepared statements")?;
+        let before = self.by_name.insert(name.to_owned(), Rc::new(parsed));
+        self.changes.push((name.to_owned(), before));
+        Ok(())
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.changes.extend(self.by_name.remove_entry(name).map(|(name, old)| (name, Some(old))));
+    }
+
+    pub fn remove_named(&mut self) {
+        self.by_name.retain(|name, _| name.is_empty());
+    }
+
+    pub fn changes(&self) -> usize {
+        self.changes.len()
+    }
+
+    pub fn keep_changes(&mut self) {
+        self.changes.clear();
+    }
+
+    /// Goes back to when `changes` gave this count.
+    pub fn undo_changes(&mut self, count: usize) {
+        for (name, before) in self.changes.drain(count..).rev() {
+            match before {
+                Some(parsed) => self.by_name.insert(name, parsed),
+                None => self.by_name.remove(&name),
+            };
+        }
+    }
+}
+
+impl Portals {
+    fn get(&mut self, name: &str) -> Result<&mut Portal> {
+        self.by_name.get_mut(name).ok_or_else(|| {
+            SqlError::new(
+                SqlState::INVALID_CURSOR_NAME,
+                format!("portal \"{name}\" does not exist"),
+            )
+        })
+    }
+
+    fn add(&mut self, name: &str, portal: Portal) -> Result<()> {
+        if !name.is_empty() && self.by_name.contains_key(name) {
+            let message = format!("cursor \"{name}\" already exists");
+            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message));
+        }
+        check_room(self.by_name.len(), "portals")?;
+        self.by_name.insert(name.to_owned(), portal);
+        Ok(())
+    }
+
+    pub fn clear(&mut self) {
+        self.by_name.clear();
+    }
+}
+
+impl Connection<'_> {
+    pub async fn parse(&mut self, name: &str, text: &str, type_oids: &[u32]) -> Handled {
+        // Were it left when its successor fails to parse, it could be run by mistake.
+        if name.is_empty() {
+            self.statements.remove(name);
+        }
+        let mut statements = self.frontend.engine.parse(text)?;
+        let statement = statements.pop();
+        if !statements.is_empty() {
+            let message = "cannot insert multiple commands into a prepared statement";
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
+        }
+        let declared = type_oids.iter().map(|&oid| declared_type(oid)).collect::<Result<_>>()?;
+        let parsed = self.analyze(statement, declared).await?;
+        self.statements.add(name, parsed)?;
+        self.link.output.signal(Signal::ParseComplete);
+        Ok(())
+    }
+
+    /// Finds the types of a statement's parameters and result.
+    pub async fn analyze(
+        &mut self,
+        statement: Option<Statement>,
+        declared: Vec<Type>,
+    ) -> Handled<Parsed> {
+        let mut parsed = Parsed { statement, prepared: None, parameters: declared, columns: None };
+        let Some(statement) = &parsed.statement else { return Ok(parsed) };
+        self.transaction.allow(statement)?;
+        match statement {
+            Statement::Query(query) => {
+                let prepared = self.prepare(query, &parsed.parameters).await?;
+                parsed.parameters = prepared.parameters().to_vec();
+                parsed.columns = prepared.columns().cloned();
+                parsed.prepared = Some(prepared);
+            }
+            Statement::Control(Control::Show(name)) => {
+                parsed.columns = Some(self.show_columns(name));
+            }
+            Statement::Control(Control::Execute { name, .. }) => {
+                parsed.columns = self.statements.get(name)?.columns.clone();
+            }
+            Statement::Control(_) | Statement::Copy(_) => {}
+        }
+        Ok(parsed)
+    }
+
+    pub async fn prepare(&mut self, query: &Query, declared: &[Type]) -> Handled<Prepared> {
+        if self.batch.changes_schema {
+            self.run_batch(Then::Continue).await?;
+        }
+        let catalog = match self.transaction.block.as_ref().and_then(|block| block.catalog()) {
+            Some(catalog) => catalog,
+            None => {
+                let limit = self.settings.current.statement_timeout;
+                let mut watch = Watch::new(self.link, &self.listener, limit);
+                let fresh = watch.over(self.frontend.client.fresh_catalog()).await;
+                fresh.map_err(refusal::interrupted)?.map_err(refusal::failed)?
+            }
+        };
+        Ok(self.frontend.engine.prepare(&catalog, query, declared)?)
+    }
+
+    pub fn bind(&mut self, bind: Bind) -> Result<()> {
+        let parsed = self.statements.get(bind.statement)?.clone();
+        if let Some(statement) = &parsed.statement {
+            self.transaction.allow(statement)?;
+        }
+        let (given, needed) = (bind.parameters.len(), parsed.parameters.len());
+        if given != needed {
+            return Err(violation(format!(
+                "bind message supplies {given} parameters, but prepared statement \"{}\" \
+                 requires {needed}",
+                bind.statement
+            )));
+        }
+        if !bind.parameter_formats.fits(given)
+            || parsed.columns.as_ref().is_some_and(|all| !bind.result_formats.fits(all.len()))
+        {
+            return Err(violation("bind message has the wrong number of formats"));
+        }
+        let context = self.context();
+        let mut values = Vec::with_capacity(given);
+        for (number, (&bytes, &ty)) in bind.parameters.iter().zip(&parsed.parameters).enumerate() {
+            let value = decode(bytes, bind.parameter_formats.of(number), ty, &context);
+            values.push(value.map_err(|e| e.with_context(format!("parameter ${}", number + 1)))?);
+        }
+        let state = PortalState::Bound(values);
+        self.portals.add(bind.portal, Portal { parsed, formats: bind.result_formats, state })?;
+        self.link.output.signal(Signal::BindComplete);
+        Ok(())
+    }
+
+    pub fn describe(&mut self, target: Target) -> Result<()> {
+        let output = &mut self.link.output;
+        let (parsed, formats) = match target {
+            Target::Statement(name) => {
+                let parsed = self.statements.get(name)?;
+                output.parameter_description(&parsed.parameters);
+                (parsed, &Formats::TEXT)
+            }
+            Target::Portal(name) => {
+                let portal = self.portals.get(name)?;
+                (&portal.parsed, &portal.formats)
+            }
+        };
+        match &parsed.columns {
+            Some(columns) => output.row_description(columns, formats),
+            None => output.signal(Signal::NoData),
+        }
+        Ok(())
+    }
+
+    pub async fn execute(&mut self, name: &str, limit: Option<usize>) -> Handled {
+        let portal = self.portals.get(name)?;
+        let parsed = portal.parsed.clone();
+        let Some(statement) = &parsed.statement else {
+            self.link.output.signal(Signal::EmptyQuery);
+            return Ok(());
+        };
+        self.transaction.allow(statement)?;
+
+        let state = replace(&mut portal.state, PortalState::Finished);
+        let limit = match &state {
+            PortalState::Fetching(cursor) => Some((limit.unwrap_or(usize::MAX), cursor.clone())),
+            PortalState::Bound(_) if parsed.columns.is_some() => {
+                limit.map(|limit| (limit, Cursor::default()))
+            }
+            PortalState::Bound(_) | PortalState::Finished => None,
+        };
+        if let Some((_, cursor)) = &limit {
+            portal.state = PortalState::Fetching(cursor.clone());
+        }
+        let shape =
+            Shape { described: parsed.columns.clone(), formats: portal.formats.clone(), limit };
+
+        match (state, statement) {
+            (PortalState::Bound(values), Statement::Query(_)) => self.call(&parsed, values, shape),
+            (PortalState::Bound(_), Statement::Copy(copy)) => self.copy(copy).await?,
+            (PortalState::Bound(_), Statement::Control(control)) => {
+                self.control(control, shape).await?;
+            }
+            (PortalState::Fetching(cursor), _) => {
+                self.run_batch(Then::Continue).await?;
+                let remainder = cursor.take().ok_or_else(|| cannot_run(name))?;
+                self.write_rows(shape, None, remainder).await?;
+            }
+            (PortalState::Finished, _) if parsed.columns.is_some() => {
+                self.link.output.complete(Tag::Select(0));
+            }
+            (PortalState::Finished, _) => Err(cannot_run(name))?,
+        }
+        Ok(())
+    }
+
+    /// Adds a prepared query to the batch.
+    pub fn call(&mut self, parsed: &Parsed, values: Vec<Value>, shape: Shape) {
+        let prepared = parsed.prepared.as_ref().expect("every query is prepared when it is parsed");
+        self.defer(Sink::Rows(shape)).push_prepared(prepared, values);
+        self.batch.changes_schema |= parsed.is_ddl();
+    }
+
+    pub fn close(&mut self, target: Target) {
+        match target {
+            Target::Statement(name) => self.statements.remove(name),
+            Target::Portal(name) => drop(self.portals.by_name.remove(name)),
+        }
+        self.link.output.signal(Signal::CloseComplete);
+    }
+
+    /// The simple protocol stands for a use of the unnamed statement and portal.
+    pub fn forget_unnamed(&mut self) {
+        self.statements.remove("");
+        self.portals.by_name.remove("");
+    }
+}
+
+pub fn decode(bytes: Option<&[u8]>, format: Format, ty: Type, cx: &Context) -> Result<Value> {
+    match (bytes, format) {
+        (None, _) => Ok(Value::Null),
+        (Some(bytes), Format::Text) => Value::from_text(utf8(bytes)?, ty, cx),
+        (Some(bytes), Format::Binary) => Value::from_binary(bytes, ty, cx),
+    }
+}
+
+fn declared_type(oid: u32) -> Result<Type> {
+    let ty = if oid == 0 { Some(Type::UNKNOWN) } else { Type::from_oid(oid) };
+    ty.ok_or_else(|| SqlError::unsupported(format!("a parameter of the type with OID {oid}")))
+}
+
+fn cannot_run(portal: &str) -> SqlError {
+    let message = format!("portal \"{portal}\" cannot be run");
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+}
+
+pub fn check_room(count: usize, what: &str) -> Result<()> {
+    if count < NAMES_MAX {
+        return Ok(());
+    }
+    let message = format!("a connection cannot have more than {NAMES_MAX} {what}");
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+}

@@ -1,0 +1,93 @@
+//! Waiting on a client: for its messages, for it to take ours, and for it to change its mind.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use shardline_value::SqlError;
+use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep, timeout};
+
+use crate::cancel::Listener;
+use crate::wire::{Closed, Output, Socket};
+
+/// A client may send its last statement and hang up. Only one that runs on is stopped.
+const HANG_UP_GRACE: Duration = Duration::from_secs(1);
+const GOODBYE_WAIT_MAX: Duration = Duration::from_secs(1);
+
+pub struct Link {
+    pub socket: Socket,
+    pub output: Output,
+}
+
+impl Link {
+    pub fn new(stream: TcpStream) -> Link {
+        Link { socket: Socket::new(stream), output: Output::default() }
+    }
+
+    /// Sends the output. A client that does not take it in time is given up.
+    pub async fn flush(&mut self, patience: Option<Duration>) -> Result<(), Closed> {
+        let sent = within(patience, self.socket.send(self.output.bytes())).await;
+        self.output.clear();
+        Ok(sent.ok_or(Closed::Gone)??)
+    }
+
+    pub async fn say_goodbye(mut self, error: &SqlError) {
+        self.output.fatal(error);
+        // There is nobody left to tell of a failure.
+        let _ = self.flush(Some(GOODBYE_WAIT_MAX)).await;
+    }
+}
+
+pub async fn within<T>(limit: Option<Duration>, future: impl Future<Output = T>) -> Option<T> {
+    match limit {
+        Some(limit) => timeout(limit, future).await.ok(),
+        None => Some(future.await),
+    }
+}
+
+/// Why a statement is stopped before its end.
+#[derive(Clone, Copy)]
+pub enum Interruption {
+    Canceled,
+    TimedOut,
+    HungUp,
+}
+
+/// Looks out for interruptions while statements run.
+pub struct Watch<'a> {
+    socket: &'a mut Socket,
+    listener: &'a Listener<'a>,
+    deadline: Option<Pin<Box<Sleep>>>,
+    grace: Option<Pin<Box<Sleep>>>,
+}
+
+impl<'a> Watch<'a> {
+    pub fn new(link: &'a mut Link, listener: &'a Listener<'a>, limit: Option<Duration>) -> Self {
+        let deadline = limit.map(|limit| Box::pin(sleep(limit)));
+        Watch { socket: &mut link.socket, listener, deadline, grace: None }
+    }
+
+    /// Awaits a future, or drops it at an interruption.
+    pub async fn over<T>(&mut self, future: impl Future<Output = T>) -> Result<T, Interruption> {
+        let mut future = pin!(future);
+        poll_fn(|cx| match future.as_mut().poll(cx) {
+            Poll::Ready(output) => Poll::Ready(Ok(output)),
+            Poll::Pending => self.poll_interruption(cx).map(Err),
+        })
+        .await
+    }
+
+    fn poll_interruption(&mut self, cx: &mut Context<'_>) -> Poll<Interruption> {
+        if self.listener.poll_canceled(cx).is_ready() {
+            return Poll::Ready(Interruption::Canceled);
+        }
+        if self.deadline.as_mut().is_some_and(|deadline| deadline.as_mut().poll(cx).is_ready()) {
+            return Poll::Ready(Interruption::TimedOut);
+        }
+        std::task::ready!(self.socket.poll_ended(cx));
+        let grace = self.grace.get_or_insert_with(|| Box::pin(sleep(HANG_UP_GRACE)));
+        grace.as_mut().poll(cx).map(|()| Interruption::HungUp)
+    }
+}

@@ -1,0 +1,103 @@
+//! What a client hears when its transaction fails for a reason other than its own SQL.
+//!
+//! 40001 is permission to run the transaction again, so it is given only for one that is known not
+//! to have committed. Every passing trouble gets that code, since it is the one that clients retry.
+
+use shardline_sql::Reply;
+use shardline_transaction::{Abort, Failure};
+use shardline_value::{SqlError, SqlState};
+
+use crate::admission::WAIT_MAX;
+use crate::link::Interruption;
+
+const RETRY: &str = "Nothing was written. Run the transaction again from its start.";
+
+pub fn failed(failure: Failure) -> SqlError {
+    match failure {
+        Failure::Error(reply) => Reply::decode(&reply)
+            .error
+            .unwrap_or_else(|| SqlError::internal("a job failed without saying why")),
+        Failure::Aborted(abort) => aborted(abort),
+        Failure::Unavailable { partition, missing } => unavailable(partition.0, &missing),
+        Failure::Unknown { partition } => SqlError::new(
+            SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
+            "could not learn whether the transaction committed",
+        )
+        .with_detail(format!("Partition {} decides it, and did not answer.", partition.0))
+        .with_hint(
+            "It takes effect once and whole, or not at all. Before you send it again, make sure \
+             that a repeat is harmless, for example by a unique request id.",
+        ),
+    }
+}
+
+fn aborted(abort: Abort) -> SqlError {
+    match abort {
+        Abort::Conflict | Abort::Misjudged => {
+            retry("could not serialize access due to a concurrent transaction")
+        }
+        Abort::Lost(partition) => retry(
+            "could not continue because the transaction's locks were lost",
+        )
+        .with_detail(format!("Partition {} failed over, moved or did not answer.", partition.0)),
+        Abort::StaleCatalog => {
+            retry("could not serialize access due to a concurrent change of the schema")
+        }
+        Abort::Canceled => interrupted(Interruption::Canceled),
+    }
+}
+
+fn unavailable(partition: u32, missing: &[String]) -> SqlError {
+    let error = retry(format!("partition {partition} is unavailable"));
+    let Some(first) = missing.first() else {
+        return error.with_detail("This node cannot reach a primary for it.");
+    };
+    error
+        .with_detail(format!("It cannot serve until it hears from {}.", missing.join(", ")))
+        .with_hint(format!(
+            "Nothing was written. Start the missing nodes, then run the transaction again. If one \
+             is gone for good, say so with \"shardline cluster forget --node {first}\"."
+        ))
+}
+
+pub fn overloaded() -> SqlError {
+    retry("could not start the transaction because the node is overloaded")
+        .with_detail(format!("It waited {WAIT_MAX:?} for its turn."))
+        .with_hint("Nothing was written. Wait a little, then run the transaction again.")
+}
+
+pub fn savepoint_lost(name: &str) -> SqlError {
+    retry(format!("could not roll back to savepoint \"{name}\""))
+        .with_detail("A conflict, a failover or a cancellation ended the whole transaction.")
+}
+
+pub fn interrupted(interruption: Interruption) -> SqlError {
+    let cause = match interruption {
+        Interruption::Canceled => "user request",
+        Interruption::TimedOut => "statement timeout",
+        Interruption::HungUp => "loss of the connection",
+    };
+    SqlError::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"))
+}
+
+fn retry(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message.into()).with_hint(RETRY)
+}
+
+#[cfg(test)]
+mod tests {
+    use shardline_transaction::PartitionId;
+
+    use super::*;
+
+    #[test]
+    fn only_an_unknown_outcome_is_08007() {
+        let partition = PartitionId(7);
+        assert_eq!(failed(Failure::Unknown { partition }).code.as_str(), "08007");
+        assert_eq!(failed(Failure::Aborted(Abort::Lost(partition))).code.as_str(), "40001");
+
+        let error = failed(Failure::Unavailable { partition, missing: vec!["node-2".into()] });
+        assert_eq!(error.code.as_str(), "40001");
+        assert!(error.hint.as_ref().unwrap().contains("shardline cluster forget --node node-2"));
+    }
+}

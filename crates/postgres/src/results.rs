@@ -1,0 +1,120 @@
+//! Turning what a statement gave into messages.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::vec;
+
+use shardline_sql::{Column, Notice, Outcome, Tag};
+use shardline_value::{SqlError, SqlState, Value, copy};
+
+use crate::connection::{Connection, Handled};
+use crate::wire::{Formats, Signal};
+
+/// Where a statement's outcome goes.
+pub enum Sink {
+    Rows(Shape),
+    /// None for the binary format.
+    CopyOut(Option<Box<copy::Options>>),
+    /// The last piece of a COPY FROM, with the count of the rows in all its pieces.
+    CopyIn(u64),
+    /// Kept for the connection's own use.
+    Cursor(Cursor),
+    Nowhere,
+}
+
+/// How the client wants rows.
+pub struct Shape {
+    /// The columns that Describe gives. None in the simple protocol, which sends them with the rows.
+    pub described: Option<Rc<[Column]>>,
+    pub formats: Formats,
+    /// The most rows to send at once, and where to leave the others.
+    pub limit: Option<(usize, Cursor)>,
+}
+
+impl Shape {
+    pub const SIMPLE: Shape = Shape { described: None, formats: Formats::TEXT, limit: None };
+}
+
+/// The rows that a client has yet to fetch. Empty until the statement has run.
+pub type Cursor = Rc<RefCell<Option<Remainder>>>;
+
+pub struct Remainder {
+    pub rows: vec::IntoIter<Vec<Value>>,
+    pub ending: Ending,
+}
+
+/// What follows a statement's last row.
+#[derive(Clone)]
+pub enum Ending {
+    Tag(Tag),
+    Show,
+}
+
+impl Connection<'_> {
+    pub async fn write_outcome(&mut self, sink: Sink, outcome: Outcome) -> Handled {
+        self.write_notices(&outcome.notices);
+        let remainder =
+            Remainder { rows: outcome.rows.into_iter(), ending: Ending::Tag(outcome.tag) };
+        match sink {
+            Sink::Rows(shape) => self.write_rows(shape, outcome.columns, remainder).await?,
+            Sink::CopyOut(options) => {
+                let columns = outcome.columns.unwrap_or_default();
+                self.copy_out(options.as_deref(), &columns, remainder.rows).await?;
+            }
+            Sink::CopyIn(count) => self.link.output.complete(Tag::Copy(count)),
+            Sink::Cursor(cursor) => *cursor.borrow_mut() = Some(remainder),
+            Sink::Nowhere => {}
+        }
+        Ok(())
+    }
+
+    /// `columns` is needed only if the shape has none.
+    pub async fn write_rows(
+        &mut self,
+        shape: Shape,
+        columns: Option<Rc<[Column]>>,
+        mut remainder: Remainder,
+    ) -> Handled {
+        if let (None, Some(columns)) = (&shape.described, &columns) {
+            self.link.output.row_description(columns, &shape.formats);
+        }
+        let limit = shape.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit);
+        let count = remainder.rows.len().min(limit);
+        if let Some(columns) = shape.described.or(columns) {
+            let context = self.context();
+            for row in remainder.rows.by_ref().take(limit) {
+                self.link.output.data_row(&row, &columns, &shape.formats, &context);
+                self.spill().await?;
+            }
+        }
+        let output = &mut self.link.output;
+        match &remainder.ending {
+            _ if count == limit => output.signal(Signal::PortalSuspended),
+            Ending::Tag(Tag::Select(_)) if shape.limit.is_some() => {
+                output.complete(Tag::Select(count as u64));
+            }
+            Ending::Tag(tag) => output.complete(tag),
+            Ending::Show => output.complete("SHOW"),
+        }
+        if let Some((_, cursor)) = shape.limit {
+            *cursor.borrow_mut() = Some(remainder);
+        }
+        Ok(())
+    }
+
+    pub fn write_notices(&mut self, notices: &[Notice]) {
+        for notice in notices {
+            self.notify(notice.severity.as_str(), &notice.report);
+        }
+    }
+
+    pub fn warn(&mut self, code: SqlState, message: impl Into<String>) {
+        self.notify("WARNING", &SqlError::new(code, message.into()));
+    }
+
+    fn notify(&mut self, severity: &str, report: &SqlError) {
+        if self.settings.current.wants(severity) {
+            self.link.output.notice(severity, report);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! The start of a connection: TLS, who the client is, and the settings that it asks for.
+//!
+//! A failed login never tells whether the role exists, and nothing secret reaches the log.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use bytes::Bytes;
+use ring::hmac;
+use shardline_sql::{DATABASE, SUPERUSER, Verifier};
+use shardline_value::{SqlError, SqlState, utf8};
+
+use crate::link::{Link, within};
+use crate::scram::{Challenge, MECHANISM};
+use crate::settings::Settings;
+use crate::wire::{Authentication, Closed, Fields, violation};
+use crate::{Frontend, cancel, refusal};
+
+const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// What stands in place of a protocol version in the three special requests.
+const CANCEL_REQUEST: u32 = 80877102;
+const TLS_REQUEST: u32 = 80877103;
+const GSS_REQUEST: u32 = 80877104;
+
+pub struct Login {
+    pub role: String,
+    pub settings: Settings,
+}
+
+pub async fn log_in(
+    frontend: &Frontend,
+    link: &mut Link,
+    peer: SocketAddr,
+) -> Result<Login, Closed> {
+    let startup = Startup { frontend, link, peer, encrypted: false };
+    within(Some(LOGIN_TIME_MAX), startup.run()).await.ok_or(Closed::Gone)?
+}
+
+struct Startup<'a> {
+    frontend: &'a Frontend,
+    link: &'a mut Link,
+    peer: SocketAddr,
+    encrypted: bool,
+}
+
+impl Startup<'_> {
+    async fn run(mut self) -> Result<Login, Closed> {
+        let packet = self.negotiate().await?;
+        let mut parameters = self.read_parameters(&packet)?;
+        let mut take = |name| parameters.extract_if(.., |(key, _)| key == name).last();
+        let (_, role) = take("user").ok_or_else(|| forbidden("no user name in startup packet"))?;
+        let database = take("database").map(|(_, name)| name).filter(|name| !name.is_empty());
+        self.check_room()?;
+
+        let superuser = self.authenticate(&role).await?;
+        if let Some(name) = database.filter(|name| name != DATABASE) {
+            let message = format!("database \"{name}\" does not exist");
+            let hint = format!("A cluster has one database, \"{DATABASE}\".");
+            return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, message)
+                .with_hint(hint)
+                .into());
+        }
+        let mut settings = Settings::new(&role, superuser);
+        for (name, value) in &parameters {
+            settings.set(name, value)?;
+        }
+        self.link.output.authentication(Authentication::Ok, "");
+        Ok(Login { role, settings })
+    }
+
+    /// Answers special requests until the startup message comes.
+    async fn negotiate(&mut self) -> Result<Bytes, Closed> {
+        loop {
+            let packet = self.link.socket.startup_packet().await?;
+            let mut fields = Fields::new(&packet);
+            match (fields.u32()?, &self.frontend.options.tls) {
+                (TLS_REQUEST, Some(config)) if !self.encrypted => {
+                    self.link.socket.encrypt(config.clone()).await?;
+                    self.encrypted = true;
+                }
+                (TLS_REQUEST | GSS_REQUEST, _) => self.link.socket.send(b"N").await?,
+                (CANCEL_REQUEST, _) => {
+                    let key = cancel::Key { process: fields.u32()?, secret: fields.u32()? };
+                    self.frontend.connections.cancel(key);
+                    return Err(Closed::Gone);
+                }
+                _ => return Ok(packet),
+            }
+        }
+    }
+
+    fn read_parameters(&mut self, packet: &[u8]) -> Result<Vec<(String, String)>, SqlError> {
+        let mut fields = Fields::new(packet);
+        let version = fields.u32()?;
+        let (major, minor) = (version >> 16, version & 0xFFFF);
+        if major != 3 {
+            return Err(SqlError::unsupported(format!("frontend protocol {major}.{minor}")));
+        }
+        let (mut parameters, mut extensions) = (Vec::new(), Vec::new());
+        loop {
+            let name = fields.string()?;
+            if name.is_empty() {
+                break;
+            }
+            match (name, fields.string()?) {
+                ("options", options) => parameters.extend(parse_options(options)?),
+                ("replication", "false" | "off" | "no" | "0") => {}
+                ("replication", _) => return Err(SqlError::unsupported("streaming replication")),
+                _ if name.starts_with("_pq_.") => extensions.push(name),
+                (_, value) => parameters.push((name.to_owned(), value.to_owned())),
+            }
+        }
+        if minor > 0 || !extensions.is_empty() {
+            self.link.output.negotiate_version(&extensions);
+        }
+        Ok(parameters)
+    }
+
+    fn check_room(&self) -> Result<(), SqlError> {
+        if self.frontend.client.partition_count() == 0 {
+            let error =
+                SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this node is not in a cluster");
+            return Err(error.with_hint("Start it with --join, or run \"shardline cluster init\"."));
+        }
+        if self.frontend.connections.count() >= self.frontend.options.max_connections {
+            let message = "sorry, too many clients already";
+            return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message));
+        }
+        Ok(())
+    }
+
+    /// Returns whether the role is a superuser.
+    async fn authenticate(&mut self, name: &str) -> Result<bool, Closed> {
+        let Frontend { options, client, engine, .. } = self.frontend;
+        let shuns_tls = options.tls.is_some() && !self.encrypted;
+        if !needs_password(name, self.peer.ip(), options.insecure, shuns_tls)? {
+            return Ok(true);
+        }
+        let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
+        let role = engine.role(&catalog, name)?.filter(|role| role.can_login);
+        let (verifier, superuser) = match role {
+            Some(role) => (role.verifier, role.superuser),
+            None => (None, false),
+        };
+        if self.challenge(&verifier.unwrap_or_else(|| self.decoy(name))).await? {
+            return Ok(superuser);
+        }
+        // The name is left out, since people type passwords there by mistake.
+        tracing::warn!(peer = %self.peer, "a client failed to log in");
+        self.frontend.metrics.borrow_mut().logins_failed += 1;
+        let message = format!("password authentication failed for user \"{name}\"");
+        Err(SqlError::new(SqlState::INVALID_PASSWORD, message).into())
+    }
+
+    /// A verifier that no password fits, and that looks the same at each try.
+    fn decoy(&self, name: &str) -> Verifier {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &self.frontend.decoy_secret);
+        Verifier::unmatchable(hmac::sign(&key, name.as_bytes()).as_ref())
+    }
+
+    async fn challenge(&mut self, verifier: &Verifier) -> Result<bool, Closed> {
+        let first = self.ask(Authentication::Sasl, &format!("{MECHANISM}\0\0")).await?;
+        let mut fields = Fields::new(&first);
+        if fields.string()? != MECHANISM {
+            return Err(violation("client selected an invalid SASL mechanism").into());
+        }
+        let nonce = BASE64.encode(rand::random::<[u8; 18]>());
+        let challenge =
+            Challenge::new(verifier, utf8(fields.value()?.unwrap_or_default())?, &nonce)?;
+        let last = self.ask(Authentication::SaslContinue, &challenge.text).await?;
+        let Some(proof) = challenge.check(utf8(&last)?)? else { return Ok(false) };
+        self.link.output.authentication(Authentication::SaslFinal, &proof);
+        Ok(true)
+    }
+
+    async fn ask(&mut self, step: Authentication, data: &str) -> Result<Bytes, Closed> {
+        self.link.output.authentication(step, data);
+        self.link.flush(None).await?;
+        self.link.socket.password_packet().await
+    }
+}
+
+/// Who is let in on their word, and who is not even heard out.
+fn needs_password(
+    role: &str,
+    from: IpAddr,
+    insecure: bool,
+    shuns_tls: bool,
+) -> Result<bool, SqlError> {
+    let trusted = insecure || from.to_canonical().is_loopback();
+    if shuns_tls && !trusted {
+        let error = forbidden("connections from other machines must use TLS");
+        return Err(error.with_hint("Connect with sslmode=verify-full."));
+    }
+    Ok(!trusted || role != SUPERUSER)
+}
+
+/// Reads `-c name=value --name=value`, in which a backslash keeps a space from ending a word.
+fn parse_options(options: &str) -> Result<Vec<(String, String)>, SqlError> {
+    let options = options.replace("\\ ", "\0");
+    let words = options.split_whitespace().filter(|&word| word != "-c");
+    words
+        .map(|word| {
+            let setting = word.strip_prefix("--").or(word.strip_prefix("-c")).unwrap_or(word);
+            let (name, value) = setting.split_once('=').ok_or_else(|| {
+                SqlError::new(SqlState::SYNTAX_ERROR, format!("invalid startup option: {word}"))
+            })?;
+            Ok((name.replace('-', "_"), value.replace('\0', " ")))
+        })
+        .collect()
+}
+
+fn forbidden(message: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_superuser_is_trusted_and_only_nearby() {
+        let (near, far) = ("::ffff:127.0.0.1".parse().unwrap(), "192.0.2.1".parse().unwrap());
+        assert!(!needs_password(SUPERUSER, near, false, true).unwrap());
+        assert!(!needs_password(SUPERUSER, far, true, false).unwrap());
+        assert!(needs_password(SUPERUSER, far, false, false).unwrap());
+        assert!(needs_password("gate", near, true, false).unwrap());
+        assert!(needs_password("gate", far, false, true).is_err());
+    }
+
+    #[test]
+    fn options_are_read_as_postgresql_reads_them() {
+        let options = parse_options(r"-c a=1 -cb=x\ y --c-d=3").unwrap();
+        let expected = [("a", "1"), ("b", "x y"), ("c_d", "3")];
+        assert_eq!(options, expected.map(|(name, value)| (name.to_owned(), value.to_owned())));
+    }
+}

@@ -1,0 +1,181 @@
+//! The transaction that a connection is in, from its first statement to its end.
+//!
+//! There is always one. Outside BEGIN and COMMIT it is implicit, and ends with the message or the
+//! pipeline. It costs nothing until its statements run.
+
+use std::mem::take;
+use std::time::{Instant, SystemTime};
+
+use shardline_sql::{Control, Statement};
+use shardline_transaction::{Age, Block, Client};
+use shardline_value::{Context, Result, SqlError, SqlState};
+
+use crate::batch::Then;
+use crate::connection::{Connection, Handled};
+use crate::extended::check_room;
+use crate::refusal;
+use crate::settings::Scopes;
+use crate::wire::Status;
+
+#[derive(Default)]
+pub struct Transaction {
+    pub status: Status,
+    /// None for the session's default.
+    pub read_only: Option<bool>,
+    pub deferrable: bool,
+    pub has_statements: bool,
+    /// Whether any of its statements has been run, rather than only gathered.
+    pub has_run: bool,
+    /// An error now ends the block, rather than leaving it for the client to roll back.
+    pub committing: bool,
+    /// Present from the first step until the locks are given up.
+    pub block: Option<Block>,
+    /// What to go back to on a rollback, if it has changed any setting.
+    pub settings_before: Option<Scopes>,
+    savepoints: Vec<Savepoint>,
+    /// When it began, for the metrics and for `now()`.
+    start: Option<(Instant, i64)>,
+}
+
+struct Savepoint {
+    name: String,
+    writes: shardline_transaction::Savepoint,
+    settings: Scopes,
+    read_only: Option<bool>,
+}
+
+impl Transaction {
+    pub fn is_open(&self) -> bool {
+        self.status != Status::Idle || self.block.is_some()
+    }
+
+    pub fn open_block(&mut self, client: &Client, age: &mut Option<Age>) -> &mut Block {
+        self.block.get_or_insert_with(|| client.begin(age.take()))
+    }
+
+    /// A failed block takes only the statements that lead out of it.
+    pub fn allow(&self, statement: &Statement) -> Result<()> {
+        use Control::{Commit, Rollback, RollbackTo};
+        if self.status != Status::Failed
+            || matches!(
+                statement,
+                Statement::Control(Commit { .. } | Rollback { .. } | RollbackTo(_))
+            )
+        {
+            return Ok(());
+        }
+        Err(SqlError::new(
+            SqlState::IN_FAILED_SQL_TRANSACTION,
+            "current transaction is aborted, commands ignored until end of transaction block",
+        ))
+    }
+
+    pub fn require_block(&self, command: &str) -> Result<()> {
+        if self.status != Status::Idle {
+            return Ok(());
+        }
+        let message = format!("{command} can only be used in transaction blocks");
+        Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message))
+    }
+
+    fn find_savepoint(&self, name: &str) -> Result<usize> {
+        self.savepoints.iter().rposition(|savepoint| savepoint.name == name).ok_or_else(|| {
+            let message = format!("savepoint \"{name}\" does not exist");
+            SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
+        })
+    }
+}
+
+impl Connection<'_> {
+    /// The time, zone and randomness for statements that start now.
+    pub fn context(&mut self) -> Context {
+        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let mut context = Context::new(since_epoch.as_micros() as i64, rand::random());
+        context.now = self.transaction.start.get_or_insert_with(|| (Instant::now(), context.now)).1;
+        context.time_zone = self.settings.current.time_zone.clone();
+        context
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.transaction.read_only.unwrap_or(self.settings.current.default_read_only)
+    }
+
+    pub async fn commit(&mut self) -> Handled {
+        self.transaction.committing = true;
+        self.run_batch(Then::Commit).await?;
+        let transaction = self.end();
+        if let (true, Some((start, _))) = (transaction.has_run, transaction.start) {
+            let mut metrics = self.frontend.metrics.borrow_mut();
+            metrics.committed += 1;
+            metrics.latency.record(start.elapsed());
+        }
+        self.settings.leave_transaction();
+        Ok(())
+    }
+
+    pub fn roll_back(&mut self) {
+        if let Some(settings) = self.end().settings_before {
+            self.settings = settings;
+        }
+    }
+
+    fn end(&mut self) -> Transaction {
+        self.portals.clear();
+        take(&mut self.transaction)
+    }
+
+    /// Follows every error that the client is told.
+    pub fn fail(&mut self, error: &SqlError) {
+        let transaction = &mut self.transaction;
+        let mut metrics = self.frontend.metrics.borrow_mut();
+        if error.code == SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
+            metrics.unknown += 1;
+        } else if transaction.status != Status::Failed {
+            metrics.refused += 1;
+        }
+        if transaction.status == Status::Idle || transaction.committing {
+            return self.roll_back();
+        }
+        transaction.status = Status::Failed;
+        if transaction.savepoints.is_empty() {
+            // Nothing can revive it, so others need not wait for the client's ROLLBACK.
+            transaction.block = None;
+        }
+    }
+
+    pub fn savepoint(&mut self, name: &str) -> Result<()> {
+        let transaction = &mut self.transaction;
+        transaction.require_block("SAVEPOINT")?;
+        check_room(transaction.savepoints.len(), "savepoints")?;
+        let block = transaction.open_block(&self.frontend.client, &mut self.inherited_age);
+        let savepoint = Savepoint {
+            name: name.to_owned(),
+            writes: block.savepoint(),
+            settings: self.settings.clone(),
+            read_only: transaction.read_only,
+        };
+        transaction.savepoints.push(savepoint);
+        Ok(())
+    }
+
+    pub fn release(&mut self, name: &str) -> Result<()> {
+        let transaction = &mut self.transaction;
+        transaction.require_block("RELEASE SAVEPOINT")?;
+        transaction.savepoints.truncate(transaction.find_savepoint(name)?);
+        Ok(())
+    }
+
+    pub fn roll_back_to(&mut self, name: &str) -> Result<()> {
+        let transaction = &mut self.transaction;
+        transaction.require_block("ROLLBACK TO SAVEPOINT")?;
+        let number = transaction.find_savepoint(name)?;
+        let block = transaction.block.as_mut().ok_or_else(|| refusal::savepoint_lost(name))?;
+        transaction.savepoints.truncate(number + 1);
+        let savepoint = &transaction.savepoints[number];
+        block.roll_back(&savepoint.writes);
+        self.settings = savepoint.settings.clone();
+        transaction.read_only = savepoint.read_only;
+        transaction.status = Status::InBlock;
+        Ok(())
+    }
+}

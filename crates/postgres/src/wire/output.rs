@@ -1,0 +1,233 @@
+//! The messages that the server sends.
+
+use std::fmt::Display;
+use std::io::Write;
+
+use bytes::BufMut;
+use shardline_sql::Column;
+use shardline_value::{Context, SqlError, Type, Value};
+
+use super::{Format, Formats};
+
+/// Messages that have not been sent yet.
+#[derive(Default)]
+pub struct Output {
+    bytes: Vec<u8>,
+}
+
+/// A place between two messages of an `Output`.
+#[derive(Clone, Copy, Default)]
+pub struct Mark(usize);
+
+/// The messages that have no body.
+#[derive(Clone, Copy)]
+pub enum Signal {
+    ParseComplete = b'1' as isize,
+    BindComplete = b'2' as isize,
+    CloseComplete = b'3' as isize,
+    CopyDone = b'c' as isize,
+    EmptyQuery = b'I' as isize,
+    NoData = b'n' as isize,
+    PortalSuspended = b's' as isize,
+}
+
+/// Where a client stands, as ReadyForQuery tells it.
+#[derive(Clone, Copy, Default, Eq, PartialEq)]
+pub enum Status {
+    /// Not between BEGIN and COMMIT.
+    #[default]
+    Idle = b'I' as isize,
+    InBlock = b'T' as isize,
+    Failed = b'E' as isize,
+}
+
+#[derive(Clone, Copy)]
+pub enum Authentication {
+    Ok = 0,
+    Sasl = 10,
+    SaslContinue = 11,
+    SaslFinal = 12,
+}
+
+#[derive(Clone, Copy)]
+pub enum Direction {
+    In = b'G' as isize,
+    Out = b'H' as isize,
+}
+
+/// A buffer that has grown beyond this is given back.
+const KEPT_CAPACITY: usize = 256 << 10;
+
+impl Output {
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.bytes.shrink_to(KEPT_CAPACITY);
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark(self.bytes.len())
+    }
+
+    /// Copies the messages that lie between two marks of another output.
+    pub fn copy(&mut self, other: &Output, from: Mark, to: Mark) {
+        self.bytes.put_slice(&other.bytes[from.0..to.0]);
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        self.message(signal as u8, |_| {});
+    }
+
+    pub fn authentication(&mut self, step: Authentication, data: &str) {
+        self.message(b'R', |body| {
+            body.put_u32(step as u32);
+            body.put_slice(data.as_bytes());
+        });
+    }
+
+    /// Tells a client that asked for more that it gets version 3.0, without these options.
+    pub fn negotiate_version(&mut self, unknown_options: &[&str]) {
+        self.message(b'v', |body| {
+            body.put_u32(3 << 16);
+            body.put_u32(unknown_options.len() as u32);
+            unknown_options.iter().for_each(|option| string(body, option));
+        });
+    }
+
+    pub fn backend_key(&mut self, process: u32, secret: u32) {
+        self.message(b'K', |body| {
+            body.put_u32(process);
+            body.put_u32(secret);
+        });
+    }
+
+    pub fn parameter_status(&mut self, name: &str, value: &str) {
+        self.message(b'S', |body| {
+            string(body, name);
+            string(body, value);
+        });
+    }
+
+    pub fn ready(&mut self, status: Status) {
+        self.message(b'Z', |body| body.put_u8(status as u8));
+    }
+
+    pub fn complete(&mut self, tag: impl Display) {
+        self.message(b'C', |body| write!(body, "{tag}\0").expect("a vector takes any write"));
+    }
+
+    pub fn error(&mut self, error: &SqlError) {
+        self.report(b'E', "ERROR", error);
+    }
+
+    pub fn fatal(&mut self, error: &SqlError) {
+        self.report(b'E', "FATAL", error);
+    }
+
+    pub fn notice(&mut self, severity: &str, report: &SqlError) {
+        self.report(b'N', severity, report);
+    }
+
+    fn report(&mut self, tag: u8, severity: &str, report: &SqlError) {
+        let position = report.position.map(|position| position.to_string());
+        let fields = [
+            (b'S', Some(severity)),
+            (b'V', Some(severity)),
+            (b'C', Some(report.code.as_str())),
+            (b'M', Some(&report.message)),
+            (b'D', report.detail.as_deref()),
+            (b'H', report.hint.as_deref()),
+            (b'P', position.as_deref()),
+            (b'W', report.context.as_deref()),
+            (b's', report.table.as_ref().map(|_| "public")),
+            (b't', report.table.as_deref()),
+            (b'c', report.column.as_deref()),
+            (b'n', report.constraint.as_deref()),
+        ];
+        self.message(tag, |body| {
+            for (code, text) in fields.iter().filter_map(|&(code, text)| Some((code, text?))) {
+                body.put_u8(code);
+                string(body, text);
+            }
+            body.put_u8(0);
+        });
+    }
+
+    pub fn parameter_description(&mut self, types: &[Type]) {
+        self.message(b't', |body| {
+            body.put_u16(types.len() as u16);
+            types.iter().for_each(|ty| body.put_u32(ty.oid()));
+        });
+    }
+
+    pub fn row_description(&mut self, columns: &[Column], formats: &Formats) {
+        self.message(b'T', |body| {
+            body.put_u16(columns.len() as u16);
+            for (number, column) in columns.iter().enumerate() {
+                string(body, &column.name);
+                body.put_bytes(0, 6); // Which table and column it comes from is not told.
+                body.put_u32(column.ty.oid());
+                body.put_i16(column.ty.size());
+                body.put_i32(column.ty.modifier());
+                body.put_u16(formats.of(number) as u16);
+            }
+        });
+    }
+
+    pub fn data_row(&mut self, row: &[Value], columns: &[Column], formats: &Formats, cx: &Context) {
+        self.message(b'D', |body| tuple(body, row, columns, |number| formats.of(number), cx));
+    }
+
+    pub fn copy_response(&mut self, direction: Direction, format: Format, columns: usize) {
+        self.message(direction as u8, |body| {
+            body.put_u8(format as u8);
+            body.put_u16(columns as u16);
+            (0..columns).for_each(|_| body.put_u16(format as u16));
+        });
+    }
+
+    pub fn copy_data(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        self.message(b'd', write);
+    }
+
+    fn message(&mut self, tag: u8, write: impl FnOnce(&mut Vec<u8>)) {
+        self.bytes.put_u8(tag);
+        with_length(&mut self.bytes, 4, write);
+    }
+}
+
+/// Writes a row as both DataRow and binary COPY carry it.
+pub fn tuple(
+    body: &mut Vec<u8>,
+    row: &[Value],
+    columns: &[Column],
+    format_of: impl Fn(usize) -> Format,
+    cx: &Context,
+) {
+    body.put_u16(columns.len() as u16);
+    for (number, (value, column)) in row.iter().zip(columns).enumerate() {
+        match format_of(number) {
+            _ if value.is_null() => body.put_i32(-1),
+            Format::Text => with_length(body, 0, |body| value.write_text(cx, body)),
+            Format::Binary => with_length(body, 0, |body| value.write_binary(column.ty, body)),
+        }
+    }
+}
+
+/// Puts before what is written its length, plus `extra`.
+fn with_length(bytes: &mut Vec<u8>, extra: usize, write: impl FnOnce(&mut Vec<u8>)) {
+    bytes.put_u32(0);
+    let start = bytes.len();
+    write(bytes);
+    let length = (bytes.len() - start + extra) as u32;
+    bytes[start - 4..start].copy_from_slice(&length.to_be_bytes());
+}
+
+/// A zero byte inside the text would end it early, and so is left out.
+fn string(body: &mut Vec<u8>, text: &str) {
+    body.extend(text.bytes().filter(|&byte| byte != 0));
+    body.put_u8(0);
+}

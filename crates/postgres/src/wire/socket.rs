@@ -1,0 +1,154 @@
+//! A client's stream of bytes, cut into messages.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::{Buf, Bytes, BytesMut};
+use shardline_value::{SqlError, SqlState};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+
+use super::{Frame, violation};
+
+/// The longest message from a client that has not logged in.
+const STRANGER_MESSAGE_MAX: usize = 10_000;
+const MESSAGE_MAX: usize = 64 << 20;
+/// The buffer grows as bytes arrive, never because a header announces them.
+const READ_SIZE: usize = 8 << 10;
+/// How much is read ahead of a running statement.
+const READ_AHEAD_MAX: usize = 256 << 10;
+
+/// Why a connection ends.
+pub enum Closed {
+    /// The client said goodbye, or can no longer be reached.
+    Gone,
+    /// The client is told this first.
+    Fatal(SqlError),
+}
+
+impl From<io::Error> for Closed {
+    fn from(_: io::Error) -> Closed {
+        Closed::Gone
+    }
+}
+
+impl From<SqlError> for Closed {
+    fn from(error: SqlError) -> Closed {
+        Closed::Fatal(error)
+    }
+}
+
+trait Stream: AsyncRead + AsyncWrite + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
+
+pub struct Socket {
+    stream: Box<dyn Stream>,
+    input: BytesMut,
+    /// The client will send nothing beyond `input`.
+    ended: bool,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream) -> Socket {
+        Socket { stream: Box::new(stream), input: BytesMut::new(), ended: false }
+    }
+
+    /// Agrees to the client's request for TLS, and shakes hands.
+    pub async fn encrypt(&mut self, config: Arc<rustls::ServerConfig>) -> Result<(), Closed> {
+        // Otherwise a man in the middle could slip in bytes that would pass for encrypted ones.
+        if !self.input.is_empty() {
+            return Err(violation("received unencrypted data after SSL request").into());
+        }
+        self.send(b"S").await?;
+        let plain = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
+        self.stream = Box::new(TlsAcceptor::from(config).accept(plain).await?);
+        Ok(())
+    }
+
+    /// Reads one of the first messages of a connection, which have no tag.
+    pub async fn startup_packet(&mut self) -> Result<Bytes, Closed> {
+        loop {
+            if let Some(body) = self.take_body(0, STRANGER_MESSAGE_MAX)? {
+                return Ok(body);
+            }
+            self.fill().await?;
+        }
+    }
+
+    /// Reads an answer to a request for authentication.
+    pub async fn password_packet(&mut self) -> Result<Bytes, Closed> {
+        loop {
+            if self.next_tag().is_some_and(|tag| tag != b'p') {
+                return Err(violation("expected SASL response").into());
+            }
+            if let Some(body) = self.take_body(1, STRANGER_MESSAGE_MAX)? {
+                return Ok(body);
+            }
+            self.fill().await?;
+        }
+    }
+
+    /// The next message, if it has arrived whole.
+    pub fn take_frame(&mut self) -> Result<Option<Frame>, Closed> {
+        let Some(tag) = self.next_tag() else { return Ok(None) };
+        if !Frame::is_known(tag) {
+            return Err(violation(format!("invalid frontend message type {tag}")).into());
+        }
+        Ok(self.take_body(1, MESSAGE_MAX)?.map(|body| Frame { tag, body }))
+    }
+
+    fn next_tag(&self) -> Option<u8> {
+        self.input.first().copied()
+    }
+
+    fn take_body(&mut self, tag_length: usize, limit: usize) -> Result<Option<Bytes>, Closed> {
+        let header_length = tag_length + 4;
+        let Some(mut header) = self.input.get(tag_length..header_length) else { return Ok(None) };
+        let length = (header.get_u32() as usize).checked_sub(4);
+        let length = length.ok_or_else(|| violation("invalid message length"))?;
+        if length > limit {
+            let error = SqlError::new(SqlState::PROTOCOL_VIOLATION, "message is too long");
+            let detail = format!("It has {length} bytes, and the limit is {limit}.");
+            return Err(error.with_detail(detail).into());
+        }
+        if self.input.len() < header_length + length {
+            return Ok(None);
+        }
+        self.input.advance(header_length);
+        let body = self.input.split_to(length).freeze();
+        if length > READ_AHEAD_MAX {
+            // Lets the big buffer go with the message.
+            self.input = BytesMut::from(&self.input[..]);
+        }
+        Ok(Some(body))
+    }
+
+    /// Waits for more bytes. Dropping the future loses none.
+    pub async fn fill(&mut self) -> Result<(), Closed> {
+        if !self.ended {
+            if self.input.capacity() - self.input.len() < READ_SIZE / 8 {
+                self.input.reserve(READ_SIZE);
+            }
+            self.ended = !matches!(self.stream.read_buf(&mut self.input).await, Ok(1..));
+        }
+        if self.ended { Err(Closed::Gone) } else { Ok(()) }
+    }
+
+    /// Ready once the client has hung up. It costs no system call while the client is quiet.
+    pub fn poll_ended(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        while !self.ended && self.input.len() < READ_AHEAD_MAX {
+            if pin!(self.fill()).poll(cx).is_pending() {
+                break;
+            }
+        }
+        if self.ended { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    pub async fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.stream.write_all(bytes).await?;
+        self.stream.flush().await
+    }
+}

@@ -1,0 +1,28 @@
+-- What every example here pays with. The request id makes a payment safe to send twice.
+CREATE TABLE purses (
+    id      bigint PRIMARY KEY,
+    balance numeric(18, 2) NOT NULL CHECK (balance >= 0)
+);
+
+CREATE TABLE payments (
+    request_id uuid PRIMARY KEY,
+    payer      bigint NOT NULL,
+    payee      bigint NOT NULL,
+    amount     numeric(18, 2) NOT NULL CHECK (amount > 0),
+    paid_at    timestamptz NOT NULL DEFAULT now()
+);
+
+CREATE FUNCTION pay_once(request uuid, from_id bigint, to_id bigint, price numeric) RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO payments (request_id, payer, payee, amount)
+    VALUES (request, from_id, to_id, price) ON CONFLICT DO NOTHING;
+    IF NOT FOUND THEN
+        RETURN 'already paid';
+    END IF;
+    UPDATE purses SET balance = balance - price WHERE id = from_id;
+    UPDATE purses SET balance = balance + price WHERE id = to_id;
+    RETURN 'paid';
+END $$;
+
+INSERT INTO purses VALUES (1, 1000), (2, 0);

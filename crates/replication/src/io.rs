@@ -11,11 +11,19 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// The size of the pieces in which rows go to the log and to other nodes.
     pub chunk_bytes: usize,
+    /// How many transactions must queue for a row in a tenth of a second for it to count as crowded.
+    pub crowd: u32,
 }
 
 impl Config {
     pub fn new(profile: Profile, incarnation: Incarnation) -> Config {
-        Config { profile, incarnation, checkpoint_bytes: 64 << 20, chunk_bytes: 64 << 10 }
+        Config {
+            profile,
+            incarnation,
+            checkpoint_bytes: 64 << 20,
+            chunk_bytes: 64 << 10,
+            crowd: 30,
+        }
     }
 }
 

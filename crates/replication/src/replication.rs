@@ -319,6 +319,10 @@ impl Replication {
         self.cx.log.poll_write(self.cx.now)
     }
 
+    pub fn config(&self) -> &Config {
+        &self.cx.config
+    }
+
     pub fn me(&self) -> Peer {
         self.cx.me
     }

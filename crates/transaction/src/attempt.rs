@@ -40,6 +40,7 @@ pub(crate) struct Attempt {
     /// Deferred jobs for the home itself. They run when its rows are next read, or last of all.
     pub deferred_here: Vec<Op>,
     pub may_defer: bool,
+    pub movable: bool,
     pub deferred: usize,
     pub frozen: bool,
     /// The partition that got the latest work, if no other was then at work. Its confirmation came
@@ -62,6 +63,9 @@ pub(crate) struct Participant {
     pub ops: u32,
     pub unsent: Vec<Op>,
     pub wrote: bool,
+    /// Whether it has been told to prepare early, and whether that was its last step.
+    pub prepared_early: bool,
+    pub is_ready: bool,
     bounced: Option<Work>,
     heard_at: Time,
     chase_at: Time,
@@ -93,6 +97,7 @@ impl Attempt {
             participants: BTreeMap::new(),
             deferred_here: Vec::new(),
             may_defer: false,
+            movable: false,
             deferred: 0,
             frozen: false,
             last_alone: None,
@@ -149,6 +154,7 @@ impl Attempt {
         }
         let participant = self.participants.entry(partition).or_default();
         participant.ops += 1;
+        participant.is_ready = false;
         participant.unsent.push(op);
     }
 
@@ -172,20 +178,23 @@ impl Attempt {
         partition: PartitionId,
         finish: Finish,
     ) -> u32 {
-        let (attempt, age, catalog) = (self.id, self.age, self.versions());
+        let (attempt, age, catalog, movable) =
+            (self.id, self.age, self.versions(), self.movable && self.tries == 0);
         let participant = self.participants.entry(partition).or_default();
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         let alone = self.unanswered == (step - participant.answered) as usize;
         self.last_alone = alone.then_some(partition);
         self.unanswered += 1;
         participant.steps += 1;
+        participant.is_ready = matches!(finish, Finish::Prepare { early: true, .. });
+        participant.prepared_early |= participant.is_ready;
         (participant.heard_at, participant.chase_at) =
             (replication.now(), replication.now() + PROBE);
         if self.aborted.is_none() {
             participant.deliver(
                 replication,
                 partition,
-                Work { attempt, age, step, catalog, ops, finish },
+                Work { attempt, age, step, catalog, movable, ops, finish },
             );
         }
         step
@@ -196,6 +205,19 @@ impl Attempt {
         for participant in self.participants.values_mut() {
             let wait = if participant.bounced.is_some() { RESEND } else { PROBE };
             (participant.heard_at, participant.chase_at) = (now, now + wait);
+        }
+    }
+
+    /// Sends work to each of the participants that `chosen` picks.
+    pub fn send_to(
+        &mut self,
+        replication: &mut Replication,
+        finish: Finish,
+        chosen: impl Fn(PartitionId, &Participant) -> bool,
+    ) {
+        let all = self.participants.iter().filter(|&(&id, participant)| chosen(id, participant));
+        for partition in all.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.send(replication, partition, finish);
         }
     }
 

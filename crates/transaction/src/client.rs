@@ -217,7 +217,9 @@ impl Txn {
             self.with_attempt(|attempt, _| _ = attempt.participants.entry(witness).or_default())?;
         }
         if !frozen {
-            self.send_to_all(Finish::Confirm, confirmed)?;
+            self.with_attempt(|attempt, replication| {
+                attempt.send_to(replication, Finish::Confirm, |id, _| Some(id) != confirmed);
+            })?;
         }
         self.all_answered().await?;
         Ok(result)

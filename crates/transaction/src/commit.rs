@@ -36,13 +36,12 @@ impl Txn {
         if frozen {
             return self.release().await;
         }
-        self.send_to_all(Finish::Prepare { home, early }, None)?;
-        self.all_answered().await?;
+        self.prepare_others(early).await?;
         // Last, so that a hot row here is locked for no time at all rather than for a round trip.
         self.catch_up().await?;
 
         let prepared: Vec<PartitionId> = self.with_attempt(|attempt, _| {
-            let prepared = attempt.participants.iter().filter(|(_, p)| early || p.wrote);
+            let prepared = attempt.participants.iter().filter(|(_, p)| p.prepared_early || p.wrote);
             prepared.map(|(&partition, _)| partition).collect()
         })?;
         if prepared.is_empty() && self.with_branch(|branch| branch.writes.is_empty())? {
@@ -72,12 +71,21 @@ impl Txn {
         Ok(Decided { ticket, recorded: true })
     }
 
+    /// Has every participant prepare that has not, or has had more work since.
+    pub(crate) async fn prepare_others(&self, early: bool) -> Result<(), Abort> {
+        let prepare = Finish::Prepare { home: self.partition(), early };
+        self.with_attempt(|attempt, replication| {
+            attempt.send_to(replication, prepare, |_, participant| !participant.is_ready);
+        })?;
+        self.all_answered().await
+    }
+
     /// Ends without writing, having confirmed all that was read. An error needs this as much as
     /// rows do: "duplicate key" from a deposed primary would tell a client that it had been charged.
     pub(crate) async fn release(&self) -> Result<Decided, Abort> {
         let frozen = self.with_attempt(|attempt, _| attempt.frozen)?;
         if !frozen {
-            self.send_to_all(Finish::Release, None)?;
+            self.send_to_all(Finish::Release)?;
             self.all_answered().await?;
         }
         self.release_home()
@@ -88,8 +96,10 @@ impl Txn {
             replication.count("commit without writes");
             replication.confirm(primary.partition, primary.branches[&self.attempt].seen)
         })?;
-        // Only a long read's participants are still there.
-        self.with_attempt(|attempt, _| attempt.participants.retain(|_, _| attempt.frozen))?;
+        // The participants have ended by themselves, but for a long read's and any that prepared.
+        self.with_attempt(|attempt, _| {
+            attempt.participants.retain(|_, p| attempt.frozen || p.prepared_early);
+        })?;
         self.shared.state().discard(self.attempt);
         Ok(Decided { ticket, recorded: false })
     }

@@ -55,6 +55,8 @@ pub enum Abort {
     StaleCatalog,
     /// A deferred job did not go as assumed.
     Misjudged,
+    /// It needs a crowded row of this partition, and will start again there. No client sees this.
+    Crowded(PartitionId),
     Canceled,
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_replication::{PartitionId, Replication, Time};
 
-use crate::ids::AttemptId;
+use crate::ids::{Age, AttemptId};
 use crate::message::{self, Body, ToGateway, ToPrimary};
 use crate::retry::GIVE_UP;
 use crate::state::{Shared, State, tell};
@@ -150,13 +150,29 @@ impl State {
 impl Shared {
     pub fn request(&self, home: PartitionId, body: Body) -> Request {
         let state = &mut *self.state();
-        let (number, age, now) = (state.next_number(), state.new_age(), state.now());
-        let (free, count) = state.gateway.slots.entry(home).or_default();
+        let age = state.new_age();
+        Request { shared: self.clone(), number: state.start_request(home, body, age, false) }
+    }
+}
+
+impl State {
+    fn start_request(&mut self, home: PartitionId, body: Body, age: Age, moved: bool) -> u64 {
+        let (number, now) = (self.next_number(), self.now());
+        let (free, count) = self.gateway.slots.entry(home).or_default();
         let slot = free.pop().unwrap_or_else(|| std::mem::replace(count, *count + 1));
         let (try_number, epoch, canceled) = Default::default();
         let mut pending = Pending {
             home,
-            request: message::Request { slot, number, try_number, epoch, age, canceled, body },
+            request: message::Request {
+                slot,
+                number,
+                try_number,
+                epoch,
+                age,
+                canceled,
+                moved,
+                body,
+            },
             tries_out: 0,
             unsent: true,
             started_at: now,
@@ -165,14 +181,14 @@ impl Shared {
             outcome: None,
             waker: None,
         };
-        if home.0 < state.replication.partition_count() {
-            pending.send(&mut state.replication);
+        if home.0 < self.replication.partition_count() {
+            pending.send(&mut self.replication);
         } else {
             pending.finish(Err(Failure::Unavailable { partition: home, missing: Vec::new() }));
         }
-        state.gateway.pending.insert(number, pending);
-        state.nudge();
-        Request { shared: self.clone(), number }
+        self.gateway.pending.insert(number, pending);
+        self.nudge();
+        number
     }
 }
 
@@ -199,22 +215,33 @@ impl Future for Request {
     type Output = Result<Vec<u8>, Failure>;
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        let gateway = &mut self.shared.state().gateway;
-        let pending = gateway.pending.get_mut(&self.number).expect("polled after its outcome");
-        let Some(outcome) = pending.outcome.take() else {
-            pending.waker = Some(cx.waker().clone());
-            return Poll::Pending;
-        };
-        gateway.remove(self.number);
-        Poll::Ready(outcome)
+        let Request { shared, number } = self.get_mut();
+        let state = &mut *shared.state();
+        loop {
+            let pending = state.gateway.pending.get_mut(number).expect("polled after its outcome");
+            let Some(outcome) = pending.outcome.take() else {
+                pending.waker = Some(cx.waker().clone());
+                return Poll::Pending;
+            };
+            let request = state.gateway.remove(*number).expect("it was just seen");
+            match outcome {
+                Err(Failure::Aborted(Abort::Crowded(_))) if request.canceled => {
+                    return Poll::Ready(Err(Failure::Aborted(Abort::Canceled)));
+                }
+                Err(Failure::Aborted(Abort::Crowded(home))) => {
+                    *number = state.start_request(home, request.body, request.age, true);
+                }
+                outcome => return Poll::Ready(outcome),
+            }
+        }
     }
 }
 
 impl Gateway {
-    fn remove(&mut self, number: u64) {
-        if let Some(Pending { home, request, .. }) = self.pending.remove(&number) {
-            self.slots.entry(home).or_default().0.push(request.slot);
-        }
+    fn remove(&mut self, number: u64) -> Option<message::Request> {
+        let Pending { home, request, .. } = self.pending.remove(&number)?;
+        self.slots.entry(home).or_default().0.push(request.slot);
+        Some(request)
     }
 }
 

@@ -72,6 +72,7 @@ pub(crate) struct Errand {
     slot: SlotId,
     number: u64,
     age: Age,
+    moved: bool,
 }
 
 type Ending = (Result<Vec<u8>, Failure>, Decided);
@@ -85,7 +86,7 @@ impl Shared {
         request: &Request,
     ) -> Option<Errand> {
         let state = &mut *self.state();
-        let Request { number, try_number, canceled, age, .. } = *request;
+        let Request { number, try_number, canceled, age, moved, .. } = *request;
         state.observe(age);
         let tenure = state.replication.tenure(home).filter(|&(first, latest)| {
             let finishing = matches!(request.body, Body::Commit(_));
@@ -113,7 +114,7 @@ impl Shared {
         if let Some(attempt) = given_up.and_then(|running| running.attempt) {
             state.abort(attempt, Abort::Canceled);
         }
-        Some(Errand { shared: self.clone(), home, tenure, slot, number, age })
+        Some(Errand { shared: self.clone(), home, tenure, slot, number, age, moved })
     }
 }
 
@@ -278,6 +279,7 @@ impl Errand {
         opened.flatten().ok_or(Abort::Lost(self.home))?;
         let mut attempt = Attempt::new(id, self.age, Some(self.home), txn.catalog.clone());
         (attempt.tries, attempt.may_defer) = (retries.count, !retries.misjudged);
+        attempt.movable = !self.moved;
         self.shared.state().attempts.insert(id, attempt);
 
         let version = txn.lock_catalog(Mode::Shared).await?;

@@ -17,6 +17,7 @@ mod attempt;
 mod catalog;
 mod client;
 mod commit;
+mod crowds;
 mod decision;
 mod engine;
 mod gateway;

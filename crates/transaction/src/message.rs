@@ -138,6 +138,8 @@ pub(crate) struct Request {
     pub epoch: EpochNumber,
     pub age: Age,
     pub canceled: bool,
+    /// Whether it has been moved to this home for a crowded row.
+    pub moved: bool,
     pub body: Body,
 }
 
@@ -174,6 +176,7 @@ pub(crate) struct Work {
     /// is how a new primary knows that it lacks some.
     pub step: u32,
     pub catalog: Versions,
+    pub movable: bool,
     pub ops: Vec<Op>,
     pub finish: Finish,
 }

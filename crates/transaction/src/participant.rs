@@ -37,13 +37,14 @@ impl State {
             }
             _ => primary.branches.get_mut(&attempt),
         });
-        let Some(branch) = branch.filter(|b| b.steps == work.step && b.prepared.is_none()) else {
+        let Some(branch) = branch.filter(|b| b.steps == work.step && !b.is_sealed()) else {
             self.replication.count("locks lost");
             self.send(from.node, &lost(attempt, partition, work.step));
             return false;
         };
         (branch.runner, branch.since, branch.ask_at) = (Some(from), now, now + ASK_RUNNER);
         branch.steps += 1;
+        branch.movable = work.movable;
         branch.queue.push_back(work);
         !std::mem::replace(&mut branch.running, true)
     }
@@ -127,9 +128,13 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
     while let Ok(Some((work, runner))) = next(&txn) {
         let (step, finish) = (work.step, work.finish);
         let mut result = txn.work(work, runner.node).await;
-        let wrote = txn.with_branch(|branch| !branch.writes.is_empty()).unwrap_or(false);
+        let state =
+            txn.with_branch(|branch| (!branch.writes.is_empty(), branch.prepared.is_some()));
+        let (wrote, prepared) = state.unwrap_or_default();
         let finish = match finish {
-            Finish::Prepare { early: false, .. } if !wrote => Finish::Release,
+            // The locks in a prepare record stay until the home says otherwise.
+            Finish::Release if prepared => Finish::Confirm,
+            Finish::Prepare { early: false, .. } if !wrote && !prepared => Finish::Release,
             finish => finish,
         };
         if !matches!(result, Err(Halt::Abort(_)))
@@ -143,10 +148,14 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
         let done = ToRunner::Done { step, result: result.map(Bytes), wrote };
         state.send(runner.node, &Message::About(attempt, partition, done));
         if over {
-            // This spares a branch that has prepared, and was then handed to a later tenure.
-            if state.primaries.contains_key(&partition) {
-                state.on_abandon(partition, attempt);
-            }
+            drop(state);
+            // A branch that has prepared takes no more work, but only its home can end it.
+            let _ = txn.with_branch(|branch| (branch.runner, branch.running) = (None, false));
+            let _ = txn.with_primary(|primary, replication| {
+                if primary.branches[&attempt].prepared.is_none() {
+                    primary.abort(replication, attempt);
+                }
+            });
             return;
         }
     }

@@ -20,6 +20,7 @@ use shardline_replication::{
 use shardline_store::{Batch, Rows, Space, Tree};
 
 use crate::activity::Meetings;
+use crate::crowds::Crowds;
 use crate::decision::Decisions;
 use crate::home::Slots;
 use crate::ids::{Age, AttemptId, Key, PREPARED};
@@ -40,6 +41,7 @@ pub(crate) struct Primary {
     pub decisions: Decisions,
     pub slots: Slots,
     pub meetings: Meetings,
+    pub crowds: Crowds,
     /// The last record appended.
     pub tip: Position,
     /// By the hash of a key, the last record that may have written it. A read of a quiet row then
@@ -63,10 +65,12 @@ pub(crate) struct Branch {
     pub age: Age,
     /// The node that sends it work. None at the attempt's home, and after a failover.
     pub runner: Option<Peer>,
+    /// Whether its transaction would start again here, rather than queue for a crowded row.
+    pub movable: bool,
     pub writes: Writes,
     /// The last record that it may have read.
     pub seen: Position,
-    /// Its home, once it has prepared.
+    /// Its home, once it has prepared. If more work follows, it prepares again.
     pub prepared: Option<PartitionId>,
     pub steps: u32,
     /// Work that has not been answered; a task is running the first.
@@ -91,6 +95,7 @@ impl Branch {
         Branch {
             age,
             runner: None,
+            movable: false,
             writes: Writes::default(),
             seen: Position::default(),
             prepared: None,
@@ -106,6 +111,11 @@ impl Branch {
             since: now,
             ask_at: now,
         }
+    }
+
+    /// Whether only its outcome is left: it prepared, and then lost its primary or failed.
+    pub fn is_sealed(&self) -> bool {
+        self.prepared.is_some() && self.runner.is_none()
     }
 
     /// What a long read pinned of a space, once it reads without locks.
@@ -155,6 +165,7 @@ impl Primary {
             decisions: Decisions::default(),
             slots: Slots::default(),
             meetings: Meetings::default(),
+            crowds: Crowds::default(),
             tip: Position::default(),
             written_at: Vec::new(),
             waiting: Vec::new(),

@@ -102,6 +102,11 @@ impl Txn {
         self.with_attempt(|attempt, _| attempt.may_defer).unwrap_or(false)
     }
 
+    /// Whether jobs for the home itself are worth deferring too. They then run last of all.
+    pub fn may_defer_here(&self) -> bool {
+        self.with_attempt(|attempt, _| attempt.may_defer && !attempt.movable).unwrap_or(false)
+    }
+
     /// Queues a job that is assumed to succeed, to ride with the next call to its partition or with
     /// the prepare. If it returns an error, or the transaction does, all is run again without deferring.
     pub fn defer(&self, partition: PartitionId, job: Vec<u8>) {
@@ -129,18 +134,9 @@ impl Txn {
         Ok(())
     }
 
-    /// Sends the chosen participants what is queued for them.
-    pub(crate) fn send_to_all(
-        &self,
-        finish: Finish,
-        except: Option<PartitionId>,
-    ) -> Result<(), Abort> {
-        self.with_attempt(|attempt, replication| {
-            let all: Vec<PartitionId> = attempt.participants.keys().copied().collect();
-            for partition in all.into_iter().filter(|&partition| Some(partition) != except) {
-                attempt.send(replication, partition, finish);
-            }
-        })
+    /// Sends every participant what is queued for it.
+    pub(crate) fn send_to_all(&self, finish: Finish) -> Result<(), Abort> {
+        self.with_attempt(|attempt, replication| attempt.send_to(replication, finish, |_, _| true))
     }
 
     /// Waits until all work has been answered.
@@ -190,7 +186,7 @@ impl Txn {
             partitions.for_each(|partition| attempt.queue(partition, op.clone()));
             Ok(())
         })??;
-        self.send_to_all(finish, None)?;
+        self.send_to_all(finish)?;
         if self.here().is_some() {
             self.catch_up().await?;
             self.finish(finish).await?;
@@ -223,6 +219,10 @@ impl Txn {
     /// Waits out all other transactions, then changes the catalog that this one sees from now on.
     /// `dropped` spaces are emptied in every partition at commit, and must not be used again.
     pub async fn change_catalog(&self, changes: Batch, dropped: &[Space]) -> Result<(), Abort> {
+        // A job that is still deferred would run under a catalog that it was not made for.
+        if self.with_attempt(|attempt, _| attempt.deferred > 0)? {
+            return Err(Abort::Misjudged);
+        }
         if !self.with_attempt(|attempt, _| attempt.owns_catalog)? {
             self.lock_everywhere(Op::LockCatalog, CATALOG_PATIENCE).await?;
         }

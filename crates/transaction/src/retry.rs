@@ -41,6 +41,7 @@ impl Shared {
                 Abort::Lost(_) => "abort by lost locks",
                 Abort::StaleCatalog => "abort by a stale catalog",
                 Abort::Misjudged => "abort by a wrong assumption",
+                Abort::Crowded(_) => "moved to a crowded row",
                 Abort::Canceled => "abort by cancel",
             });
             state.attempts.get(&id).and_then(|attempt| attempt.named_catalog)
@@ -63,7 +64,7 @@ impl Shared {
             self.state().catalogs.latest = catalog;
         }
         match why {
-            Abort::Canceled => Err(Failure::Aborted(why)),
+            Abort::Canceled | Abort::Crowded(_) => Err(Failure::Aborted(why)),
             Abort::Lost(partition) => loop {
                 let now = self.state().now();
                 let waited = now - *retries.losing_since.get_or_insert(now);

@@ -118,11 +118,30 @@ impl Txn {
             let key = target.start().clone();
             let grant = primary.locks.acquire(Owner { attempt: self.attempt, age }, target, mode);
             if grant != Grant::Alone && key.space() != CATALOG_NAME {
+                if grant == Grant::Queued && mode == Mode::Exclusive {
+                    primary.crowds.count(&key, replication);
+                }
                 primary.meetings.count(key, replication.now());
             }
             grant == Grant::Queued
         })?;
         if queued { Box::pin(self.wait_for_lock()).await } else { Ok(()) }
+    }
+
+    /// Arranges to hold a crowded row's lock for as short a time as can be.
+    async fn approach_crowd(&self) -> Result<(), Abort> {
+        match self.with_branch(|branch| (branch.runner, branch.movable))? {
+            (Some(_), true) => Err(Abort::Crowded(self.partition())),
+            (Some(_), false) => Ok(()),
+            (None, _) => {
+                // Preparing twice, or in the thick of a conflict, only holds the other locks longer.
+                let lead = Txn { leads: true, ..self.clone() };
+                let worthwhile = lead.with_attempt(|attempt, _| {
+                    attempt.tries == 0 && attempt.participants.values().all(|p| !p.prepared_early)
+                });
+                if worthwhile? { lead.prepare_others(true).await } else { Ok(()) }
+            }
+        }
     }
 
     async fn wait_for_lock(&self) -> Result<(), Abort> {
@@ -176,6 +195,9 @@ impl Txn {
     pub async fn get(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
         self.catch_up().await?;
         let key = Key::new(space, key);
+        if mode != Mode::Escrow && self.with_primary(|p, node| p.crowds.visit(&key, node))? {
+            Box::pin(self.approach_crowd()).await?;
+        }
         self.lock(Target::Key(key.clone()), mode).await?;
         let state = &mut *self.shared.state();
         let engine = state.engine.clone();

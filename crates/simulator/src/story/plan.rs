@@ -71,6 +71,7 @@ impl Plan {
             hints: dice.pick(if stormy { &[0.0, 0.5, 1.0, 1.0] } else { &[1.0] }),
             checkpoint_bytes: dice.pick(&[500, 4000, 4000, 30_000]),
             chunk_bytes: dice.pick(&[40, 200, 200, 2000]),
+            crowd: dice.pick(&[1, 2, 30]),
         };
         let repertoire = Repertoire {
             partitions: dice.pick(&[1, 2, 2, 3, 3, 4, 6, 8]),

@@ -40,6 +40,7 @@ pub fn scale(nodes: usize, seed: u64) -> Result<ScaleReport, Violation> {
         hints: 1.0,
         checkpoint_bytes: 64 << 20,
         chunk_bytes: 64 << 10,
+        crowd: 30,
     };
     let repertoire = Repertoire {
         partitions: nodes as u32 * PARTITIONS_PER_NODE,

@@ -58,6 +58,7 @@ pub struct Climate {
     pub hints: f64,
     pub checkpoint_bytes: u64,
     pub chunk_bytes: usize,
+    pub crowd: u32,
 }
 
 pub struct Host {

@@ -115,6 +115,7 @@ impl World {
         let mut config = Config::new(host.profile.clone(), incarnation);
         config.checkpoint_bytes = self.climate.checkpoint_bytes;
         config.chunk_bytes = self.climate.chunk_bytes;
+        config.crowd = self.climate.crowd;
         let mut recovery = Recovery::new(config);
         for write in host.disk.contents.writes() {
             recovery.replay(write).expect("a node can read its own log");

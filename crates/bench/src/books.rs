@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
+use shardline_client::Patient;
 
-use crate::patient::Patient;
 use crate::tally::Tally;
 use crate::workload::Workload;
 

@@ -11,12 +11,11 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
-use shardline_client::Cluster;
+use shardline_client::{Cluster, Patient};
 use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinSet, LocalSet};
 
 use crate::client::{Client, Limits, Outcome, Report};
-use crate::patient::Patient;
 use crate::record::Record;
 use crate::schedule::Schedule;
 use crate::tally::{Tally, Waits, note};

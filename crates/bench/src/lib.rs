@@ -10,7 +10,6 @@ mod client;
 mod drive;
 mod expression;
 mod load;
-mod patient;
 mod record;
 mod report;
 mod schedule;
@@ -24,10 +23,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use shardline_client::{Cluster, Target};
+use shardline_client::{Cluster, Patient, Target};
 
 use crate::load::Creation;
-use crate::patient::Patient;
 use crate::record::Record;
 use crate::workload::{Choice, Workload};
 

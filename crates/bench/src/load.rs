@@ -10,16 +10,14 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures_util::SinkExt;
 use indexmap::IndexMap;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use rand::{SeedableRng, rngs::SmallRng};
-use shardline_client::{Cluster, Failure};
+use shardline_client::{Cluster, Patient};
 use tokio::task::JoinSet;
 
 use crate::Part;
 use crate::expression::{Constants, Expression, Scope, split_word};
-use crate::patient::Patient;
 use crate::workload::Workload;
 
 const BATCH_ROWS: i64 = 20_000;
@@ -127,7 +125,7 @@ pub async fn fill(cluster: &Cluster, workload: &Arc<Workload>, part: Part) -> Re
         loaders.spawn(async move {
             while let Some(batch) = batches.get(next.fetch_add(1, Ordering::Relaxed)) {
                 let table = &workload.tables[batch.table];
-                copy(&mut server, &table.copy, table.text(batch)?).await?;
+                server.copy_in(&table.copy, table.text(batch)?).await?;
                 progress.inc(batch.rows as u64);
             }
             anyhow::Ok(())
@@ -140,26 +138,5 @@ pub async fn fill(cluster: &Cluster, workload: &Arc<Workload>, part: Part) -> Re
     let seconds = began.elapsed().as_secs_f64();
     let rate = HumanCount((rows as f64 / seconds) as u64);
     eprintln!("loaded {} rows in {seconds:.1} s ({rate} a second)", HumanCount(rows));
-    Ok(())
-}
-
-async fn copy(server: &mut Patient, statement: &str, text: Bytes) -> Result<()> {
-    let mut in_doubt = false;
-    loop {
-        let sent = async {
-            let mut sink = std::pin::pin!(server.connection().await?.copy_in(statement).await?);
-            sink.send(text.clone()).await?;
-            Ok(sink.finish().await?)
-        };
-        match sent.await {
-            Ok(_) => break,
-            Err(Failure::Duplicate(_)) if in_doubt => break,
-            Err(failure) => {
-                in_doubt |= matches!(failure, Failure::Lost(_));
-                server.recover(failure).await.context(statement.to_owned())?;
-            }
-        }
-    }
-    server.succeeded();
     Ok(())
 }

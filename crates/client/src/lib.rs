@@ -4,6 +4,7 @@
 //! benchmark measures PostgreSQL with the very code that measures Shardline.
 
 mod failure;
+mod patient;
 
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -17,6 +18,7 @@ use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 pub use failure::Failure;
+pub use patient::Patient;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 

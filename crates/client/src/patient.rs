@@ -1,10 +1,13 @@
-//! A connection for the work around a run, loading and checking, which waits out faults.
+//! A connection that waits out faults, for loading and for queries that may be sent twice.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use shardline_client::{Cluster, Connection, Failure};
+use bytes::Bytes;
+use futures_util::SinkExt;
 use tokio_postgres::SimpleQueryMessage;
+
+use crate::{Cluster, Connection, Failure};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(100);
@@ -23,7 +26,7 @@ impl Patient {
         Ok(Self { cluster: cluster.clone(), node, connection, failing_since: None })
     }
 
-    pub async fn connection(&mut self) -> Result<&Connection, Failure> {
+    async fn connection(&mut self) -> Result<&Connection, Failure> {
         let connection = match self.connection.take() {
             Some(connection) => connection,
             None => self.cluster.connect_to(self.node).await?,
@@ -32,7 +35,7 @@ impl Patient {
     }
 
     /// Returns when the request is worth sending again, or else fails.
-    pub async fn recover(&mut self, failure: Failure) -> Result<()> {
+    async fn recover(&mut self, failure: Failure) -> Result<()> {
         let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
         if failure.is_final() || failing_for > PATIENCE {
             bail!(failure);
@@ -45,8 +48,27 @@ impl Patient {
         Ok(())
     }
 
-    pub fn succeeded(&mut self) {
+    /// Runs a `COPY FROM STDIN`. After a lost reply it is sent again, so the rows are there once
+    /// if the table has a unique key, and may be there twice if not.
+    pub async fn copy_in(&mut self, statement: &str, text: Bytes) -> Result<()> {
+        let mut in_doubt = false;
+        loop {
+            let sent = async {
+                let mut sink = std::pin::pin!(self.connection().await?.copy_in(statement).await?);
+                sink.send(text.clone()).await?;
+                Ok(sink.finish().await?)
+            };
+            match sent.await {
+                Ok(_) => break,
+                Err(Failure::Duplicate(_)) if in_doubt => break,
+                Err(failure) => {
+                    in_doubt |= matches!(failure, Failure::Lost(_));
+                    self.recover(failure.during(statement)).await?;
+                }
+            }
+        }
         self.failing_since = None;
+        Ok(())
     }
 
     /// Returns the rows as text, with null as the empty string.
@@ -57,7 +79,7 @@ impl Patient {
                 Err(failure) => self.recover(failure).await?,
             }
         };
-        self.succeeded();
+        self.failing_since = None;
         let rows = messages.iter().filter_map(|message| match message {
             SimpleQueryMessage::Row(row) => {
                 Some((0..row.len()).map(|i| row.get(i).unwrap_or_default().to_owned()).collect())

@@ -1,0 +1,83 @@
+//! Taking a backup, in one transaction that holds no locks.
+//!
+//! `BEGIN READ ONLY DEFERRABLE` pins every table at one instant, while payments go on. Each table is
+//! then read a partition at a time, so no node ever holds more than a partition's rows as a result.
+//! The pinned views live only in the primaries' memory: a failover or a move ends the transaction,
+//! and the backup starts again.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use futures_util::TryStreamExt;
+use shardline_client::{Cluster, Connection, Failure};
+
+use crate::archive::{Draft, Manifest, Table};
+
+const TRIES: usize = 5;
+const PAUSE: std::time::Duration = std::time::Duration::from_secs(1);
+
+pub async fn save(cluster: &Cluster, dir: &Path) -> Result<Manifest> {
+    let mut attempt = 0;
+    loop {
+        attempt += 1;
+        let connection = cluster.connect(attempt - 1).await?;
+        let error = match try_to_save(&connection, Draft::create(dir)?).await {
+            Ok(manifest) => return Ok(manifest),
+            Err(error) => error,
+        };
+        std::fs::remove_dir_all(dir)?;
+        match error.downcast::<tokio_postgres::Error>().map(Failure::from) {
+            Ok(failure) if failure.is_final() || attempt == TRIES => bail!(failure),
+            Ok(failure) => eprintln!("Starting again: {failure}"),
+            Err(error) => return Err(error),
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+async fn try_to_save(connection: &Connection, mut draft: Draft) -> Result<Manifest> {
+    connection.batch_execute("BEGIN READ ONLY DEFERRABLE").await?;
+    let taken_at = connection.query_one("SELECT now()::text", &[]).await?.try_get(0)?;
+    let mut manifest = Manifest::new(taken_at);
+    let mut partition_counts = Vec::new();
+    let dump = "SELECT step, sql, columns, partitions FROM shardline_dump";
+    for row in connection.query(dump, &[]).await? {
+        let sql = row.try_get("sql")?;
+        match row.try_get("step")? {
+            "before" => manifest.before.push(sql),
+            "after" => manifest.after.push(sql),
+            _ => {
+                let columns = row.try_get("columns")?;
+                manifest.tables.push(Table { name: sql, columns, ..Table::default() });
+                partition_counts.push(row.try_get::<_, Option<i32>>("partitions")?);
+            }
+        }
+    }
+
+    let steps = partition_counts.iter().map(|count| count.unwrap_or(1) as u64).sum();
+    let progress = crate::progress("saving", steps);
+    for (index, (table, partitions)) in manifest.tables.iter_mut().zip(partition_counts).enumerate()
+    {
+        progress.set_message(table.name.clone());
+        let mut output = draft.open_rows(index)?;
+        let select = format!("SELECT {} FROM {}", table.columns, table.name);
+        let statements = (0..partitions.unwrap_or(1)).map(|partition| match partitions {
+            Some(_) => format!("COPY ({select} TABLESAMPLE partition({partition})) TO STDOUT"),
+            None => format!("COPY ({select}) TO STDOUT"),
+        });
+        for statement in statements {
+            let mut rows = std::pin::pin!(connection.copy_out(&statement).await?);
+            while let Some(row) = rows.try_next().await? {
+                output.write(&row)?;
+                table.rows += 1;
+                table.bytes += row.len() as u64;
+            }
+            progress.inc(1);
+        }
+        draft.close(output)?;
+    }
+    // What was read is final only once the transaction has committed.
+    connection.batch_execute("COMMIT").await?;
+    draft.finish(&manifest).context("could not finish the backup")?;
+    Ok(manifest)
+}

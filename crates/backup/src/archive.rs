@@ -34,9 +34,8 @@ pub struct Manifest {
 
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Table {
-    /// Quoted for SQL, as are the columns.
+    /// Quoted for SQL.
     pub name: String,
-    pub columns: String,
     pub rows: u64,
     pub bytes: u64,
 }

@@ -24,7 +24,7 @@ pub async fn restore(cluster: &Cluster, archive: &Archive) -> Result<()> {
     );
     // One message is one transaction, so a clash of names changes nothing either.
     server
-        .query(&archive.manifest.before.join(";\n"))
+        .query(&archive.manifest.before.join("\n;"))
         .await
         .context("could not create the schema")?;
     let filled = fill(cluster, archive, &mut server).await;
@@ -38,9 +38,9 @@ async fn fill(cluster: &Cluster, archive: &Archive, server: &mut Patient) -> Res
     let connecting = (0..loader_count).map(|node| Patient::connect(cluster, node));
     let mut loaders = try_join_all(connecting).await?;
 
-    for (index, Table { name, columns, .. }) in manifest.tables.iter().enumerate() {
+    for (index, Table { name, .. }) in manifest.tables.iter().enumerate() {
         progress.set_message(name.clone());
-        let statement = format!("COPY {name} ({columns}) FROM STDIN");
+        let statement = format!("COPY {name} FROM STDIN");
         let file = RefCell::new(archive.rows(index)?);
         let next = || next_batch(&mut *file.borrow_mut());
         let load = async |loader: &mut Patient| {

@@ -40,15 +40,15 @@ async fn try_to_save(connection: &Connection, mut draft: Draft) -> Result<Manife
     let taken_at = connection.query_one("SELECT now()::text", &[]).await?.try_get(0)?;
     let mut manifest = Manifest::new(taken_at);
     let mut partition_counts = Vec::new();
-    let dump = "SELECT step, sql, columns, partitions FROM shardline_dump";
+    let dump = "SELECT step, sql, partitions FROM shardline_dump";
     for row in connection.query(dump, &[]).await? {
-        let sql = row.try_get("sql")?;
+        let sql: String = row.try_get("sql")?;
         match row.try_get("step")? {
             "before" => manifest.before.push(sql),
             "after" => manifest.after.push(sql),
+            "ask" => manifest.after.push(connection.query_one(&sql, &[]).await?.try_get(0)?),
             _ => {
-                let columns = row.try_get("columns")?;
-                manifest.tables.push(Table { name: sql, columns, ..Table::default() });
+                manifest.tables.push(Table { name: sql, ..Table::default() });
                 partition_counts.push(row.try_get::<_, Option<i32>>("partitions")?);
             }
         }
@@ -60,7 +60,7 @@ async fn try_to_save(connection: &Connection, mut draft: Draft) -> Result<Manife
     {
         progress.set_message(table.name.clone());
         let mut output = draft.open_rows(index)?;
-        let select = format!("SELECT {} FROM {}", table.columns, table.name);
+        let select = format!("SELECT * FROM {}", table.name);
         let statements = (0..partitions.unwrap_or(1)).map(|partition| match partitions {
             Some(_) => format!("COPY ({select} TABLESAMPLE partition({partition})) TO STDOUT"),
             None => format!("COPY ({select}) TO STDOUT"),

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use shardline_store::Space;
 use shardline_transaction::{Catalog, Engine, Halt, PartitionId, Task, Txn};
 use shardline_value::{Result, Type, row};
 
@@ -85,6 +86,16 @@ impl SqlEngine {
 
     pub fn role(&self, catalog: &Catalog, name: &str) -> Result<Option<Role>> {
         Ok(self.database(catalog)?.schema.access.roles.get(name).cloned())
+    }
+
+    /// The table or index that a locked key belongs to, and the key as a condition: `id = 7`.
+    pub fn describe_key(
+        &self,
+        catalog: &Catalog,
+        space: Space,
+        key: &[u8],
+    ) -> Option<(String, String)> {
+        self.database(catalog).ok()?.schema.describe_key(space, key)
     }
 
     pub(crate) fn database(&self, catalog: &Catalog) -> Result<Rc<Database>> {

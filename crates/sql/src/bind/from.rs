@@ -2,10 +2,10 @@
 
 use pg_raw_parse::Node;
 use pg_raw_parse::list::NodeList;
-use pg_raw_parse::nodes::{Alias, JoinExpr, RangeFunction, RangeVar};
+use pg_raw_parse::nodes::{Alias, JoinExpr, RangeFunction, RangeTableSample, RangeVar};
 use pg_raw_parse::raw::JoinType;
 use shardline_transaction::Mode;
-use shardline_value::Result;
+use shardline_value::{Coercion, Result, Type};
 
 use super::scope::{Name, table_names};
 use super::{Binder, Rows, Typed};
@@ -89,6 +89,7 @@ impl Binder<'_> {
                     .aliased(subselect.alias())
             }
             Node::RangeFunction(function) => binder.function_source(function),
+            Node::RangeTableSample(sample) => binder.one_partition(sample),
             Node::JoinExpr(join) => binder.join(join)?.aliased(join.alias()),
             _ => refuse!("this kind of FROM item"),
         })
@@ -125,6 +126,26 @@ impl Binder<'_> {
         let table = schema.table_named(name)?;
         self.reads.push(table.id);
         Ok(Source { plan: Scan::whole(table, Mode::Shared), names: table_names(table, name) })
+    }
+
+    /// `TABLESAMPLE partition(n)`, by which a client reads a huge table a piece at a time.
+    fn one_partition(&mut self, sample: &RangeTableSample) -> Result<Source> {
+        let (["partition"], Some(number), 1) =
+            (&tree::names(sample.method())[..], sample.args().first(), sample.args().len())
+        else {
+            refuse!("TABLESAMPLE by any method but partition(n)")
+        };
+        let number = self.seeing(&[], |binder| binder.expression(number))?;
+        let number = self.cast(number, Type::INT8, Coercion::Implicit)?;
+        let mut source = self.source(sample.relation())?;
+        let tables = &self.database.schema.tables;
+        match &mut source.plan.operator {
+            Operator::Scan(scan) if number.is_steady() && !tables[&scan.table].is_reference() => {
+                scan.partition = Some(number);
+            }
+            _ => refuse!("TABLESAMPLE, except of a distributed table and with a plain number,"),
+        }
+        Ok(source)
     }
 
     fn function_source(&mut self, item: &RangeFunction) -> Result<Source> {

@@ -18,7 +18,7 @@ pub use routine::{Language, Parameter, Returns, Routine};
 use serde::{Deserialize, Serialize};
 use shardline_store::{Batch, Space};
 use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
-use shardline_value::{Result, SqlError, Type};
+use shardline_value::{Context, Result, SqlError, Type, key};
 pub use table::*;
 
 use crate::access::Access;
@@ -135,6 +135,14 @@ impl Schema {
         self.sequences.values().find(|sequence| sequence.name == name)
     }
 
+    pub fn sequence_named(&self, name: &str) -> Result<&Sequence> {
+        match self.find_sequence(name) {
+            Some(sequence) => Ok(sequence),
+            None if self.find_relation(name).is_none() => Err(no_such_relation(name)),
+            None => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a sequence"),
+        }
+    }
+
     pub fn find_index(&self, name: &str) -> Option<(&Table, &Index)> {
         self.indexes().find(|(_, index)| index.name == name)
     }
@@ -158,6 +166,23 @@ impl Schema {
             .or_else(|| self.sequences.get(&id).map(|sequence| &sequence.name))
             .or_else(|| index().map(|(_, index)| &index.name))
             .map(String::as_str)
+    }
+
+    /// The table or index that a stored key belongs to, and the key in words: `id = 7`.
+    pub fn describe_key(&self, space: Space, mut key: &[u8]) -> Option<(String, String)> {
+        let own =
+            self.tables.values().map(|table| (table, &table.name, &table.key, Some(table.space)));
+        let indexed =
+            self.indexes().map(|(table, index)| (table, &index.name, &index.columns, index.space));
+        let (table, name, columns, _) = own.chain(indexed).find(|(.., its)| *its == Some(space))?;
+        let parts = columns.iter().map_while(|&column| {
+            let Attribute { name, ty, .. } = &table.columns[column];
+            // The start of a range may have fewer columns, and then a byte that begins no value.
+            key.first().filter(|&&first| first <= key::NULL)?;
+            let value = key::decode(&mut key, *ty);
+            Some(format!("{name} = {}", value.to_text(&Context::default())))
+        });
+        Some((name.clone(), parts.collect::<Vec<_>>().join(", ")))
     }
 
     pub fn routines_named(&self, name: &str) -> Vec<&Routine> {

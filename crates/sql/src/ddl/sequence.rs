@@ -134,6 +134,7 @@ impl Editor<'_> {
                 }
                 ("cycle", _) => sequence.cycles = tree::option_is_on(option)?,
                 ("owned_by", column) => sequence.owner = self.owner(column)?,
+                ("sequence_name", _) if sequence.owner.is_some() && is_new => {}
                 ("restart", _) if !is_new => {}
                 (other, _) => refuse!("the sequence option {other}"),
             }

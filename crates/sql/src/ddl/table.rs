@@ -206,6 +206,10 @@ impl Editor<'_> {
         let (name, ty) = (self.name_for(table, &[position], "seq"), table.columns[position].ty);
         let options: Vec<_> =
             identity.into_iter().flat_map(|c| tree::options(c.options())).collect();
+        let chosen = options.iter().find(|option| tree::option_name(option) == "sequence_name");
+        let chosen = chosen.and_then(|option| tree::members(option.arg()).pop()?.as_str());
+        let name = chosen.map_or(name, String::from);
+        self.is_free(&name, false)?;
         self.new_sequence(&name, ty, Some((id, position)), &options)?;
         let column = &mut self.table(id).columns[position];
         column.not_null = true;

@@ -37,6 +37,11 @@ impl Run {
                 partitions.dedup();
                 partitions
             }),
+            Route::Numbered(number) => frame.eval(number, &[]).map(|number| {
+                self.partitions()
+                    .filter(|partition| number.as_int() == Some(partition.0.into()))
+                    .collect()
+            }),
             Route::All => Ok(self.partitions().collect()),
         };
         Box::pin(async move { self.gather_from(frame, gather, input, &partitions?, sink).await })

@@ -12,7 +12,7 @@ use shardline_value::Result;
 
 use super::{Flow, Run};
 use crate::bail;
-use crate::catalog::{Schema, Sequence, no_such_relation};
+use crate::catalog::Sequence;
 
 /// A block is this many times smaller than all that the node has drawn, which bounds the gaps.
 const DRAWN_FOR_EACH_RESERVED: u64 = 64;
@@ -30,14 +30,6 @@ struct Block {
 impl SequenceBlocks {
     fn with<T>(&self, sequence: &Sequence, change: impl FnOnce(&mut Block) -> T) -> T {
         change(self.0.borrow_mut().entry(sequence.counter).or_default())
-    }
-}
-
-fn sequence_named<'a>(schema: &'a Schema, name: &str) -> Result<&'a Sequence> {
-    match schema.find_sequence(name) {
-        Some(sequence) => Ok(sequence),
-        None if schema.find_relation(name).is_none() => Err(no_such_relation(name)),
-        None => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a sequence"),
     }
 }
 
@@ -65,7 +57,7 @@ impl Run {
     pub async fn next_value(&self, name: &str) -> Flow<i64> {
         self.check_writable("nextval()")?;
         let (database, blocks) = (self.database(), self.engine.sequence_blocks());
-        let sequence = sequence_named(&database.schema, name)?;
+        let sequence = database.schema.sequence_named(name)?;
         let (cached, drawn) = blocks.with(sequence, |block| {
             block.drawn += 1;
             (block.left.next(), block.drawn)
@@ -94,7 +86,7 @@ impl Run {
     /// The number that the session last drew from a sequence, or from any.
     pub fn current_value(&self, name: Option<&str>) -> Result<i64> {
         let database = self.database();
-        let wanted = name.map(|name| sequence_named(&database.schema, name)).transpose()?;
+        let wanted = name.map(|name| database.schema.sequence_named(name)).transpose()?;
         let changed = self.sequences.borrow();
         let drawn = &changed.as_ref().unwrap_or(&self.session.sequences).0;
         match (drawn.iter().rfind(|(id, _)| wanted.is_none_or(|wanted| wanted.id == *id)), name) {

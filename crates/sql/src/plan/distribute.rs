@@ -115,6 +115,9 @@ fn place(database: &Database, mut top: Plan) -> Result<Placed> {
 }
 
 fn scan_locus(scan: &Scan, table: &Table) -> Locus {
+    if let Some(number) = &scan.partition {
+        return Locus::Partitions { route: Route::Numbered(number.clone()), key: Vec::new() };
+    }
     match table.distribution_column() {
         None => Locus::Anywhere,
         Some(_) if scan.index.is_some_and(|i| !table.is_beside_rows(&table.indexes[i])) => {

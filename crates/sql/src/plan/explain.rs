@@ -79,7 +79,7 @@ impl Explainer<'_> {
                 return format!("{:?} Join ({method})", join.kind);
             }
             Operator::Gather(gather) => match gather.route {
-                Route::One(_) => "Gather (shards: 1)",
+                Route::One(_) | Route::Numbered(_) => "Gather (shards: 1)",
                 Route::Several(_) => "Gather (shards: those of the listed keys)",
                 Route::All => "Gather (shards: all)",
             },

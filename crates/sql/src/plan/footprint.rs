@@ -155,7 +155,7 @@ impl Footprint {
     fn add_route(&mut self, route: &Route) {
         match route {
             Route::One(place) => self.add_place(place.clone()),
-            Route::Several(_) => self.roams = true,
+            Route::Several(_) | Route::Numbered(_) => self.roams = true,
             Route::All => (self.roams, self.scatters) = (true, true),
         }
     }

@@ -23,6 +23,8 @@ pub enum Route {
     One(Expr),
     /// By the elements of an array.
     Several(Expr),
+    /// Not by a value, but by its number.
+    Numbered(Expr),
     All,
 }
 

@@ -284,7 +284,7 @@ macro_rules! list_exprs {
                 Operator::Scan(scan) => {
                     let parts = scan.prefix.$iter().map(|(KeyPart::Is(e) | KeyPart::In(e))| e);
                     let bounds = scan.low.$iter().chain(&$($mut)? scan.high).map(|(e, _)| e);
-                    parts.chain(bounds).chain(&$($mut)? scan.conditions).collect()
+                    parts.chain(bounds).chain(&$($mut)? scan.partition).chain(&$($mut)? scan.conditions).collect()
                 }
                 Operator::Join(join) => {
                     let keys = join.keys.$iter().flat_map(|(left, right)| [left, right]);
@@ -294,7 +294,7 @@ macro_rules! list_exprs {
                 Operator::Order(order) => vec![&$($mut)? order.count, &$($mut)? order.offset],
                 Operator::Let(variables) => variables.$iter().map(|(_, expr)| expr).collect(),
                 Operator::Gather(gather) => match &$($mut)? gather.route {
-                    Route::One(expr) | Route::Several(expr) => vec![expr],
+                    Route::One(expr) | Route::Several(expr) | Route::Numbered(expr) => vec![expr],
                     Route::All => vec![],
                 },
                 Operator::Write(write) => {

@@ -19,6 +19,8 @@ pub struct Scan {
     /// Bounds on the column after the prefix, and whether each is inclusive.
     pub low: Option<(Expr, bool)>,
     pub high: Option<(Expr, bool)>,
+    /// The number of the only partition to read, if not all that the conditions allow.
+    pub partition: Option<Expr>,
     /// All the conditions but those that the prefix's leading [`KeyPart::Is`] stand for.
     pub conditions: Vec<Expr>,
     pub mode: Mode,
@@ -44,6 +46,7 @@ impl Scan {
             prefix: Vec::new(),
             low: None,
             high: None,
+            partition: None,
             conditions: Vec::new(),
             mode,
             is_backward: false,
@@ -69,7 +72,11 @@ impl Scan {
     pub fn restrict(&mut self, table: &Table, added: Vec<Expr>) {
         let mut conditions = self.all_conditions(table);
         conditions.extend(added);
-        let indexes = table.indexes.iter().enumerate().filter(|(_, index)| index.space.is_some());
+        let indexes = table
+            .indexes
+            .iter()
+            .enumerate()
+            .filter(|(_, index)| index.space.is_some() && self.partition.is_none());
         let candidates = [None].into_iter().chain(indexes.map(|(position, _)| Some(position)));
         let candidates = candidates.map(|index| self.by(table, index, conditions.clone()));
         if let Some(best) = candidates.min_by_key(|scan| scan.cost(table)) {

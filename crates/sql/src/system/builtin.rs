@@ -19,6 +19,7 @@ pub enum Builtin {
     SerialSequence,
     CreateDistributedTable,
     CreateReferenceTable,
+    DumpSequence,
 }
 
 pub struct Signature {
@@ -49,6 +50,7 @@ static SIGNATURES: &[Signature] = signatures! {
     pg_get_serial_sequence(TEXT, TEXT) -> TEXT = SerialSequence;
     create_distributed_table(TEXT, TEXT) -> VOID = CreateDistributedTable;
     create_reference_table(TEXT) -> VOID = CreateReferenceTable;
+    shardline_dump_sequence(TEXT) -> TEXT = DumpSequence;
 };
 
 impl Builtin {
@@ -58,7 +60,13 @@ impl Builtin {
 
     /// Whether it changes something, or sees what the same statement has changed.
     pub fn writes(self) -> bool {
-        !matches!(self, Builtin::CurrentUser | Builtin::CurrentSetting | Builtin::SerialSequence)
+        !matches!(
+            self,
+            Builtin::CurrentUser
+                | Builtin::CurrentSetting
+                | Builtin::SerialSequence
+                | Builtin::DumpSequence
+        )
     }
 
     pub async fn call(self, run: &Run, arguments: &[Value]) -> Flow<Value> {
@@ -91,6 +99,12 @@ impl Builtin {
                 let sequence = database.schema.sequences.values().find(|s| s.owner == owner);
                 sequence
                     .map(|sequence| format!("public.{}", quote_if_needed(&sequence.name)))
+                    .into()
+            }
+            Builtin::DumpSequence => {
+                let database = run.database();
+                super::dump::sequence_position(run, database.schema.sequence_named(&relation()?)?)
+                    .await?
                     .into()
             }
             Builtin::CreateDistributedTable => {

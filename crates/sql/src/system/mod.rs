@@ -2,6 +2,7 @@
 //! functions that need the session or the transaction.
 
 mod builtin;
+mod dump;
 
 pub use builtin::Builtin;
 use shardline_value::{Result, Type, Value};
@@ -17,13 +18,22 @@ pub struct SystemTable {
     pub rows: fn(&Run) -> Result<Vec<Vec<Value>>>,
 }
 
-pub static TABLES: &[SystemTable] = &[SystemTable {
-    schema: "pg_catalog",
-    name: "shardline_tables",
-    columns: &[("table_name", Type::NAME), ("distribution_column", Type::NAME)],
-    is_per_partition: false,
-    rows: shardline_tables,
-}];
+pub static TABLES: &[SystemTable] = &[
+    SystemTable {
+        schema: "pg_catalog",
+        name: "shardline_tables",
+        columns: &[("table_name", Type::NAME), ("distribution_column", Type::NAME)],
+        is_per_partition: false,
+        rows: shardline_tables,
+    },
+    SystemTable {
+        schema: "pg_catalog",
+        name: "shardline_dump",
+        columns: &[("step", Type::TEXT), ("sql", Type::TEXT), ("partitions", Type::INT4)],
+        is_per_partition: false,
+        rows: dump::rows,
+    },
+];
 
 /// The position of a table in [`TABLES`].
 pub fn find_table(schema: Option<&str>, name: &str) -> Option<usize> {

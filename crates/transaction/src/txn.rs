@@ -310,6 +310,17 @@ impl Txn {
         }
     }
 
+    /// Waits for a while, with its locks held. It wakes often, to see whether it is still wanted.
+    pub async fn sleep(&self, mut span: Duration) -> Result<(), Abort> {
+        while !span.is_zero() {
+            let nap = span.min(Duration::from_millis(50));
+            self.shared.sleep(nap).await;
+            self.pause().await?;
+            span -= nap;
+        }
+        Ok(())
+    }
+
     /// Whether the node is at its memory limit, so that the job should not add rows.
     pub fn memory_is_short(&self) -> bool {
         self.shared.state().memory_is_short

@@ -80,6 +80,21 @@ impl Value {
         if let Self::Array(elements) = self { Some(elements) } else { None }
     }
 
+    /// Whether the two are not merely equal, as 1.0 and 1.00 are, but cannot be told apart.
+    pub fn is_identical(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Numeric(a), Self::Numeric(b)) => a == b && a.scale() == b.scale(),
+            (Self::Real(a), Self::Real(b)) => a.to_bits() == b.to_bits(),
+            (Self::Float(a), Self::Float(b)) => a.to_bits() == b.to_bits(),
+            (Self::Char(a), Self::Char(b)) => a == b,
+            (Self::Interval(a), Self::Interval(b)) => a.parts() == b.parts(),
+            (Self::Array(a), Self::Array(b)) => {
+                a.len() == b.len() && a.iter().zip(b.iter()).all(|(a, b)| a.is_identical(b))
+            }
+            _ => self == other,
+        }
+    }
+
     /// Roughly the memory that this value keeps alive beyond its own size, to budget queries.
     pub fn heap_size(&self) -> usize {
         match self {

@@ -7,7 +7,8 @@ use shardline_value::{
     resolve_function, resolve_operator,
 };
 
-use super::select::sort_key;
+use super::select::{position_in, sort_key};
+use super::window::is_window_function;
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Returns, Routine};
 use crate::parse::tree;
@@ -63,16 +64,26 @@ impl<'a> Binder<'a> {
             Callee::Row(row, _) => Ok(Typed::new(Expr::Apply(Op::RowText, vec![row]), Type::TEXT)),
             Callee::Set(set) => {
                 let level = self.level();
-                let Some(position) = level.generated_column else {
+                let Some(mut position) = level.generated_column else {
                     let clause = level.clause.unwrap_or("this clause");
                     bail!(
                         FEATURE_NOT_SUPPORTED,
                         "set-returning functions are not allowed in {clause}"
                     )
                 };
-                let generator = (set.generator, set.arguments);
-                if *level.generator.get_or_insert(generator.clone()) != generator {
-                    refuse!("more than one set-returning function in a select list");
+                if set
+                    .arguments
+                    .iter()
+                    .any(|argument| !argument.uses_only(|column| column < position))
+                {
+                    refuse!("a set-returning function within another");
+                }
+                match level.generator.get_or_insert((set.generator, set.arguments.clone())) {
+                    (Generator::Elements, arrays) if set.generator == Generator::Elements => {
+                        position += position_in(arrays, set.arguments[0].clone());
+                    }
+                    known if *known == (set.generator, set.arguments) => {}
+                    _ => refuse!("more than one set-returning function in a select list"),
                 }
                 match &set.columns[..] {
                     [column] => Ok(Typed::new(Expr::Column(position), column.ty)),
@@ -170,8 +181,11 @@ impl<'a> Binder<'a> {
 
     fn callee(&mut self, call: &FuncCall) -> Result<Callee> {
         let name = tree::unqualified(&tree::names(call.funcname()))?;
-        if call.over().is_some() || call.agg_within_group {
-            refuse!("a window function or an ordered-set aggregate");
+        if call.agg_within_group {
+            refuse!("an ordered-set aggregate");
+        }
+        if let Some(over) = call.over() {
+            return self.window_call(name, call, over).map(Callee::Scalar);
         }
         if is_aggregate(name) {
             return self.aggregate(name, call).map(Callee::Scalar);
@@ -180,7 +194,7 @@ impl<'a> Binder<'a> {
         if call.agg_star || call.agg_distinct || is_filtered || !call.agg_order().is_empty() {
             bail!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function");
         }
-        let arguments = self.arguments(call)?;
+        let mut arguments = self.arguments(call)?;
         let types = arguments.types();
         if let Some((routine, positions)) = self.choose_routine(name, &arguments)?
             && (routine.signature() == types || resolve_function(name, &types).is_err())
@@ -191,18 +205,26 @@ impl<'a> Binder<'a> {
             }
             return self.routine_call(routine, &positions, arguments.values);
         }
+        if name == "make_interval" {
+            arguments = interval_arguments(arguments);
+        }
         if arguments.names.iter().any(Option::is_some) {
             return Err(NoOverload::Missing.for_function(name, &types));
         }
         match name {
             "generate_series" => self.series(arguments.values).map(Callee::Set),
             "unnest" => {
-                let element =
-                    types.first().and_then(|ty| ty.element()).filter(|_| types.len() == 1);
-                let ty = element.ok_or_else(|| NoOverload::Missing.for_function(name, &types))?;
+                let columns =
+                    types.iter().map(|ty| Some(Column { name: name.into(), ty: ty.element()? }));
+                let columns =
+                    columns.collect::<Option<Vec<_>>>().filter(|columns| !columns.is_empty());
+                let columns =
+                    columns.ok_or_else(|| NoOverload::Missing.for_function(name, &types))?;
                 let arguments = arguments.values.into_iter().map(|value| value.expr).collect();
-                let columns = vec![Column { name: name.into(), ty }];
                 Ok(Callee::Set(Set { generator: Generator::Elements, arguments, columns }))
+            }
+            _ if is_window_function(name) => {
+                bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause")
             }
             _ => self.scalar_function(name, arguments.values).map(Callee::Scalar),
         }
@@ -336,8 +358,21 @@ impl<'a> Binder<'a> {
             order.push(sort_key(item, inputs.len())?);
             inputs.push(self.in_clause(INSIDE, item.node())?.expr);
         }
+        let filter = self.filter_inputs(call, &mut inputs)?;
+        let is_distinct = call.agg_distinct;
+        let call =
+            AggregateCall { aggregate: resolved.routine, arguments, filter, is_distinct, order };
+        Ok(Typed::new(Expr::Apply(Op::Aggregate(Box::new(call)), inputs), resolved.result))
+    }
+
+    /// Adds a call's `FILTER` to its inputs, and gives its position.
+    pub(super) fn filter_inputs(
+        &mut self,
+        call: &FuncCall,
+        inputs: &mut Vec<Expr>,
+    ) -> Result<Option<usize>> {
         let conditions = self.conditions("FILTER", call.agg_filter())?;
-        let filter = (!conditions.is_empty()).then(|| {
+        Ok((!conditions.is_empty()).then(|| {
             // The arguments of a row that is left out are not evaluated, so they raise no errors.
             let condition = super::expression::all_of(conditions);
             for input in inputs.iter_mut().filter(|input| matches!(input, Expr::Apply(..))) {
@@ -345,11 +380,7 @@ impl<'a> Binder<'a> {
             }
             inputs.push(condition);
             inputs.len() - 1
-        });
-        let is_distinct = call.agg_distinct;
-        let call =
-            AggregateCall { aggregate: resolved.routine, arguments, filter, is_distinct, order };
-        Ok(Typed::new(Expr::Apply(Op::Aggregate(Box::new(call)), inputs), resolved.result))
+        }))
     }
 
     fn uses_outer_row(&self, exprs: &[Expr]) -> bool {
@@ -357,6 +388,20 @@ impl<'a> Binder<'a> {
         let captured: Vec<Expr> = captured.map(|(slot, _)| Expr::Variable(*slot)).collect();
         exprs.iter().any(|expr| expr.contains(&|part| captured.contains(part)))
     }
+}
+
+/// `make_interval` is the one built-in that is usually called by name, with the rest left at zero.
+fn interval_arguments(given: Arguments) -> Arguments {
+    const NAMES: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+    let mut values = vec![Typed::new(Expr::constant(0), Type::INT4); NAMES.len()];
+    for (position, (name, value)) in given.names.iter().zip(&given.values).enumerate() {
+        let position = name.map_or(Some(position), |name| NAMES.iter().position(|&n| n == name));
+        let Some(slot) = position.and_then(|position| values.get_mut(position)) else {
+            return given;
+        };
+        *slot = value.clone();
+    }
+    Arguments { values, names: vec![None; NAMES.len()] }
 }
 
 fn unpack_row(row: Expr, columns: Vec<Column>) -> Rows {

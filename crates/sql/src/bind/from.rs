@@ -11,7 +11,7 @@ use super::scope::{Name, table_names};
 use super::{Binder, Rows, Typed};
 use crate::catalog::no_such_relation;
 use crate::parse::tree;
-use crate::plan::{Expr, Join, JoinKind, Op, Operator, Plan, Scan, Slot};
+use crate::plan::{Expr, Join, JoinKind, Op, Operator, Plan, Scan, Slot, Window};
 use crate::{Column, bail, refuse, system};
 
 /// A plan, and the names by which its columns are known.
@@ -149,8 +149,8 @@ impl Binder<'_> {
     }
 
     fn function_source(&mut self, item: &RangeFunction) -> Result<Source> {
-        if item.ordinality || item.functions().len() != 1 || !item.coldeflist().is_empty() {
-            refuse!("WITH ORDINALITY, ROWS FROM or a list of column definitions");
+        if item.functions().len() != 1 || !item.coldeflist().is_empty() {
+            refuse!("ROWS FROM or a list of column definitions");
         }
         let call =
             item.functions().first().and_then(|entry| tree::members(entry).into_iter().next());
@@ -158,6 +158,10 @@ impl Binder<'_> {
         let ((mut rows, is_nameless), _) = self.in_level(|binder| binder.call_in_from(call))?;
         if let (true, Some(alias)) = (is_nameless, item.alias().and_then(Alias::aliasname)) {
             rows.columns[0].name = alias.into();
+        }
+        if item.ordinality {
+            rows.plan = rows.plan.window(Window::ORDINAL);
+            rows.columns.push(Column { name: "ordinality".into(), ty: Type::INT8 });
         }
         Source::new(rows, super::expression::column_name(call)).aliased(item.alias())
     }

@@ -12,6 +12,7 @@ mod scope;
 mod select;
 mod statement;
 mod subquery;
+mod window;
 mod with;
 mod write;
 

@@ -27,6 +27,7 @@ pub struct Level {
     /// The column that a set-returning function may generate, while the select list is being bound.
     pub generated_column: Option<usize>,
     pub generator: Option<(Generator, Vec<Expr>)>,
+    pub windows: Vec<(String, super::window::Definition)>,
 }
 
 #[derive(Clone)]

@@ -11,9 +11,10 @@ use shardline_value::{Coercion, Result, Type, common_type};
 use super::expression::column_name;
 use super::grouping::{group, has_aggregate};
 use super::scope::Name;
+use super::window::{compute_windows, has_window};
 use super::{Binder, Rows, Typed};
 use crate::parse::tree;
-use crate::plan::{Expr, Operator, Order, Plan, SortKey};
+use crate::plan::{Expr, Generator, Operator, Order, Plan, SortKey};
 use crate::{Column, bail, refuse};
 
 /// A select list, or the list of `RETURNING`.
@@ -55,19 +56,22 @@ impl Binder<'_> {
     }
 
     fn select(&mut self, select: &SelectStmt, expected: &[Type]) -> Result<Rows> {
-        if !select.window_clause().is_empty() {
-            refuse!("WINDOW");
-        }
         let source = self.sources(None, select.from_clause())?;
         let mut plan = source.plan;
         lock(select, &mut plan)?;
         self.level().names = source.names;
         plan = plan.filter(self.conditions("WHERE", select.where_clause())?);
 
+        self.name_windows(select)?;
         self.level().generated_column = Some(plan.width);
         let mut targets = self.targets(select.target_list(), expected)?;
         let mut arrangement = self.arrangement(select, &targets)?;
         self.level().generated_column = None;
+        if !select.locking_clause().is_empty()
+            && targets.iter().any(|(_, value)| has_aggregate(&value.expr))
+        {
+            bail!(FEATURE_NOT_SUPPORTED, "FOR UPDATE is not allowed with aggregate functions");
+        }
         if select.from_clause().is_empty() && targets.is_empty() && !select.target_list().is_empty()
         {
             bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
@@ -87,11 +91,19 @@ impl Binder<'_> {
         let is_grouped = is_grouped || exprs.iter().any(|expr| has_aggregate(expr));
         match self.level().generator.take() {
             Some(_) if is_grouped => refuse!("a set-returning function beside grouping"),
-            Some((generator, arguments)) => plan = plan.expand(generator, arguments, 1),
+            Some(_) if exprs.iter().any(|expr| has_window(expr)) => {
+                refuse!("a set-returning function beside a window function")
+            }
+            Some((generator, arguments)) => {
+                let added = if generator == Generator::Elements { arguments.len() } else { 1 };
+                plan = plan.expand(generator, arguments, added);
+            }
             None if is_grouped => plan = group(plan, keys, exprs, &self.level().names)?,
             None => {}
         }
         plan = plan.filter(having.map(Expr::into_conjuncts).unwrap_or_default());
+        let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
+        plan = compute_windows(plan, exprs.chain(&mut arrangement.exprs));
 
         let is_distinct = select.distinct_clause().first().is_some_and(tree::is_absent);
         if is_distinct {
@@ -206,6 +218,8 @@ impl Binder<'_> {
             target.map_or_else(|| self.in_clause("GROUP BY", node).map(|key| key.expr), Ok)?;
         if has_aggregate(&key) {
             bail!(GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+        } else if has_window(&key) {
+            bail!(WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
         }
         Ok(key)
     }

@@ -22,6 +22,7 @@ mod serve;
 mod update;
 mod upsert;
 mod wait;
+mod window;
 mod write;
 
 use std::cell::{Cell, RefCell};

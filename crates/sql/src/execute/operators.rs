@@ -37,6 +37,9 @@ impl Run {
             Operator::Aggregate(aggregation) => {
                 Box::pin(self.aggregate(frame, aggregation, &inputs[0], sink))
             }
+            Operator::Window(window) => {
+                Box::pin(self.window_function(frame, window, &inputs[0], sink))
+            }
             Operator::Order(order) => Box::pin(self.order(frame, order, &inputs[0], sink)),
             Operator::Distinct(columns) => {
                 Box::pin(self.distinct(frame, &inputs[0], columns, sink))
@@ -164,13 +167,18 @@ impl Run {
             let own = row.len();
             let items: Box<dyn Iterator<Item = Value>> = match generator {
                 Generator::Series(add) => Box::new(self.series(add, &arguments)?),
-                _ => Box::new(arguments[0].as_array().unwrap_or_default().iter().cloned()),
+                Generator::Rows => {
+                    Box::new(arguments[0].as_array().unwrap_or_default().iter().cloned())
+                }
+                Generator::Elements => Box::new(side_by_side(&arguments)),
             };
             for item in items {
                 row.truncate(own);
                 match generator {
-                    Generator::Rows => row.extend_from_slice(item.as_array().unwrap_or_default()),
-                    Generator::Series(_) | Generator::Elements => row.push(item),
+                    Generator::Rows | Generator::Elements => {
+                        row.extend_from_slice(item.as_array().unwrap_or_default())
+                    }
+                    Generator::Series(_) => row.push(item),
                 }
                 row.resize(plan.width, Value::Null);
                 if !sink(row)? {
@@ -271,6 +279,14 @@ impl Run {
             input = &inputs[1];
         }
     }
+}
+
+/// The first element of each array, then the second of each, and so on. Short ones give NULLs.
+fn side_by_side(arrays: &[Value]) -> impl Iterator<Item = Value> {
+    let arrays = arrays.iter().map(|array| array.as_array().unwrap_or_default());
+    let longest = arrays.clone().map(<[Value]>::len).max().unwrap_or(0);
+    (0..longest)
+        .map(move |i| Value::Array(arrays.clone().map(|a| a.get(i).cloned().into()).collect()))
 }
 
 /// The rows that have been seen so far.

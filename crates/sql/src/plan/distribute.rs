@@ -105,6 +105,7 @@ fn place(database: &Database, mut top: Plan) -> Result<Placed> {
         },
         Operator::Write(write) => place_write(database, (**write).clone(), inputs.remove(0))?,
         Operator::System(_)
+        | Operator::Window(_)
         | Operator::Append
         | Operator::Intersect { .. }
         | Operator::Except { .. }

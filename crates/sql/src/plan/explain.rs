@@ -95,6 +95,7 @@ impl Explainer<'_> {
                 (false, false) => "Sort",
             },
             Operator::Values(_) => "Values",
+            Operator::Window(_) => "Window",
             Operator::Expand(..) => "Generate",
             Operator::Filter(_) => "Filter",
             Operator::Project(_) => "Project",

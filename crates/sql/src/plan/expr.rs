@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Aggregate, Cast, Context, Function, Value, Volatility};
 
-use super::{Plan, SortKey};
+use super::{Plan, SortKey, Window};
 use crate::catalog::Oid;
 use crate::execute::Frame;
 use crate::system::Builtin;
@@ -17,7 +17,7 @@ use crate::system::Builtin;
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Slot(pub usize);
 
-#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Expr {
     Constant(Value),
     /// A column of the row at hand.
@@ -71,6 +71,8 @@ pub enum Op {
 
     /// Exists only until its query is bound. Its positions are among its own arguments.
     Aggregate(Box<AggregateCall>),
+    /// The same, with the order that it needs.
+    Window(Box<(Window, Vec<SortKey>)>),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -163,11 +165,24 @@ impl Op {
             Op::Function(function) => function.volatility(),
             Op::Cast(cast) => cast.volatility(),
             Op::Quantified { test, .. } => test.volatility(),
-            Op::RowText | Op::Aggregate(_) => Volatility::Stable,
+            Op::RowText | Op::Aggregate(_) | Op::Window(_) => Volatility::Stable,
             Op::Subquery(subquery) if subquery.plan.is_repeatable() => Volatility::Stable,
             Op::Builtin(builtin) if !builtin.writes() => Volatility::Stable,
             Op::Subquery(_) | Op::Routine(_) | Op::Builtin(_) => Volatility::Volatile,
             _ => Volatility::Immutable,
+        }
+    }
+}
+
+/// Whether one can stand in for the other. Equal constants may not: `x * 1.0` is not `x * 1.00`.
+impl PartialEq for Expr {
+    fn eq(&self, other: &Expr) -> bool {
+        match (self, other) {
+            (Expr::Constant(a), Expr::Constant(b)) => a.is_identical(b),
+            (Expr::Column(a), Expr::Column(b)) => a == b,
+            (Expr::Variable(a), Expr::Variable(b)) => a == b,
+            (Expr::Apply(a, of_a), Expr::Apply(b, of_b)) => a == b && of_a == of_b,
+            _ => false,
         }
     }
 }

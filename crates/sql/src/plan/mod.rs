@@ -18,6 +18,7 @@ mod gather;
 mod prune;
 mod pushdown;
 mod scan;
+mod window;
 mod write;
 
 use std::cmp::Ordering;
@@ -30,6 +31,7 @@ pub use gather::{Credit, Gather, Piece, Route};
 pub use scan::{KeyPart, Scan};
 use serde::{Deserialize, Serialize};
 use shardline_value::{Function, Result, Value};
+pub use window::{Edge, Window, WindowFunction};
 pub use write::*;
 
 use crate::catalog::Database;
@@ -54,6 +56,7 @@ pub enum Operator {
     Project(Vec<Expr>),
     Join(Box<Join>),
     Aggregate(Aggregation),
+    Window(Box<Window>),
     Order(Box<Order>),
     /// The first row for each value of these columns.
     Distinct(Vec<usize>),
@@ -79,6 +82,7 @@ pub enum Operator {
 pub enum Generator {
     /// From a start to a stop by a step, with this function for adding.
     Series(Function),
+    /// A column for each array, side by side, for as long as any lasts.
     Elements,
     /// The rows in an array of rows.
     Rows,
@@ -202,6 +206,10 @@ impl Plan {
         Plan { width: self.width + added, ..self.then(Operator::Expand(generator, arguments)) }
     }
 
+    pub fn window(self, window: Window) -> Plan {
+        Plan { width: self.width + 1, ..self.then(Operator::Window(Box::new(window))) }
+    }
+
     pub fn filter(self, conditions: Vec<Expr>) -> Plan {
         if conditions.is_empty() { self } else { self.then(Operator::Filter(conditions)) }
     }
@@ -303,6 +311,7 @@ macro_rules! list_exprs {
                 }
                 Operator::System(_)
                 | Operator::Aggregate(_)
+                | Operator::Window(_)
                 | Operator::Distinct(_)
                 | Operator::Append
                 | Operator::Intersect { .. }

@@ -45,6 +45,7 @@ pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
         Operator::Values(_)
         | Operator::System(_)
         | Operator::Aggregate(_)
+        | Operator::Window(_)
         | Operator::Intersect { .. }
         | Operator::Except { .. }
         | Operator::Recurse { .. } => wanted = vec![true; width],

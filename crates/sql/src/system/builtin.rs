@@ -1,5 +1,7 @@
 //! The built-in functions that need more than their arguments. They run only at the coordinator.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, Type, Value};
 
@@ -17,6 +19,7 @@ pub enum Builtin {
     LastValue,
     SetValue,
     SerialSequence,
+    Sleep,
     CreateDistributedTable,
     CreateReferenceTable,
     DumpSequence,
@@ -48,6 +51,7 @@ static SIGNATURES: &[Signature] = signatures! {
     setval(TEXT, INT8) -> INT8 = SetValue;
     setval(TEXT, INT8, BOOL) -> INT8 = SetValue;
     pg_get_serial_sequence(TEXT, TEXT) -> TEXT = SerialSequence;
+    pg_sleep(FLOAT8) -> VOID = Sleep;
     create_distributed_table(TEXT, TEXT) -> VOID = CreateDistributedTable;
     create_reference_table(TEXT) -> VOID = CreateReferenceTable;
     shardline_dump_sequence(TEXT) -> TEXT = DumpSequence;
@@ -106,6 +110,14 @@ impl Builtin {
                 super::dump::sequence_position(run, database.schema.sequence_named(&relation()?)?)
                     .await?
                     .into()
+            }
+            Builtin::Sleep => {
+                if let Value::Float(seconds @ 0.0..) = arguments[0] {
+                    run.txn
+                        .sleep(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
+                        .await?;
+                }
+                "".into()
             }
             Builtin::CreateDistributedTable => {
                 ddl::distribute(run, &relation()?, Some(text(1))).await?;

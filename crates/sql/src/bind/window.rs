@@ -1,0 +1,211 @@
+//! `OVER`. A call stays in its expression through grouping; then it becomes a sort, an operator that
+//! adds a column, and a reference to that column.
+
+use pg_raw_parse::nodes::{FuncCall, SelectStmt, WindowDef};
+use pg_raw_parse::raw::{
+    FRAMEOPTION_END_OFFSET, FRAMEOPTION_END_OFFSET_PRECEDING, FRAMEOPTION_END_UNBOUNDED_FOLLOWING,
+    FRAMEOPTION_EXCLUSION, FRAMEOPTION_NONDEFAULT, FRAMEOPTION_ROWS, FRAMEOPTION_START_OFFSET,
+    FRAMEOPTION_START_OFFSET_PRECEDING, FRAMEOPTION_START_UNBOUNDED_PRECEDING,
+};
+use pg_raw_parse::{ConstValue, Node};
+use shardline_value::{Coercion, NoOverload, Result, Type, is_aggregate, resolve_aggregate};
+
+use super::select::{position_in, sort_key};
+use super::{Binder, Typed};
+use crate::parse::tree;
+use crate::plan::{Edge, Expr, Op, Operator, Order, Plan, SortKey, Window, WindowFunction};
+use crate::{bail, error, refuse};
+
+#[derive(Clone)]
+pub struct Definition {
+    partition: Vec<Expr>,
+    order: Vec<(Expr, SortKey)>,
+    frame: [Edge; 2],
+}
+
+pub fn is_window_function(name: &str) -> bool {
+    function_named(name).is_some()
+}
+
+fn function_named(name: &str) -> Option<WindowFunction> {
+    Some(match name {
+        "row_number" => WindowFunction::RowNumber,
+        "rank" => WindowFunction::Rank,
+        "dense_rank" => WindowFunction::DenseRank,
+        "ntile" => WindowFunction::Tile,
+        "lag" => WindowFunction::Lag,
+        "lead" => WindowFunction::Lead,
+        "first_value" => WindowFunction::First,
+        "last_value" => WindowFunction::Last,
+        _ => return None,
+    })
+}
+
+pub fn has_window(expr: &Expr) -> bool {
+    expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Window(..), _)))
+}
+
+impl Binder<'_> {
+    /// Binds the `WINDOW` clause.
+    pub(super) fn name_windows(&mut self, select: &SelectStmt) -> Result<()> {
+        for node in select.window_clause() {
+            if let Node::WindowDef(window) = node {
+                let definition = self.definition(window, window.refname())?;
+                self.level().windows.push((window.name().unwrap_or_default().into(), definition));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn window_call(
+        &mut self,
+        name: &str,
+        call: &FuncCall,
+        over: &WindowDef,
+    ) -> Result<Typed> {
+        if self.level().generated_column.is_none() {
+            let clause = self.level().clause.unwrap_or("HAVING");
+            bail!(WINDOWING_ERROR, "window functions are not allowed in {clause}");
+        }
+        if call.agg_distinct || !call.agg_order().is_empty() {
+            refuse!("DISTINCT or ORDER BY in a window function");
+        }
+        let Definition { partition, order, frame } =
+            self.definition(over, over.name().or(over.refname()))?;
+        let values = self.expressions(call.args())?;
+        let (function, mut inputs, ty) = self.window_function(name, values)?;
+        let arguments = 0..inputs.len();
+        let filter = self.filter_inputs(call, &mut inputs)?;
+        let columns = inputs.len()..inputs.len() + partition.len();
+        let ascending = |column| SortKey { column, is_descending: false, nulls_first: false };
+        let mut keys: Vec<_> = columns.clone().map(ascending).collect();
+        inputs.extend(partition);
+        for (expr, key) in order {
+            keys.push(SortKey { column: inputs.len(), ..key });
+            inputs.push(expr);
+        }
+        if inputs.iter().any(has_window) {
+            bail!(WINDOWING_ERROR, "window function calls cannot be nested");
+        }
+        let order = columns.end..inputs.len();
+        let window = Window { function, arguments, filter, partition: columns, order, frame };
+        Ok(Typed::new(Expr::Apply(Op::Window(Box::new((window, keys))), inputs), ty))
+    }
+
+    fn window_function(
+        &mut self,
+        name: &str,
+        mut values: Vec<Typed>,
+    ) -> Result<(WindowFunction, Vec<Expr>, Type)> {
+        use WindowFunction::*;
+        let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
+        let Some(function) = function_named(name) else {
+            if !is_aggregate(name) {
+                refuse!("{name} as a window function");
+            }
+            let resolved = resolve_aggregate(name, &types)?;
+            let arguments = self.cast_all(values, &resolved.arguments)?;
+            return Ok((Aggregate(resolved.routine), arguments, resolved.result));
+        };
+        let (arguments, ty) = match (function, values.len()) {
+            (RowNumber | Rank | DenseRank, 0) => (Vec::new(), Type::INT8),
+            (Tile, 1) => (self.cast_all(values, &[Type::INT4])?, Type::INT4),
+            (First | Last, 1) => self.unify(name, values)?,
+            (Lag | Lead, 1..=3) => {
+                let defaults = [
+                    Typed::new(Expr::constant(1), Type::INT4),
+                    Typed::new(Expr::NULL, Type::UNKNOWN),
+                ];
+                values.extend_from_slice(&defaults[values.len() - 1..]);
+                let distance = self.cast(values.remove(1), Type::INT4, Coercion::Implicit)?;
+                let (mut arguments, ty) = self.unify(name, values)?;
+                arguments.insert(1, distance);
+                (arguments, ty)
+            }
+            _ => return Err(NoOverload::Missing.for_function(name, &types)),
+        };
+        Ok((function, arguments, ty.base()))
+    }
+
+    /// A window that adds to the one called `base`, if it names one.
+    fn definition(&mut self, window: &WindowDef, base: Option<&str>) -> Result<Definition> {
+        let blank =
+            Definition { partition: vec![], order: vec![], frame: [Edge::Unbounded, Edge::Peers] };
+        let named = base.map(|base| {
+            let found = self.level().windows.iter().find(|(name, _)| name == base);
+            let missing = || error!(UNDEFINED_OBJECT, "window \"{base}\" does not exist");
+            found.map(|(_, definition)| definition.clone()).ok_or_else(missing)
+        });
+        let mut definition = named.transpose()?.unwrap_or(blank);
+        if base.is_some() && !window.partition_clause().is_empty()
+            || !definition.order.is_empty() && !window.order_clause().is_empty()
+        {
+            bail!(WINDOWING_ERROR, "cannot override a clause of a named window");
+        }
+        for node in window.partition_clause() {
+            definition.partition.push(self.expression(node)?.expr);
+        }
+        for item in window.order_clause() {
+            definition.order.push((self.expression(item.node())?.expr, sort_key(item, 0)?));
+        }
+        if window.frame_options as u32 & FRAMEOPTION_NONDEFAULT != 0 {
+            definition.frame = frame(window)?;
+        }
+        Ok(definition)
+    }
+}
+
+fn frame(window: &WindowDef) -> Result<[Edge; 2]> {
+    let has = |option: u32| window.frame_options as u32 & option != 0;
+    let edge = |[unbounded, offset, preceding]: [u32; 3], distance: Node| -> Result<Edge> {
+        match tree::constant(distance) {
+            _ if has(FRAMEOPTION_EXCLUSION) => refuse!("EXCLUDE in a window frame"),
+            _ if has(unbounded) => Ok(Edge::Unbounded),
+            _ if !has(offset) => {
+                Ok(if has(FRAMEOPTION_ROWS) { Edge::Rows(0) } else { Edge::Peers })
+            }
+            Some(ConstValue::Integer(rows @ 0..)) if has(FRAMEOPTION_ROWS) => {
+                Ok(Edge::Rows(if has(preceding) { -rows } else { rows }))
+            }
+            _ => refuse!("a window frame whose offset is not a constant number of ROWS"),
+        }
+    };
+    let start = [
+        FRAMEOPTION_START_UNBOUNDED_PRECEDING,
+        FRAMEOPTION_START_OFFSET,
+        FRAMEOPTION_START_OFFSET_PRECEDING,
+    ];
+    let end = [
+        FRAMEOPTION_END_UNBOUNDED_FOLLOWING,
+        FRAMEOPTION_END_OFFSET,
+        FRAMEOPTION_END_OFFSET_PRECEDING,
+    ];
+    Ok([edge(start, window.start_offset())?, edge(end, window.end_offset())?])
+}
+
+/// Adds a column for each window call in `exprs`, and makes them refer to it.
+pub fn compute_windows<'e>(mut plan: Plan, exprs: impl Iterator<Item = &'e mut Expr>) -> Plan {
+    let (width, mut calls) = (plan.width, Vec::new());
+    for expr in exprs {
+        expr.visit_mut(&mut |expr| {
+            if matches!(expr, Expr::Apply(Op::Window(_), _)) {
+                *expr = Expr::Column(width + position_in(&mut calls, expr.clone()));
+            }
+        });
+    }
+    for call in calls {
+        let Expr::Apply(Op::Window(call), inputs) = call else { continue };
+        let ((window, mut keys), kept) = (*call, plan.width);
+        plan = plan.project((0..kept).map(Expr::Column).chain(inputs).collect());
+        if !keys.is_empty() {
+            keys.iter_mut().for_each(|key| key.column += kept);
+            let order = Order { keys, count: Expr::NULL, offset: Expr::NULL, is_partial: false };
+            plan = plan.then(Operator::Order(Box::new(order)));
+        }
+        let added = plan.width;
+        plan = plan
+            .window(window.shifted(kept))
+            .project((0..kept).chain([added]).map(Expr::Column).collect());
+    }
+    plan
+}

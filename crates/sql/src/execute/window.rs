@@ -1,0 +1,123 @@
+//! Works out a window function, one partition of its sorted input at a time.
+
+use std::ops::Range;
+
+use shardline_value::{Accumulator, Aggregate, Result, Value};
+
+use super::{Flow, Frame, Row, Run, Sink, breathe};
+use crate::bail;
+use crate::plan::{Edge, Plan, Window, WindowFunction};
+
+impl Run {
+    pub(super) async fn window_function(
+        &self,
+        frame: &Frame<'_>,
+        window: &Window,
+        input: &Plan,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let same =
+            |columns: &Range<usize>, a: &Row, b: &Row| a[columns.clone()] == b[columns.clone()];
+        let mut output = Row::new();
+        for rows in self.collect(frame, input).await?.chunk_by(|a, b| same(&window.partition, a, b))
+        {
+            let (mut peers, mut running) = (0..0, None);
+            for (group, dense_rank) in rows.chunk_by(|a, b| same(&window.order, a, b)).zip(1..) {
+                peers = peers.end..peers.end + group.len();
+                for (row, position) in group.iter().zip(peers.clone()) {
+                    let seen = framed(window.frame, position, &peers, rows.len());
+                    let argument = |row: &Row| row[window.arguments.start].clone();
+                    let value = match window.function {
+                        WindowFunction::RowNumber => Value::Int(position as i64 + 1),
+                        WindowFunction::Rank => Value::Int(peers.start as i64 + 1),
+                        WindowFunction::DenseRank => Value::Int(dense_rank),
+                        WindowFunction::Tile => tile(&argument(&rows[0]), position, rows.len())?,
+                        WindowFunction::Lag => neighbour(window, rows, position, -1),
+                        WindowFunction::Lead => neighbour(window, rows, position, 1),
+                        WindowFunction::First => rows[seen].first().map(argument).into(),
+                        WindowFunction::Last => rows[seen].last().map(argument).into(),
+                        WindowFunction::Aggregate(aggregate) => {
+                            self.fold(window, aggregate, rows, seen, &mut running).await?
+                        }
+                    };
+                    output.clone_from(row);
+                    output.push(value);
+                    if !sink(&output)? {
+                        return Ok(false);
+                    }
+                    breathe!(self);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Carries on from the previous row's state if the frame has only grown, as it does for a
+    /// running total.
+    async fn fold(
+        &self,
+        window: &Window,
+        aggregate: Aggregate,
+        rows: &[Row],
+        seen: Range<usize>,
+        running: &mut Option<(Range<usize>, Accumulator)>,
+    ) -> Flow<Value> {
+        running.take_if(|(done, _)| done.start != seen.start);
+        let (done, state) = running.get_or_insert((seen.start..seen.start, aggregate.start()));
+        for row in &rows[done.end..seen.end] {
+            if window.filter.is_none_or(|filter| row[filter].as_bool() == Some(true)) {
+                state.add(&row[window.arguments.clone()])?;
+            }
+            breathe!(self);
+        }
+        *done = seen;
+        Ok(state.clone().finish()?)
+    }
+}
+
+/// The positions in the frame of the row at `position`.
+fn framed(
+    [first, last]: [Edge; 2],
+    position: usize,
+    peers: &Range<usize>,
+    count: usize,
+) -> Range<usize> {
+    let place = |edge, unbounded, of_peers, from: usize| match edge {
+        Edge::Unbounded => unbounded,
+        Edge::Peers => of_peers,
+        Edge::Rows(offset) => from.saturating_add_signed(offset as isize).min(count),
+    };
+    let start = place(first, 0, peers.start, position);
+    start..place(last, count, peers.end, position + 1).max(start)
+}
+
+/// The arguments are a value, a distance, and what to give if there is no such row.
+fn neighbour(window: &Window, rows: &[Row], position: usize, direction: i64) -> Value {
+    let own = &rows[position][window.arguments.clone()];
+    let Some(distance) = own[1].as_int() else { return Value::Null };
+    let other = usize::try_from(position as i64 + direction * distance).ok();
+    other
+        .and_then(|other| rows.get(other))
+        .map_or(&own[2], |row| &row[window.arguments.start])
+        .clone()
+}
+
+/// The first tiles are one row bigger, if the rows do not divide evenly.
+fn tile(tiles: &Value, position: usize, count: usize) -> Result<Value> {
+    let (position, count) = (position as i64, count as i64);
+    let tiles = match tiles.as_int() {
+        None => return Ok(Value::Null),
+        Some(..=0) => {
+            bail!(
+                INVALID_ARGUMENT_FOR_NTILE_FUNCTION,
+                "argument of ntile must be greater than zero"
+            )
+        }
+        Some(tiles) => tiles,
+    };
+    let (size, bigger) = (count / tiles, count % tiles);
+    let is_in_bigger = position < bigger * (size + 1);
+    Ok(Value::Int(
+        1 + if is_in_bigger { position / (size + 1) } else { (position - bigger) / size },
+    ))
+}

@@ -136,8 +136,13 @@ impl Steward {
             let wanted = &self.wanted[partition.index()];
             nodes(wanted).count() >= roles && nodes(wanted).all(|node| self.is_up(cx, node))
         };
+        let mut due: Vec<PartitionId> = self.misplaced(cx).filter(possible).collect();
+        // The steward leaves last. Its successor plans afresh, and could undo half-made moves.
+        if due.len() > 1 && self.wanted[PartitionId::SYSTEM.index()].primary != cx.me.node {
+            due.retain(|&id| id != PartitionId::SYSTEM || self.moving.contains_key(&id));
+        }
         let (old, new): (Vec<_>, Vec<_>) =
-            self.misplaced(cx).filter(possible).partition(|id| self.moving.contains_key(id));
+            due.into_iter().partition(|id| self.moving.contains_key(id));
 
         let mut busy: BTreeMap<NodeId, usize> = BTreeMap::new();
         let mut moving = BTreeMap::new();

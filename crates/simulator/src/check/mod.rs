@@ -16,7 +16,6 @@ use order::Claimed;
 use shardline_transaction::{Abort, Failure};
 
 use crate::Violation;
-use crate::dice::{millis, seconds};
 use crate::workload::program::{
     MAX_BALANCE, OPENING_BALANCE, Receipt, Report, Seen, Slot, Step, Table,
 };
@@ -28,7 +27,7 @@ pub const AUDIT: [Step; 3] = [
     Step::CollectReceipts,
 ];
 
-pub fn check<'a>(history: &'a History, audit: EntryId) -> Result<(), Violation> {
+pub fn check(history: &History, audit: EntryId) -> Result<(), Violation> {
     let audit = history.get(audit);
     let (Outcome::Committed(found), Some(end)) = (&audit.outcome, audit.ended) else {
         return Err(format!("the audit failed: {audit}"));
@@ -47,22 +46,17 @@ pub fn check<'a>(history: &'a History, audit: EntryId) -> Result<(), Violation> 
             }
             (_, None) => continue,
         };
-        claims.push(Claimed { entry, by, seen, wrote: receipt.map(|receipt| receipt.filed) });
+        claims.push(Claimed {
+            entry,
+            from: entry.began,
+            by,
+            seen,
+            wrote: receipt.map(|receipt| receipt.filed),
+        });
     }
     check_sequence(history)?;
     check_books(found)?;
-    // An unknown outcome may take effect at any later time, which lets a wrong guess go on for long.
-    // An order that also meets a tighter deadline is proof enough, and much quicker to find.
-    let hurried = |slack| {
-        let hurry = |claim: &Claimed<'a>| match claim.wrote {
-            Some(Moment(filed, _)) if claim.by == end => {
-                Claimed { by: end.min(Moment(filed + slack, u64::MAX)), ..*claim }
-            }
-            _ => *claim,
-        };
-        order::find_order(claims.iter().map(hurry).collect()).is_ok()
-    };
-    if hurried(millis(20)) || hurried(seconds(1)) { Ok(()) } else { order::find_order(claims) }
+    order::find_order(claims)
 }
 
 fn check_outcome(entry: &Entry, receipt: Option<&Receipt>) -> Result<(), Violation> {

@@ -12,6 +12,7 @@ use std::fmt::Write;
 use super::history::{Entry, Moment};
 use super::model::{Mark, Model};
 use crate::Violation;
+use crate::dice::{millis, seconds};
 use crate::workload::program::Seen;
 
 /// A history that needs more tries than this is reported, not passed.
@@ -21,6 +22,7 @@ const MAX_DEAD_ENDS: usize = 200_000;
 #[derive(Clone, Copy)]
 pub struct Claimed<'a> {
     pub entry: &'a Entry,
+    pub from: Moment,
     pub by: Moment,
     pub seen: &'a [Seen],
     /// If it changed anything, about when.
@@ -46,8 +48,27 @@ struct Search<'a> {
     model: Model,
 }
 
-pub fn find_order(mut claims: Vec<Claimed>) -> Result<(), Violation> {
-    claims.sort_by_key(|claim| claim.entry.began);
+pub fn find_order(claims: Vec<Claimed>) -> Result<(), Violation> {
+    // A transaction that waited out a fault may take effect over seconds, which lets a wrong guess go
+    // on for long. An order that places each writer soon after it ran is proof enough, and quick.
+    let is_explained_within = |slack| {
+        let mut narrowed = claims.clone();
+        for claim in &mut narrowed {
+            if let Some(ran) = claim.wrote.filter(|ran| (claim.from..claim.by).contains(ran)) {
+                (claim.from, claim.by) = (ran, claim.by.min(Moment(ran.0 + slack, u64::MAX)));
+            }
+        }
+        search(narrowed).is_ok()
+    };
+    if [millis(20), seconds(1), seconds(1000)].into_iter().any(is_explained_within) {
+        Ok(())
+    } else {
+        search(claims)
+    }
+}
+
+fn search(mut claims: Vec<Claimed>) -> Result<(), Violation> {
+    claims.sort_by_key(|claim| claim.from);
     let mut search = Search { claims, model: Model::default() };
     let mut path = vec![search.choice(Frontier { open: Vec::new(), later: 0 })];
     let mut dead_ends = BTreeSet::new();
@@ -103,7 +124,7 @@ impl Search<'_> {
             }
             let first_end = frontier.open.iter().map(|&index| self.claims[index].by).min();
             match self.claims.get(frontier.later) {
-                Some(next) if first_end.is_none_or(|end| next.entry.began < end) => {
+                Some(next) if first_end.is_none_or(|end| next.from < end) => {
                     frontier.open.push(frontier.later);
                     frontier.later += 1;
                 }

@@ -21,7 +21,7 @@ fn explained(transactions: Vec<(u64, u64, Vec<Step>, Vec<Seen>)>) -> bool {
     let claims = history.entries.iter().map(|entry| {
         let Outcome::Committed(report) = &entry.outcome else { unreachable!() };
         let wrote = entry.signs().then_some(entry.began);
-        Claimed { entry, by: entry.ended.unwrap(), seen: &report.seen, wrote }
+        Claimed { entry, from: entry.began, by: entry.ended.unwrap(), seen: &report.seen, wrote }
     });
     find_order(claims.collect()).is_ok()
 }

@@ -284,3 +284,13 @@ fn a_false_duplicate_is_caught() {
         assert_breaks(&with_epilogue(step, &[], refusal(DUPLICATE_KEY)), Promise::ErrorsAreTrue);
     }
 }
+
+#[test]
+fn a_duplicate_of_its_own_row_is_true_only_after_an_upsert() {
+    let unborn = |verb, token| Step(verb, vec![GOOD.stock.shelves - 1, 0, token]);
+    for (first, is_true) in [(Verb::Upsert, true), (Verb::Append, false)] {
+        let mut history = with_epilogue(unborn(first, 0), &[], refusal(DUPLICATE_KEY));
+        history.transactions.last_mut().unwrap().steps.push(unborn(Verb::Insert, 1));
+        assert_eq!(check(&history).passed(), is_true);
+    }
+}

@@ -240,7 +240,10 @@ impl Lists {
         let row = (arguments[0], arguments[1]);
         let quote =
             transaction.refused_with(EXCEPTION).and_then(|text| text.strip_prefix(COMPLAINT));
+        let upserts_row = |step: &Step| step.0 == Verb::Upsert && writes(step, row);
         let (version, must_be_latest) = match (verb, quote) {
+            // The transaction's own upsert made the row exist, whatever others could see.
+            (Verb::Insert, _) if transaction.steps[..position].iter().any(upserts_row) => return,
             (Verb::Insert, _) if transaction.refused_with(DUPLICATE_KEY).is_some() => {
                 (Some(1).filter(|_| !self.pasts[&row].tokens.is_empty()), false)
             }

@@ -10,6 +10,7 @@ use shardline_value::{Result, Type, row};
 use crate::cache::Cache;
 use crate::catalog::{Database, Schema};
 use crate::execute::{self, Frame, SequenceBlocks};
+use crate::plan::Need;
 use crate::script::Entry;
 use crate::{Prepared, Query, Role, Script, Statement, parse};
 
@@ -66,7 +67,8 @@ impl SqlEngine {
         Ok(Prepared { query, parameters, columns, shape })
     }
 
-    /// The partition of the first row that a script is known to touch. The catalog may be stale.
+    /// The partition of the first row that a script must wait for, or else of one that it writes.
+    /// The catalog may be stale.
     pub fn home(
         &self,
         catalog: &Catalog,
@@ -74,14 +76,20 @@ impl SqlEngine {
         script: &Script,
     ) -> Option<PartitionId> {
         let database = self.database(catalog).ok()?;
-        script.entries.iter().find_map(|entry| {
-            let Entry::Statement { query, values, .. } = entry else { return None };
-            let planned = database.plan(&query.source.key).ok()?;
-            let place = planned.footprint.first_place()?;
-            let context = &script.session.context;
-            let frame = Frame::new(context, planned.arguments(values.clone(), context).ok()?);
-            execute::partition_of(&frame.eval(place, &[]).ok()?, partition_count)
-        })
+        let context = &script.session.context;
+        let mut best: Option<(Need, PartitionId)> = None;
+        for entry in &script.entries {
+            let Entry::Statement { query, values, .. } = entry else { continue };
+            let Ok(planned) = database.plan(&query.source.key) else { break };
+            let better =
+                planned.footprint.home().filter(|(_, need)| best.is_none_or(|(b, _)| *need < b));
+            if let Some((place, need)) = better {
+                let frame = Frame::new(context, planned.arguments(values.clone(), context).ok()?);
+                let value = frame.eval(place, &[]).ok()?;
+                best = Some((need, execute::partition_of(&value, partition_count)?));
+            }
+        }
+        best.map(|(_, partition)| partition)
     }
 
     pub fn role(&self, catalog: &Catalog, name: &str) -> Result<Option<Role>> {

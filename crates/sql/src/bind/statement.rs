@@ -76,7 +76,10 @@ pub fn plan_statement(database: &Database, text: &str, declared: Vec<Type>) -> R
     match binder.statement(tree.root())? {
         Some(bound) => {
             let optimized = binder.optimize(bound.rows.plan)?;
-            footprint.add_plan(database, &optimized);
+            match bound.returns_rows {
+                true => footprint.add_plan(database, &optimized),
+                false => footprint.add_effect(database, &optimized),
+            }
             columns = bound.returns_rows.then(|| Rc::<[Column]>::from(bound.rows.columns));
             (plan, tag, copied) = (Some(optimized), bound.tag, bound.copied);
         }

@@ -5,9 +5,9 @@
 //! An index entry maps the index's columns to the row's key. Where those columns may repeat, the
 //! row's key is appended to them as well.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 
-use shardline_value::{Result, Value, key, row};
+use shardline_value::{Result, Type, Value, key, row};
 
 use super::{Database, Index, Presence, Table};
 use crate::bind;
@@ -22,8 +22,8 @@ pub struct Relation {
     pub not_null: Vec<usize>,
     /// Whether any foreign key points at it.
     pub is_referenced: bool,
-    /// Whether this node has planned or run an escrow update of it.
-    pub takes_escrow: Cell<bool>,
+    /// The columns that this node has added to under escrow locks.
+    pub escrowed: RefCell<Vec<usize>>,
 }
 
 impl Relation {
@@ -40,12 +40,18 @@ impl Relation {
             checks: checks.collect::<Result<_>>()?,
             not_null: positions.filter(|&column| table.columns[column].not_null).collect(),
             is_referenced: database.schema.references_to(table.id).next().is_some(),
-            takes_escrow: Cell::new(false),
+            escrowed: RefCell::default(),
         })
     }
 
     pub fn width(&self) -> usize {
         self.table.columns.len()
+    }
+
+    /// Whether an escrow claim could change a column, as far as its definition tells.
+    pub fn is_counter(&self, column: usize) -> bool {
+        let ty = self.table.columns[column].ty;
+        (ty.is_integer() || ty.base() == Type::NUMERIC) && !self.table.key.contains(&column)
     }
 
     pub fn append_key(&self, values: &[Value], bytes: &mut Vec<u8>) {

@@ -99,7 +99,7 @@ impl Run {
             && let Route::One(value) = &gather.route
             && self.is_coordinator
             && let partition = self.partition_of(&frame.eval(value, &[])?)
-            && Some(partition) != self.here
+            && self.is_worth_deferring(partition)
             && plan.writes()
         {
             if self.may_defer(&gather.credit) {
@@ -139,11 +139,16 @@ impl Run {
             Reach::One(_) | Reach::Nowhere | Reach::Many => None,
         };
         let partition = partition.map(|value| self.partition_of(&value));
-        let Some(partition) = partition.filter(|&partition| Some(partition) != self.here) else {
+        let is_deferred = !is_result_needed
+            && partition.is_some_and(|partition| self.is_worth_deferring(partition))
+            && self.may_defer(&function.credit);
+        let Some(partition) =
+            partition.filter(|&partition| is_deferred || Some(partition) != self.here)
+        else {
             return plpgsql::invoke(self, function, &frame).await;
         };
         let job = Job::Call { function: routine, arguments: frame.into_variables() };
-        if !is_result_needed && self.may_defer(&function.credit) {
+        if is_deferred {
             self.defer(partition, &job);
             function.credit.record(true);
             return Ok(Value::Null);
@@ -184,6 +189,11 @@ impl Run {
             }
         }
         outcome.map(|()| (replies, charge))
+    }
+
+    /// Work for the home is deferred only around a crowded row, which is best locked last.
+    fn is_worth_deferring(&self, partition: PartitionId) -> bool {
+        Some(partition) != self.here || self.txn.may_defer_here()
     }
 
     pub(super) fn may_defer(&self, credit: &Credit) -> bool {

@@ -7,7 +7,7 @@ use shardline_value::{Result, Value, key};
 use super::access::{Access, Place, Spot, Verb};
 use super::{Boxed, Flow, Frame, Run, Sink, breathe};
 use crate::catalog::{Index, Relation, Table};
-use crate::plan::{KeyPart, Scan};
+use crate::plan::{Intent, KeyPart, Scan};
 
 /// No encoded value starts with this, so it ends the range of keys that share a prefix.
 const AFTER_ALL: u8 = 0xFF;
@@ -91,7 +91,21 @@ impl Run {
                 .get(table.space, key)
                 .map_or(Ok(true), |row| reader.read(key, row, sink))?
         } else {
-            let row = self.txn.get(table.space, key, reader.scan.mode).await?;
+            let Reader { frame, relation, scan, .. } = *reader;
+            let (mut mode, mut row) = (scan.mode, None);
+            match scan.intent {
+                Intent::Write if !self.session.read_only => mode = Mode::Exclusive,
+                Intent::WriteElsewhere
+                    if !self.session.read_only && !relation.escrowed.borrow().is_empty() =>
+                {
+                    row = Box::pin(self.read_beside_escrow(frame, relation, scan, key)).await?;
+                }
+                Intent::Read | Intent::Write | Intent::WriteElsewhere => {}
+            }
+            let row = match row {
+                Some(row) => row,
+                None => self.txn.get(table.space, key, mode).await?,
+            };
             row.map_or(Ok(true), |row| reader.read(key, &row, sink))?
         })
     }

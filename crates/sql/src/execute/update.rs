@@ -1,7 +1,7 @@
 //! Updates one row in place: under an escrow lock if the plan allows and the row's counters do,
 //! else under an exclusive one. Escrow only ever says yes; every refusal comes from the exact value.
 
-use shardline_transaction::{Claim, Mode};
+use shardline_transaction::{Claim, Mode, Row};
 use shardline_value::{Kind, Type, Value};
 use smallvec::SmallVec;
 
@@ -16,6 +16,29 @@ const LARGEST_COUNT: i128 = 10_i128.pow(30);
 type Claims = SmallVec<[Claim; 2]>;
 
 impl Run {
+    /// Reads a row without holding up those that add to its other columns. `None` if nobody does,
+    /// or if this cannot be done; otherwise what an ordinary read would give.
+    pub(super) async fn read_beside_escrow(
+        &self,
+        frame: &Frame<'_>,
+        relation: &Relation,
+        scan: &Scan,
+        key: &[u8],
+    ) -> Flow<Option<Option<Row>>> {
+        if relation.escrowed.borrow().iter().any(|&column| scan.wanted[column]) {
+            return Ok(None);
+        }
+        let space = relation.table.space;
+        let Some(stored) = self.txn.get(space, key, Mode::Escrow).await? else {
+            return Ok(Some(None));
+        };
+        let row = relation.decode_whole(key, &stored);
+        let counters = scan.wanted_columns().filter(|&column| relation.is_counter(column));
+        let pins = Claimant { frame, relation, row: &row }.pinning(Claims::new(), counters);
+        let is_pinned =
+            pins.is_some_and(|pins| pins.is_empty() || self.txn.claim(space, key, &pins));
+        Ok(is_pinned.then_some(Some(stored)))
+    }
     pub(super) async fn update_in_place(
         &self,
         frame: &Frame<'_>,
@@ -29,7 +52,7 @@ impl Run {
         let space = relation.table.space;
         let Some(key) = point_key(frame, scan)? else { return Ok(true) };
         if let Some(escrow) = escrow {
-            relation.takes_escrow.set(true);
+            note_counters(&relation, escrow);
             let Some(stored) = self.txn.get(space, &key, Mode::Escrow).await? else {
                 return Ok(true);
             };
@@ -57,6 +80,15 @@ impl Run {
     }
 }
 
+fn note_counters(relation: &Relation, escrow: &Escrow) {
+    let mut known = relation.escrowed.borrow_mut();
+    for (column, _) in &escrow.additions {
+        if !known.contains(column) {
+            known.push(*column);
+        }
+    }
+}
+
 /// Works out what an update must claim of a row. `None` anywhere means that escrow will not do.
 struct Claimant<'a> {
     frame: &'a Frame<'a>,
@@ -79,8 +111,12 @@ impl Claimant<'_> {
             }
             claims.push(claim);
         }
+        self.pinning(claims, escrow.pinned.iter().copied())
+    }
+
+    fn pinning(&self, mut claims: Claims, counters: impl Iterator<Item = usize>) -> Option<Claims> {
         // No claim can change a NULL.
-        for &column in escrow.pinned.iter().filter(|&&column| !self.row[column].is_null()) {
+        for column in counters.filter(|&column| !self.row[column].is_null()) {
             let value = self.units(&self.row[column], column)?;
             claims.push(Claim { column: self.position(column)?, delta: 0, min: value, max: value });
         }

@@ -245,7 +245,7 @@ impl Run {
         let index = parent.table.indexes.iter().find(|index| index.id == key.parent_index);
         let index = index.ok_or_else(|| SqlError::internal("a foreign key has lost its index"))?;
         // Either lock keeps the key from going away. Take the one that the parent's other users share.
-        let mode = if parent.takes_escrow.get() && index.space.is_none() {
+        let mode = if !parent.escrowed.borrow().is_empty() && index.space.is_none() {
             Mode::Escrow
         } else {
             Mode::Shared

@@ -214,9 +214,7 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
         && write.is_self_contained(table)
         && !table.is_reference()
     {
-        let escrow = Escrow::recognize(&relation, &write, scan);
-        relation.takes_escrow.update(|before| before || escrow.is_some());
-        write.action = Action::UpdateInPlace(escrow);
+        write.action = Action::UpdateInPlace(Escrow::recognize(&relation, &write, scan));
     }
     let mut stays = write.stays_beside_row(&database.schema, table);
     if write.inserts() {

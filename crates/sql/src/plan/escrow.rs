@@ -9,7 +9,6 @@
 //! Any other use of a changed counter, such as returning it, needs an exclusive lock.
 
 use serde::{Deserialize, Serialize};
-use shardline_value::Kind;
 
 use super::{Comparison, Expr, Op, Scan, Write};
 use crate::catalog::Relation;
@@ -61,7 +60,7 @@ impl Escrow {
                 sum => sum,
             };
             let (subject, false, Some(term)) = linear(sum, &is_fixed)? else { return None };
-            if subject != *column || !is_number(ty.kind()) {
+            if subject != *column || !relation.is_counter(subject) {
                 return None;
             }
             read.extend(term.amount.columns());
@@ -81,16 +80,9 @@ impl Escrow {
         }
         read.sort_unstable();
         read.dedup();
-        read.retain(|&column| {
-            let is_counter = is_number(relation.table.columns[column].ty.kind());
-            is_counter && !relation.table.key.contains(&column) && !write.assigns_any(&[column])
-        });
+        read.retain(|&column| relation.is_counter(column) && !write.assigns_any(&[column]));
         Some(Escrow { pinned: read, ..escrow })
     }
-}
-
-fn is_number(kind: Kind) -> bool {
-    matches!(kind, Kind::Int2 | Kind::Int4 | Kind::Int8 | Kind::Numeric)
 }
 
 fn limit(condition: &Expr, is_guard: bool, is_fixed: &impl Fn(&Expr) -> bool) -> Option<Limit> {

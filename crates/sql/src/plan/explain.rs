@@ -2,7 +2,7 @@
 
 use shardline_transaction::Mode;
 
-use super::{Action, Expr, Op, Operator, Plan, Reach, Route, Scan, Stage, Write};
+use super::{Action, Expr, Intent, Op, Operator, Plan, Reach, Route, Scan, Stage, Write};
 use crate::catalog::{Database, Oid};
 use crate::system;
 
@@ -126,7 +126,13 @@ impl Explainer<'_> {
         };
         let lock = match scan.mode {
             _ if table.is_reference() => "none, a reference table".into(),
-            Mode::Shared => format!("shared, on the {extent}"),
+            Mode::Shared => match scan.intent {
+                Intent::Read => format!("shared, on the {extent}"),
+                Intent::Write => "exclusive, for the write that follows".into(),
+                Intent::WriteElsewhere => {
+                    "shared, or escrow if other columns are being added to".into()
+                }
+            },
             Mode::Escrow | Mode::Exclusive => format!("exclusive, on the {extent}"),
         };
         format!("{method} on {}{by} (lock: {lock})", table.name)

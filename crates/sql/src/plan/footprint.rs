@@ -7,16 +7,19 @@ use shardline_store::Space;
 use shardline_transaction::Mode;
 
 use super::distribute::insert_route;
-use super::{Expr, Op, Operator, Plan, Route, Slot};
+use super::locking::Touch;
+use super::{Action, Expr, Op, Operator, Plan, Route, Slot};
 use crate::catalog::{Database, Oid};
 
-/// Keeps calls within calls from multiplying the places.
-const MOST_PLACES: usize = 16;
+/// Keeps calls within calls from multiplying the places and the rows.
+const MOST_LISTED: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub struct Footprint {
     /// The distribution values of the partitions that are known to be visited, in order.
-    places: Vec<Expr>,
+    places: Vec<(Expr, Need)>,
+    /// The rows that are named by key.
+    pub touches: Vec<Touch>,
     /// Whether it may visit other partitions too, or needs something that only the coordinator has.
     roams: bool,
     /// Whether it cannot avoid reading all partitions.
@@ -27,6 +30,17 @@ pub struct Footprint {
     pub tables: Vec<Oid>,
 }
 
+/// How much a transaction gains by having its home where it does something, the most first.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Need {
+    /// It must wait for the answer, which from anywhere else takes a round trip.
+    Answer,
+    /// A write that can be deferred.
+    Effect,
+    /// An escrow update that can be deferred. The row may well be hot, and its node busy enough.
+    Addition,
+}
+
 pub enum Reach<'a> {
     Nowhere,
     /// The partition of this value.
@@ -35,14 +49,15 @@ pub enum Reach<'a> {
 }
 
 impl Footprint {
-    pub fn first_place(&self) -> Option<&Expr> {
-        self.places.first()
+    /// The distribution value of the best home.
+    pub fn home(&self) -> Option<(&Expr, Need)> {
+        self.places.iter().map(|(place, need)| (place, *need)).min_by_key(|(_, need)| *need)
     }
 
     pub fn reach(&self) -> Reach<'_> {
         match self.places.as_slice() {
             [] if !self.roams => Reach::Nowhere,
-            [place] if !self.roams => Reach::One(place),
+            [(place, _)] if !self.roams => Reach::One(place),
             _ => Reach::Many,
         }
     }
@@ -65,12 +80,25 @@ impl Footprint {
     pub fn keep_known(&mut self, is_known: impl Fn(Slot) -> bool) {
         let count = self.places.len();
         let is_unknown = |expr: &Expr| matches!(expr, Expr::Variable(slot) if !is_known(*slot));
-        self.places.retain(|place| !place.contains(&is_unknown));
+        self.places.retain(|(place, _)| !place.contains(&is_unknown));
+        self.touches.retain(|touch| !touch.key.iter().any(|part| part.contains(&is_unknown)));
         self.roams |= self.places.len() < count;
     }
 
+    /// Adds a plan whose rows are needed.
     pub fn add_plan(&mut self, database: &Database, plan: &Plan) {
         self.add_operator(database, plan, false);
+    }
+
+    /// Adds a plan whose rows are at most counted, so that it may be deferred.
+    pub fn add_effect(&mut self, database: &Database, plan: &Plan) {
+        let mut own = Footprint::default();
+        own.add_plan(database, plan);
+        let is_escrow = |plan: &Plan| matches!(&plan.operator, Operator::Write(w) if matches!(w.action, Action::UpdateInPlace(Some(_))));
+        if own.writes && matches!(own.reach(), Reach::One(_)) {
+            own.places[0].1 = if plan.contains(&is_escrow) { Need::Addition } else { Need::Effect };
+        }
+        self.add_other(&own, |expr| Some(expr.clone()));
     }
 
     fn add_expr(&mut self, database: &Database, expr: &Expr) {
@@ -98,7 +126,10 @@ impl Footprint {
             is_sent = true;
         }
         let is_narrowed = matches!(plan.operator, Operator::Join(_)) && plan.inputs.len() > 2;
-        for (position, input) in plan.inputs.iter().enumerate() {
+        let touch = Touch::of(&database.schema, plan);
+        let inputs = if touch.is_some() { &[][..] } else { &plan.inputs };
+        self.add_touch(touch);
+        for (position, input) in inputs.iter().enumerate() {
             let scattered = self.scatters;
             self.add_operator(database, input, is_sent);
             if is_narrowed && position == 1 {
@@ -125,7 +156,7 @@ impl Footprint {
                     let table = &database.schema.tables[&write.table];
                     insert_route(table, &plan.inputs[0])
                         .into_iter()
-                        .for_each(|v| self.add_place(v));
+                        .for_each(|v| self.add_place(v, Need::Effect));
                 }
             }
             Operator::System(_) => self.roams = true,
@@ -134,38 +165,56 @@ impl Footprint {
     }
 
     fn add_call(&mut self, callee: &Footprint, arguments: &[Expr]) {
-        for place in &callee.places {
-            let mut place = place.clone();
-            place.visit_mut(&mut |expr| {
-                if let Expr::Variable(slot) = expr {
-                    *expr = arguments[slot.0].clone();
+        self.add_other(callee, |expr| {
+            let mut expr = expr.clone();
+            expr.visit_mut(&mut |part| {
+                if let Expr::Variable(slot) = part {
+                    *part = arguments[slot.0].clone();
                 }
             });
-            match place.is_steady() {
-                true => self.add_place(place),
-                false => self.roams = true,
+            Some(expr).filter(Expr::is_steady)
+        });
+    }
+
+    /// `translated` puts one of its expressions in this one's terms, if that can be done.
+    fn add_other(&mut self, other: &Footprint, translated: impl Fn(&Expr) -> Option<Expr>) {
+        for (place, need) in &other.places {
+            match translated(place) {
+                Some(place) => self.add_place(place, *need),
+                None => self.roams = true,
             }
         }
-        callee.tables.iter().for_each(|&table| self.add_table(table));
-        self.roams |= callee.roams;
-        self.scatters |= callee.scatters;
-        self.writes |= callee.writes;
+        for touch in &other.touches {
+            let key = touch.key.iter().map(&translated).collect::<Option<_>>();
+            self.add_touch(key.map(|key| touch.with_key(key)));
+        }
+        other.tables.iter().for_each(|&table| self.add_table(table));
+        self.roams |= other.roams;
+        self.scatters |= other.scatters;
+        self.writes |= other.writes;
     }
 
     fn add_route(&mut self, route: &Route) {
         match route {
-            Route::One(place) => self.add_place(place.clone()),
+            Route::One(place) => self.add_place(place.clone(), Need::Answer),
             Route::Several(_) | Route::Numbered(_) => self.roams = true,
             Route::All => (self.roams, self.scatters) = (true, true),
         }
     }
 
-    fn add_place(&mut self, place: Expr) {
-        if self.places.len() == MOST_PLACES {
-            self.roams = true;
-        } else if !self.places.contains(&place) {
-            self.places.push(place);
+    fn add_place(&mut self, place: Expr, need: Need) {
+        match self.places.iter().position(|(known, _)| *known == place) {
+            Some(known) => self.places[known].1 = need.min(self.places[known].1),
+            None if self.places.len() == MOST_LISTED => self.roams = true,
+            None => self.places.push((place, need)),
         }
+    }
+
+    fn add_touch(&mut self, touch: Option<Touch>) {
+        let is_new =
+            |touch: &Touch| self.touches.len() < MOST_LISTED && !self.touches.contains(touch);
+        let touch = touch.filter(is_new);
+        self.touches.extend(touch);
     }
 
     fn add_table(&mut self, table: Oid) {

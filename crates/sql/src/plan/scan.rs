@@ -24,6 +24,7 @@ pub struct Scan {
     /// All the conditions but those that the prefix's leading [`KeyPart::Is`] stand for.
     pub conditions: Vec<Expr>,
     pub mode: Mode,
+    pub intent: Intent,
     pub is_backward: bool,
     /// The columns that anyone reads. The others are left NULL.
     pub wanted: Vec<bool>,
@@ -34,6 +35,16 @@ pub enum KeyPart {
     Is(Expr),
     /// Any element of an array.
     In(Expr),
+}
+
+/// What else the transaction does, where that bears on how a shared read of one row is locked.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Intent {
+    Read,
+    /// It is going to write the row, so it locks it exclusively now.
+    Write,
+    /// It has a record to save anyway, so it can afford to pin what it reads under an escrow lock.
+    WriteElsewhere,
 }
 
 impl Scan {
@@ -49,6 +60,7 @@ impl Scan {
             partition: None,
             conditions: Vec::new(),
             mode,
+            intent: Intent::Read,
             is_backward: false,
             wanted: vec![true; width],
         };
@@ -57,6 +69,10 @@ impl Scan {
 
     pub fn key_columns<'a>(&self, table: &'a Table) -> &'a [usize] {
         self.index.map_or(&table.key, |index| &table.indexes[index].columns)
+    }
+
+    pub fn wanted_columns(&self) -> impl Iterator<Item = usize> + Clone {
+        (0..self.wanted.len()).filter(|&column| self.wanted[column])
     }
 
     /// Whether it names one key of the table itself.

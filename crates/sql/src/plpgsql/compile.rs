@@ -11,7 +11,7 @@ use crate::bind::{Binder, Rows, Shape, Typed, Variable, shape_digest};
 use crate::catalog::{Database, Language, Routine};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
-use crate::plan::{Credit, Expr, Footprint, Op, Plan, Slot};
+use crate::plan::{Credit, Expr, Footprint, Op, Plan, Slot, fit_locks};
 use crate::{Column, Tag, bail, error, refuse};
 
 pub struct Function {
@@ -59,9 +59,9 @@ impl Function {
         let is_fixed =
             variables.iter().map(|v| matches!(v.shape, Shape::Record(Some(_)))).collect();
         let mut compiler = Compiler { database, routine, program: &program, variables, is_fixed };
-        let units: Vec<_> =
+        let mut units: Vec<_> =
             program.fragments.iter().map(|fragment| compiler.unit(fragment)).collect();
-        let footprint = compiler.footprint(&units);
+        let footprint = compiler.footprint(&mut units);
         let (routine, variables, credit) = (routine.clone(), compiler.variables, Credit::default());
         Ok(Function { routine, footprint, credit, program, variables, initial_values, units })
     }
@@ -230,18 +230,26 @@ impl<'a> Compiler<'a> {
         stores(binder, &self.variables, targets, &rows.columns)
     }
 
-    fn footprint(&self, units: &[Result<Unit>]) -> Footprint {
+    /// Also fits the statements' locks to each other.
+    fn footprint(&self, units: &mut [Result<Unit>]) -> Footprint {
         let mut footprint = Footprint::default();
         let mut is_changed = vec![false; self.variables.len()];
         self.program.outputs.iter().for_each(|slot| is_changed[slot.0] = true);
-        for unit in units {
+        for (unit, fragment) in units.iter().zip(&self.program.fragments) {
             match unit {
                 Ok(Unit { plan: Some(plan), stores, .. }) => {
-                    footprint.add_plan(self.database, plan);
+                    match matches!(fragment.purpose, Purpose::Effect) && stores.is_empty() {
+                        true => footprint.add_effect(self.database, plan),
+                        false => footprint.add_plan(self.database, plan),
+                    }
                     stores.iter().for_each(|(slot, _)| is_changed[slot.0] = true);
                 }
                 Ok(_) | Err(_) => footprint.add_anything(),
             }
+        }
+        if footprint.writes {
+            let plans = units.iter_mut().flatten().filter_map(|unit| unit.plan.as_mut());
+            plans.for_each(|plan| fit_locks(&self.database.schema, plan, &footprint.touches));
         }
         let arguments = self.routine.arguments().count();
         footprint.keep_known(|slot| slot.0 < arguments && !is_changed[slot.0]);

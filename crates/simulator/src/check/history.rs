@@ -50,6 +50,11 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// How long its client waited, or has so far.
+    pub fn took(&self, now: Duration) -> Duration {
+        self.ended.map_or(now, |ended| ended.0) - self.began.0
+    }
+
     /// Whether it leaves a receipt if it commits.
     pub fn signs(&self) -> bool {
         fn signs(steps: &[Step]) -> bool {

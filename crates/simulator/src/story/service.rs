@@ -15,19 +15,24 @@ const LIMIT_AFTER_KILL: Duration = millis(500);
 const LIMIT_AFTER_SILENCE: Duration = seconds(1);
 const LIMIT_WHILE_MOVING: Duration = millis(500);
 
+/// Clients that never wait longer than this without a fault are not queueing.
+const UNHURRIED: Duration = millis(100);
+
 impl Story {
     pub(super) async fn calm(&self, plan: &Plan) -> Result<(), Violation> {
+        let queueing = self.rehearse().await;
         for _ in 0..plan.membership_changes {
             self.change_member(plan.theme).await?;
             self.rush();
             self.until_whole(PATIENCE).await?;
         }
         self.check_no_takeover()?;
-        self.check_service(Duration::ZERO, &[], LIMIT_WHILE_MOVING)
+        self.check_service(Duration::ZERO, &[], LIMIT_WHILE_MOVING + queueing)
     }
 
     pub(super) async fn single_faults(&self) -> Result<(), Violation> {
         use Fault::*;
+        let queueing = self.rehearse().await;
         self.sleep_between(millis(100), seconds(2)).await;
         self.check_no_takeover()?;
         for _ in 0..2 {
@@ -55,13 +60,29 @@ impl Story {
             self.inflict(fault, &victims, self.dice.span(millis(50), seconds(3))).await;
             self.rush();
             self.until_whole(PATIENCE).await?;
-            let limit = if fault == Kill { LIMIT_AFTER_KILL } else { LIMIT_AFTER_SILENCE };
+            let limit =
+                queueing + if fault == Kill { LIMIT_AFTER_KILL } else { LIMIT_AFTER_SILENCE };
             self.sleep(limit).await;
             let served = self.check_service(since, &victims, limit);
             served.map_err(|broken| format!("under {fault:?} of {victims:?}, {broken}"))?;
             self.until_whole(PATIENCE).await?;
         }
         Ok(())
+    }
+
+    /// The limits are for a cluster that keeps up with its load. Some workloads put a dozen clients on
+    /// two rows, and they queue for long with no fault at all. Returns what to allow for that.
+    async fn rehearse(&self) -> Duration {
+        self.world().rush(60);
+        self.sleep(seconds(1)).await;
+        let history = self.workload.history.borrow();
+        let waits = history
+            .entries
+            .iter()
+            .filter(|entry| entry.ended.is_some())
+            .map(|entry| entry.took(self.now()));
+        let slowest = waits.max().unwrap_or_default();
+        if slowest > UNHURRIED { slowest } else { Duration::ZERO }
     }
 
     fn check_no_takeover(&self) -> Result<(), Violation> {
@@ -83,7 +104,7 @@ impl Story {
             entry.kind == Kind::Whole && entry.began.0 >= since && !except.contains(&entry.gateway)
         };
         for entry in history.entries.iter().filter(promised) {
-            let took = entry.ended.map_or(now, |ended| ended.0) - entry.began.0;
+            let took = entry.took(now);
             match entry.outcome {
                 Outcome::Abandoned => {}
                 Outcome::Unknown | Outcome::Refused(Failure::Unavailable { .. }) => {

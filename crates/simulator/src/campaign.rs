@@ -59,7 +59,7 @@ fn catch_panic<T>(work: impl FnOnce() -> T) -> Result<T, Violation> {
     PANIC.set(Some(String::new()));
     let result = panic::catch_unwind(AssertUnwindSafe(work));
     let message = PANIC.take().unwrap_or_default();
-    result.map_err(|_| message.replacen('\n', " ", 1))
+    result.map_err(|_| Violation::Panic(message.replacen('\n', " ", 1)))
 }
 
 /// The outcome of many seeds.
@@ -72,8 +72,12 @@ pub struct Campaign {
 }
 
 impl Campaign {
-    /// Starts no more seeds once `max_failures` have failed.
-    pub fn run(seeds: Range<u64>, threads: usize, max_failures: usize) -> Campaign {
+    /// Starts no more seeds once it has seen `enough`.
+    pub fn run(
+        seeds: Range<u64>,
+        threads: usize,
+        enough: impl Fn(&Campaign) -> bool + Sync,
+    ) -> Campaign {
         let (next, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Campaign::default()));
         let work = || {
             loop {
@@ -84,7 +88,7 @@ impl Campaign {
                 let run = run_and_replay(seed);
                 let mut campaign = campaign.lock().expect("panics are caught");
                 campaign.add(seed, run);
-                if campaign.failures.len() >= max_failures {
+                if enough(&campaign) {
                     return;
                 }
             }
@@ -106,7 +110,7 @@ impl Campaign {
 fn run_and_replay(seed: u64) -> Run {
     let mut first = run(seed);
     if seed.is_multiple_of(REPLAY_ONE_IN) && run(seed).fingerprint != first.fingerprint {
-        first.verdict = Err("the seed did not replay exactly".into());
+        first.verdict = Err(Violation::Wrong("the seed did not replay exactly".into()));
     }
     first
 }

@@ -25,7 +25,17 @@ pub use campaign::{Campaign, Run, run};
 pub use story::{ScaleReport, scale};
 
 /// Says, for a person, which promise was broken and how.
-pub type Violation = String;
+#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd, thiserror::Error)]
+pub enum Violation {
+    /// A client was told something untrue, or data was lost.
+    #[error("wrong: {0}")]
+    Wrong(String),
+    #[error("{0}")]
+    Panic(String),
+    /// The cluster was too slow, or never recovered.
+    #[error("stuck: {0}")]
+    Stuck(String),
+}
 
 /// How often each notable thing has happened.
 #[derive(Clone, Debug, Default)]

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use shardline_simulator::{Campaign, run, scale, simulated_time};
+use shardline_simulator::{Campaign, Violation, run, scale, simulated_time};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -25,6 +25,9 @@ enum Command {
         /// Stop after this many seeds have failed.
         #[arg(long, default_value_t = 20)]
         max_failures: usize,
+        /// Stop at the first wrong answer or panic instead, however many seeds get stuck.
+        #[arg(long)]
+        until_wrong: bool,
         /// Also print how often each path ran.
         #[arg(long)]
         counts: bool,
@@ -50,19 +53,23 @@ enum Command {
 
 fn main() -> ExitCode {
     let verdict = match Command::parse() {
-        Command::Run { seeds, first, threads, max_failures, counts } => {
+        Command::Run { seeds, first, threads, max_failures, until_wrong, counts } => {
             let threads = threads.or(std::thread::available_parallelism().ok());
             let (began, seeds) = (Instant::now(), first..first.saturating_add(seeds));
-            let campaign = Campaign::run(seeds, threads.map_or(1, NonZero::get), max_failures);
+            let enough = |campaign: &Campaign| match until_wrong {
+                true => campaign.failures.iter().any(|(_, it)| !matches!(it, Violation::Stuck(_))),
+                false => campaign.failures.len() >= max_failures,
+            };
+            let campaign = Campaign::run(seeds, threads.map_or(1, NonZero::get), enough);
             summarize(&campaign, counts, began)
         }
         Command::Trace { seed, filter } => {
             trace(&filter);
-            run(seed).verdict
+            run(seed).verdict.map_err(|violation| violation.to_string())
         }
         Command::Scale { nodes, seed, filter } => {
             trace(&filter);
-            scale(nodes.into(), seed).map(|report| print!("{report}"))
+            scale(nodes.into(), seed).map(|report| print!("{report}")).map_err(|it| it.to_string())
         }
     };
     verdict.map_or_else(
@@ -86,7 +93,7 @@ fn summarize(campaign: &Campaign, counts: bool, began: Instant) -> Result<(), St
         campaign.counts.0.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
     }
     for (seed, violation) in &campaign.failures {
-        println!("seed {seed}: {}", violation.lines().next().unwrap_or_default());
+        println!("seed {seed}: {}", violation.to_string().lines().next().unwrap_or_default());
     }
     let (hours, took) = (campaign.simulated.as_secs_f64() / 3600.0, began.elapsed());
     println!("{} seeds, {hours:.1} simulated hours, in {took:.1?}", campaign.seeds);

@@ -58,7 +58,8 @@ const RARE_PATHS: &[&str] = &[
 #[test]
 fn every_promise_holds_and_every_rare_path_runs() {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let campaign = Campaign::run(0..LEAST_SEEDS.max(SEEDS_PER_CORE * cores as u64), cores, 5);
+    let seeds = 0..LEAST_SEEDS.max(SEEDS_PER_CORE * cores as u64);
+    let campaign = Campaign::run(seeds, cores, |campaign| campaign.failures.len() >= 5);
     for (seed, violation) in &campaign.failures {
         println!("seed {seed}: {violation}");
     }

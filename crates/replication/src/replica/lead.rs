@@ -235,6 +235,7 @@ impl Replica {
         if cx.settled(self.partition).arbiter.is_some_and(|old| epoch.has_copy_on(old.node)) {
             leader.retain_until = cx.now + RETIREMENT;
         }
+        cx.count("epoch begun");
         leader.epoch = epoch;
         (leader.backup, leader.learner) = (epoch.backup.map(Follower::new), None);
         leader.round_sent_at = Time::default();

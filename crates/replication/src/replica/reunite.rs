@@ -223,6 +223,7 @@ impl Replica {
         let repeated =
             answer.incarnation == cx.me.incarnation && self.standing.notes.contains(&proposal);
         if unchanged {
+            cx.count("reunion accepted");
             self.fence(cx, proposal);
         }
         let (proposal, accepted) = (Box::new(proposal), unchanged || repeated);

@@ -129,6 +129,7 @@ impl Replica {
         if parent != cx.route(self.partition) {
             cx.redirect(from.node, self.partition);
         } else if self.standing.may_consent(cx.me, &parent, &proposal) {
+            cx.count("consent given");
             self.fence(cx, proposal);
             self.declare(cx, &parent, proposal);
         } else {

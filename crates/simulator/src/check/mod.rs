@@ -15,7 +15,6 @@ pub use history::{Entry, EntryId, History, Kind, Moment, Outcome};
 use order::Claimed;
 use shardline_transaction::{Abort, Failure};
 
-use crate::Violation;
 use crate::workload::program::{
     MAX_BALANCE, OPENING_BALANCE, Receipt, Report, Seen, Slot, Step, Table,
 };
@@ -27,7 +26,7 @@ pub const AUDIT: [Step; 3] = [
     Step::CollectReceipts,
 ];
 
-pub fn check(history: &History, audit: EntryId) -> Result<(), Violation> {
+pub fn check(history: &History, audit: EntryId) -> Result<(), String> {
     let audit = history.get(audit);
     let (Outcome::Committed(found), Some(end)) = (&audit.outcome, audit.ended) else {
         return Err(format!("the audit failed: {audit}"));
@@ -59,7 +58,7 @@ pub fn check(history: &History, audit: EntryId) -> Result<(), Violation> {
     order::find_order(claims)
 }
 
-fn check_outcome(entry: &Entry, receipt: Option<&Receipt>) -> Result<(), Violation> {
+fn check_outcome(entry: &Entry, receipt: Option<&Receipt>) -> Result<(), String> {
     let broken = match (&entry.outcome, receipt) {
         (_, Some(Receipt { times: 2.., .. })) => "a transaction took effect more than once",
         (Outcome::Committed(_), None) if entry.signs() => "an acknowledged transaction was lost",
@@ -76,7 +75,7 @@ fn check_outcome(entry: &Entry, receipt: Option<&Receipt>) -> Result<(), Violati
 }
 
 /// No number is handed out twice, even to transactions that were then rolled back.
-fn check_sequence(history: &History) -> Result<(), Violation> {
+fn check_sequence(history: &History) -> Result<(), String> {
     let mut owners = BTreeMap::new();
     for entry in &history.entries {
         let (Outcome::Committed(report) | Outcome::Observed(report)) = &entry.outcome else {
@@ -94,7 +93,7 @@ fn check_sequence(history: &History) -> Result<(), Violation> {
     Ok(())
 }
 
-fn check_books(audit: &Report) -> Result<(), Violation> {
+fn check_books(audit: &Report) -> Result<(), String> {
     let mut surplus = 0;
     // The audit's scans alternate between accounts and lists.
     for seen in audit.seen.iter().step_by(2) {

@@ -11,7 +11,6 @@ use std::fmt::Write;
 
 use super::history::{Entry, Moment};
 use super::model::{Mark, Model};
-use crate::Violation;
 use crate::dice::{millis, seconds};
 use crate::workload::program::Seen;
 
@@ -48,7 +47,7 @@ struct Search<'a> {
     model: Model,
 }
 
-pub fn find_order(claims: Vec<Claimed>) -> Result<(), Violation> {
+pub fn find_order(claims: Vec<Claimed>) -> Result<(), String> {
     // A transaction that waited out a fault may take effect over seconds, which lets a wrong guess go
     // on for long. An order that places each writer soon after it ran is proof enough, and quick.
     let is_explained_within = |slack| {
@@ -67,7 +66,7 @@ pub fn find_order(claims: Vec<Claimed>) -> Result<(), Violation> {
     }
 }
 
-fn search(mut claims: Vec<Claimed>) -> Result<(), Violation> {
+fn search(mut claims: Vec<Claimed>) -> Result<(), String> {
     claims.sort_by_key(|claim| claim.from);
     let mut search = Search { claims, model: Model::default() };
     let mut path = vec![search.choice(Frontier { open: Vec::new(), later: 0 })];

@@ -5,7 +5,7 @@ use shardline_transaction::replication::MemberState;
 
 use super::faults::Fault;
 use super::{PATIENCE, Story};
-use crate::Violation;
+use crate::Violation::{self, Stuck, Wrong};
 use crate::check::{self, AUDIT, EntryId, Outcome};
 use crate::dice::{millis, seconds};
 use crate::workload::program::{Step, Write};
@@ -37,7 +37,7 @@ impl Story {
 
     pub(super) async fn audit(&self) -> Result<EntryId, Violation> {
         let audit = self.must_commit(self.any_host(), vec![self.everywhere(&AUDIT)]).await?;
-        check::check(&self.workload.history.borrow(), audit)?;
+        check::check(&self.workload.history.borrow(), audit).map_err(Wrong)?;
         Ok(audit)
     }
 
@@ -88,7 +88,7 @@ impl Story {
         if let Some(entry) = self.transact(self.any_host(), partition, read, seconds(3)).await {
             let entry = self.workload.history.borrow().get(entry).clone();
             if !matches!(entry.outcome, Outcome::Refused(_) | Outcome::Unknown) {
-                return Err(format!("a partition with no copy left was served: {entry}"));
+                return Err(Wrong(format!("a partition with no copy left was served: {entry}")));
             }
         }
         self.lose(&holders);
@@ -112,7 +112,7 @@ impl Story {
         let limit = MAX_IDLE_LOG_BYTES + 2 * world.climate.checkpoint_bytes as usize;
         let log_bytes = |host: HostId| world.hosts[host.0].disk.contents.bytes();
         match world.present().into_iter().find(|&host| log_bytes(host) > limit) {
-            Some(host) => Err(format!("{host} keeps {} bytes of log", log_bytes(host))),
+            Some(host) => Err(Stuck(format!("{host} keeps {} bytes of log", log_bytes(host)))),
             None => Ok(()),
         }
     }
@@ -134,11 +134,14 @@ impl Story {
         let entry = self.transact(gateway, PartitionId::SYSTEM, steps, PATIENCE).await;
         let world = self.world();
         let Some(entry) = entry else {
-            return Err(format!("a whole cluster is stuck: {:?}", unfinished_business(&world)));
+            return Err(Stuck(format!(
+                "a whole cluster is stuck: {:?}",
+                unfinished_business(&world)
+            )));
         };
         match world.workload.history.borrow().get(entry) {
             done if matches!(done.outcome, Outcome::Committed(_)) => Ok(entry),
-            failed => Err(format!("a whole cluster failed a transaction: {failed}")),
+            failed => Err(Stuck(format!("a whole cluster failed a transaction: {failed}"))),
         }
     }
 }

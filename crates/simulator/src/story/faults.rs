@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Plan, Story};
+use super::{Plan, Story, Theme};
 use crate::dice::{micros, millis, seconds};
 use crate::world::{Bait, Contents, Death, Effect, HostId, Obstacle};
 
@@ -19,6 +19,8 @@ pub enum Fault {
     OneWayCut,
     /// The victim loses touch with some hosts and not with others.
     PartialCut,
+    /// As `PartialCut`, but connections are refused, so that both ends give up on each other at once.
+    Severed,
     /// The cluster falls into two sides.
     Split,
     LossyNetwork,
@@ -33,7 +35,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 17] = {
+    pub const ALL: [Fault; 18] = {
         use Fault::*;
         [
             Kill,
@@ -43,6 +45,7 @@ impl Fault {
             Isolate,
             OneWayCut,
             PartialCut,
+            Severed,
             Split,
             LossyNetwork,
             SlowNetwork,
@@ -55,6 +58,12 @@ impl Fault {
             OldDisk,
         ]
     };
+
+    /// Those that end an epoch quickly, or hold up the next.
+    pub const SHARP: [Fault; 9] = {
+        use Fault::*;
+        [Kill, PowerLoss, Pause, Severed, Severed, OneWayCut, StalledDisk, EmptyDisk, OldDisk]
+    };
 }
 
 impl Story {
@@ -62,9 +71,9 @@ impl Story {
         for _ in 0..plan.rounds {
             let fault = self.dice.pick(&plan.faults);
             if matches!(fault, Fault::EmptyDisk | Fault::OldDisk) && !self.redundant.get() {
-                let _ = self.until_whole(seconds(3)).await;
+                let _ = self.until_whole(plan.fault_span).await;
             }
-            self.copy_a_disk();
+            self.copy_disks();
             let victim = self.choose_victim(plan).await;
             let victims =
                 if self.dice.chance(0.7) { self.world().machine_of(victim) } else { vec![victim] };
@@ -81,7 +90,12 @@ impl Story {
             self.sleep_between(micros(100), millis(10)).await;
             return self.any_host();
         }
-        let mut bait = self.dice.pick(&[Bait::RareStep, Bait::RareStep, Bait::Write]);
+        let mut bait = match plan.theme {
+            Theme::Churn => {
+                self.dice.pick(&[Bait::EpochStep, Bait::EpochStep, Bait::EpochStep, Bait::Write])
+            }
+            _ => self.dice.pick(&[Bait::RareStep, Bait::RareStep, Bait::EpochStep, Bait::Write]),
+        };
         if plan.membership_changes > 0 && self.dice.chance(0.3) {
             self.lie_in_wait(Bait::Move, plan.fault_span).await;
             bait = Bait::CommitDuringMove;
@@ -124,6 +138,19 @@ impl Story {
                 let one = self.dice.pick_any(&others);
                 others.retain(|&host| Some(host) == one || self.dice.chance(0.2));
                 self.obstruct_both_ways(victims, &others, self.cut(), until);
+            }
+            Fault::Severed => {
+                let one = self.dice.pick_any(&others);
+                others.retain(|&host| Some(host) == one || self.dice.chance(0.3));
+                self.obstruct_both_ways(victims, &others, self.cut(), until);
+                for (&victim, &other) in victims
+                    .iter()
+                    .flat_map(|victim| others.iter().map(move |other| (victim, other)))
+                {
+                    for (host, about) in [(victim, other), (other, victim)].repeat(2) {
+                        self.world().mislead(host, about);
+                    }
+                }
             }
             Fault::Split => {
                 let (near, far): (Vec<_>, Vec<_>) =
@@ -175,15 +202,13 @@ impl Story {
         futures::future::join_all(outages).await;
     }
 
-    /// Keeps a copy of some disk, for a later `Fault::OldDisk`.
-    pub(super) fn copy_a_disk(&self) {
+    /// Keeps copies of the disks, for a later `Fault::OldDisk`.
+    pub(super) fn copy_disks(&self) {
         // A node that was the whole cluster when its disk was copied has nobody to correct it.
-        if self.redundant.get() {
-            let host = self.any_host();
-            let contents = self.world().hosts[host.0].disk.contents.clone();
-            let mut old_disks = self.old_disks.borrow_mut();
-            if !old_disks.contains_key(&host) || self.dice.chance(0.3) {
-                old_disks.insert(host, contents);
+        if self.redundant.get() || !self.old_disks.borrow().is_empty() {
+            let (world, mut old_disks) = (self.world(), self.old_disks.borrow_mut());
+            for host in world.present() {
+                old_disks.entry(host).or_default().push(world.hosts[host.0].disk.contents.clone());
             }
         }
     }
@@ -194,7 +219,10 @@ impl Story {
             return;
         }
         for &host in victims {
-            let old = self.old_disks.borrow().get(&host).cloned();
+            let old = self.old_disks.borrow().get(&host).and_then(|copies| {
+                let age = self.dice.pick(&[1, 3, copies.len()]).min(copies.len());
+                self.dice.pick_any(&copies[copies.len() - age..])
+            });
             let old = old.filter(|_| fault == Fault::OldDisk);
             let what = if old.is_some() { "disk replaced by an old copy" } else { "disk emptied" };
             tracing::info!("{host}: {what}");

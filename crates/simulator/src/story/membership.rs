@@ -4,7 +4,7 @@ use shardline_transaction::replication::{MemberState, Refusal, Status};
 
 use super::plan::Theme;
 use super::{PATIENCE, Plan, Story};
-use crate::Violation;
+use crate::Violation::{self, Stuck};
 use crate::dice::{millis, seconds};
 use crate::world::{Death, HostId, World};
 
@@ -29,7 +29,7 @@ impl Story {
             self.add_node();
             return Ok(());
         }
-        if theme == Theme::Storm && machines_left > 1 && self.dice.chance(0.3) {
+        if theme != Theme::Calm && machines_left > 1 && self.dice.chance(0.3) {
             if self.redundant.replace(false) {
                 self.lose(&[host]);
                 self.declare(host, MemberState::Lost).await?;
@@ -52,7 +52,7 @@ impl Story {
 
     async fn drain(&self, host: HostId, theme: Theme) -> Result<(), Violation> {
         let patience = if theme == Theme::Calm { PATIENCE } else { seconds(8) };
-        if self.world().machines_without(&[host]) < 2 {
+        if self.machines_known_without(host) < 2 {
             // The cluster may be about to have one copy, so no disk may be lost or grow old.
             self.until_whole(patience).await?;
             self.draining_to_one.set(true);
@@ -73,6 +73,20 @@ impl Story {
         result
     }
 
+    /// The other machines whose nodes every node knows to be active.
+    fn machines_known_without(&self, host: HostId) -> usize {
+        let world = self.world();
+        let statuses = world.statuses();
+        let is_known = |other| {
+            statuses
+                .iter()
+                .all(|status| state_in(status, &world, other) == Some(MemberState::Active))
+        };
+        let mut uncounted = world.present();
+        uncounted.retain(|&other| other == host || !is_known(other));
+        world.machines_without(&uncounted)
+    }
+
     /// Sets a member's state, and waits until all agree on it and the cluster is whole without it.
     async fn reach_state(
         &self,
@@ -84,7 +98,9 @@ impl Story {
         let id = self.world().hosts[host.0].id;
         tracing::info!("operator: tells {through} that {host} is {state:?}");
         let answer = self.world().command(through, |node| node.set_member_state(id, state));
-        answer.ok_or("the node is down")?.map_err(|refusal| refusal.to_string())?;
+        answer
+            .ok_or_else(|| Stuck(format!("{through} is down")))?
+            .map_err(|refusal| Stuck(refusal.to_string()))?;
         self.rush();
         let unfinished = |world: &World| {
             let statuses = world.statuses();
@@ -129,7 +145,7 @@ impl Story {
             }
             self.sleep(millis(500)).await;
         }
-        Err(format!("not every node could be told that {host} is {state:?}"))
+        Err(Stuck(format!("not every node could be told that {host} is {state:?}")))
     }
 }
 

@@ -27,7 +27,7 @@ pub use scale::{ScaleReport, scale};
 use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{MemberState, Status};
 
-use crate::Violation;
+use crate::Violation::{self, Stuck};
 use crate::check::EntryId;
 use crate::dice::{Dice, millis, seconds};
 use crate::workload::Workload;
@@ -48,7 +48,7 @@ pub struct Story {
     redundant: Cell<bool>,
     /// Whether an operator is taking away all machines but one, and with them the second copy.
     draining_to_one: Cell<bool>,
-    old_disks: RefCell<BTreeMap<HostId, Contents>>,
+    old_disks: RefCell<BTreeMap<HostId, Vec<Contents>>>,
     /// What an operator has said of the nodes that are lost for good.
     declared: RefCell<BTreeMap<HostId, MemberState>>,
 }
@@ -88,7 +88,7 @@ impl Story {
                 world.step();
                 events += 1;
                 if events > MAX_EVENTS * world.hosts.len() as u64 {
-                    return Err(format!("still busy after {events} events"));
+                    return Err(Stuck(format!("still busy after {events} events")));
                 }
             }
         }
@@ -100,7 +100,7 @@ impl Story {
         match plan.theme {
             Theme::Calm => self.calm(plan).await?,
             Theme::OneFault => self.single_faults().await?,
-            Theme::Storm => {
+            Theme::Storm | Theme::Churn => {
                 let saboteurs = join_all((0..plan.saboteurs).map(|_| self.sabotage(plan)));
                 join(saboteurs, self.change_members(plan)).await;
             }
@@ -119,7 +119,7 @@ impl Story {
         self.wait_out(PATIENCE, greeted).await?;
         let partitions = self.workload.repertoire.partitions;
         let founded = self.world().command(hosts[0], |node| node.found(partitions));
-        founded.expect("the founder is running").map_err(|refusal| refusal.to_string())?;
+        founded.expect("the founder is running").map_err(|refusal| Stuck(refusal.to_string()))?;
         self.until_whole(PATIENCE).await
     }
 
@@ -147,7 +147,7 @@ impl Story {
             let Some(complaint) = complaint(&self.world()) else { return Ok(()) };
             let waited = self.now() - began;
             if waited >= patience {
-                return Err(format!("after {patience:?} of waiting, {complaint}"));
+                return Err(Stuck(format!("after {patience:?} of waiting, {complaint}")));
             }
             self.sleep((waited / 8).clamp(millis(5), millis(200))).await;
         }

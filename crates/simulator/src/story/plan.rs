@@ -15,6 +15,8 @@ pub enum Theme {
     OneFault,
     /// Faults overlap. Only safety is demanded until they end.
     Storm,
+    /// A storm of many short faults, aimed at the changes of epoch of one or two partitions.
+    Churn,
 }
 
 #[derive(Debug)]
@@ -38,28 +40,39 @@ impl Plan {
         let theme = match dice.below(10) {
             0 => Theme::Calm,
             1 | 2 => Theme::OneFault,
-            _ => Theme::Storm,
+            3..=6 => Theme::Storm,
+            _ => Theme::Churn,
         };
-        let stormy = theme == Theme::Storm;
+        let stormy = matches!(theme, Theme::Storm | Theme::Churn);
+        let churning = theme == Theme::Churn;
         let count = match theme {
             Theme::OneFault => dice.pick(&[3, 4, 4, 5, 6]),
+            Theme::Churn => dice.pick(&[3, 4, 4, 4, 5]),
             Theme::Calm | Theme::Storm => dice.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6]),
         };
         let mut machines: Vec<usize> = (0..count).collect();
-        for _ in 0..dice.pick(&[0, 0, 0, 0, 1, 2]) {
+        for _ in 0..if churning { 0 } else { dice.pick(&[0, 0, 0, 0, 1, 2]) } {
             machines.push(dice.below(count));
         }
         let plan = Plan {
             theme,
-            faults: dice.taste(&Fault::ALL),
-            saboteurs: dice.pick(&[1, 2, 2, 3]),
-            rounds: dice.within(2..=8),
-            aimed: dice.pick(&[0.0, 0.5, 0.9]),
-            fault_span: millis(dice.pick(&[100, 1000, 2000, 4000])),
+            faults: if churning {
+                [dice.taste(&Fault::SHARP), Fault::SHARP.to_vec()].concat()
+            } else {
+                dice.taste(&Fault::ALL)
+            },
+            saboteurs: dice.pick(if churning { &[2, 3, 4] } else { &[1, 2, 2, 3] }),
+            rounds: dice.within(if churning { 8..=25 } else { 2..=8 }),
+            aimed: dice.pick(if churning { &[0.7, 0.9] } else { &[0.0, 0.5, 0.9] }),
+            fault_span: millis(dice.pick(if churning {
+                &[400, 1000, 2000]
+            } else {
+                &[100, 1000, 2000, 4000]
+            })),
             membership_changes: match theme {
                 Theme::Calm => dice.within(2..=5),
                 Theme::OneFault => 0,
-                Theme::Storm => dice.pick(&[0, 0, 1, 2, 4]) + u32::from(count == 1),
+                Theme::Storm | Theme::Churn => dice.pick(&[0, 0, 1, 2, 4]) + u32::from(count == 1),
             },
             machines,
         };
@@ -68,13 +81,13 @@ impl Plan {
             sync: micros(dice.pick(if stormy { &[200, 2000, 20_000] } else { &[200, 2000] })),
             turn: micros(dice.pick(&[10, 100, 500])),
             drift: dice.pick(if stormy { &[0, 1, 300] } else { &[0, 1] }),
-            hints: dice.pick(if stormy { &[0.0, 0.5, 1.0, 1.0] } else { &[1.0] }),
+            hints: dice.pick(if theme == Theme::Storm { &[0.0, 0.5, 1.0, 1.0] } else { &[1.0] }),
             checkpoint_bytes: dice.pick(&[500, 4000, 4000, 30_000]),
             chunk_bytes: dice.pick(&[40, 200, 200, 2000]),
             crowd: dice.pick(&[1, 2, 30]),
         };
         let repertoire = Repertoire {
-            partitions: dice.pick(&[1, 2, 2, 3, 3, 4, 6, 8]),
+            partitions: dice.pick(if churning { &[1, 2, 2] } else { &[1, 2, 2, 3, 3, 4, 6, 8] }),
             slots: dice.pick(&[1, 2, 4, 8]),
             motifs: dice.taste(&Motif::ALL),
             length: dice.within(1..=3),
@@ -82,7 +95,8 @@ impl Plan {
             frozen: dice.pick(&[0.0, 0.03, 0.2]),
             impatient: dice.pick(&[0.0, 0.0, 0.1]),
         };
-        let clients = dice.within(1..=(12 / plan.machines.len() as u32).clamp(1, 4));
+        let most_clients = if churning { 1 } else { (12 / plan.machines.len() as u32).clamp(1, 4) };
+        let clients = dice.within(1..=most_clients);
         let rest = millis(dice.pick(&[200, 600]) * u64::from(clients));
         let think = millis(dice.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));
         tracing::info!("{plan:?}\n{climate:?}\n{repertoire:?}, {clients} clients a node");

@@ -103,7 +103,7 @@ impl Story {
     ) -> Result<Phase, Violation> {
         let began = self.now();
         self.world().hosts.iter_mut().for_each(|host| host.traffic = Traffic::default());
-        phase.await.map_err(|broken| format!("{name}: {broken}"))?;
+        phase.await?;
         let world = self.world();
         let mut traffic: Vec<_> =
             world.present().into_iter().map(|host| (host, world.hosts[host.0].traffic)).collect();

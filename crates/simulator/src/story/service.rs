@@ -6,7 +6,7 @@ use shardline_transaction::Failure;
 
 use super::faults::Fault;
 use super::{PATIENCE, Plan, Story};
-use crate::Violation;
+use crate::Violation::{self, Stuck};
 use crate::check::{Entry, Kind, Outcome};
 use crate::dice::{micros, millis, seconds};
 use crate::world::HostId;
@@ -36,7 +36,7 @@ impl Story {
         self.sleep_between(millis(100), seconds(2)).await;
         self.check_no_takeover()?;
         for _ in 0..2 {
-            self.copy_a_disk();
+            self.copy_disks();
             let since = self.now();
             self.rush();
             self.sleep_between(micros(100), millis(10)).await;
@@ -63,8 +63,7 @@ impl Story {
             let limit =
                 queueing + if fault == Kill { LIMIT_AFTER_KILL } else { LIMIT_AFTER_SILENCE };
             self.sleep(limit).await;
-            let served = self.check_service(since, &victims, limit);
-            served.map_err(|broken| format!("under {fault:?} of {victims:?}, {broken}"))?;
+            self.check_service(since, &victims, limit)?;
             self.until_whole(PATIENCE).await?;
         }
         Ok(())
@@ -88,7 +87,7 @@ impl Story {
     fn check_no_takeover(&self) -> Result<(), Violation> {
         match self.world().all_counts().get("takeover") {
             0 => Ok(()),
-            takeovers => Err(format!("{takeovers} takeovers without a fault")),
+            takeovers => Err(Stuck(format!("{takeovers} takeovers without a fault"))),
         }
     }
 
@@ -108,9 +107,11 @@ impl Story {
             match entry.outcome {
                 Outcome::Abandoned => {}
                 Outcome::Unknown | Outcome::Refused(Failure::Unavailable { .. }) => {
-                    return Err(format!("a client saw more than a delay: {entry}"));
+                    return Err(Stuck(format!("a client saw more than a delay: {entry}")));
                 }
-                _ if took > limit => return Err(format!("a client waited {took:?}: {entry}")),
+                _ if took > limit => {
+                    return Err(Stuck(format!("a client waited {took:?}: {entry}")));
+                }
                 _ => {}
             }
         }

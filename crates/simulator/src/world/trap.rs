@@ -9,10 +9,15 @@ use shardline_transaction::replication::CopyState;
 
 use super::{HostId, World};
 
+const EPOCH_STEPS: [&str; 5] =
+    ["takeover", "handover to", "consent given", "reunion", "epoch begun"];
+
 #[derive(Clone, Copy, Debug)]
 pub enum Bait {
     /// A node counts something. The less often that has happened, the likelier the trap springs.
     RareStep,
+    /// A node proposes an epoch, consents to one or begins one.
+    EpochStep,
     /// A node has handed its disk a write that is not yet synced.
     Write,
     /// A partition is on its way to another node.
@@ -39,10 +44,19 @@ impl World {
     }
 
     pub(super) fn check_traps(&mut self, host: HostId, wrote: bool) {
+        if self.traps.set.is_empty() {
+            return;
+        }
+        let steps = self.steps_taken(host);
         for (bait, spring) in std::mem::take(&mut self.traps.set) {
             let caught = match bait {
                 _ if spring.is_canceled() => continue,
-                Bait::RareStep => self.took_rare_step(host).then_some(host),
+                Bait::RareStep => steps.iter().any(|step| self.is_rare(step)).then_some(host),
+                Bait::EpochStep => {
+                    let changes_epoch =
+                        |step: &&str| EPOCH_STEPS.iter().any(|it| step.starts_with(it));
+                    (steps.iter().any(changes_epoch) && self.dice.chance(0.4)).then_some(host)
+                }
                 Bait::Write => (wrote && self.dice.chance(0.15)).then_some(host),
                 Bait::Move => (wrote && !self.moving().is_empty()).then_some(host),
                 Bait::CommitDuringMove if wrote => self.moving_coordinators().first().copied(),
@@ -55,20 +69,21 @@ impl World {
         }
     }
 
-    fn took_rare_step(&mut self, host: HostId) -> bool {
+    /// What a node has counted since its last turn.
+    fn steps_taken(&mut self, host: HostId) -> Vec<&'static str> {
         let counts = self.process_mut(host).node.counts();
         let before = self.traps.last_counts.entry(host).or_default();
-        let mut rare = false;
-        for (&name, &count) in &counts {
-            if count > before.get(name).copied().unwrap_or(0) {
-                let sightings = self.traps.sightings.entry(name).or_default();
-                *sightings += 1;
-                // Falls so fast that everyday steps soon stop springing traps at all.
-                rare |= self.dice.chance(4.0 / f64::from(*sightings + 4).powi(2));
-            }
-        }
+        let grown = counts.iter().filter(|&(step, count)| Some(count) > before.get(step));
+        let steps = grown.map(|(&step, _)| step).collect();
         *before = counts;
-        rare
+        steps
+    }
+
+    fn is_rare(&mut self, step: &'static str) -> bool {
+        let sightings = self.traps.sightings.entry(step).or_default();
+        *sightings += 1;
+        // Falls so fast that everyday steps soon stop springing traps at all.
+        self.dice.chance(4.0 / f64::from(*sightings + 4).powi(2))
     }
 
     fn moving(&self) -> Vec<PartitionId> {

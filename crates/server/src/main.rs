@@ -27,6 +27,10 @@ enum Command {
     Certs(certs::Args),
     /// Drives a cluster with Kestrel's payments or another workload, and checks the results.
     Bench(Box<shardline_bench::Args>),
+    /// Writes one consistent copy of a whole cluster, while it goes on serving.
+    Backup(shardline_backup::BackupArgs),
+    /// Loads a backup into an empty cluster of any size.
+    Restore(shardline_backup::RestoreArgs),
 }
 
 fn main() -> ExitCode {
@@ -36,6 +40,8 @@ fn main() -> ExitCode {
         Command::Cluster(command) => cluster::run(command).map(|()| ExitCode::SUCCESS),
         Command::Certs(args) => certs::run(args).map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => shardline_bench::run(*args),
+        Command::Backup(args) => shardline_backup::backup(args).map(|()| ExitCode::SUCCESS),
+        Command::Restore(args) => shardline_backup::restore(args).map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("shardline: {error:#}");

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use serde::de::DeserializeOwned;
 use shardline_replication::Status;
 use ureq::http::Response;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
@@ -23,8 +24,12 @@ pub struct Api {
 
 impl Api {
     pub fn new(certs: Option<&Path>) -> Result<Api> {
+        Api::with_timeout(certs, TIMEOUT)
+    }
+
+    pub fn with_timeout(certs: Option<&Path>, timeout: Duration) -> Result<Api> {
         let mut config = Agent::config_builder()
-            .timeout_global(Some(TIMEOUT))
+            .timeout_global(Some(timeout))
             .http_status_as_error(false)
             .max_redirects(0)
             .proxy(None);
@@ -42,14 +47,14 @@ impl Api {
 
     /// It lists no member but the node itself.
     pub fn status(&self, address: &str) -> Result<Status> {
-        self.get_status(address, admin::BRIEF_STATUS)
+        self.get(address, admin::BRIEF_STATUS)
     }
 
     pub fn status_with_members(&self, address: &str) -> Result<Status> {
-        self.get_status(address, admin::STATUS)
+        self.get(address, admin::STATUS)
     }
 
-    fn get_status(&self, address: &str, path: &str) -> Result<Status> {
+    pub fn get<T: DeserializeOwned>(&self, address: &str, path: &str) -> Result<T> {
         let request = self.authorize(self.agent.get(self.url(address, path)));
         let json = accepted(request.call()?)?.with_config().limit(256 << 20).read_to_vec()?;
         serde_json::from_slice(&json).context("its answer is not a Shardline node's")

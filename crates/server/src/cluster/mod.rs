@@ -3,12 +3,12 @@
 //! None of them does the work. A command states a wish to the nodes and watches until it has come
 //! true, so it can be interrupted and repeated, and the cluster never depends on it.
 
-mod api;
+pub mod api;
 mod lifecycle;
 mod local;
 mod membership;
 mod progress;
-mod report;
+pub mod report;
 mod survey;
 mod target;
 

@@ -1,13 +1,15 @@
-//! A node's HTTP port: health checks, metrics and administration.
+//! A node's HTTP port: health checks, metrics, administration and the console.
 //!
 //! It has a thread of its own, so that encoding answers and shaking hands never delay a payment.
 //! With credentials it speaks only TLS, and all but the health checks need the administrator's token.
 
 mod access;
 pub mod admin;
+mod console;
 mod health;
 mod metrics;
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -22,8 +24,12 @@ pub fn start(
     listener: std::net::TcpListener,
     node: Handle,
     credentials: Option<Arc<NodeCredentials>>,
+    certs: Option<&Path>,
 ) -> Result<()> {
-    let guarded = Router::new().route("/metrics", get(metrics::scrape)).merge(admin::routes());
+    let guarded = Router::new()
+        .route("/metrics", get(metrics::scrape))
+        .merge(admin::routes())
+        .merge(console::routes(certs)?);
     let app = guarded
         .layer(axum::middleware::from_fn_with_state(credentials.clone(), access::require_token))
         .route("/healthz", get(health::is_alive))

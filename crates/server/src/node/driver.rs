@@ -67,6 +67,10 @@ impl Driver {
         Waker::from(self.bell.clone())
     }
 
+    pub fn uptime(&self) -> Duration {
+        self.clock.origin.elapsed()
+    }
+
     pub fn ring(&self) {
         self.bell.wake_by_ref();
     }

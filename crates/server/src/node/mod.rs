@@ -71,6 +71,7 @@ pub struct Server {
     pub driver: Rc<Driver>,
     pub peers: Rc<Peers>,
     pub frontend: Rc<Frontend>,
+    pub engine: SqlEngine,
     pub disk: Disk,
     pub memory: MemoryWatch,
 }
@@ -110,14 +111,15 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     let driver = Rc::new(Driver::new(node, clock));
     let server = Rc::new(Server {
         peers: Peers::start(driver.clone(), peer_listener, credentials.clone()),
-        frontend: Rc::new(Frontend::new(driver.node.client(), engine, options)),
+        frontend: Rc::new(Frontend::new(driver.node.client(), engine.clone(), options)),
+        engine,
         disk: Disk::start(log, driver.waker())?,
         memory: MemoryWatch::new(args.memory_limit.map(|limit| limit.as_u64())),
         driver,
     });
     args.join.into_iter().for_each(|address| server.peers.join(address));
     spawn_local(accept_clients(sql_listener, server.frontend.clone()));
-    http::start(http_listener, Handle::start(server.clone()), credentials)?;
+    http::start(http_listener, Handle::start(server.clone()), credentials, args.certs.as_deref())?;
 
     info!(
         name = profile.name, machine = profile.machine, sql = profile.sql_address,

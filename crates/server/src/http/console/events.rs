@@ -1,0 +1,106 @@
+//! What changed between two rounds, in sentences. A node's partitions tend to move together, so
+//! they share a sentence, and a dead machine makes two lines however much it held.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use shardline_replication::{NodeId, PartitionId};
+
+use super::view::{Round, state_of};
+use crate::cluster::report::count;
+
+/// More nodes than this are counted, not named.
+const NAMES_LISTED: usize = 3;
+
+#[derive(Clone, Serialize)]
+pub struct Event {
+    at: u64,
+    kind: Kind,
+    pub text: String,
+}
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Kind {
+    Down,
+    Up,
+    Failover,
+    Move,
+}
+
+struct Seen {
+    name: String,
+    state: &'static str,
+    takeovers: u64,
+}
+
+#[derive(Default)]
+pub struct Changes {
+    nodes: BTreeMap<NodeId, Seen>,
+    /// Who last served each partition, even if nobody does now.
+    servers: BTreeMap<PartitionId, NodeId>,
+}
+
+impl Changes {
+    pub fn find(&mut self, round: &Round, servers: &BTreeMap<PartitionId, NodeId>) -> Vec<Event> {
+        let nodes = round.nodes.iter().map(|(member, pulse)| {
+            let (name, state) = (member.profile.name.clone(), state_of(member, pulse.as_ref()));
+            let takeovers = pulse.as_ref().map_or(0, |pulse| pulse.takeovers);
+            (member.profile.id(), Seen { name, state, takeovers })
+        });
+        let before = std::mem::replace(&mut self.nodes, nodes.collect());
+        let mut news = BTreeMap::<_, BTreeSet<_>>::new();
+        for (id, now) in self.nodes.iter().filter(|_| !before.is_empty()) {
+            let change = match (before.get(id).map(|then| then.state), now.state) {
+                (Some(then), now) if then == now => continue,
+                (None, _) => (Kind::Up, "joined"),
+                (_, "down") => (Kind::Down, "stopped answering"),
+                (_, "draining") => (Kind::Move, "began to drain"),
+                _ => (Kind::Up, "came back"),
+            };
+            news.entry(change).or_default().insert(now.name.as_str());
+        }
+        for (_, gone) in before.iter().filter(|(id, _)| !self.nodes.contains_key(id)) {
+            news.entry((Kind::Move, "left the cluster")).or_default().insert(&gone.name);
+        }
+
+        let mut moves = BTreeMap::<_, (usize, BTreeSet<_>, BTreeSet<_>)>::new();
+        for (&partition, &to) in servers {
+            let Some(from) = self.servers.insert(partition, to).filter(|from| *from != to) else {
+                continue;
+            };
+            let (giver, taker) = (self.nodes.get(&from), &self.nodes[&to]);
+            // A node that was only cut off or paused may be answering again by now.
+            let is_failover = giver.is_some_and(|giver| giver.state == "down")
+                || before.get(&to).is_some_and(|then| taker.takeovers > then.takeovers);
+            let change =
+                if is_failover { (Kind::Failover, "failed over") } else { (Kind::Move, "moved") };
+            let (partitions, givers, takers) = moves.entry(change).or_default();
+            *partitions += 1;
+            givers.insert(giver.or(before.get(&from)).map_or("a former node", |giver| &giver.name));
+            takers.insert(taker.name.as_str());
+        }
+
+        let news =
+            news.iter().map(|((kind, did), names)| (*kind, format!("{} {did}", list(names))));
+        let moves = moves.iter().map(|((kind, did), (partitions, from, to))| {
+            (
+                *kind,
+                format!(
+                    "{} {did} from {} to {}",
+                    count(*partitions, "partition"),
+                    list(from),
+                    list(to)
+                ),
+            )
+        });
+        news.chain(moves).map(|(kind, text)| Event { at: round.at, kind, text }).collect()
+    }
+}
+
+fn list(names: &BTreeSet<&str>) -> String {
+    if names.len() > NAMES_LISTED {
+        return count(names.len(), "node");
+    }
+    Vec::from_iter(names.iter().copied()).join(", ")
+}

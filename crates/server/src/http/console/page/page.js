@@ -1,0 +1,75 @@
+// Asks this node for its view of the cluster, again and again, and draws it.
+// Names and keys come from users, so they reach the page only as text.
+
+import { brief, clock, size, whole } from "./canvas.js";
+import { drawMap } from "./map.js";
+import { drawPlot } from "./plot.js";
+
+const EVENT_TONES = { down: "bad", failover: "warm", move: "cool", up: "calm" };
+const unbroken = (text) => text.replaceAll("-", "-\u2060");
+const byId = (id) => document.getElementById(id);
+
+function element(tag, content, className = "") {
+  const made = Object.assign(document.createElement(tag), { className });
+  made.append(...[content].flat());
+  return made;
+}
+
+function figure(id, value, unit = "", tone = "") {
+  byId(id).replaceChildren(value, element("small", unit));
+  byId(id).className = tone;
+}
+
+function health(text, tone) {
+  Object.assign(byId("health"), { textContent: text, className: tone });
+}
+
+function draw(view) {
+  const { nodes, partition_count: all, serving, backed_up } = view;
+  const down = nodes.filter((node) => node.state === "down").length;
+  if (!all) health("Not in a cluster yet", "warm");
+  else if (serving < all) health(`${whole(all - serving)} of ${whole(all)} partitions are not serving`, "bad");
+  else if (nodes.length === 1) health("One node alone: no backup", "warm");
+  else if (backed_up < all) health("Serving, but some partitions lack a whole backup", "warm");
+  else if (down) health(`Serving, with ${down} of ${whole(nodes.length)} nodes down`, "warm");
+  else health("All partitions are serving and backed up", "calm");
+  byId("source").textContent = `seen from ${view.source} at ${clock(view.at)}`;
+
+  const last = view.history.at(-1);
+  figure("commits", last ? whole(last.commits) : "–");
+  figure("p99", last?.p99_ms ? brief(last.p99_ms) : "–", "ms");
+  figure("refusals", last ? whole(last.refusals) : "–");
+  figure("nodes", whole(nodes.length - down), `of ${whole(nodes.length)}`, down ? "warm" : "");
+  figure("partitions", whole(backed_up), `of ${whole(all)}`, backed_up < all ? "warm" : "");
+  figure("bytes", ...size(nodes.reduce((sum, node) => sum + node.bytes, 0)));
+
+  drawPlot(byId("throughput"), view, [["refusals", "bad"], ["commits", "calm"]]);
+  drawPlot(byId("waits"), view, [["p50_ms", "cool"], ["p99_ms", "warm"]], { logarithmic: true });
+  drawMap(nodes);
+
+  byId("hot-rows").replaceChildren(...view.hot_rows.map(({ table, key, node, rate }) => {
+    const row = element("li", [element("b", table), element("span", key), element("small", node), whole(rate)]);
+    row.style.setProperty("--share", `${(100 * rate) / view.hot_rows[0].rate}%`);
+    return row;
+  }));
+  byId("events").replaceChildren(...view.events.map(({ at, kind, text }) =>
+    element("li", [element("time", clock(at)), element("i", "", EVENT_TONES[kind]), unbroken(text)])));
+}
+
+let view;
+addEventListener("resize", () => view && draw(view));
+
+for (;;) {
+  const pause = new Promise((resolve) => setTimeout(resolve, view?.refresh_ms ?? 1000));
+  try {
+    const address = new URL("console/view", location.origin + location.pathname);
+    const response = await fetch(address, { signal: AbortSignal.timeout(20_000) });
+    view = await response.json();
+    document.body.className = "";
+  } catch {
+    document.body.className = "stale";
+    health("This node does not answer; any other serves the same page", "bad");
+  }
+  if (view && !document.body.className) draw(view);
+  await pause;
+}

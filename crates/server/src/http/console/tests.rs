@@ -1,0 +1,77 @@
+use shardline_replication::{
+    CopyState, CopyStatus, EpochNumber, Member, MemberState, NodeId, PartitionId, Placement,
+    Profile,
+};
+
+use super::pulse::Pulse;
+use super::view::{Round, View, Watch};
+
+/// A cluster of three nodes and one partition. Each node has committed 100 a second.
+fn round(second: u64, epoch: u64, [primary, backup]: [&str; 2], down: &str) -> Round {
+    let node = |name: &str| {
+        let profile = Profile { name: name.into(), ..Profile::default() };
+        let copy = |state| CopyStatus {
+            partition: PartitionId(0),
+            epoch: EpochNumber(epoch),
+            placement: Placement {
+                primary: NodeId::named(primary),
+                backup: Some(NodeId::named(backup)),
+                arbiter: None,
+            },
+            state,
+            bytes: 0,
+            load: 0,
+        };
+        let roles = [(primary, CopyState::Primary), (backup, CopyState::Backup)];
+        let pulse = Pulse {
+            millis: 1000 * second,
+            commits: 100 * second,
+            waits: [(1000, 98 * second), (50_000, 2 * second)].into(),
+            copies: roles
+                .into_iter()
+                .filter(|role| role.0 == name)
+                .map(|role| copy(role.1))
+                .collect(),
+            ..Pulse::default()
+        };
+        (
+            Member { version: 0, incarnation: Default::default(), state: MemberState::Active, profile },
+            (name != down).then_some(pulse),
+        )
+    };
+    let nodes = ["a", "b", "c"].map(node).into();
+    Round { at: 1000 * second, source: "c".into(), refresh_ms: 1000, partition_count: 1, nodes }
+}
+
+fn story(view: &View) -> Vec<&str> {
+    view.events.iter().rev().map(|event| event.text.as_str()).collect()
+}
+
+#[test]
+fn rates_and_percentiles_are_of_the_whole_cluster_since_the_last_round() {
+    let mut watch = Watch::default();
+    assert!(watch.see(round(10, 1, ["a", "b"], "")).history.is_empty());
+    let view = watch.see(round(12, 1, ["a", "b"], ""));
+    assert_eq!((view.history[0].commits, view.history[0].p99_ms), (300.0, Some(50.0)));
+    assert_eq!((view.serving, view.backed_up), (1, 1));
+    assert!(view.events.is_empty());
+}
+
+#[test]
+fn a_failover_and_a_move_are_told_apart() {
+    let mut watch = Watch::default();
+    watch.see(round(1, 1, ["a", "b"], ""));
+    let stalled = watch.see(round(2, 1, ["a", "b"], "a"));
+    assert_eq!((stalled.serving, stalled.nodes[0].state), (0, "down"));
+    watch.see(round(3, 2, ["b", "c"], "a"));
+    let view = watch.see(round(4, 3, ["a", "c"], ""));
+    assert_eq!(
+        story(&view),
+        [
+            "a stopped answering",
+            "1 partition failed over from a to b",
+            "a came back",
+            "1 partition moved from b to a"
+        ]
+    );
+}

@@ -1,0 +1,237 @@
+//! From rounds of pulses to what the page draws: rates, percentiles, and who serves what.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::Serialize;
+use shardline_replication::{CopyState, CopyStatus, Member, MemberState, NodeId, PartitionId};
+
+use super::events::{self, Event};
+use super::pulse::{HOT_ROWS_SHOWN, HotRow, Pulse};
+
+const SAMPLES_KEPT: usize = 180;
+const EVENTS_KEPT: usize = 100;
+/// After this long unwatched, a difference between rounds would say little about the present.
+const LONGEST_GAP_MS: u64 = 90_000;
+
+/// What every member said at about one moment.
+pub struct Round {
+    /// Unix time in milliseconds.
+    pub at: u64,
+    pub source: String,
+    pub refresh_ms: u64,
+    pub partition_count: u32,
+    /// None for a node that did not answer.
+    pub nodes: Vec<(Member, Option<Pulse>)>,
+}
+
+impl Round {
+    /// Each partition's copy of the latest epoch, with its holder. Among equals, the primary's.
+    fn leading_copies(&self) -> BTreeMap<PartitionId, (NodeId, &CopyStatus)> {
+        let rank =
+            |(holder, copy): (NodeId, &CopyStatus)| (copy.epoch, copy.placement.primary == holder);
+        let mut leading = BTreeMap::new();
+        for (member, pulse) in &self.nodes {
+            let holder = member.profile.id();
+            for copy in pulse.iter().flat_map(|pulse| &pulse.copies) {
+                let best = leading.entry(copy.partition).or_insert((holder, copy));
+                if rank((holder, copy)) > rank(*best) {
+                    *best = (holder, copy);
+                }
+            }
+        }
+        leading
+    }
+}
+
+#[derive(Serialize)]
+pub struct View {
+    at: u64,
+    source: String,
+    refresh_ms: u64,
+    partition_count: u32,
+    pub serving: usize,
+    pub backed_up: usize,
+    pub nodes: Vec<Node>,
+    pub history: VecDeque<Sample>,
+    hot_rows: Vec<HotRow>,
+    /// The newest first.
+    pub events: VecDeque<Event>,
+}
+
+#[derive(Serialize)]
+pub struct Node {
+    name: String,
+    machine: String,
+    pub state: &'static str,
+    commits: f32,
+    bytes: u64,
+    partitions: Vec<Partition>,
+    backups: usize,
+    backups_on: BTreeSet<String>,
+}
+
+#[derive(Serialize)]
+struct Partition {
+    state: &'static str,
+    load: u32,
+}
+
+/// The whole cluster between two rounds. Counts are a second's.
+#[derive(Clone, Serialize)]
+pub struct Sample {
+    at: u64,
+    pub commits: f32,
+    refusals: f32,
+    p50_ms: Option<f32>,
+    pub p99_ms: Option<f32>,
+}
+
+/// What the console remembers between rounds.
+#[derive(Default)]
+pub struct Watch {
+    last_at: u64,
+    /// Each node's latest pulse, even if it has been silent since.
+    pulses: BTreeMap<NodeId, Pulse>,
+    changes: events::Changes,
+    history: VecDeque<Sample>,
+    events: VecDeque<Event>,
+}
+
+impl Watch {
+    pub fn see(&mut self, mut round: Round) -> View {
+        if round.at.abs_diff(self.last_at) > LONGEST_GAP_MS {
+            *self = Watch { events: std::mem::take(&mut self.events), ..Watch::default() };
+        }
+        self.last_at = round.at;
+        // Shorter names first, which puts node-9 before node-10.
+        round
+            .nodes
+            .sort_by_key(|(member, _)| (member.profile.name.len(), member.profile.name.clone()));
+
+        let commits = self.sample(&round);
+        let mut nodes: Vec<_> = round.nodes.iter().zip(commits).map(Node::new).collect();
+        let places: BTreeMap<_, _> =
+            round.nodes.iter().enumerate().map(|(place, (m, _))| (m.profile.id(), place)).collect();
+        let (mut servers, mut backed_up) = (BTreeMap::new(), 0);
+        for (partition, (holder, copy)) in round.leading_copies() {
+            let state = match copy.state {
+                CopyState::Primary => "serving",
+                CopyState::Copying { .. } => "copying",
+                CopyState::Changing => "changing",
+                _ => "stalled",
+            };
+            let backup = copy.placement.backup.and_then(|id| places.get(&id).copied());
+            if matches!(copy.state, CopyState::Primary | CopyState::Copying { .. }) {
+                servers.insert(partition, holder);
+                let is_whole = |kept: &CopyStatus| {
+                    kept.partition == partition && kept.state == CopyState::Backup
+                };
+                let pulse = backup.and_then(|place| round.nodes[place].1.as_ref());
+                backed_up +=
+                    usize::from(pulse.is_some_and(|pulse| pulse.copies.iter().any(is_whole)));
+            }
+            let backup_name = backup.map(|place| nodes[place].name.clone());
+            let node = &mut nodes[*places.get(&copy.placement.primary).unwrap_or(&places[&holder])];
+            node.partitions.push(Partition { state, load: copy.load });
+            node.backups_on.extend(backup_name);
+        }
+
+        self.changes
+            .find(&round, &servers)
+            .into_iter()
+            .for_each(|event| self.events.push_front(event));
+        self.events.truncate(EVENTS_KEPT);
+        let mut hot_rows = Vec::new();
+        for (member, pulse) in round.nodes {
+            if let Some(mut pulse) = pulse {
+                hot_rows.append(&mut pulse.hot_rows);
+                self.pulses.insert(member.profile.id(), pulse);
+            }
+        }
+        hot_rows.sort_by_key(|row| Reverse(row.rate));
+        hot_rows.truncate(HOT_ROWS_SHOWN);
+        View {
+            at: round.at,
+            source: round.source,
+            refresh_ms: round.refresh_ms,
+            partition_count: round.partition_count,
+            serving: servers.len(),
+            backed_up,
+            nodes,
+            history: self.history.clone(),
+            hot_rows,
+            events: self.events.clone(),
+        }
+    }
+
+    /// Adds to the history, and returns each node's commits a second.
+    fn sample(&mut self, round: &Round) -> Vec<f32> {
+        let (mut commits, mut refusals, mut waits) =
+            (vec![0.0; round.nodes.len()], 0.0, BTreeMap::new());
+        for ((member, pulse), commits) in round.nodes.iter().zip(&mut commits) {
+            let (Some(now), Some(then)) = (pulse, self.pulses.get(&member.profile.id())) else {
+                continue;
+            };
+            // A node that has restarted counts from zero again.
+            if now.incarnation != then.incarnation || now.millis <= then.millis {
+                continue;
+            }
+            let rate = |new: u64, old| {
+                1000.0 * new.saturating_sub(old) as f32 / (now.millis - then.millis) as f32
+            };
+            *commits = rate(now.commits, then.commits);
+            refusals += rate(now.refusals, then.refusals);
+            for (bound, count) in &now.waits {
+                *waits.entry(*bound).or_default() +=
+                    count.saturating_sub(*then.waits.get(bound).unwrap_or(&0));
+            }
+        }
+        if !self.pulses.is_empty() {
+            let (p50_ms, p99_ms) = (percentile_ms(&waits, 50), percentile_ms(&waits, 99));
+            self.history.push_back(Sample {
+                at: round.at,
+                commits: commits.iter().sum(),
+                refusals,
+                p50_ms,
+                p99_ms,
+            });
+            self.history.drain(..self.history.len().saturating_sub(SAMPLES_KEPT));
+        }
+        commits
+    }
+}
+
+fn percentile_ms(waits: &BTreeMap<u64, u64>, percent: u64) -> Option<f32> {
+    let rank = (waits.values().sum::<u64>() * percent).div_ceil(100).max(1);
+    let mut seen = 0;
+    let (bound, _) = waits.iter().find(|(_, count)| {
+        seen += *count;
+        seen >= rank
+    })?;
+    Some(*bound as f32 / 1000.0)
+}
+
+impl Node {
+    fn new(((member, pulse), commits): (&(Member, Option<Pulse>), f32)) -> Node {
+        let copies = pulse.iter().flat_map(|pulse| &pulse.copies);
+        Node {
+            name: member.profile.name.clone(),
+            machine: member.profile.machine.clone(),
+            state: state_of(member, pulse.as_ref()),
+            commits,
+            bytes: copies.clone().map(|copy| copy.bytes).sum(),
+            partitions: Vec::new(),
+            backups: copies.filter(|copy| copy.state == CopyState::Backup).count(),
+            backups_on: BTreeSet::new(),
+        }
+    }
+}
+
+pub fn state_of(member: &Member, pulse: Option<&Pulse>) -> &'static str {
+    match pulse {
+        None => "down",
+        Some(_) if member.state == MemberState::Draining => "draining",
+        Some(_) => "up",
+    }
+}

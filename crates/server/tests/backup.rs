@@ -1,0 +1,117 @@
+//! `shardline backup` and `shardline restore`, between real clusters.
+
+mod harness;
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use harness::{Cluster, eventually, fail, shardline, succeed};
+use postgres::SimpleQueryMessage;
+
+fn backup(cluster: &Cluster, dir: &Path) -> Command {
+    let mut command = shardline();
+    command.args(["backup", &cluster.sql_address(0), "--to"]).arg(dir);
+    command
+}
+
+fn restore(cluster: &Cluster, dir: &Path) -> Command {
+    let mut command = shardline();
+    command.args(["restore", &cluster.sql_address(0), "--from"]).arg(dir);
+    command
+}
+
+/// The rows as psql would print them.
+fn ask(cluster: &Cluster, sql: &str) -> String {
+    let mut lines = Vec::new();
+    for message in cluster.connect(0).simple_query(sql).unwrap() {
+        if let SimpleQueryMessage::Row(row) = message {
+            lines.push(
+                Vec::from_iter((0..row.len()).map(|i| row.get(i).unwrap_or("NULL"))).join("|"),
+            );
+        }
+    }
+    lines.join("\n")
+}
+
+#[test]
+fn a_backup_under_load_restores_into_another_size_with_the_books_right() {
+    let source = Cluster::start(3);
+    let kestrel = |cluster: &Cluster, words: &[&str]| {
+        let mut command = shardline();
+        command.arg("bench").args(words).args([&cluster.sql_address(0), "--riders", "20000"]);
+        command
+    };
+    let entries =
+        |cluster| ask(cluster, "SELECT count(*) FROM wallet_entries").parse::<u64>().unwrap();
+    succeed(&mut kestrel(&source, &["--seconds", "0"]));
+    let mut load = kestrel(&source, &["--skip-load", "--seconds", "300", "--clients", "16"]);
+    let mut load = load.stderr(Stdio::null()).spawn().unwrap();
+    eventually("payments flow", || entries(&source) > 1000);
+
+    let dir = source.dir().join("backup");
+    let before = entries(&source);
+    let saved = backup(&source, &dir).output().unwrap();
+    let after = entries(&source);
+    load.kill().unwrap();
+    load.wait().unwrap();
+    assert!(saved.status.success(), "{saved:?}");
+
+    let target = Cluster::start_with(2, &["--partitions", "7"]);
+    succeed(&mut restore(&target, &dir));
+    assert!(before < after && (before..=after).contains(&entries(&target)));
+    succeed(&mut kestrel(&target, &["check"]));
+    let run = succeed(&mut kestrel(&target, &["--skip-load", "--seconds", "1", "--clients", "4"]));
+    assert!(run.contains(r#""failed":0,"books":"right""#), "{run}");
+}
+
+#[test]
+fn every_kind_of_object_and_value_comes_back() {
+    let source = Cluster::start(1);
+    source.connect(0).batch_execute(include_str!("backup/everything.sql")).unwrap();
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    let target = Cluster::start_with(1, &["--partitions", "5"]);
+    succeed(&mut restore(&target, &dir));
+
+    let again = target.dir().join("backup");
+    succeed(&mut backup(&target, &again));
+    let schema = |dir: &Path| {
+        let mut manifest: serde_json::Value =
+            serde_json::from_slice(&fs::read(dir.join("manifest.json")).unwrap()).unwrap();
+        [manifest["before"].take(), manifest["tables"].take(), manifest["after"].take()]
+    };
+    assert_eq!(schema(&dir), schema(&again));
+    for line in include_str!("backup/probes.sql").lines().filter(|line| !line.starts_with("--")) {
+        match line.strip_prefix("/* fails */") {
+            None => assert_eq!(ask(&source, line), ask(&target, line), "{line}"),
+            Some(sql) => {
+                let code = |cluster: &Cluster| {
+                    cluster.connect(0).batch_execute(sql).unwrap_err().code().cloned()
+                };
+                assert_eq!(code(&source), code(&target), "{sql}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_damaged_backup_or_a_cluster_in_use_is_refused_before_anything_changes() {
+    let cluster = Cluster::start(1);
+    ask(&cluster, "CREATE TABLE a (n int PRIMARY KEY); CREATE TABLE b (n int PRIMARY KEY)");
+    ask(&cluster, "INSERT INTO a VALUES (1); INSERT INTO b VALUES (2)");
+    let dir = cluster.dir().join("backup");
+    succeed(&mut backup(&cluster, &dir));
+    assert!(fail(&mut restore(&cluster, &dir)).contains("already has tables"));
+
+    ask(&cluster, "DROP TABLE a, b");
+    fs::write(dir.join("table-1.copy"), "3\n").unwrap();
+    assert!(
+        fail(&mut restore(&cluster, &dir)).contains("table-1.copy does not match its checksum")
+    );
+    assert!(cluster.connect(0).batch_execute("SELECT * FROM a").is_err());
+
+    fs::write(dir.join("table-1.copy"), "2\n").unwrap();
+    succeed(&mut restore(&cluster, &dir));
+    assert_eq!(ask(&cluster, "SELECT a.n, b.n FROM a, b"), "1|2");
+}

@@ -1,0 +1,54 @@
+-- One of every kind of object that a backup must carry, with awkward names, values and histories.
+
+CREATE SEQUENCE countdown AS int INCREMENT -3 MINVALUE -100 MAXVALUE 50 START 20 CYCLE;
+CREATE SEQUENCE untouched START 7;
+CREATE SEQUENCE spent MAXVALUE 2;
+SELECT nextval('countdown'), nextval('spent'), nextval('spent');
+
+CREATE FUNCTION twice(n int DEFAULT 21) RETURNS int STRICT IMMUTABLE LANGUAGE sql AS 'SELECT 2 * n';
+
+CREATE TABLE colours (name text PRIMARY KEY, hue smallint CHECK (hue BETWEEN 0 AND 359));
+SELECT create_reference_table('colours');
+INSERT INTO colours VALUES ('red', 0), ('teal', 180);
+
+CREATE TABLE "Odd ""name"";" (
+    id       bigint GENERATED ALWAYS AS IDENTITY (START 100) PRIMARY KEY,
+    "select" varchar(12) NOT NULL DEFAULT 'it''s',
+    doomed   int,
+    colour   text REFERENCES colours ON DELETE SET NULL,
+    price    numeric(8,2) UNIQUE
+);
+INSERT INTO "Odd ""name"";" (colour, price) VALUES ('red', 1.5), ('teal', 2), (NULL, NULL);
+ALTER TABLE "Odd ""name"";" DROP COLUMN doomed;
+ALTER TABLE "Odd ""name"";" ADD COLUMN late int DEFAULT twice(4);
+
+CREATE TABLE parts (id serial PRIMARY KEY, maker int NOT NULL, whole int REFERENCES parts ON DELETE CASCADE);
+SELECT create_distributed_table('parts', 'maker');
+CREATE INDEX parts_by_whole ON parts (whole);
+INSERT INTO parts (maker) VALUES (1), (2), (3);
+INSERT INTO parts (maker, whole) VALUES (4, 1), (5, 1);
+
+-- No key, so equal rows must come back twice.
+CREATE TABLE samples (t text, b bytea, f float8, r real, n numeric, at timestamptz, d date,
+                      i interval, u uuid, ok bool, a text[], c char(3));
+INSERT INTO samples VALUES
+    (E'tab\t, line\n, \\N and \\.', '\x00ff5c0a', 0.1 + 0.2::float8, 'NaN', 1.500, '2026-03-29 01:30:00.123456+00',
+     '0001-01-01', '1 mon -2 days 00:00:00.5', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', true, '{"a b",NULL,"\""}', 'é'),
+    ('', '', '-Infinity', 1e-30, 1e40, 'infinity', NULL, '0', NULL, false, '{}', '');
+INSERT INTO samples (t) VALUES (NULL), (NULL), ('\.');
+CREATE TABLE vacant (n int PRIMARY KEY);
+
+-- The older view comes to read a newer one, through a function that reads a view too.
+CREATE VIEW summary AS SELECT 0::bigint AS total;
+CREATE VIEW wholes (part) AS SELECT id FROM parts WHERE whole IS NULL;
+CREATE FUNCTION whole_count() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM wholes';
+CREATE OR REPLACE VIEW summary AS SELECT whole_count() + count(*) AS total FROM wholes;
+
+CREATE FUNCTION made_by(p_maker int) RETURNS SETOF parts LANGUAGE sql AS 'SELECT * FROM parts WHERE maker = p_maker';
+CREATE FUNCTION hues() RETURNS TABLE (colour text, degrees smallint) LANGUAGE sql AS 'SELECT * FROM colours';
+CREATE FUNCTION split(n int, OUT half int, OUT rest int) LANGUAGE plpgsql AS $body$
+BEGIN
+    half := n / 2;  -- a 'comment' with $$ and a \
+    rest := n - half;
+END $body$;
+CREATE PROCEDURE bump(INOUT n int) LANGUAGE plpgsql AS 'BEGIN n := n + 1; END';

@@ -14,7 +14,7 @@ impl Sequence {
     /// The counter is random because a rollback does not set one back: a number from the schema
     /// would be handed out again, and its counter would have been used.
     pub(super) fn restart(&mut self, run: &Run, first: i128) {
-        (self.counter, self.first) = (run.session.context.random(), first);
+        (self.counter, self.first) = (run.unused_counter(), first);
     }
 }
 

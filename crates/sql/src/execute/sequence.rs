@@ -4,7 +4,7 @@
 //! sized by how many it has drawn: a quiet sequence counts 1, 2, 3 on whichever node is asked, and
 //! a busy one behaves like PostgreSQL's with `CACHE`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
@@ -19,7 +19,10 @@ const DRAWN_FOR_EACH_RESERVED: u64 = 64;
 const LARGEST_BLOCK: u64 = 4096;
 
 #[derive(Default)]
-pub struct SequenceBlocks(RefCell<FxHashMap<u64, Block>>);
+pub struct SequenceBlocks {
+    blocks: RefCell<FxHashMap<u64, Block>>,
+    counters_made: Cell<u64>,
+}
 
 #[derive(Default)]
 struct Block {
@@ -29,7 +32,7 @@ struct Block {
 
 impl SequenceBlocks {
     fn with<T>(&self, sequence: &Sequence, change: impl FnOnce(&mut Block) -> T) -> T {
-        change(self.0.borrow_mut().entry(sequence.counter).or_default())
+        change(self.blocks.borrow_mut().entry(sequence.counter).or_default())
     }
 }
 
@@ -54,6 +57,13 @@ impl Sequence {
 }
 
 impl Run {
+    /// A second attempt at a transaction draws the same random numbers, but must not get the counter
+    /// that the first has drawn from.
+    pub fn unused_counter(&self) -> u64 {
+        let made = &self.engine.sequence_blocks().counters_made;
+        self.session.context.random().wrapping_add(made.replace(made.get() + 1))
+    }
+
     pub async fn next_value(&self, name: &str) -> Flow<i64> {
         self.check_writable("nextval()")?;
         let (database, blocks) = (self.database(), self.engine.sequence_blocks());

@@ -33,7 +33,10 @@ pub fn rows(run: &Run) -> Result<Vec<Vec<Value>>> {
         let keys = table.foreign_keys.iter();
         rows.extend(keys.map(|key| row("after", foreign_key(schema, table, key))));
     }
-    for sequence in schema.sequences.values() {
+    // By name, because a restore makes those of identity columns first.
+    let mut sequences: Vec<_> = schema.sequences.values().collect();
+    sequences.sort_by_key(|sequence| &sequence.name);
+    for sequence in sequences {
         let query = format!("SELECT shardline_dump_sequence({})", relation(&sequence.name));
         rows.push(row("ask", query));
     }

@@ -35,7 +35,12 @@ fn round(second: u64, epoch: u64, [primary, backup]: [&str; 2], down: &str) -> R
             ..Pulse::default()
         };
         (
-            Member { version: 0, incarnation: Default::default(), state: MemberState::Active, profile },
+            Member {
+                version: 0,
+                incarnation: Default::default(),
+                state: MemberState::Active,
+                profile,
+            },
             (name != down).then_some(pulse),
         )
     };

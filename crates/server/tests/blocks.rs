@@ -1,0 +1,70 @@
+//! What a client sees of conflicts between transactions.
+
+mod harness;
+
+use harness::Cluster;
+use postgres::Client;
+use postgres::error::SqlState;
+
+fn counters(cluster: &Cluster) -> Client {
+    let mut client = cluster.connect(0);
+    let sql = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)";
+    client.batch_execute(sql).unwrap();
+    client
+}
+
+#[track_caller]
+fn assert_loses(client: &mut Client, sql: &str) {
+    let error = client.batch_execute(sql).unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE), "{error:?}");
+}
+
+/// Each holds one row and asks for the other's. Only the younger gives way.
+fn duel(older: &mut Client, younger: &mut Client) {
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_loses(younger, "DELETE FROM t WHERE id = 1"));
+        older.batch_execute("DELETE FROM t WHERE id = 2; ROLLBACK").unwrap();
+    });
+}
+
+#[test]
+fn a_block_that_lost_a_conflict_keeps_its_age() {
+    let cluster = Cluster::start(1);
+    let (mut first, mut second, mut third) =
+        (counters(&cluster), cluster.connect(0), cluster.connect(0));
+    first.batch_execute("BEGIN; DELETE FROM t WHERE id = 1").unwrap();
+    second.batch_execute("BEGIN; SAVEPOINT s; DELETE FROM t WHERE id = 2").unwrap();
+    duel(&mut first, &mut second);
+    assert_loses(&mut second, "ROLLBACK TO s");
+
+    // The retry begins after the third, and yet is the older of the two.
+    third.batch_execute("BEGIN; DELETE FROM t WHERE id = 2").unwrap();
+    second.batch_execute("ROLLBACK; BEGIN; DELETE FROM t WHERE id = 1").unwrap();
+    duel(&mut second, &mut third);
+}
+
+#[test]
+fn a_failed_block_unlocks_without_waiting_for_its_rollback() {
+    let cluster = Cluster::start(1);
+    let mut failed = counters(&cluster);
+    failed.batch_execute("SET idle_in_transaction_session_timeout = 0").unwrap();
+    failed.batch_execute("BEGIN; DELETE FROM t; SELECT 1 / 0").unwrap_err();
+    let mut other = cluster.connect(0);
+    other.batch_execute("SET statement_timeout = '1min'").unwrap();
+    assert_eq!(other.execute("DELETE FROM t", &[]).unwrap(), 2);
+}
+
+#[test]
+fn a_block_that_arrives_whole_never_sees_a_conflict() {
+    let cluster = Cluster::start(3);
+    let mut reader = counters(&cluster);
+    std::thread::scope(|scope| {
+        for number in 0..6 {
+            let mut client = cluster.connect(number % 3);
+            let bump = |id| format!("UPDATE t SET n = n * 1 + 1 WHERE id = {id}");
+            let sql = format!("BEGIN; {}; {}; COMMIT", bump(1 + number % 2), bump(2 - number % 2));
+            scope.spawn(move || (0..25).for_each(|_| client.batch_execute(&sql).unwrap()));
+        }
+    });
+    assert_eq!(reader.query_one("SELECT sum(n) FROM t", &[]).unwrap().get::<_, i64>(0), 300);
+}

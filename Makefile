@@ -26,6 +26,7 @@ stop: build
 	@if [ -d $(DEMO) ]; then $(BINARY) cluster stop --dir $(DEMO); fi
 
 test: build
+	examples/clients/install
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo test --workspace --locked --no-fail-fast

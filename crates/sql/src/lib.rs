@@ -11,7 +11,6 @@
 //! Only the last step is repeated: every node keeps the plans that it has made for the current
 //! schema. What is not supported is refused with SQLSTATE 0A000, never ignored.
 
-#[expect(dead_code)]
 mod access;
 mod bind;
 mod cache;

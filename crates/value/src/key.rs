@@ -126,9 +126,13 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
         Kind::Oid | Kind::RegClass | Kind::RegType | Kind::RegProc | Kind::RegNamespace => {
             Value::Int(decode_int(key))
         }
-        Kind::Text | Kind::Varchar | Kind::Name | Kind::Char | Kind::Void | Kind::Unknown => {
-            decode_text(key).into()
-        }
+        Kind::Text
+        | Kind::Varchar
+        | Kind::Name
+        | Kind::Char
+        | Kind::Void
+        | Kind::Unknown
+        | Kind::Json => decode_text(key).into(),
         Kind::Bpchar => crate::cast::padded(decode_text(key), of.length_limit().unwrap_or(0)),
         Kind::Bool => Value::Bool(decode_int(key) != 0),
         Kind::Date => Value::Date(decode_int(key) as i32),

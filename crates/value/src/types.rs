@@ -98,6 +98,7 @@ scalars! {
     RegNamespace REGNAMESPACE "regnamespace" "regnamespace"                4089 4090 (4)  Number
     Void         VOID         "void"         "void"                        2278 0    (4)  Other
     Unknown      UNKNOWN      "unknown"      "unknown"                     705  0    (-2) Other
+    Json         JSON         "json"         "json"                        114  199  (-1) Other
 }
 
 const NO_MODIFIER: i32 = -1;
@@ -117,7 +118,9 @@ impl Type {
     /// Finds a type by its name in `pg_type`, to which the parser reduces the other spellings.
     pub fn from_name(name: &str, modifiers: &[i32]) -> Result<Self> {
         let (scalar_name, is_array) = name.strip_prefix('_').map_or((name, false), |n| (n, true));
-        match Self::scalars().find(|scalar| scalar.facts().name == scalar_name) {
+        // JSON is only ever a result.
+        let mut nameable = Self::scalars().filter(|&scalar| scalar != Self::JSON);
+        match nameable.find(|scalar| scalar.facts().name == scalar_name) {
             Some(scalar) => Ok(Self { is_array, modifier: scalar.pack(modifiers)?, ..scalar }),
             None if UNSUPPORTED.split(' ').any(|known| known == scalar_name) => {
                 Err(SqlError::unsupported(format_args!("type {name}")))

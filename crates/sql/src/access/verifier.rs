@@ -55,6 +55,13 @@ impl Verifier {
             server_key: key(keys.1)?,
         })
     }
+
+    /// The inverse of `parse`.
+    pub(crate) fn spell(&self) -> String {
+        let parts = [&self.salt[..], &self.stored_key, &self.server_key];
+        let [salt, stored_key, server_key] = parts.map(|bytes| BASE64.encode(bytes));
+        format!("SCRAM-SHA-256${}:{salt}${stored_key}:{server_key}", self.iterations)
+    }
 }
 
 impl fmt::Debug for Verifier {

@@ -23,9 +23,9 @@ struct Arguments<'n> {
 }
 
 /// A function that returns a set, with the arguments that it is given.
-struct Set {
-    generator: Generator,
-    arguments: Vec<Expr>,
+pub struct Set {
+    pub generator: Generator,
+    pub arguments: Vec<Expr>,
     columns: Vec<Column>,
 }
 
@@ -159,8 +159,9 @@ impl<'a> Binder<'a> {
         if call.func_variadic {
             refuse!("VARIADIC");
         }
+        let name = tree::names(call.funcname()).pop().unwrap_or_default();
         let takes_names =
-            tree::names(call.funcname()).pop().is_some_and(|n| !Builtin::named(n).is_empty());
+            Builtin::named(name).iter().any(|it| it.arguments.first() == Some(&Type::TEXT));
         let mut arguments = Arguments { values: Vec::new(), names: Vec::new() };
         for node in call.args() {
             let (name, node) = match node {
@@ -180,7 +181,9 @@ impl<'a> Binder<'a> {
     }
 
     fn callee(&mut self, call: &FuncCall) -> Result<Callee> {
-        let name = tree::unqualified(&tree::names(call.funcname()))?;
+        let parts = tree::names(call.funcname());
+        let name =
+            tree::unqualified(parts.strip_prefix(&["information_schema"]).unwrap_or(&parts))?;
         if call.agg_within_group {
             refuse!("an ordered-set aggregate");
         }
@@ -210,6 +213,10 @@ impl<'a> Binder<'a> {
         }
         if arguments.names.iter().any(Option::is_some) {
             return Err(NoOverload::Missing.for_function(name, &types));
+        }
+        if let Some(Typed { expr, ty }) = self.introspection(name, &arguments.values)? {
+            let (arguments, columns) = (vec![expr], vec![Column { name: name.into(), ty }]);
+            return Ok(Callee::Set(Set { generator: Generator::Elements, arguments, columns }));
         }
         match name {
             "generate_series" => self.series(arguments.values).map(Callee::Set),
@@ -307,7 +314,7 @@ impl<'a> Binder<'a> {
         })
     }
 
-    fn series(&mut self, mut values: Vec<Typed>) -> Result<Set> {
+    pub(super) fn series(&mut self, mut values: Vec<Typed>) -> Result<Set> {
         let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
         let signatures: [&[Type]; 8] = [
             &[Type::INT4; 2],

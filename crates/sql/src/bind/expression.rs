@@ -7,6 +7,7 @@ use pg_raw_parse::raw::{BoolExprType, BoolTestType, MinMaxOp, NullTestType, SQLV
 use pg_raw_parse::{ConstValue, Node};
 use shardline_value::{Coercion, Result, Type, Value};
 
+use super::introspection::{EXPANDED, EXPANDED_FIELDS};
 use super::{Binder, Typed};
 use crate::parse::tree;
 use crate::plan::{Expr, Op, Slot};
@@ -190,6 +191,12 @@ impl Binder<'_> {
     fn subscript(&mut self, indirection: &A_Indirection) -> Result<Typed> {
         let array = self.expression(indirection.arg())?;
         let steps: Vec<Node> = indirection.indirection().iter().collect();
+        if let ([Node::String(name)], EXPANDED) = (&steps[..], array.ty)
+            && let Some(field) = EXPANDED_FIELDS.iter().position(|&it| Some(it) == name.sval())
+        {
+            let arguments = vec![array.expr, Expr::constant(field as i64 + 1)];
+            return Ok(Typed::new(Expr::apply(Op::Element, arguments), Type::INT2));
+        }
         let [Node::A_Indices(indices)] = steps[..] else { refuse!("selecting a field of a value") };
         let Some(element) = array.ty.element() else {
             bail!(
@@ -217,7 +224,9 @@ impl Binder<'_> {
             SVFOP_LOCALTIMESTAMP => Type::TIMESTAMP,
             SVFOP_LOCALTIMESTAMP_N => Type::from_name("timestamp", &precision)?,
             SVFOP_CURRENT_ROLE | SVFOP_CURRENT_USER | SVFOP_USER | SVFOP_SESSION_USER => {
-                let user = Expr::Apply(Op::Builtin(Builtin::CurrentUser), vec![]);
+                let is_session = function.op == SVFOP_SESSION_USER;
+                let builtin = if is_session { Builtin::SessionUser } else { Builtin::CurrentUser };
+                let user = Expr::Apply(Op::Builtin(builtin), vec![]);
                 return Ok(Typed::new(user, Type::NAME));
             }
             SVFOP_CURRENT_CATALOG => {

@@ -9,6 +9,7 @@ use shardline_value::{Coercion, Result, Type};
 
 use super::scope::{Name, table_names};
 use super::{Binder, Rows, Typed};
+use crate::access::Privilege;
 use crate::catalog::no_such_relation;
 use crate::parse::tree;
 use crate::plan::{Expr, Join, JoinKind, Op, Operator, Plan, Scan, Slot, Window};
@@ -115,6 +116,7 @@ impl Binder<'_> {
         }
         if let Some(view) = schema.find_view(name) {
             self.reads.push(view.id);
+            self.needs.push((view.id, Privilege::Select));
             let mut rows = self.apart(&view.query, |binder, root| binder.query(root, &[]))?;
             // A `*` in the view stands only for the columns that it stood for at the time.
             let kept = view.columns.len().min(rows.columns.len());
@@ -125,6 +127,7 @@ impl Binder<'_> {
         }
         let table = schema.table_named(name)?;
         self.reads.push(table.id);
+        self.needs.push((table.id, Privilege::Select));
         Ok(Source { plan: Scan::whole(table, Mode::Shared), names: table_names(table, name) })
     }
 

@@ -7,6 +7,7 @@ mod call;
 mod expression;
 mod from;
 mod grouping;
+mod introspection;
 mod operator;
 mod scope;
 mod select;
@@ -23,6 +24,7 @@ use shardline_value::{Cast, Coercion, Context, Result, SqlError, Type, Value};
 pub use statement::{Planned, count_parameters, plan_statement};
 use with::CommonTable;
 
+use crate::access::Need;
 use crate::catalog::{Attribute, Database, Oid, Table};
 use crate::parse::tree::{self, Tree};
 use crate::plan::{self, Expr, Op, Plan, Slots};
@@ -46,6 +48,8 @@ pub struct Binder<'a> {
     depth: usize,
     /// The tables and views that have been named.
     pub reads: Vec<Oid>,
+    /// The privileges that its own text needs. A view or a default acts with its owner's.
+    pub needs: Vec<Need>,
 }
 
 #[derive(Clone, Debug)]
@@ -98,6 +102,7 @@ impl<'a> Binder<'a> {
             common_tables: Vec::new(),
             depth: 0,
             reads: Vec::new(),
+            needs: Vec::new(),
         }
     }
 
@@ -190,11 +195,14 @@ impl<'a> Binder<'a> {
             && let Some(parameter) = self.parameters.get_mut(slot.0)
         {
             if *parameter == Type::UNKNOWN {
-                *parameter = to.base();
+                *parameter = if has_names(to) { Type::TEXT } else { to.base() };
             }
             value.ty = *parameter;
         }
         let Some(cast) = Cast::find(value.ty, to, coercion) else { return Ok(None) };
+        if let Some(function) = naming_function(value.ty, to) {
+            return Ok(Some(self.scalar_function(&function, vec![value])?.expr));
+        }
         Ok(Some(match value.expr {
             expr if cast.is_identity() => expr,
             Expr::Constant(Value::Null) => Expr::NULL,
@@ -261,6 +269,19 @@ impl<'a> Binder<'a> {
                 _ => error,
             }
         })
+    }
+}
+
+fn has_names(ty: Type) -> bool {
+    ty.is_oid() && ty != Type::OID
+}
+
+/// A cast between text and a type such as `regclass` needs the schema, and so is a function.
+fn naming_function(from: Type, to: Type) -> Option<String> {
+    if has_names(to) && (from.is_string() || from == Type::UNKNOWN) {
+        Some(format!("{}in", to.name()))
+    } else {
+        (has_names(from) && to.is_string()).then(|| format!("{}out", from.name()))
     }
 }
 

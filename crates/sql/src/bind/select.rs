@@ -13,6 +13,7 @@ use super::grouping::{group, has_aggregate};
 use super::scope::Name;
 use super::window::{compute_windows, has_window};
 use super::{Binder, Rows, Typed};
+use crate::access::Privilege;
 use crate::parse::tree;
 use crate::plan::{Expr, Generator, Operator, Order, Plan, SortKey};
 use crate::{Column, bail, refuse};
@@ -56,7 +57,12 @@ impl Binder<'_> {
     }
 
     fn select(&mut self, select: &SelectStmt, expected: &[Type]) -> Result<Rows> {
+        let first_need = self.needs.len();
         let source = self.sources(None, select.from_clause())?;
+        if !select.locking_clause().is_empty() {
+            let locked = self.needs[first_need..].to_vec();
+            self.needs.extend(locked.into_iter().map(|(table, _)| (table, Privilege::Update)));
+        }
         let mut plan = source.plan;
         lock(select, &mut plan)?;
         self.level().names = source.names;

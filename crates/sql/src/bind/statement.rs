@@ -7,9 +7,10 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{CopyStmt, ExplainStmt};
 use pg_raw_parse::raw::OverridingKind;
 use shardline_transaction::Mode;
-use shardline_value::{Context, Result, Type, Value};
+use shardline_value::{Coercion, Context, Result, Type, Value};
 
-use super::{Binder, Rows, Typed};
+use super::{Binder, Rows, Typed, has_names};
+use crate::access::{Need, Privilege};
 use crate::catalog::Database;
 use crate::parse::lexer::{Kind, Lexer};
 use crate::parse::tree::{self, Tree};
@@ -33,6 +34,7 @@ pub struct Planned {
     /// A digest of the types that it exchanges with the client.
     pub shape: u32,
     pub footprint: Footprint,
+    pub needs: Vec<Need>,
 }
 
 /// A statement that has a plan, before that is optimized.
@@ -74,7 +76,8 @@ pub fn plan_statement(database: &Database, text: &str, declared: Vec<Type>) -> R
     let mut footprint = Footprint::default();
     let (mut plan, mut tag, mut columns, mut copied) = (None, Tag::from(""), None, None);
     match binder.statement(tree.root())? {
-        Some(bound) => {
+        Some(mut bound) => {
+            bound.rows = binder.for_client(bound.rows)?;
             let optimized = binder.optimize(bound.rows.plan)?;
             match bound.returns_rows {
                 true => footprint.add_plan(database, &optimized),
@@ -102,6 +105,7 @@ pub fn plan_statement(database: &Database, text: &str, declared: Vec<Type>) -> R
         columns,
         shape,
         footprint,
+        needs: binder.needs,
     })
 }
 
@@ -126,6 +130,20 @@ impl Binder<'_> {
         Ok(Some(Bound { rows: rows.settled(), tag, returns_rows, copied: None }))
     }
 
+    /// A connection has no schema, so a `regclass` and its like are given their names here.
+    fn for_client(&mut self, rows: Rows) -> Result<Rows> {
+        let mut columns = rows.columns.clone();
+        let named = columns.iter_mut().filter(|column| has_names(column.ty));
+        named.for_each(|column| column.ty = Type::TEXT);
+        if columns == rows.columns {
+            return Ok(rows);
+        }
+        let values = rows.outputs().zip(&columns);
+        let exprs = values.map(|(value, column)| self.cast(value, column.ty, Coercion::Explicit));
+        let exprs = exprs.collect::<Result<_>>()?;
+        Ok(Rows { plan: rows.plan.project(exprs), columns })
+    }
+
     fn explain(&mut self, explain: &ExplainStmt) -> Result<Rows> {
         for option in explain.options() {
             match tree::option_name(option) {
@@ -146,6 +164,7 @@ impl Binder<'_> {
 
     fn copy_from(&mut self, copy: &CopyStmt) -> Result<Bound> {
         let table = self.written_table(copy.relation())?;
+        self.needs.push((table.id, Privilege::Insert));
         let listed = tree::names(copy.attlist()).into_iter().map(|name| table.column_named(name));
         let overriding = OverridingKind::OVERRIDING_SYSTEM_VALUE;
         let mut filler = self.filler(table, listed.collect::<Result<_>>()?, overriding)?;
@@ -167,6 +186,7 @@ impl Binder<'_> {
             };
         }
         let table = self.database.schema.table_named(tree::relation_name(copy.relation())?)?;
+        self.needs.push((table.id, Privilege::Select));
         let listed = tree::names(copy.attlist()).into_iter().map(|name| table.column_named(name));
         let overriding = OverridingKind::OVERRIDING_NOT_SET;
         let positions = self.filler(table, listed.collect::<Result<_>>()?, overriding)?.columns;

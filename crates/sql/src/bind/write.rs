@@ -10,6 +10,7 @@ use shardline_value::{Result, SqlError};
 use super::from::Source;
 use super::scope::{Name, table_names};
 use super::{Binder, Rows, Typed};
+use crate::access::Privilege;
 use crate::catalog::{Attribute, Identity, Oid, Table};
 use crate::parse::tree;
 use crate::plan::{Action, Expr, Operator, Plan, Scan, Write};
@@ -53,6 +54,8 @@ impl<'a> Binder<'a> {
                 }
                 _ => refuse!("this kind of statement in a query"),
             };
+            let privileges = privileges(node, &write, returning.is_some());
+            binder.needs.extend(privileges.into_iter().map(|privilege| (table.id, privilege)));
             binder.returning(input.then(Operator::Write(Box::new(write))), returning)
         })?;
         Ok((rows, table.id))
@@ -269,6 +272,27 @@ impl<'a> Binder<'a> {
             Ok(Write { conditions, ..Write::new(table.id, Action::Upsert(arbiter), assignments) })
         })
     }
+}
+
+/// A write that shows anything of the rows, even by which of them it picks, needs to read them too.
+fn privileges(node: Node, write: &Write, returns: bool) -> Vec<Privilege> {
+    let (mut privileges, picks) = match node {
+        Node::UpdateStmt(update) => {
+            let joins = !update.from_clause().is_empty();
+            (vec![Privilege::Update], joins || !tree::is_absent(update.where_clause()))
+        }
+        Node::DeleteStmt(delete) => {
+            let joins = !delete.using_clause().is_empty();
+            (vec![Privilege::Delete], joins || !tree::is_absent(delete.where_clause()))
+        }
+        _ if matches!(write.action, Action::Upsert(_)) => {
+            (vec![Privilege::Insert, Privilege::Update], true)
+        }
+        _ => (vec![Privilege::Insert], false),
+    };
+    let copies = write.assignments.iter().any(|(_, value)| !value.columns().is_empty());
+    privileges.extend((picks || copies || returns).then_some(Privilege::Select));
+    privileges
 }
 
 /// Makes whole rows of a table from values for some of its columns.

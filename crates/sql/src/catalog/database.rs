@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use shardline_value::{Result, SqlError, Type};
 
 use super::{Oid, Relation, Schema, Stamp};
+use crate::access::Rights;
 use crate::bind::{self, Planned};
 use crate::cache::Cache;
 use crate::plan::Piece;
@@ -26,12 +27,13 @@ pub struct Database {
     compiling: RefCell<Vec<Oid>>,
     statements: Cache<Rc<Planned>>,
     pieces: Cache<Rc<Piece>>,
+    rights: RefCell<FxHashMap<String, Rc<Rights>>>,
 }
 
 impl Database {
     pub fn new(stamp: Stamp, schema: Schema) -> Database {
-        let (relations, functions, compiling, statements, pieces) = Default::default();
-        Database { stamp, schema, relations, functions, compiling, statements, pieces }
+        let (relations, functions, compiling, statements, pieces, rights) = Default::default();
+        Database { stamp, schema, relations, functions, compiling, statements, pieces, rights }
     }
 
     /// For trying definitions against a schema that has not been saved.
@@ -60,6 +62,15 @@ impl Database {
 
     pub fn piece(&self, bytes: &[u8]) -> Result<Rc<Piece>> {
         self.pieces.get_or_make(bytes, || job::decode(bytes).map(Rc::new))
+    }
+
+    pub fn rights(&self, role: &str) -> Rc<Rights> {
+        let mut known = self.rights.borrow_mut();
+        known.get(role).cloned().unwrap_or_else(|| {
+            let rights = Rc::new(self.schema.access.rights_of(role));
+            known.insert(role.into(), rights.clone());
+            rights
+        })
     }
 
     pub fn relation(&self, table: Oid) -> Result<Rc<Relation>> {

@@ -21,7 +21,7 @@ use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
 use shardline_value::{Context, Result, SqlError, Type, key};
 pub use table::*;
 
-use crate::access::Access;
+use crate::access::{Access, Grant};
 use crate::{Column, bail, error, job};
 
 const SCHEMA_SPACE: Space = FIRST_ENGINE_SPACE;
@@ -183,6 +183,16 @@ impl Schema {
             Some(format!("{name} = {}", value.to_text(&Context::default())))
         });
         Some((name.clone(), parts.collect::<Vec<_>>().join(", ")))
+    }
+
+    pub fn forget_grants_on_dropped(&mut self) {
+        let Schema { tables, views, sequences, routines, access, .. } = self;
+        access.grants.retain(|Grant { object, .. }| {
+            tables.contains_key(object)
+                || views.contains_key(object)
+                || sequences.contains_key(object)
+                || routines.contains_key(object)
+        });
     }
 
     pub fn routines_named(&self, name: &str) -> Vec<&Routine> {

@@ -18,6 +18,8 @@ pub struct Routine {
     pub is_strict: bool,
     /// It was declared `STABLE` or `IMMUTABLE`, so it may not write.
     pub is_stable: bool,
+    /// It runs with its owner's rights, which are a superuser's, and not with its caller's.
+    pub is_definer: bool,
     pub language: Language,
     pub body: String,
 }

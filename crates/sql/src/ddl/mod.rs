@@ -7,18 +7,22 @@
 mod alter;
 mod constraint;
 mod drop;
+mod grant;
 mod rewrite;
+mod role;
 mod routine;
 mod sequence;
 mod table;
 mod view;
 
 use pg_raw_parse::Node;
+use pg_raw_parse::raw::DropBehavior;
 pub use rewrite::distribute;
 pub use sequence::set_sequence;
 use shardline_store::Space;
 use shardline_value::{Result, SqlError, SqlState};
 
+use crate::access::Privilege;
 use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{Boxed, Flow, Run};
 use crate::parse::tree::{self, Tree};
@@ -31,9 +35,12 @@ const LONGEST_NAME: usize = 63;
 pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
     Box::pin(async move {
         let tree = Tree::parse(text)?;
-        let mut editor = Editor::new(run, text);
+        if let Node::DoStmt(block) = tree.root() {
+            return routine::run_block(run, block).await;
+        }
+        let _elevation = is_open_to_caller(run, tree.root()).then(|| run.elevate());
+        let mut editor = Editor::new(run, text)?;
         let tag = match tree.root() {
-            Node::DoStmt(block) => return routine::run_block(run, block).await,
             Node::VacuumStmt(vacuum) => {
                 // There are no dead rows to reclaim and no statistics to gather.
                 for relation in vacuum.rels() {
@@ -58,6 +65,12 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
                 editor.alter_sequence(alter).await.map(|()| "ALTER SEQUENCE")?
             }
             Node::CreateFunctionStmt(create) => editor.create_routine(create)?,
+            Node::AlterFunctionStmt(alter) => editor.alter_routine(alter)?,
+            Node::CreateRoleStmt(create) => editor.create_role(create).map(|()| "CREATE ROLE")?,
+            Node::AlterRoleStmt(alter) => editor.alter_role(alter).map(|()| "ALTER ROLE")?,
+            Node::DropRoleStmt(drop) => editor.drop_roles(drop).map(|()| "DROP ROLE")?,
+            Node::GrantStmt(grant) => editor.grant(grant)?,
+            Node::GrantRoleStmt(grant) => editor.grant_role(grant)?,
             Node::DropStmt(drop) => editor.drop(drop)?,
             Node::TruncateStmt(truncate) => editor.truncate(truncate).map(|()| "TRUNCATE TABLE")?,
             _ => refuse!("{}", tree::leading_words(text)),
@@ -66,6 +79,21 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
         editor.install().await?;
         Ok(tag.into())
     })
+}
+
+/// The few changes that need no superuser.
+fn is_open_to_caller(run: &Run, statement: Node) -> bool {
+    match statement {
+        Node::AlterRoleStmt(alter) => role::sets_own_password(alter, &run.session.role),
+        Node::TruncateStmt(truncate) if truncate.behavior != DropBehavior::DROP_CASCADE => {
+            truncate.relations().iter().all(|relation| {
+                let Node::RangeVar(relation) = relation else { return false };
+                let table = run.database().schema.find_relation(relation.relname().unwrap_or(""));
+                table.is_some_and(|table| run.require(&[(table, Privilege::Truncate)]).is_ok())
+            })
+        }
+        _ => false,
+    }
 }
 
 /// A schema that is being changed.
@@ -79,8 +107,9 @@ struct Editor<'a> {
 }
 
 impl<'a> Editor<'a> {
-    fn new(run: &'a Run, text: &'a str) -> Editor<'a> {
-        Editor { run, text, schema: run.database().schema.clone(), dropped: Vec::new() }
+    fn new(run: &'a Run, text: &'a str) -> Result<Editor<'a>> {
+        run.require_superuser("change the schema")?;
+        Ok(Editor { run, text, schema: run.database().schema.clone(), dropped: Vec::new() })
     }
 
     async fn install(&mut self) -> Flow<()> {
@@ -88,6 +117,7 @@ impl<'a> Editor<'a> {
             return Ok(());
         }
         view::check_views(&self.schema)?;
+        self.schema.forget_grants_on_dropped();
         self.run.change_schema(&self.schema, &std::mem::take(&mut self.dropped)).await
     }
 

@@ -15,7 +15,7 @@ const PARTITIONS_AT_ONCE: usize = 32;
 
 /// Distributes a table by a column, or with none makes it a reference table.
 pub async fn distribute(run: &Run, table: &str, column: Option<&str>) -> Flow<()> {
-    let mut editor = Editor::new(run, "");
+    let mut editor = Editor::new(run, "")?;
     let table = editor.schema.table_named(table)?;
     let column = column.map(|column| table.column_named(column)).transpose()?;
     let (id, moves) = (table.id, table.distribution_column() != column);

@@ -4,7 +4,8 @@ use std::rc::Rc;
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{
-    CreateFunctionStmt, DefElem, DoStmt, FunctionParameter, ObjectWithArgs, TypeName,
+    AlterFunctionStmt, CreateFunctionStmt, DefElem, DoStmt, FunctionParameter, ObjectWithArgs,
+    TypeName,
 };
 use pg_raw_parse::raw::FunctionParameterMode::*;
 use shardline_value::{Coercion, Result, SqlState, Type};
@@ -39,6 +40,7 @@ fn blank(id: Oid, name: &str) -> Routine {
         is_procedure: false,
         is_strict: false,
         is_stable: false,
+        is_definer: false,
         language: Language::PlPgSql,
         body: String::new(),
     }
@@ -54,8 +56,12 @@ fn configure(routine: &mut Routine, option: &DefElem) -> Result<()> {
         ("language", other) => refuse!("the language {other}"),
         ("strict", _) => routine.is_strict = tree::option_is_on(option)?,
         ("volatility", volatility) => routine.is_stable = volatility != "volatile",
+        ("security", _) => routine.is_definer = tree::option_is_on(option)?,
         // These are hints to PostgreSQL's planner, or say what is so anyway.
-        ("parallel" | "cost" | "rows" | "leakproof", _) | ("security", "false") => {}
+        ("parallel" | "cost" | "rows" | "leakproof", _) => {}
+        // It is usual beside SECURITY DEFINER, and changes nothing where there is only one schema.
+        ("set", _) if matches!(option.arg(), Node::VariableSetStmt(set) if set.name() == Some("search_path")) =>
+            {}
         (other, _) => refuse!("the function option {other}"),
     }
     Ok(())
@@ -84,7 +90,7 @@ impl Editor<'_> {
             .into_iter()
             .find(|old| old.signature() == routine.signature());
         match same {
-            None => {}
+            None => self.schema.access.open_routine(routine.id),
             Some(_) if !create.replace => {
                 bail!(
                     DUPLICATE_FUNCTION,
@@ -110,6 +116,14 @@ impl Editor<'_> {
             Some(error) => Err(error.clone()),
             None => Ok(if create.is_procedure { "CREATE PROCEDURE" } else { "CREATE FUNCTION" }),
         }
+    }
+
+    pub(super) fn alter_routine(&mut self, alter: &AlterFunctionStmt) -> Result<&'static str> {
+        let Some(wanted) = alter.func() else { bail!(SYNTAX_ERROR, "a function is missing") };
+        let id = self.find_routine("routine", wanted)?;
+        let routine = self.schema.routines.get_mut(&id).expect("the routine was just found");
+        alter.actions().iter().try_for_each(|option| configure(routine, option))?;
+        Ok(if routine.is_procedure { "ALTER PROCEDURE" } else { "ALTER FUNCTION" })
     }
 
     fn parameter(&self, parameter: &FunctionParameter) -> Result<Parameter> {

@@ -20,7 +20,7 @@ impl Sequence {
 
 /// `setval`. The next number is the one after `value` if that `is_used`, else `value` itself.
 pub async fn set_sequence(run: &Run, name: &str, value: i64, is_used: bool) -> Flow<()> {
-    let mut editor = Editor::new(run, "");
+    let mut editor = Editor::new(run, "")?;
     let sequence = editor.sequence_named(name)?;
     let Sequence { min, max, increment, .. } = *sequence;
     if !(min..=max).contains(&value) {

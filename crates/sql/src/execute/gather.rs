@@ -8,6 +8,7 @@ use shardline_transaction::{Call, Halt, PartitionId};
 use shardline_value::{Result, SqlError, Value, row};
 
 use super::{Boxed, Charge, Flow, Frame, Run, Sink, Stop, breathe};
+use crate::access::Privilege;
 use crate::catalog::Oid;
 use crate::job::{self, Job};
 use crate::plan::{Credit, Expr, Gather, Op, Operator, Plan, Reach, Route};
@@ -128,7 +129,9 @@ impl Run {
         arguments: Vec<Value>,
         is_result_needed: bool,
     ) -> Flow<Value> {
+        self.require(&[(routine, Privilege::Execute)])?;
         let function = self.database.borrow().function(routine)?;
+        let _elevation = function.routine.is_definer.then(|| self.elevate());
         if function.routine.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
@@ -206,10 +209,10 @@ impl Run {
     }
 
     fn encode(&self, job: &Job) -> Vec<u8> {
-        let Session { context, role, read_only, settings, .. } = &self.session;
+        let Session { context, read_only, settings, .. } = &self.session;
         let session = Session {
             context: context.fork(),
-            role: role.clone(),
+            role: self.current_role(),
             read_only: *read_only,
             sequences: Default::default(),
             settings: settings.clone(),

@@ -16,6 +16,7 @@ mod join;
 mod memory;
 mod operators;
 mod order;
+mod rights;
 mod scan;
 mod sequence;
 mod serve;
@@ -90,6 +91,8 @@ pub struct Run {
     partition_count: u32,
     /// Whether it may call other partitions.
     is_coordinator: bool,
+    /// Whether it acts as the built-in superuser, and so needs no checks.
+    is_elevated: Cell<bool>,
     database: RefCell<Rc<Database>>,
     schema_changes: Cell<u32>,
     notices: RefCell<Vec<Notice>>,

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::access::Answer;
 use super::{Charge, Flow, Run, Stop};
+use crate::access::SUPERUSER;
 use crate::bind::Planned;
 use crate::catalog::Table;
 use crate::job::{self, Job, Step};
@@ -31,6 +32,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     }
     let run = Run {
         here: txn.here(),
+        is_elevated: Cell::new(*session.role == *SUPERUSER),
         partition_count: txn.partition_count(),
         database: RefCell::new(engine.database(&txn.catalog()).map_err(fail)?),
         deferrals_left: Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 }),
@@ -167,6 +169,7 @@ impl Run {
         values: Vec<Value>,
         charge: &mut Charge<'_>,
     ) -> Flow<Outcome> {
+        self.require(&planned.needs)?;
         let Some(plan) = &planned.plan else {
             return Ok(outcome(ddl::run(self, &planned.text).await?));
         };

@@ -47,7 +47,8 @@ pub(crate) struct Source {
 
 impl Query {
     pub(crate) fn new(text: &str, types: &[Type]) -> Query {
-        let reads_settings = Lexer::new(text).any(|token| token.is("current_setting"));
+        let reads_settings =
+            Lexer::new(text).any(|token| token.is_any(&["current_setting", "pg_settings"]));
         let source = Source { text: text.into(), key: statement_key(text, types), reads_settings };
         Query { source: Rc::new(source), literals: Vec::new() }
     }

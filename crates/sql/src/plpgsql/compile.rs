@@ -7,6 +7,7 @@ use shardline_value::{Result, SqlError, Type, Value};
 
 use super::parser;
 use super::program::{Declared, Fragment, Program, Purpose, Target};
+use crate::access::Need;
 use crate::bind::{Binder, Rows, Shape, Typed, Variable, shape_digest};
 use crate::catalog::{Database, Language, Routine};
 use crate::parse::lexer::Lexer;
@@ -35,6 +36,7 @@ pub(super) struct Unit {
     pub tag: Tag,
     /// The variables that it sets, each from the row that it gives.
     pub stores: Vec<(Slot, Expr)>,
+    pub needs: Vec<Need>,
 }
 
 impl Function {
@@ -157,6 +159,7 @@ impl<'a> Compiler<'a> {
                 columns: Vec::new(),
                 tag: "".into(),
                 stores: Vec::new(),
+                needs: Vec::new(),
             });
         };
         let (mut rows, mut stores) = (bound.rows, Vec::new());
@@ -191,6 +194,7 @@ impl<'a> Compiler<'a> {
             columns: rows.columns,
             tag: bound.tag,
             stores,
+            needs: binder.needs,
         })
     }
 

@@ -98,7 +98,7 @@ impl Interpreter<'_> {
             }
             Kind::Assign(value) => {
                 let function = self.current()?;
-                let (unit, plan) = planned(&function, *value)?;
+                let (unit, plan) = self.planned(&function, *value)?;
                 let row = self.only_row(plan).await?;
                 self.store(&unit.stores, &row)?;
             }
@@ -123,12 +123,12 @@ impl Interpreter<'_> {
             Kind::Return(None) => return Ok(Next::Return(None)),
             Kind::Return(Some(value)) => {
                 let function = self.current()?;
-                let row = self.only_row(planned(&function, *value)?.1).await?;
+                let row = self.only_row(self.planned(&function, *value)?.1).await?;
                 return Ok(Next::Return(Some(self.result(row))));
             }
             Kind::ReturnFirst(query) => {
                 let function = self.current()?;
-                let (row, _) = self.first_row(planned(&function, *query)?.1, false).await?;
+                let (row, _) = self.first_row(self.planned(&function, *query)?.1, false).await?;
                 return Ok(Next::Return(Some(self.result(row))));
             }
             Kind::ReturnNext(value) => Box::pin(self.return_next(*value)).await?,
@@ -145,7 +145,7 @@ impl Interpreter<'_> {
             Kind::Run(statement) => self.perform(*statement, false).await?,
             Kind::Select { query, is_strict } => {
                 let function = self.current()?;
-                let (unit, plan) = planned(&function, *query)?;
+                let (unit, plan) = self.planned(&function, *query)?;
                 let must_be_one = *is_strict || !matches!(unit.tag, Tag::Select(_));
                 let (row, count) = self.first_row(plan, must_be_one).await?;
                 check_count(count, *is_strict)?;
@@ -166,14 +166,40 @@ impl Interpreter<'_> {
         Ok(self.function.borrow().clone())
     }
 
+    /// A fragment that is about to run.
+    fn unit<'f>(&self, function: &'f Function, fragment: FragmentId) -> Result<&'f Unit> {
+        let unit = function.units[fragment.0].as_ref().map_err(Clone::clone)?;
+        self.run.require(&unit.needs)?;
+        Ok(unit)
+    }
+
+    fn planned<'f>(
+        &self,
+        function: &'f Function,
+        fragment: FragmentId,
+    ) -> Result<(&'f Unit, &'f Plan)> {
+        let unit = self.unit(function, fragment)?;
+        let plan = unit.plan.as_ref();
+        Ok((
+            unit,
+            plan.ok_or_else(|| {
+                SqlError::internal("a statement without a plan was asked for rows")
+            })?,
+        ))
+    }
+
     pub(super) async fn value(&self, expression: FragmentId) -> Flow<Value> {
         let function = self.current()?;
-        Ok(self.only_row(planned(&function, expression)?.1).await?.pop().unwrap_or(Value::Null))
+        Ok(self
+            .only_row(self.planned(&function, expression)?.1)
+            .await?
+            .pop()
+            .unwrap_or(Value::Null))
     }
 
     pub(super) async fn row(&self, list: FragmentId) -> Flow<Row> {
         let function = self.current()?;
-        Ok(self.only_row(planned(&function, list)?.1).await?.into_vec())
+        Ok(self.only_row(self.planned(&function, list)?.1).await?.into_vec())
     }
 
     async fn only_row(&self, plan: &Plan) -> Flow<ShortRow> {
@@ -237,7 +263,7 @@ impl Interpreter<'_> {
 
     async fn perform(&self, statement: FragmentId, may_drop_rows: bool) -> Flow<()> {
         let function = self.current()?;
-        let unit = function.units[statement.0].as_ref().map_err(Clone::clone)?;
+        let unit = self.unit(&function, statement)?;
         let Some(plan) = &unit.plan else {
             return ddl::run(self.run, &self.program.fragments[statement.0].sql).await.map(drop);
         };
@@ -290,7 +316,7 @@ impl Interpreter<'_> {
         let (mut rows, mut range) = (Buffer::new(self.run), (0, 0, 0));
         match iteration {
             Iteration::Rows(query) => {
-                rows = self.run.collect(self.frame, planned(&function, *query)?.1).await?
+                rows = self.run.collect(self.frame, self.planned(&function, *query)?.1).await?
             }
             Iteration::Range { from, to, step, is_reversed, .. } => {
                 range = self.range([*from, *to, *step], *is_reversed).await?;
@@ -310,7 +336,7 @@ impl Interpreter<'_> {
                     self.frame.set(*counter, Value::Int(first + rounds * step));
                 }
                 Iteration::Rows(query) if (rounds as usize) < rows.len() => {
-                    self.store(&planned(&function, *query)?.0.stores, &rows[rounds as usize])?;
+                    self.store(&self.planned(&function, *query)?.0.stores, &rows[rounds as usize])?;
                 }
                 _ => break Next::Onward,
             }
@@ -360,7 +386,7 @@ impl Interpreter<'_> {
     async fn return_query(&self, query: FragmentId) -> Flow<()> {
         let (function, earlier) = (self.current()?, self.results.borrow().len());
         let mut keep = |row: &[Value]| self.results.borrow_mut().push(row.to_vec()).map(|()| true);
-        self.run.stream(self.frame, planned(&function, query)?.1, &mut keep).await?;
+        self.run.stream(self.frame, self.planned(&function, query)?.1, &mut keep).await?;
         self.count((self.results.borrow().len() - earlier) as u64);
         Ok(())
     }
@@ -372,7 +398,9 @@ impl Interpreter<'_> {
         };
         let (mut types, mut values) = (Vec::<Type>::new(), Vec::new());
         if let Some(arguments) = execute.arguments {
-            types.extend(planned(&function, arguments)?.0.columns.iter().map(|column| column.ty));
+            types.extend(
+                self.planned(&function, arguments)?.0.columns.iter().map(|column| column.ty),
+            );
             values = self.row(arguments).await?;
         }
         let mut last = None;
@@ -415,14 +443,6 @@ impl Interpreter<'_> {
             Some(error.context.take().map_or(here.clone(), |inner| format!("{inner}\n{here}")));
         error.position = None;
         error
-    }
-}
-
-fn planned(function: &Function, fragment: FragmentId) -> Result<(&Unit, &Plan)> {
-    match &function.units[fragment.0] {
-        Ok(unit @ Unit { plan: Some(plan), .. }) => Ok((unit, plan)),
-        Ok(_) => Err(SqlError::internal("a statement without a plan was asked for rows")),
-        Err(error) => Err(error.clone()),
     }
 }
 

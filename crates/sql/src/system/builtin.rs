@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, Type, Value};
 
+use super::lookup::{Call, LOOKUPS, Lookup};
+use crate::access::Privilege;
 use crate::execute::{Flow, Run};
 use crate::parse::lexer::{Lexer, quote_if_needed};
 use crate::parse::tree::unqualified;
@@ -12,7 +14,10 @@ use crate::{bail, ddl};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Builtin {
+    /// One of `LOOKUPS`.
+    Lookup(usize),
     CurrentUser,
+    SessionUser,
     CurrentSetting,
     NextValue,
     CurrentValue,
@@ -25,6 +30,7 @@ pub enum Builtin {
     DumpSequence,
 }
 
+#[derive(Clone, Copy)]
 pub struct Signature {
     pub name: &'static str,
     pub builtin: Builtin,
@@ -58,15 +64,22 @@ static SIGNATURES: &[Signature] = signatures! {
 };
 
 impl Builtin {
-    pub fn named(name: &str) -> Vec<&'static Signature> {
-        SIGNATURES.iter().filter(|signature| signature.name == name).collect()
+    pub fn named(name: &str) -> Vec<Signature> {
+        let lookups = LOOKUPS.iter().enumerate().map(|(position, lookup)| {
+            let Lookup { name, arguments, result, .. } = *lookup;
+            Signature { name, builtin: Builtin::Lookup(position), arguments, result }
+        });
+        let all = SIGNATURES.iter().copied().chain(lookups);
+        all.filter(|signature| signature.name == name).collect()
     }
 
     /// Whether it changes something, or sees what the same statement has changed.
     pub fn writes(self) -> bool {
         !matches!(
             self,
-            Builtin::CurrentUser
+            Builtin::Lookup(_)
+                | Builtin::CurrentUser
+                | Builtin::SessionUser
                 | Builtin::CurrentSetting
                 | Builtin::SerialSequence
                 | Builtin::DumpSequence
@@ -74,26 +87,38 @@ impl Builtin {
     }
 
     pub async fn call(self, run: &Run, arguments: &[Value]) -> Flow<Value> {
-        if arguments.iter().any(Value::is_null) {
+        // A lookup needs only its first argument, as `format_type(oid, NULL)` shows.
+        let needed = if matches!(self, Builtin::Lookup(_)) { 1 } else { arguments.len() };
+        if arguments.iter().take(needed).any(Value::is_null) {
             return Ok(Value::Null);
         }
         let text = |position: usize| arguments[position].as_str().unwrap_or_default();
         let flag = |position: usize| arguments.get(position).and_then(Value::as_bool);
         let relation = || relation_in(text(0));
+        let sequence = |privilege| -> Result<String> {
+            let name = relation()?;
+            run.require_on_sequence(&name, privilege).map(|()| name)
+        };
         Ok(match self {
-            Builtin::CurrentUser => (*run.session.role).into(),
+            Builtin::Lookup(position) => {
+                let (database, role) = (&run.database(), &run.current_role());
+                (LOOKUPS[position].body)(&Call { database, role, arguments })?
+            }
+            Builtin::CurrentUser => (*run.current_role()).into(),
+            Builtin::SessionUser => (*run.session.role).into(),
             Builtin::CurrentSetting => match run.setting(text(0)) {
                 None if flag(1) != Some(true) => {
                     bail!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{}\"", text(0))
                 }
                 value => value.into(),
             },
-            Builtin::NextValue => run.next_value(&relation()?).await?.into(),
+            Builtin::NextValue => run.next_value(&sequence(Privilege::Usage)?).await?.into(),
             Builtin::CurrentValue => run.current_value(Some(&relation()?))?.into(),
             Builtin::LastValue => run.current_value(None)?.into(),
             Builtin::SetValue => {
                 let value = arguments[1].as_int().unwrap_or_default();
-                ddl::set_sequence(run, &relation()?, value, flag(2).unwrap_or(true)).await?;
+                let (name, _elevation) = (sequence(Privilege::Update)?, run.elevate());
+                ddl::set_sequence(run, &name, value, flag(2).unwrap_or(true)).await?;
                 value.into()
             }
             Builtin::SerialSequence => {
@@ -106,6 +131,7 @@ impl Builtin {
                     .into()
             }
             Builtin::DumpSequence => {
+                run.require_superuser("dump a sequence")?;
                 let database = run.database();
                 super::dump::sequence_position(run, database.schema.sequence_named(&relation()?)?)
                     .await?
@@ -132,7 +158,7 @@ impl Builtin {
 }
 
 /// The relation that a string names, as it would be written in SQL.
-fn relation_in(text: &str) -> Result<String> {
+pub fn relation_in(text: &str) -> Result<String> {
     let parts = Lexer::new(text).filter(|token| !token.is(".")).map(|token| token.name());
     match parts.collect::<Option<Vec<String>>>().as_deref() {
         Some([name]) => Ok(name.clone()),

@@ -12,22 +12,24 @@
 
 use std::collections::BTreeSet;
 
-use shardline_value::{Result, Value, quote_identifier as name, quote_literal as literal};
+use shardline_value::{quote_identifier as name, quote_literal as literal};
 
+use super::table::{Record, record};
+use crate::access::{PUBLIC, SUPERUSER};
 use crate::catalog::{
     Attribute, Distribution, ForeignKey, Identity, Index, IndexKind, Language, Oid, Parameter,
     Reaction, Returns, Routine, Schema, Sequence, Table,
 };
 use crate::execute::{Flow, Run};
 
-pub fn rows(run: &Run) -> Result<Vec<Vec<Value>>> {
+pub fn rows(run: &Run) -> Vec<Record> {
     let database = run.database();
     let schema = &database.schema;
-    let row = |step: &str, sql: String| vec![step.into(), sql.into(), Value::Null];
+    let row = |step: &str, sql: String| record! { step: step, sql: sql };
     let mut rows: Vec<_> = before(schema).into_iter().map(|sql| row("before", sql)).collect();
     for table in schema.tables.values() {
         let partitions = (!table.is_reference()).then(|| run.partitions().count() as i64);
-        rows.push(vec!["rows".into(), (*name(&table.name)).into(), partitions.into()]);
+        rows.push(record! { step: "rows", sql: *name(&table.name), partitions: partitions });
     }
     for table in schema.tables.values() {
         let keys = table.foreign_keys.iter();
@@ -40,7 +42,7 @@ pub fn rows(run: &Run) -> Result<Vec<Vec<Value>>> {
         let query = format!("SELECT shardline_dump_sequence({})", relation(&sequence.name));
         rows.push(row("ask", query));
     }
-    Ok(rows)
+    rows
 }
 
 /// The statement that moves a sequence past every number that any node may have drawn from it.
@@ -90,7 +92,44 @@ fn before(schema: &Schema) -> Vec<String> {
     schema.views.keys().for_each(|&id| view(schema, id, &mut made, &mut sql));
     sql.extend(schema.routines.values().map(|r| routine(schema, r, r.language, &r.body)));
     schema.tables.values().for_each(|table| finish_table(table, &mut sql));
+    roles(schema, &mut sql);
+    grants(schema, &mut sql);
     sql
+}
+
+fn roles(schema: &Schema, sql: &mut Vec<String>) {
+    for (role_name, role) in &schema.access.roles {
+        let verb = if role_name == SUPERUSER { "ALTER" } else { "CREATE" };
+        let mut statement = format!("{verb} ROLE {}", name(role_name));
+        let options = [(role.superuser, " SUPERUSER"), (role.can_login, " LOGIN")];
+        statement.extend(options.into_iter().filter_map(|(is_on, word)| is_on.then_some(word)));
+        statement.extend(role.verifier.iter().map(|kept| format!(" PASSWORD '{}'", kept.spell())));
+        sql.push(statement);
+    }
+    for (member, role) in &schema.access.roles {
+        let groups = role.member_of.iter();
+        sql.extend(groups.map(|group| format!("GRANT {} TO {}", name(group), name(member))));
+    }
+}
+
+fn grants(schema: &Schema, sql: &mut Vec<String>) {
+    sql.push("REVOKE ALL ON ALL ROUTINES IN SCHEMA public FROM PUBLIC".into());
+    for grant in &schema.access.grants {
+        let object = match (schema.routines.get(&grant.object), schema.relation_name(grant.object))
+        {
+            (Some(routine), _) => {
+                let types: Vec<_> = routine.signature().iter().map(ToString::to_string).collect();
+                format!("ROUTINE {}({})", name(&routine.name), types.join(", "))
+            }
+            (None, relation) => {
+                let kind =
+                    if schema.sequences.contains_key(&grant.object) { "SEQUENCE" } else { "TABLE" };
+                format!("{kind} {}", name(relation.unwrap_or_default()))
+            }
+        };
+        let role = if grant.role == PUBLIC { "PUBLIC".into() } else { name(&grant.role) };
+        sql.push(format!("GRANT {} ON {object} TO {role}", grant.privilege.name()));
+    }
 }
 
 /// A relation's name as a function's argument.
@@ -214,7 +253,11 @@ fn routine(schema: &Schema, routine: &Routine, language: Language, body: &str) -
         (false, true) => format!("CREATE OR REPLACE FUNCTION {sql} RETURNS SETOF {result}"),
         (false, false) => format!("CREATE OR REPLACE FUNCTION {sql} RETURNS {result}"),
     };
-    let options = [(routine.is_strict, " STRICT"), (routine.is_stable, " STABLE")];
+    let options = [
+        (routine.is_strict, " STRICT"),
+        (routine.is_stable, " STABLE"),
+        (routine.is_definer, " SECURITY DEFINER"),
+    ];
     sql.extend(options.into_iter().filter_map(|(is_on, words)| is_on.then_some(words)));
     let language = if language == Language::Sql { "sql" } else { "plpgsql" };
     format!("{sql} LANGUAGE {language} AS {}", literal(body))

@@ -96,6 +96,7 @@ pub(super) mod sql {
         float4 = Of(Type::FLOAT4), Value::Real(x) => *x, f32;
         float8 = Of(Type::FLOAT8), Value::Float(x) => *x, f64;
         text = Of(Type::TEXT), Value::Text(x) => x, &'a str;
+        json = Of(Type::JSON), Value::Text(x) => x, &'a str;
         name = Of(Type::NAME), Value::Text(x) => x, &'a str;
         bpchar = Of(Type::BPCHAR), Value::Char(x) => x, &'a str;
         bytea = Of(Type::BYTEA), Value::Bytes(x) => x, &'a [u8];

@@ -11,6 +11,7 @@ mod bytes;
 mod comparison;
 mod datetime;
 mod datetime_template;
+mod json;
 mod like;
 mod number;
 mod number_template;
@@ -76,6 +77,7 @@ static TABLE: LazyLock<Table> = LazyLock::new(|| {
     datetime::define(&mut table);
     datetime_template::define(&mut table);
     like::define(&mut table);
+    json::define(&mut table);
     number::define(&mut table);
     number_template::define(&mut table);
     quoting::define(&mut table);

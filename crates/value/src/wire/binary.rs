@@ -26,7 +26,9 @@ impl Value {
             Kind::Text | Kind::Varchar | Kind::Bpchar | Kind::Name | Kind::Char => {
                 return Self::from_text(utf8(input)?, of, context);
             }
-            Kind::Void | Kind::Unknown => return Self::from_text(utf8(input)?, of, context),
+            Kind::Void | Kind::Unknown | Kind::Json => {
+                return Self::from_text(utf8(input)?, of, context);
+            }
             Kind::Bytea => return Ok(bytes.into()),
             Kind::Bool => Self::Bool(take(input)? != [0]),
             Kind::Float4 => f32::from_be_bytes(take(input)?).into(),

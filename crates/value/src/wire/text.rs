@@ -21,6 +21,7 @@ impl Value {
             Kind::Name => text[..text.floor_char_boundary(NAME_LENGTH)].into(),
             Kind::Char => text[..text.ceil_char_boundary(1)].into(),
             Kind::Void => "".into(),
+            Kind::Json => return Err(SqlError::unsupported("type json")),
             Kind::Bool => Self::Bool(parse_bool(text)?),
             Kind::Numeric => Self::Numeric(text.parse()?),
             Kind::Float4 => Self::Real(parse_float(text, of)?),

@@ -1,0 +1,138 @@
+//! Nobody gets in who should not, and those who do can touch only what they were granted.
+
+mod harness;
+
+use std::process::Command;
+
+use harness::{Cluster, fail, shardline, succeed};
+use postgres::{Client, Error, NoTls};
+
+const PASSWORD: &str = "cörrect horse";
+
+fn log_in(cluster: &Cluster, role: &str, password: &str) -> Result<Client, Error> {
+    let mut config = postgres::Config::new();
+    config.host("127.0.0.1").port(cluster.sql_port(1)).dbname("shardline");
+    config.user(role).password(password).connect(NoTls)
+}
+
+#[track_caller]
+fn code<T>(result: Result<T, Error>) -> String {
+    let error = result.err().expect("it was allowed");
+    error.code().unwrap_or_else(|| panic!("{error:?}")).code().to_owned()
+}
+
+/// A cluster, its superuser, and a role that has been granted nothing.
+fn with_gate() -> (Cluster, Client, Client) {
+    let cluster = Cluster::start(3);
+    let mut admin = cluster.connect(0);
+    admin.batch_execute(include_str!("../../../examples/clients/schema.sql")).unwrap();
+    admin.batch_execute(&format!("CREATE USER gate PASSWORD '{PASSWORD}'")).unwrap();
+    let gate = log_in(&cluster, "gate", PASSWORD).unwrap();
+    (cluster, admin, gate)
+}
+
+#[test]
+fn a_login_needs_the_current_password() {
+    let (cluster, mut admin, mut gate) = with_gate();
+    assert_eq!(code(log_in(&cluster, "gate", "a guess")), "28P01");
+    assert_eq!(code(log_in(&cluster, "nobody", PASSWORD)), "28P01");
+
+    gate.batch_execute("ALTER ROLE gate PASSWORD 'battery staple'").unwrap();
+    assert_eq!(code(log_in(&cluster, "gate", PASSWORD)), "28P01");
+    log_in(&cluster, "gate", "battery staple").unwrap();
+    admin.batch_execute("ALTER ROLE gate NOLOGIN").unwrap();
+    assert_eq!(code(log_in(&cluster, "gate", "battery staple")), "28P01");
+
+    assert_eq!(code(admin.batch_execute("CREATE USER gate PASSWORD 'battery staple'")), "42710");
+    for node in 0..3 {
+        let messages = cluster.messages(node);
+        assert!(!messages.contains("horse") && !messages.contains("staple"), "{messages}");
+    }
+}
+
+#[test]
+fn a_gate_can_call_one_function_and_nothing_else() {
+    let (_cluster, mut admin, mut gate) = with_gate();
+    let pay = "SELECT pay_once(gen_random_uuid(), 1, 2, 1)";
+    admin
+        .batch_execute(&format!(
+            "CREATE VIEW balances AS SELECT balance FROM purses;
+             CREATE SEQUENCE tickets;
+             CREATE FUNCTION tap() RETURNS text SECURITY DEFINER LANGUAGE sql AS '{pay}';
+             CREATE FUNCTION empty(int) RETURNS void SECURITY DEFINER LANGUAGE sql
+                 AS 'UPDATE purses SET balance = 0';
+             CREATE FUNCTION peek(n bigint) RETURNS numeric LANGUAGE plpgsql
+                 AS 'BEGIN RETURN (SELECT balance FROM purses WHERE id = n); END';
+             REVOKE EXECUTE ON FUNCTION tap(), empty FROM PUBLIC;
+             GRANT EXECUTE ON FUNCTION tap TO gate"
+        ))
+        .unwrap();
+    assert_eq!(gate.query_one("SELECT tap()", &[]).unwrap().get::<_, &str>(0), "paid");
+    for sql in [
+        pay,
+        "SELECT empty(1)",
+        "SELECT * FROM empty(1)",
+        "SELECT peek(1)",
+        "SELECT peek(2)",
+        "SELECT tap(), (SELECT count(*) FROM purses)",
+        "SELECT * FROM balances",
+        "SELECT nextval('tickets')",
+        "SELECT setval('tickets', 5)",
+        "WITH gone AS (DELETE FROM purses RETURNING id) SELECT 1",
+        "INSERT INTO purses VALUES (3, 100)",
+        "UPDATE purses SET balance = balance + 1 WHERE id = 1",
+        "COPY purses TO STDOUT",
+        "EXPLAIN SELECT * FROM purses",
+        "DO 'BEGIN PERFORM tap(); DELETE FROM purses; END'",
+        "DO 'BEGIN DROP TABLE purses CASCADE; END'",
+        "TRUNCATE purses",
+        "CREATE TABLE mine (id int)",
+        "CREATE OR REPLACE FUNCTION tap() RETURNS text LANGUAGE sql AS 'SELECT 1'",
+        "SELECT create_reference_table('purses')",
+        "GRANT ALL ON purses TO gate",
+        "ALTER ROLE gate SUPERUSER",
+        "ALTER ROLE shardline PASSWORD 'mine now'",
+    ] {
+        assert_eq!(code(gate.batch_execute(sql)), "42501", "{sql}");
+    }
+}
+
+#[test]
+fn grants_take_effect_at_once_on_every_node() {
+    let (_cluster, mut admin, mut gate) = with_gate();
+    let read = gate.prepare("SELECT count(*) FROM purses").unwrap();
+    admin.batch_execute("CREATE ROLE auditors; GRANT auditors TO gate").unwrap();
+    admin.batch_execute("GRANT SELECT ON ALL TABLES IN SCHEMA public TO auditors").unwrap();
+    gate.query_one(&read, &[]).unwrap();
+    assert_eq!(code(gate.batch_execute("SELECT * FROM purses FOR UPDATE")), "42501");
+    admin.batch_execute("REVOKE auditors FROM gate").unwrap();
+    assert_eq!(code(gate.query_one(&read, &[])), "42501");
+
+    // A write that reads rows needs the right to read them.
+    admin.batch_execute("GRANT INSERT, UPDATE ON purses TO gate").unwrap();
+    gate.batch_execute("INSERT INTO purses VALUES (3, 0); UPDATE purses SET balance = 1").unwrap();
+    assert_eq!(code(gate.batch_execute("UPDATE purses SET balance = 1 WHERE id = 1")), "42501");
+    assert_eq!(code(gate.batch_execute("INSERT INTO purses VALUES (4, 0) RETURNING id")), "42501");
+
+    // A connection outlives its role, but not its rights.
+    admin.batch_execute("REVOKE ALL ON purses FROM gate; DROP ROLE gate").unwrap();
+    assert_eq!(code(gate.batch_execute("INSERT INTO purses VALUES (5, 0)")), "42501");
+}
+
+#[test]
+fn psql_logs_in_over_tls_and_checks_the_certificate() {
+    let certs = tempfile::TempDir::new().unwrap();
+    succeed(shardline().args(["certs", "--dir"]).arg(certs.path()));
+    let cluster = Cluster::start_with(1, &["--certs", certs.path().to_str().unwrap()]);
+    cluster.connect(0).batch_execute(&format!("CREATE USER gate PASSWORD '{PASSWORD}'")).unwrap();
+    let psql = |password: &str| {
+        let url =
+            format!("postgresql://gate@{}/shardline?sslmode=verify-full", cluster.sql_address(0));
+        let mut psql = Command::new("psql");
+        psql.env("PGSSLROOTCERT", certs.path().join("ca.pem")).env("PGPASSWORD", password);
+        psql.args(["-XAt", &url, "-c", "SELECT current_user, length(repeat('x', 100000))"]);
+        psql
+    };
+    assert_eq!(succeed(&mut psql(PASSWORD)), "gate|100000\n");
+    assert!(fail(&mut psql("a guess")).contains("password authentication failed"));
+}

@@ -1,0 +1,139 @@
+//! Views of the cluster itself. Those of nodes and locks show this moment as one node sees it, and
+//! are no part of any transaction's order.
+
+use std::collections::BTreeMap;
+
+use shardline_store::Space;
+use shardline_transaction::replication::NodeId;
+use shardline_value::Interval;
+
+use super::dump;
+use super::table::{Record, SystemTable, record};
+use crate::execute::Run;
+
+pub fn tables() -> Vec<SystemTable> {
+    vec![
+        SystemTable::new(
+            "shardline_tables",
+            "table_name name, distribution_column name",
+            distributions,
+        ),
+        SystemTable::new("shardline_dump", "step text, sql text, partitions int4 null", dump::rows)
+            .restricted(),
+        SystemTable::new(
+            "shardline_nodes",
+            "name text, machine text, state text, sql_address text, http_address text,
+             primaries int4, backups int4",
+            nodes,
+        ),
+        SystemTable::new(
+            "shardline_partitions",
+            "partition int4, primary_node text, backup_node text, arbiter_node text",
+            partitions,
+        ),
+        SystemTable::new(
+            "shardline_lock_waits",
+            "partition int4, attempt text, table_name name, key text, mode text, waited interval",
+            lock_waits,
+        )
+        .per_partition()
+        .restricted(),
+        SystemTable::new(
+            "shardline_in_doubt",
+            "partition int4, attempt text, home int4, waited interval",
+            in_doubt,
+        )
+        .per_partition(),
+        SystemTable::new(
+            "shardline_hot_rows",
+            "partition int4, table_name name, key text, meetings_per_second int4",
+            hot_rows,
+        )
+        .per_partition()
+        .restricted(),
+    ]
+}
+
+fn distributions(run: &Run) -> Vec<Record> {
+    let database = run.database();
+    let rows = database.schema.tables.values().map(|table| {
+        let column = table.distribution_column().map(|column| &table.columns[column].name);
+        record! { table_name: table.name, distribution_column: column }
+    });
+    rows.collect()
+}
+
+fn nodes(run: &Run) -> Vec<Record> {
+    let mut roles = BTreeMap::<NodeId, (usize, usize)>::new();
+    for placement in run.txn.placements() {
+        roles.entry(placement.primary).or_default().0 += 1;
+        placement.backup.into_iter().for_each(|backup| roles.entry(backup).or_default().1 += 1);
+    }
+    let rows = run.txn.status().members.into_iter().map(|member| {
+        let profile = &member.profile;
+        let (primaries, backups) = roles.get(&profile.id()).copied().unwrap_or_default();
+        record! {
+            name: profile.name, machine: profile.machine,
+            state: format!("{:?}", member.state).to_lowercase(),
+            sql_address: profile.sql_address, http_address: profile.http_address,
+            primaries: primaries, backups: backups,
+        }
+    });
+    rows.collect()
+}
+
+fn partitions(run: &Run) -> Vec<Record> {
+    let profiles = run.txn.status().members.into_iter().map(|member| member.profile);
+    let names: BTreeMap<_, _> = profiles.map(|profile| (profile.id(), profile.name)).collect();
+    let name = |node: Option<NodeId>| names.get(&node?);
+    let rows = run.txn.placements().into_iter().enumerate().map(|(partition, placement)| {
+        record! {
+            partition: partition, primary_node: name(Some(placement.primary)),
+            backup_node: name(placement.backup), arbiter_node: name(placement.arbiter),
+        }
+    });
+    rows.collect()
+}
+
+fn lock_waits(run: &Run) -> Vec<Record> {
+    let activity = run.txn.activity();
+    let rows = activity.lock_waits.iter().map(|wait| {
+        let (table, key) = describe(run, wait.space, &wait.key);
+        record! {
+            partition: activity.partition.0, attempt: wait.attempt, table_name: table, key: key,
+            mode: format!("{:?}", wait.mode).to_lowercase(), waited: interval(wait.waited_micros),
+        }
+    });
+    rows.collect()
+}
+
+fn in_doubt(run: &Run) -> Vec<Record> {
+    let activity = run.txn.activity();
+    let rows = activity.in_doubt.iter().map(|doubt| {
+        record! {
+            partition: activity.partition.0, attempt: doubt.attempt, home: doubt.home.0,
+            waited: interval(doubt.waited_micros),
+        }
+    });
+    rows.collect()
+}
+
+fn hot_rows(run: &Run) -> Vec<Record> {
+    let activity = run.txn.activity();
+    let rows = activity.hot_rows.iter().map(|row| {
+        let (table, key) = describe(run, row.space, &row.key);
+        record! {
+            partition: activity.partition.0, table_name: table, key: key,
+            meetings_per_second: row.meetings_per_second,
+        }
+    });
+    rows.collect()
+}
+
+fn describe(run: &Run, space: Space, key: &[u8]) -> (Option<String>, Option<String>) {
+    run.database().schema.describe_key(space, key).unzip()
+}
+
+fn interval(micros: u64) -> Interval {
+    Interval { micros: micros as i64, ..Interval::default() }
+}

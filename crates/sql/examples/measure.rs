@@ -14,7 +14,7 @@ use shardline_value::Value;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RIDERS: i64 = 100_000;
-const ROUNDS: i64 = 300_000;
+const ROUNDS: i64 = 200_000;
 /// As many as are in flight at once, so that they share the node's turns as they do under load.
 const BATCH: i64 = 32;
 

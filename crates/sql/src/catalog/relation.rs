@@ -11,7 +11,7 @@ use shardline_value::{Result, Type, Value, key, row};
 
 use super::{Database, Index, Presence, Table};
 use crate::bind;
-use crate::plan::Expr;
+use crate::plan::{Expr, Write};
 
 pub struct Relation {
     pub table: Table,
@@ -69,6 +69,32 @@ impl Relation {
             let is_dropped = self.table.columns[column].presence == Presence::Dropped;
             row::push(if is_dropped { &Value::Null } else { &values[column] }, bytes);
         }
+    }
+
+    /// Appends a stored row with some of its columns replaced, without decoding the others.
+    pub fn append_changed(
+        &self,
+        old: &[u8],
+        is_changed: impl Fn(usize) -> bool,
+        values: &[Value],
+        bytes: &mut Vec<u8>,
+    ) {
+        let mut reader = row::Reader::new(old);
+        for &column in &self.stored {
+            match reader.next_raw() {
+                _ if is_changed(column) => row::push(&values[column], bytes),
+                Some(unchanged) => bytes.extend_from_slice(unchanged),
+                None => row::push(&self.table.columns[column].missing, bytes),
+            }
+        }
+    }
+
+    /// The checks that an update could break.
+    pub fn checks_concerning<'a>(&'a self, write: &'a Write) -> impl Iterator<Item = &'a Expr> {
+        let checks = self.checks.iter().zip(&self.table.checks);
+        checks
+            .filter(|(_, check)| write.assigns_any(&check.columns))
+            .map(|(condition, _)| condition)
     }
 
     /// Fills in the columns that are `wanted`, and leaves the other values as they are.

@@ -2,8 +2,8 @@
 
 use std::cell::{Cell, RefCell};
 
+use super::ShortRow;
 use shardline_value::{Context, Result, SqlError, Value};
-use smallvec::SmallVec;
 
 use crate::plan::{Expr, Op, Slot};
 use crate::{bail, refuse};
@@ -84,7 +84,7 @@ impl<'a> Frame<'a> {
 
     #[inline]
     pub fn get(&self, slot: Slot) -> Value {
-        self.variables.borrow().get(slot.0).cloned().unwrap_or(Value::Null)
+        self.variables.borrow().get(slot.0).map_or(Value::Null, copy)
     }
 
     #[inline]
@@ -99,8 +99,8 @@ impl<'a> Frame<'a> {
     #[inline]
     pub fn eval(&self, expr: &Expr, row: &[Value]) -> Result<Value> {
         match expr {
-            Expr::Constant(value) => Ok(value.clone()),
-            Expr::Column(column) => Ok(row[*column].clone()),
+            Expr::Constant(value) => Ok(copy(value)),
+            Expr::Column(column) => Ok(copy(&row[*column])),
             Expr::Variable(slot) => Ok(self.get(*slot)),
             Expr::Apply(op, arguments) => self.eval_operation(op, arguments, row),
         }
@@ -110,7 +110,10 @@ impl<'a> Frame<'a> {
     pub fn eval_all(&self, exprs: &[Expr], row: &[Value], values: &mut Vec<Value>) -> Result<()> {
         values.clear();
         values.reserve(exprs.len());
-        exprs.iter().try_for_each(|expr| self.eval(expr, row).map(|value| values.push(value)))
+        for expr in exprs {
+            values.push(self.eval(expr, row)?);
+        }
+        Ok(())
     }
 
     pub fn holds(&self, conditions: &[Expr], row: &[Value]) -> Result<bool> {
@@ -136,8 +139,11 @@ impl<'a> Frame<'a> {
             [only] => self.apply(op, &[self.eval(only, row)?]),
             [left, right] => self.apply(op, &[self.eval(left, row)?, self.eval(right, row)?]),
             _ => {
-                let values = arguments.iter().map(|argument| self.eval(argument, row));
-                self.apply(op, &values.collect::<Result<SmallVec<[Value; 4]>>>()?)
+                let mut values = ShortRow::new();
+                for argument in arguments {
+                    values.push(self.eval(argument, row)?);
+                }
+                self.apply(op, &values)
             }
         }
     }
@@ -195,6 +201,15 @@ impl<'a> Frame<'a> {
             }
         });
         format!("({})", fields.collect::<Vec<_>>().join(","))
+    }
+}
+
+/// Most values are integers, for which this spares a call and a jump through a table.
+#[inline(always)]
+fn copy(value: &Value) -> Value {
+    match value {
+        Value::Int(integer) => Value::Int(*integer),
+        other => other.clone(),
     }
 }
 

@@ -115,7 +115,7 @@ impl Run {
             count += 1;
             Ok(true)
         };
-        let outcome = self.stream(frame, plan, &mut tally).await;
+        let outcome = self.stream_inline(frame, plan, &mut tally).await;
         if let (Some(credit), Ok(_) | Err(Stop::Error(_))) = (credit, &outcome) {
             credit.record(outcome.is_ok() && (count == 1 || !is_count_needed));
         }

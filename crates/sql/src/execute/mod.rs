@@ -49,6 +49,14 @@ const ROWS_BETWEEN_PAUSES: usize = 1024;
 const DEEPEST_CALLS: u32 = 400;
 
 pub type Row = Vec<Value>;
+/// A row that is not kept, and so is not worth an allocation.
+pub type ShortRow = smallvec::SmallVec<[Value; 8]>;
+
+fn nulls(width: usize) -> ShortRow {
+    let mut row = ShortRow::from_buf([const { Value::Null }; 8]);
+    row.resize_with(width, || Value::Null);
+    row
+}
 
 /// Why work stopped early.
 #[derive(Debug)]
@@ -98,6 +106,8 @@ pub struct Run {
     notices: RefCell<Vec<Notice>>,
     /// The session's sequences, once they have changed.
     sequences: RefCell<Option<Sequences>>,
+    /// Lent to each statement for its key and its row.
+    scratch: Cell<Vec<u8>>,
     work: Cell<usize>,
     memory: Cell<usize>,
     depth: Cell<u32>,
@@ -181,6 +191,13 @@ impl Run {
             self.schema_changes.update(|count| count + 1);
         }
         Ok(())
+    }
+
+    fn take_scratch(&self) -> Vec<u8> {
+        let mut bytes = self.scratch.take();
+        bytes.clear();
+        bytes.reserve(128);
+        bytes
     }
 
     pub fn check_writable(&self, action: &str) -> Result<()> {

@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_value::{Function, Interval, Result, Value};
 
 use super::{Boxed, Buffer, Charge, Flow, Frame, Row, Run, Sink, breathe};
-use crate::plan::{Action, Expr, Generator, Operator, Plan, Slot};
+use crate::plan::{Action, Expr, Generator, Operator, Plan, Route, Slot};
 use crate::{bail, system};
 
 impl Run {
@@ -76,6 +76,32 @@ impl Run {
         }
     }
 
+    /// Like `stream`, for the top of a plan. What nearly every plan starts with is done within the
+    /// caller's own future, which spares a statement on one row most of its allocations.
+    #[inline]
+    pub async fn stream_inline(
+        &self,
+        frame: &Frame<'_>,
+        mut plan: &Plan,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        if let Operator::Gather(gather) = &plan.operator
+            && let Route::One(value) = &gather.route
+            && Some(self.partition_of(&frame.eval(value, &[])?)) == self.here
+        {
+            plan = &plan.inputs[0];
+        }
+        match &plan.operator {
+            Operator::Project(exprs) if !exprs.iter().any(Expr::waits) => {
+                self.project(frame, &plan.inputs[0], exprs, sink).await
+            }
+            Operator::Values(rows) if rows.len() == 1 && plan.width == 1 => {
+                Ok(sink(&[self.evaluate(frame, &rows[0][0], &[]).await?])?)
+            }
+            _ => self.stream(frame, plan, sink).await,
+        }
+    }
+
     pub async fn collect(&self, frame: &Frame<'_>, plan: &Plan) -> Flow<Buffer<'_>> {
         let mut rows = Buffer::new(self);
         self.stream(frame, plan, &mut |row| rows.push(row.to_vec()).map(|()| true)).await?;
@@ -131,6 +157,7 @@ impl Run {
     ) -> Flow<bool> {
         let mut values = Vec::new();
         let mut pass = |row: &[Value]| match exprs {
+            [] => sink(&[]),
             [only] => sink(&[frame.eval(only, row)?]),
             _ => frame.eval_all(exprs, row, &mut values).and_then(|()| sink(&values)),
         };

@@ -5,7 +5,7 @@ use shardline_transaction::{Mode, PartitionId};
 use shardline_value::{Result, Value, key};
 
 use super::access::{Access, Place, Spot, Verb};
-use super::{Boxed, Flow, Frame, Run, Sink, breathe};
+use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, breathe, nulls};
 use crate::catalog::{Index, Relation, Table};
 use crate::plan::{Intent, KeyPart, Scan};
 
@@ -28,12 +28,12 @@ struct Reader<'a> {
     frame: &'a Frame<'a>,
     relation: &'a Relation,
     scan: &'a Scan,
-    values: Vec<Value>,
+    values: ShortRow,
 }
 
 impl<'a> Reader<'a> {
     fn new(frame: &'a Frame, relation: &'a Relation, scan: &'a Scan) -> Reader<'a> {
-        Reader { frame, relation, scan, values: vec![Value::Null; relation.width()] }
+        Reader { frame, relation, scan, values: nulls(relation.width()) }
     }
 
     #[inline]
@@ -43,16 +43,15 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// The key that a scan of one row names. `None` if part of it is NULL, which equals nothing.
-pub(super) fn point_key(frame: &Frame, scan: &Scan) -> Result<Option<Vec<u8>>> {
-    let mut bytes = Vec::with_capacity(32);
+/// Appends the key that a scan of one row names. False if part of it is NULL, which equals nothing.
+pub(super) fn append_key(frame: &Frame, scan: &Scan, bytes: &mut Vec<u8>) -> Result<bool> {
     for KeyPart::Is(part) | KeyPart::In(part) in &scan.prefix {
         match frame.eval(part, &[])? {
-            Value::Null => return Ok(None),
-            value => key::encode(&value, &mut bytes),
+            Value::Null => return Ok(false),
+            value => key::encode(&value, bytes),
         }
     }
-    Ok(Some(bytes))
+    Ok(true)
 }
 
 impl Run {
@@ -69,8 +68,11 @@ impl Run {
             let relation = self.relation(frame, scan.table)?;
             let (table, mut reader) = (&relation.table, Reader::new(frame, &relation, scan));
             if scan.is_point(table) {
-                let Some(key) = point_key(frame, scan)? else { return Ok(true) };
-                return self.read_key(&mut reader, &key, sink).await;
+                let mut key = self.take_scratch();
+                let wants_more = !append_key(frame, scan, &mut key)?
+                    || self.read_key(&mut reader, &key, sink).await?;
+                self.scratch.set(key);
+                return Ok(wants_more);
             }
             let ranges = self.key_ranges(frame, scan, table)?;
             match scan.index {

@@ -39,6 +39,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         schema_changes: Cell::default(),
         notices: RefCell::default(),
         sequences: RefCell::default(),
+        scratch: Cell::default(),
         work: Cell::default(),
         memory: Cell::default(),
         depth: Cell::default(),
@@ -89,7 +90,7 @@ impl Run {
             count += 1;
             charge.add(rows.len() - before).map(|()| true)
         };
-        self.stream(&frame, &piece.plan, &mut append).await?;
+        self.stream_inline(&frame, &piece.plan, &mut append).await?;
         if must_find_one && count != 1 { Err(misjudged()) } else { Ok(rows) }
     }
 
@@ -182,7 +183,7 @@ impl Run {
             rows.push(row.to_vec());
             charge.add_row(row).map(|()| true)
         };
-        self.stream(&frame, plan, &mut keep).await?;
+        self.stream_inline(&frame, plan, &mut keep).await?;
         Ok(Outcome {
             tag: planned.tag.with_count(rows.len() as u64),
             columns: None,

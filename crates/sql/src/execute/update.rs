@@ -2,11 +2,11 @@
 //! else under an exclusive one. Escrow only ever says yes; every refusal comes from the exact value.
 
 use shardline_transaction::{Claim, Mode, Row};
-use shardline_value::{Kind, Type, Value};
+use shardline_value::{Kind, Result, Type, Value};
 use smallvec::SmallVec;
 
-use super::scan::point_key;
-use super::{Flow, Frame, Run, Sink};
+use super::scan::append_key;
+use super::{Flow, Frame, Run, Sink, nulls};
 use crate::catalog::Relation;
 use crate::plan::{Comparison, Escrow, Expr, Limit, Scan, Term, Write};
 
@@ -50,34 +50,58 @@ impl Run {
         self.check_writable("UPDATE")?;
         let relation = self.relation(frame, write.table)?;
         let space = relation.table.space;
-        let Some(key) = point_key(frame, scan)? else { return Ok(true) };
+        let mut bytes = self.take_scratch();
+        if !append_key(frame, scan, &mut bytes)? {
+            return Ok(true);
+        }
+        let mut row = nulls(relation.width());
         if let Some(escrow) = escrow {
             note_counters(&relation, escrow);
-            let Some(stored) = self.txn.get(space, &key, Mode::Escrow).await? else {
+            let Some(stored) = self.txn.get(space, &bytes, Mode::Escrow).await? else {
                 return Ok(true);
             };
-            let row = relation.decode_whole(&key, &stored);
+            relation.decode(&bytes, &stored, |column| scan.wanted[column], &mut row);
             let claimant = Claimant { frame, relation: &relation, row: &row };
-            if claimant.claims(escrow).is_some_and(|claims| self.txn.claim(space, &key, &claims)) {
+            if claimant.claims(escrow).is_some_and(|claims| self.txn.claim(space, &bytes, &claims))
+            {
                 return Ok(sink(&row)?);
             }
         }
-        let Some(stored) = self.txn.get(space, &key, Mode::Exclusive).await? else {
+        let Some(stored) = self.txn.get(space, &bytes, Mode::Exclusive).await? else {
             return Ok(true);
         };
-        let mut row = relation.decode_whole(&key, &stored);
+        relation.decode(&bytes, &stored, |column| scan.wanted[column], &mut row);
         if !frame.holds(&scan.conditions, &row)? {
             return Ok(true);
         }
-        let values = write.assignments.iter().map(|(_, value)| frame.eval(value, &row));
-        let values = values.collect::<Result<SmallVec<[Value; 4]>, _>>()?;
-        write.assignments.iter().zip(values).for_each(|((column, _), value)| row[*column] = value);
-        self.check_row(frame, &relation, &row)?;
-        let mut updated = Vec::with_capacity(stored.len() + 32);
-        relation.append_row(&row, &mut updated);
-        self.txn.put(space, &key, &updated);
+        let is_allowed = assign(frame, &relation, write, &mut row)?;
+        let key_length = bytes.len();
+        relation.append_changed(&stored, |column| write.assigns_any(&[column]), &row, &mut bytes);
+        let (key, updated) = bytes.split_at(key_length);
+        if !is_allowed {
+            self.check_row(frame, &relation, &relation.decode_whole(key, updated))?;
+        }
+        self.txn.put(space, key, updated);
+        self.scratch.set(bytes);
         Ok(sink(&row)?)
     }
+}
+
+/// Changes a row of which only the columns that matter are known. Says whether the constraints on
+/// the changed columns hold.
+fn assign(frame: &Frame, relation: &Relation, write: &Write, row: &mut [Value]) -> Result<bool> {
+    let mut values = SmallVec::<[Value; 4]>::new();
+    for (_, value) in &write.assignments {
+        values.push(frame.eval(value, row)?);
+    }
+    let mut is_allowed = true;
+    for ((column, _), value) in write.assignments.iter().zip(&mut values) {
+        is_allowed &= !(value.is_null() && relation.table.columns[*column].not_null);
+        std::mem::swap(&mut row[*column], value);
+    }
+    let mut checks = relation.checks_concerning(write);
+    Ok(is_allowed
+        && checks.all(|check| frame.eval(check, row).is_ok_and(|v| v.as_bool() != Some(false))))
 }
 
 fn note_counters(relation: &Relation, escrow: &Escrow) {

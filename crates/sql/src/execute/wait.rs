@@ -27,7 +27,12 @@ impl Run {
         // A function's arguments become its frame, so leave room for a few variables.
         let mut values = Vec::with_capacity(exprs.len() + 4);
         for expr in exprs {
-            values.push(self.evaluate(frame, expr, row).await?);
+            values.push(match expr {
+                Expr::Apply(op, arguments) if expr.waits() => {
+                    self.wait_for(frame, op, arguments, row).await?
+                }
+                _ => frame.eval(expr, row)?,
+            });
         }
         Ok(values)
     }

@@ -8,7 +8,7 @@ use shardline_value::{Result, SqlError, Value};
 
 use super::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb};
 use super::operators::Seen;
-use super::{Buffer, Flow, Frame, Row, Run, Sink, breathe};
+use super::{Buffer, Flow, Frame, Row, Run, ShortRow, Sink, breathe};
 use crate::catalog::{ForeignKey, Index, Relation};
 use crate::error;
 use crate::plan::{Action, Credit, Expr, Plan, Write};
@@ -21,8 +21,8 @@ pub struct Change<'a> {
 }
 
 impl<'a> Change<'a> {
-    pub fn insert(row: &'a Row) -> Change<'a> {
-        Change { old: None, new: Some(row) }
+    pub fn insert(row: &'a impl AsRef<[Value]>) -> Change<'a> {
+        Change { old: None, new: Some(row.as_ref()) }
     }
 
     pub(super) fn alters(&self, columns: &[usize]) -> bool {
@@ -100,7 +100,14 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         self.check_writable("INSERT")?;
-        let row = self.evaluate_all(frame, exprs, &[]).await?;
+        let mut row = ShortRow::new();
+        for expr in exprs {
+            row.push(if expr.waits() {
+                self.evaluate(frame, expr, &[]).await?
+            } else {
+                frame.eval(expr, &[])?
+            });
+        }
         let relation = self.relation(frame, write.table)?;
         let table = &relation.table;
         let is_plain =
@@ -113,7 +120,7 @@ impl Run {
         }
         self.check_row(frame, &relation, &row)?;
         self.check_room()?;
-        let mut bytes = Vec::with_capacity(128);
+        let mut bytes = self.take_scratch();
         relation.append_key(&row, &mut bytes);
         let key_length = bytes.len();
         relation.append_row(&row, &mut bytes);
@@ -122,6 +129,7 @@ impl Run {
             return Err(self.violation(&relation, &row, Guard::Key).into());
         }
         self.txn.put(table.space, key, stored);
+        self.scratch.set(bytes);
         Ok(sink(&row)?)
     }
 

@@ -209,11 +209,16 @@ fn join_locus(join: &Join, inputs: &[Placed]) -> Locus {
 fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Result<Placed> {
     let relation = database.relation(write.table)?;
     let table = &relation.table;
-    if let (Action::Update, Operator::Scan(scan)) = (&write.action, &input.plan.operator)
+    if let (Action::Update, Operator::Scan(scan)) = (&write.action, &mut input.plan.operator)
         && scan.is_point(table)
         && write.is_self_contained(table)
         && !table.is_reference()
     {
+        let values = write.assignments.iter().map(|(_, value)| value);
+        let exprs = values.chain(&scan.conditions).chain(relation.checks_concerning(&write));
+        let read: Vec<usize> =
+            exprs.flat_map(Expr::columns).chain(write.returned.clone()).collect();
+        scan.wanted = (0..relation.width()).map(|column| read.contains(&column)).collect();
         write.action = Action::UpdateInPlace(Escrow::recognize(&relation, &write, scan));
     }
     let mut stays = write.stays_beside_row(&database.schema, table);

@@ -38,7 +38,7 @@ enum Next<'a> {
     Return(Option<Value>),
 }
 
-type ShortRow = SmallVec<[Value; 2]>;
+type FewValues = SmallVec<[Value; 2]>;
 
 /// The frame holds the arguments.
 pub async fn invoke(run: &Run, function: Rc<Function>, frame: &Frame<'_>) -> Flow<Value> {
@@ -99,8 +99,11 @@ impl Interpreter<'_> {
             Kind::Assign(value) => {
                 let function = self.current()?;
                 let (unit, plan) = self.planned(&function, *value)?;
-                let row = self.only_row(plan).await?;
-                self.store(&unit.stores, &row)?;
+                match plan.as_row() {
+                    Some([expr]) => self
+                        .store(&unit.stores, &[self.run.evaluate(self.frame, expr, &[]).await?])?,
+                    _ => self.store(&unit.stores, &Box::pin(self.only_row(plan)).await?)?,
+                }
             }
             Kind::If { branches, otherwise } => {
                 let mut taken = otherwise;
@@ -122,9 +125,11 @@ impl Interpreter<'_> {
             }
             Kind::Return(None) => return Ok(Next::Return(None)),
             Kind::Return(Some(value)) => {
-                let function = self.current()?;
-                let row = self.only_row(self.planned(&function, *value)?.1).await?;
-                return Ok(Next::Return(Some(self.result(row))));
+                let returns_row = matches!(self.function.borrow().routine.returns, Returns::Row(_));
+                return Ok(Next::Return(Some(match returns_row {
+                    true => Value::Array(Box::pin(self.row(*value)).await?.into()),
+                    false => self.value(*value).await?,
+                })));
             }
             Kind::ReturnFirst(query) => {
                 let function = self.current()?;
@@ -190,11 +195,11 @@ impl Interpreter<'_> {
 
     pub(super) async fn value(&self, expression: FragmentId) -> Flow<Value> {
         let function = self.current()?;
-        Ok(self
-            .only_row(self.planned(&function, expression)?.1)
-            .await?
-            .pop()
-            .unwrap_or(Value::Null))
+        let (_, plan) = self.planned(&function, expression)?;
+        match plan.as_row() {
+            Some([expr]) => self.run.evaluate(self.frame, expr, &[]).await,
+            _ => Ok(Box::pin(self.only_row(plan)).await?.pop().unwrap_or(Value::Null)),
+        }
     }
 
     pub(super) async fn row(&self, list: FragmentId) -> Flow<Row> {
@@ -202,10 +207,7 @@ impl Interpreter<'_> {
         Ok(self.only_row(self.planned(&function, list)?.1).await?.into_vec())
     }
 
-    async fn only_row(&self, plan: &Plan) -> Flow<ShortRow> {
-        if let Some([expr]) = plan.as_row() {
-            return Ok(ShortRow::from_iter([self.run.evaluate(self.frame, expr, &[]).await?]));
-        }
+    async fn only_row(&self, plan: &Plan) -> Flow<FewValues> {
         match self.first_row(plan, true).await? {
             (row, ..2) => Ok(row),
             _ => bail!(CARDINALITY_VIOLATION, "query returned more than one row"),
@@ -213,17 +215,19 @@ impl Interpreter<'_> {
     }
 
     /// The first row, or else NULLs, and whether there were none, one, or (if that is asked) two.
-    async fn first_row(&self, plan: &Plan, looks_further: bool) -> Flow<(ShortRow, u64)> {
-        let (mut first, mut count) = (ShortRow::new(), 0);
+    async fn first_row(&self, plan: &Plan, looks_further: bool) -> Flow<(FewValues, u64)> {
+        let (mut first, mut count) = (FewValues::new(), 0);
         let mut take = |row: &[Value]| {
             if count == 0 {
-                first.extend(row.iter().cloned());
+                row.iter().for_each(|value| first.push(value.clone()));
             }
             count += 1;
             Ok(looks_further && count < 2)
         };
-        self.run.stream(self.frame, plan, &mut take).await?;
-        first.resize(plan.width, Value::Null);
+        self.run.stream_inline(self.frame, plan, &mut take).await?;
+        if count == 0 {
+            first.resize(plan.width, Value::Null);
+        }
         Ok((first, count))
     }
 
@@ -250,11 +254,11 @@ impl Interpreter<'_> {
         }
     }
 
-    fn outputs(&self) -> ShortRow {
+    fn outputs(&self) -> FewValues {
         self.program.outputs.iter().map(|&slot| self.frame.get(slot)).collect()
     }
 
-    fn result(&self, mut row: ShortRow) -> Value {
+    fn result(&self, mut row: FewValues) -> Value {
         match self.function.borrow().routine.returns {
             Returns::Row(_) => Value::Array(row.into_iter().collect()),
             Returns::Scalar(_) | Returns::Nothing => row.pop().unwrap_or(Value::Null),

@@ -5,6 +5,9 @@
 //! is sent and deferred; and step by step in transaction blocks, where all of it is sent and none
 //! deferred. Set `REWRITE=1` to write the expected output afresh, then review the diff.
 
+mod escrow;
+mod limits;
+mod locks;
 mod node;
 
 use std::fmt::Write;
@@ -97,4 +100,4 @@ macro_rules! stories {
     )*};
 }
 
-stories!(kestrel);
+stories!(deferring, plans, kestrel);

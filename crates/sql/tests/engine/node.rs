@@ -22,7 +22,7 @@ impl TestNode {
     pub fn start(partitions: u32) -> TestNode {
         let engine = SqlEngine::new();
         let profile = Profile { name: "alone".into(), ..Profile::default() };
-        let config = Config { checkpoint_bytes: u64::MAX, ..Config::new(profile, Incarnation(1)) };
+        let config = Config { checkpoint_bytes: 1 << 40, ..Config::new(profile, Incarnation(1)) };
         let node = Recovery::new(config).finish(Rc::new(engine.clone()), Time(0));
         node.found(partitions).unwrap();
         let node = TestNode { engine, node, now: Cell::default(), scripts: Cell::default() };

@@ -1,0 +1,89 @@
+//! A statement that asks too much fails by itself, and the node goes on.
+
+use std::time::Duration;
+
+use shardline_value::SqlState;
+
+use crate::node::{TestNode, reply};
+
+/// What an unoptimized build needs for the deepest statement that is allowed.
+const STACK_BYTES: usize = 64 << 20;
+
+fn code_of(node: &TestNode, text: &str) -> Option<SqlState> {
+    node.run(text).error.map(|error| error.code)
+}
+
+#[test]
+fn deep_nesting_is_refused() {
+    let test = || {
+        let node = TestNode::start(4);
+        let setup = "
+            CREATE TABLE t (id int PRIMARY KEY);
+            CREATE FUNCTION down(n int) RETURNS int LANGUAGE plpgsql AS $$
+            BEGIN RETURN CASE WHEN n = 0 THEN 0 ELSE 1 + down(n - 1) END; END $$";
+        assert_eq!(code_of(&node, setup), None);
+        let chain = |first: &str, link: &str, links| format!("{first}{}", link.repeat(links));
+        let statements = |size| {
+            [
+                chain("SELECT count(*)", " + 1", size),
+                chain("SELECT 1", " UNION ALL SELECT id FROM t", size),
+                format!("SELECT down({size})"),
+                format!("SELECT {}1{}", "(SELECT ".repeat(size / 10), ")".repeat(size / 10)),
+            ]
+        };
+        statements(300).iter().for_each(|text| assert_eq!(code_of(&node, text), None));
+        for text in statements(20_000) {
+            assert_eq!(code_of(&node, &text), Some(SqlState::STATEMENT_TOO_COMPLEX));
+        }
+    };
+    std::thread::Builder::new().stack_size(STACK_BYTES).spawn(test).unwrap().join().unwrap();
+}
+
+#[test]
+fn a_node_short_of_memory_refuses_new_rows_and_big_queries() {
+    let node = TestNode::start(4);
+    assert_eq!(
+        code_of(&node, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)"),
+        None
+    );
+    node.node.set_memory_short(true);
+    let too_big = Some(SqlState::OUT_OF_MEMORY);
+    assert_eq!(code_of(&node, "INSERT INTO t VALUES (2)"), too_big);
+    assert_eq!(code_of(&node, "SELECT n FROM generate_series(1, 1e9::int) n ORDER BY -n"), too_big);
+    assert_eq!(code_of(&node, "SELECT * FROM t; DELETE FROM t"), None);
+}
+
+#[test]
+fn an_endless_statement_holds_up_nobody_and_can_be_canceled() {
+    let node = TestNode::start(4);
+    let endless = [
+        "DO $$ BEGIN LOOP END LOOP; END $$",
+        "SELECT count(*) FROM generate_series(1, 1e18::bigint)",
+        "WITH RECURSIVE r AS (SELECT 1 UNION ALL SELECT * FROM r) SELECT count(*) FROM r",
+    ];
+    for text in endless {
+        let mut script = node.new_script();
+        script.push(&node.queries(text).unwrap()[0]);
+        let mut request = node.submit(&script);
+        assert!(node.wait_at_most(Duration::from_millis(1), &mut request).is_none());
+        assert_eq!(code_of(&node, "SELECT 1"), None);
+        request.cancel();
+        assert!(node.wait(request).is_err());
+    }
+}
+
+#[test]
+fn a_prepared_statement_is_refused_once_its_columns_have_changed() {
+    let node = TestNode::start(4);
+    assert_eq!(code_of(&node, "CREATE TABLE t (id int PRIMARY KEY)"), None);
+    let query = &node.queries("SELECT * FROM t").unwrap()[0];
+    let prepared = node.engine.prepare(&node.node.client().catalog(), query, &[]).unwrap();
+    let run_after = |change| {
+        assert_eq!(code_of(&node, change), None);
+        let mut script = node.new_script();
+        script.push_prepared(&prepared, Vec::new());
+        reply(node.wait(node.submit(&script))).error.map(|error| error.code)
+    };
+    assert_eq!(run_after("CREATE INDEX ON t (id)"), None);
+    assert_eq!(run_after("ALTER TABLE t ADD more int"), Some(SqlState::FEATURE_NOT_SUPPORTED));
+}

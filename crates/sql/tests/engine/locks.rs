@@ -1,0 +1,106 @@
+//! Who waits for whom: statements of open transactions, interleaved by hand.
+
+use std::time::Duration;
+
+use shardline_transaction::Block;
+
+use crate::node::TestNode;
+
+/// Longer than any statement here takes, in the node's own time, unless it waits for a lock.
+const A_WHILE: Duration = Duration::from_millis(3);
+
+fn pools() -> TestNode {
+    let node = TestNode::start(8);
+    let setup = "
+        CREATE TABLE pools (id int PRIMARY KEY, balance int CHECK (balance >= floor), floor int, fee int);
+        CREATE TABLE entries (id int PRIMARY KEY, pool int REFERENCES pools, amount int);
+        INSERT INTO pools VALUES (1, 100, 0, 3);
+        CREATE FUNCTION charge_fee(entry int) RETURNS void LANGUAGE plpgsql AS $$
+        DECLARE v int;
+        BEGIN
+            SELECT fee INTO v FROM pools WHERE id = 1;
+            INSERT INTO entries VALUES (entry, NULL, v);
+        END $$;
+        CREATE FUNCTION double_if_over(least_balance int) RETURNS void LANGUAGE plpgsql AS $$
+        DECLARE v int;
+        BEGIN
+            SELECT balance INTO v FROM pools WHERE id = 1;
+            IF v > least_balance THEN UPDATE pools SET balance = 2 * v WHERE id = 1; END IF;
+        END $$";
+    assert_eq!(node.run(setup).error, None);
+    node
+}
+
+/// Whether `second` has to wait for a transaction that has run `first` and is still open.
+fn waits(first: &str, second: &str) -> bool {
+    let node = pools();
+    // The elder waits where the younger would give way.
+    let [mut elder, mut holder]: [Block; 2] = [(); 2].map(|()| node.node.client().begin(None));
+    assert_eq!(node.wait(node.step(&mut holder, first)).error, None);
+    match node.wait_at_most(A_WHILE, node.step(&mut elder, second)) {
+        Some(reply) => reply.error.is_some_and(|error| panic!("{second}: {error:?}")),
+        None => true,
+    }
+}
+
+const CREDIT: &str = "UPDATE pools SET balance = balance + 5 WHERE id = 1";
+const DEBIT: &str = "UPDATE pools SET balance = balance - 60 WHERE id = 1";
+
+#[test]
+fn additions_go_side_by_side() {
+    assert!(!waits(CREDIT, CREDIT));
+    assert!(!waits(CREDIT, DEBIT));
+    assert!(!waits(
+        DEBIT,
+        "UPDATE pools SET balance = balance - 40 WHERE id = 1 AND balance >= 40"
+    ));
+}
+
+#[test]
+fn an_addition_waits_if_its_fate_depends_on_another() {
+    assert!(waits(DEBIT, DEBIT));
+    assert!(waits(DEBIT, "UPDATE pools SET balance = balance + 1 WHERE id = 1 AND balance > 50"));
+    assert!(waits("UPDATE pools SET balance = balance + 1 WHERE id = 1 AND balance > 50", DEBIT));
+    assert!(waits(DEBIT, "UPDATE pools SET floor = floor + 50 WHERE id = 1"));
+}
+
+#[test]
+fn whoever_reads_a_counter_waits_for_its_additions() {
+    assert!(waits(CREDIT, "SELECT balance FROM pools WHERE id = 1"));
+    assert!(waits(CREDIT, &format!("{CREDIT} RETURNING balance")));
+    assert!(waits(CREDIT, "UPDATE pools SET fee = fee + balance WHERE id = 1"));
+    assert!(waits(
+        &format!("{CREDIT} RETURNING fee"),
+        "UPDATE pools SET fee = fee + 1 WHERE id = 1"
+    ));
+}
+
+#[test]
+fn a_function_reads_steady_columns_beside_additions() {
+    assert!(!waits(CREDIT, "SELECT charge_fee(1)"));
+    let reader = format!("{CREDIT}; SELECT charge_fee(1)");
+    assert!(!waits(&reader, CREDIT));
+    assert!(waits(&reader, "UPDATE pools SET fee = fee + 1 WHERE id = 1"));
+}
+
+#[test]
+fn a_foreign_key_holds_up_only_the_removal_of_its_parent() {
+    let child = format!("{CREDIT}; INSERT INTO entries VALUES (1, 1, 5)");
+    assert!(!waits(&child, &format!("{CREDIT}; INSERT INTO entries VALUES (2, 1, 5)")));
+    assert!(waits("INSERT INTO entries VALUES (1, 1, 5)", "DELETE FROM pools WHERE id = 1"));
+}
+
+#[test]
+fn a_function_locks_at_once_the_row_that_it_may_write() {
+    assert!(waits("SELECT double_if_over(1000)", "SELECT balance FROM pools WHERE id = 1"));
+}
+
+#[test]
+fn a_read_locks_the_keys_that_it_names_and_no_others() {
+    let insert = "INSERT INTO entries VALUES (7, NULL, 0)";
+    assert!(waits("SELECT FROM entries WHERE id = 7", insert));
+    assert!(waits("SELECT FROM entries WHERE id BETWEEN 5 AND 7", insert));
+    assert!(waits("SELECT FROM entries WHERE amount = 1", insert));
+    assert!(!waits("SELECT FROM entries WHERE id IN (6, 8)", insert));
+    assert!(!waits("SELECT FROM entries WHERE id > 7", insert));
+}

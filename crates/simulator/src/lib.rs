@@ -8,12 +8,14 @@
 //! - `workload`: clients, and a small engine in the place of SQL.
 //! - `story`: what fails when, and what is demanded afterwards.
 //! - `check`: the clients' history against the promises.
+//! - `epochs`: no seeds, but every order of events, for the rules of failover alone.
 //!
 //! It does not cover SQL, sockets or files; `shardline-checker` does, on real processes.
 
 mod campaign;
 mod check;
 mod dice;
+pub mod epochs;
 mod story;
 mod workload;
 mod world;

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
+use shardline_simulator::epochs::Bounds;
 use shardline_simulator::{Campaign, Violation, run, scale, simulated_time};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -39,6 +40,17 @@ enum Command {
         #[arg(long, default_value = "info")]
         filter: String,
     },
+    /// Checks the epoch rules in every state within some bounds.
+    Epochs {
+        #[command(flatten)]
+        bounds: Bounds,
+        /// Take random walks through this many million states instead.
+        #[arg(long)]
+        sample: Option<usize>,
+        /// By default, one for each core.
+        #[arg(long)]
+        threads: Option<NonZero<usize>>,
+    },
     /// Measures the traffic of the median and the busiest node in a large cluster.
     Scale {
         #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(3..))]
@@ -54,14 +66,21 @@ enum Command {
 fn main() -> ExitCode {
     let verdict = match Command::parse() {
         Command::Run { seeds, first, threads, max_failures, until_wrong, counts } => {
-            let threads = threads.or(std::thread::available_parallelism().ok());
             let (began, seeds) = (Instant::now(), first..first.saturating_add(seeds));
             let enough = |campaign: &Campaign| match until_wrong {
                 true => campaign.failures.iter().any(|(_, it)| !matches!(it, Violation::Stuck(_))),
                 false => campaign.failures.len() >= max_failures,
             };
-            let campaign = Campaign::run(seeds, threads.map_or(1, NonZero::get), enough);
+            let campaign = Campaign::run(seeds, cores(threads), enough);
             summarize(&campaign, counts, began)
+        }
+        Command::Epochs { bounds, sample, threads } => {
+            let finding = match sample {
+                Some(millions) => bounds.sample(cores(threads), millions * 1_000_000),
+                None => bounds.check(cores(threads)),
+            };
+            println!("{finding}");
+            finding.counterexample.map_or(Ok(()), |(property, _)| Err(property.into()))
         }
         Command::Trace { seed, filter } => {
             trace(&filter);
@@ -79,6 +98,10 @@ fn main() -> ExitCode {
         },
         |()| ExitCode::SUCCESS,
     )
+}
+
+fn cores(wanted: Option<NonZero<usize>>) -> usize {
+    wanted.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get)
 }
 
 fn trace(filter: &str) {

@@ -1,0 +1,222 @@
+//! What each step does to the disks, and what follows from it at once.
+
+use shardline_transaction::replication::{Epoch, NodeId};
+
+use super::state::{Disk, Log, State, Term, bit};
+use super::steps::{Act, Step};
+use super::{Bounds, Fault, Rule};
+
+impl Bounds {
+    pub(super) fn take(&self, mut state: State, step: Step) -> State {
+        match step {
+            Step::Propose { by, parent, proposal, learner } => {
+                if let Some(learner) = learner {
+                    let index = state.terms.iter().position(|t| t.epoch == parent && t.holds);
+                    catch_up(&mut state, index.expect("it has a parent"), learner);
+                    fetch_rows(&mut state, learner, by);
+                }
+                self.note(&mut state, by, proposal);
+                let holds = parent.backup.is_none() || !self.keeps(Rule::AwaitConsent);
+                state.add_term(Term { parent: Some(parent), holds, ..Term::new(proposal) });
+            }
+            Step::Convene { mut answered, proposal } => {
+                self.note(&mut state, proposal.primary.node, proposal);
+                if !self.keeps(Rule::Unanimous) {
+                    answered = proposal.backup.map_or(0, |backup| bit(backup.node));
+                }
+                let awaited = answered & !bit(proposal.primary.node);
+                state.add_term(Term { awaited, holds: awaited == 0, ..Term::new(proposal) });
+            }
+            Step::In(epoch, node, act) => self.act(&mut state, epoch, node, act),
+            Step::FetchRows { node, from } => fetch_rows(&mut state, node, from),
+            Step::DropCopy(node) => state.write_disk(node, |disk| disk.copy = None),
+            Step::Snapshot(node) => state.snapshot = Some((node, state.node(node).disk.clone())),
+            Step::Strike(node, fault) => self.strike(&mut state, node, fault),
+            Step::Mended => state.unmended = None,
+        }
+        (0..state.terms.len()).for_each(|index| self.settle(&mut state, index));
+        self.forget(&mut state);
+        state
+    }
+
+    fn note(&self, state: &mut State, node: NodeId, proposal: Epoch) {
+        state.write_disk(node, |disk| {
+            disk.standing.notes.retain(|_| self.keeps(Rule::KeepNotes));
+            disk.standing.note(proposal);
+        });
+    }
+
+    fn act(&self, state: &mut State, epoch: Epoch, node: NodeId, act: Act) {
+        // Proposals that differ only in how they came about are one epoch to the nodes.
+        let is_meant = |term: &Term| match act {
+            Act::Consents => self.may_consent(state, term, node),
+            Act::Accepts => self.may_accept(state, term, node),
+            _ => term.holds,
+        };
+        let index = state.terms.iter().position(|term| term.epoch == epoch && is_meant(term));
+        let index = index.expect("the step is possible");
+        match act {
+            Act::Consents | Act::Accepts => {
+                let term = state.term_mut(index);
+                term.awaited &= !bit(node);
+                term.changed &= !bit(node);
+                term.holds = term.awaited == 0;
+                self.note(state, node, epoch);
+            }
+            Act::Begins => {
+                let mut stream = state.disk(node).copy.clone().expect("a primary has a copy");
+                stream.truncate(epoch.inherits.position);
+                stamp_one(&mut stream, &epoch);
+                let term = state.term_mut(index);
+                (term.stream, term.stamped) = (Some(stream), true);
+            }
+            Act::Writes => {
+                state.writes += 1;
+                stamp_one(state.term_mut(index).stream.as_mut().expect("it has begun"), &epoch);
+            }
+            Act::Syncs => {
+                let stream = state.terms[index].stream.clone().expect("it has begun");
+                state.term_mut(index).synced[0] = stream.tip();
+                state.write_disk(node, |disk| {
+                    disk.copy = Some(stream);
+                    disk.standing.reach(epoch);
+                });
+            }
+            Act::Follows => follow(state, index, node),
+            Act::Strays => {
+                state.strays += 1;
+                catch_up(state, index, node);
+            }
+            Act::LearnsOfSettling if !self.keeps(Rule::Tombstone) && !epoch.has_copy_on(node) => {
+                let empty = Disk::empty(state.terms[0].epoch);
+                state.write_disk(node, |disk| *disk = empty);
+                state.restart(node);
+            }
+            Act::LearnsOfSettling => state.write_disk(node, |disk| disk.learn(epoch)),
+        }
+    }
+
+    fn strike(&self, state: &mut State, node: NodeId, fault: Fault) {
+        let disk = match fault {
+            Fault::Restart => None,
+            Fault::EmptyDisk | Fault::Loss => Some(Disk::empty(state.terms[0].epoch)),
+            Fault::OldDisk => state.snapshot.take().map(|(_, disk)| (*disk).clone()),
+        };
+        if let Some(bad) = disk {
+            state.write_disk(node, |disk| *disk = bad);
+            state.unmended = Some(node).filter(|_| !self.overlapping);
+        }
+        if self.keeps(Rule::Incarnations) {
+            state.restart(node);
+        }
+        state.node_mut(node).lost = fault == Fault::Loss;
+        state.faults += 1;
+    }
+
+    /// Does at once what a primary does on hearing that its backup has synced.
+    fn settle(&self, state: &mut State, index: usize) {
+        let term = &state.terms[index];
+        let (epoch, saved) = (term.epoch, term.on_both_disks());
+        if !term.has_begun() {
+            if !self.keeps(Rule::FirstRecord) && term.synced[1] == epoch.inherits {
+                state.save(epoch.inherits);
+            }
+            return;
+        }
+        let is_complete = epoch.backup.is_none_or(|backup| {
+            let copy = state.disk(backup.node).copy.as_ref();
+            state.may_act(backup, &epoch) && copy.is_some_and(|copy| copy.is_complete())
+        });
+        let floor_lags = term.stream.as_ref().is_some_and(|stream| stream.floor() < saved);
+        let settles = !term.settled && (is_complete || !self.keeps(Rule::KeepRows));
+        state.save(saved);
+        if !state.may_act(epoch.primary, &epoch) {
+            return;
+        }
+        if floor_lags && (is_complete || !self.keeps(Rule::FloorWaits)) {
+            let stream = state.term_mut(index).stream.as_mut().expect("it has begun");
+            stream.settle_through(saved.position);
+            state.write_disk(epoch.primary.node, |disk| {
+                disk.copy.iter_mut().for_each(|copy| copy.settle_through(saved.position));
+            });
+        }
+        if settles {
+            state.term_mut(index).settled = true;
+            for copy in epoch.copies().filter(|&copy| state.is_running(copy)).collect::<Vec<_>>() {
+                state.write_disk(copy.node, |disk| disk.learn(epoch));
+            }
+        }
+    }
+
+    /// Drops what no later step can depend on, so that equivalent states are visited once.
+    fn forget(&self, state: &mut State) {
+        if state.faults == self.faults {
+            (state.snapshot, state.unmended) = (None, None);
+        }
+        for index in (0..state.terms.len()).rev() {
+            let term = &state.terms[index];
+            let epoch = term.epoch;
+            let open = state.nodes().any(|node| self.may_consent(state, term, node))
+                || term.awaited != 0 && (term.changed == 0 || !self.keeps(Rule::Unchanged));
+            let active = term.holds
+                && (state.may_act(epoch.primary, &epoch) || self.may_back(state, &epoch));
+            if !open && !active && !term.stamped {
+                state.terms.remove(index);
+                continue;
+            }
+            let (closes, ends) = (!open && term.parent.is_some(), !active && term.stream.is_some());
+            if closes {
+                state.term_mut(index).parent = None;
+            }
+            if ends {
+                let term = state.term_mut(index);
+                (term.stream, term.synced) = Default::default();
+            }
+        }
+    }
+}
+
+fn copy_on(disk: &mut Disk) -> &mut Log {
+    disk.copy.as_mut().expect("the node has a copy")
+}
+
+fn stamp_one(stream: &mut Log, epoch: &Epoch) {
+    stream.hold(Vec::new());
+    stream.stamp_held(epoch.number);
+}
+
+fn fetch_rows(state: &mut State, node: NodeId, from: NodeId) {
+    if let Some((stamp, rows)) = state.rows_for(node, from) {
+        state.write_disk(node, |disk| copy_on(disk).install(stamp, rows));
+    }
+}
+
+fn catch_up(state: &mut State, index: usize, node: NodeId) {
+    let tip = state.terms[index].stream.as_ref().map(|stream| stream.tip());
+    while state.disk(node).copy.as_ref().map(|copy| copy.tip()) != tip {
+        follow(state, index, node);
+    }
+    follow(state, index, node);
+}
+
+/// One record at a time, so a follower can be left with any part of an inherited tail.
+fn follow(state: &mut State, index: usize, node: NodeId) {
+    let Term { epoch, stream, .. } = &*state.terms[index].clone();
+    let stream = stream.as_ref().expect("it has begun");
+    state.node_mut(node).route = Some(epoch.number);
+    let copy = state.disk(node).copy.as_ref();
+    let Some(mut last) = copy.and_then(|copy| copy.last_shared(&stream.lineage())) else {
+        return state.write_disk(node, |disk| disk.copy = Some(Log::new(stream.floor(), None)));
+    };
+    state.write_disk(node, |disk| {
+        let (copy, next) = (copy_on(disk), stream.records_after(last.position).take(1));
+        last = copy.extend(last, next).expect("records fit on after the last one shared");
+        copy.settle_through(stream.floor().position.min(last.position));
+        if last.epoch == epoch.number {
+            disk.standing.reach(*epoch);
+        }
+    });
+    if epoch.backup == Some(state.peer(node)) {
+        state.term_mut(index).synced[1] = last;
+    }
+}

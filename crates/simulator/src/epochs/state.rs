@@ -1,0 +1,316 @@
+//! What the model knows at one moment: the nodes' disks, and all that was ever sent about each epoch.
+
+use std::hash::{Hash, Hasher};
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use shardline_store::Rows;
+use shardline_transaction::replication::{
+    Answer, Epoch, EpochNumber, History, Incarnation, NodeId, Peer, Position, Stamp, Standing,
+};
+
+pub type NodeSet = u8;
+
+pub fn bit(node: NodeId) -> NodeSet {
+    1 << node.0
+}
+
+/// A real history, shared between states until one of them changes it.
+#[derive(Clone)]
+pub struct Log(Arc<History>);
+
+impl Log {
+    pub fn new(base: Stamp, rows: Option<Rows>) -> Log {
+        Log(Arc::new(History::new(base, rows)))
+    }
+
+    /// With the tip, which names the records, this is all that tells two logs apart.
+    fn outline(&self) -> (Stamp, Position, Stamp, bool) {
+        (self.base(), self.floor().position, self.tip(), self.is_complete())
+    }
+
+    pub fn settle_through(&mut self, floor: Position) {
+        self.raise_floor(floor);
+        self.forget_through(floor);
+    }
+}
+
+impl Deref for Log {
+    type Target = History;
+
+    fn deref(&self) -> &History {
+        &self.0
+    }
+}
+
+impl DerefMut for Log {
+    fn deref_mut(&mut self) -> &mut History {
+        Arc::make_mut(&mut self.0)
+    }
+}
+
+impl PartialEq for Log {
+    fn eq(&self, other: &Log) -> bool {
+        self.outline() == other.outline()
+    }
+}
+
+impl Hash for Log {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.outline().hash(hasher);
+    }
+}
+
+#[derive(Clone, Hash, PartialEq)]
+pub struct Disk {
+    pub standing: Standing,
+    /// What its directory says.
+    pub settled: Epoch,
+    pub copy: Option<Log>,
+}
+
+impl Disk {
+    /// One that has just joined, through a node whose directory is as old as can be.
+    pub fn empty(first: Epoch) -> Disk {
+        Disk { standing: Standing::new(first), settled: first, copy: None }
+    }
+
+    pub fn learn(&mut self, settled: Epoch) {
+        self.settled = settled;
+        self.standing.reach(settled);
+    }
+
+    fn answers_alike(&self, other: &Disk) -> bool {
+        let told = |disk: &Disk| disk.copy.as_ref().map(|copy| (copy.tip(), copy.is_complete()));
+        (&self.standing, self.settled, told(self)) == (&other.standing, other.settled, told(other))
+    }
+}
+
+#[derive(Clone, Hash, PartialEq)]
+pub struct Node {
+    pub incarnation: Incarnation,
+    pub lost: bool,
+    /// The latest epoch that it has followed, while its disk does not yet show that. It acts in no
+    /// earlier one: following may have replaced the copy that it would act on.
+    pub route: Option<EpochNumber>,
+    pub disk: Arc<Disk>,
+}
+
+/// An epoch, from its proposal on.
+#[derive(Clone, Hash, PartialEq)]
+pub struct Term {
+    pub epoch: Epoch,
+    /// The epoch whose nodes may yet consent to it.
+    pub parent: Option<Epoch>,
+    /// For a reunion: who has yet to accept, and who is no longer as it answered.
+    pub awaited: NodeSet,
+    pub changed: NodeSet,
+    pub holds: bool,
+    pub stamped: bool,
+    /// The log in its primary's memory. All of it has been sent, and may arrive even if that dies.
+    pub stream: Option<Log>,
+    /// By the primary and by the backup.
+    pub synced: [Stamp; 2],
+    pub settled: bool,
+}
+
+impl Term {
+    pub fn new(epoch: Epoch) -> Term {
+        let (parent, awaited, changed, holds, stamped, stream, synced, settled) =
+            Default::default();
+        Term { epoch, parent, awaited, changed, holds, stamped, stream, synced, settled }
+    }
+
+    pub fn on_both_disks(&self) -> Stamp {
+        self.epoch.backup.map_or(self.synced[0], |_| self.synced[0].min(self.synced[1]))
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.on_both_disks().epoch == self.epoch.number
+    }
+}
+
+#[derive(Clone, Hash, PartialEq)]
+pub struct State {
+    pub nodes: Vec<Node>,
+    /// In order of number. The first stays for ever.
+    pub terms: Vec<Arc<Term>>,
+    /// The last saved record; several, if saved histories have forked.
+    pub saved: Vec<Stamp>,
+    /// A disk as it once was, and the node whose bad disk or loss has not yet been made good.
+    pub snapshot: Option<(NodeId, Arc<Disk>)>,
+    pub unmended: Option<NodeId>,
+    pub proposals: u8,
+    pub writes: u8,
+    pub strays: u8,
+    pub faults: u8,
+    pub panicked: bool,
+}
+
+impl State {
+    pub fn new(nodes: u8, roles: u8) -> State {
+        let role = |rank: u8| {
+            let node = NodeId(rank.into());
+            (rank < roles).then_some(Peer { node, incarnation: Incarnation(0) })
+        };
+        let (number, primary) = (EpochNumber(1), role(0).expect("an epoch has a primary"));
+        let inherits = Stamp { epoch: number, position: Position(0) };
+        let epoch = Epoch { number, primary, backup: role(1), arbiter: role(2), inherits };
+        let log = Log::new(inherits, Some(Rows::default()));
+        let node = |rank: u8| {
+            let copy = epoch.has_copy_on(NodeId(rank.into())).then(|| log.clone());
+            let disk = Arc::new(Disk { copy, ..Disk::empty(epoch) });
+            Node { incarnation: Incarnation(0), lost: false, route: None, disk }
+        };
+        let first = Term {
+            holds: true,
+            stamped: true,
+            stream: Some(log.clone()),
+            synced: [inherits; 2],
+            settled: true,
+            ..Term::new(epoch)
+        };
+        State {
+            nodes: (0..nodes).map(node).collect(),
+            terms: vec![Arc::new(first)],
+            saved: vec![inherits],
+            snapshot: None,
+            unmended: None,
+            proposals: 0,
+            writes: 0,
+            strays: 0,
+            faults: 0,
+            panicked: false,
+        }
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        (0..self.nodes.len() as u64).map(NodeId)
+    }
+
+    /// The members that are not lost.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.members().filter(|&node| !self.node(node).lost)
+    }
+
+    pub fn node(&self, node: NodeId) -> &Node {
+        &self.nodes[node.0 as usize]
+    }
+
+    pub fn node_mut(&mut self, node: NodeId) -> &mut Node {
+        &mut self.nodes[node.0 as usize]
+    }
+
+    pub fn disk(&self, node: NodeId) -> &Disk {
+        &self.node(node).disk
+    }
+
+    pub fn peer(&self, node: NodeId) -> Peer {
+        Peer { node, incarnation: self.node(node).incarnation }
+    }
+
+    pub fn is_running(&self, peer: Peer) -> bool {
+        self.peer(peer.node) == peer && !self.node(peer.node).lost
+    }
+
+    pub fn may_act(&self, peer: Peer, epoch: &Epoch) -> bool {
+        self.is_running(peer)
+            && self.disk(peer.node).standing.permits(epoch.number)
+            && !self.has_left(peer.node, epoch)
+    }
+
+    pub fn has_left(&self, node: NodeId, epoch: &Epoch) -> bool {
+        self.node(node).route > Some(epoch.number)
+    }
+
+    /// The epochs whose primaries can get a write saved or a read confirmed.
+    pub fn serving(&self) -> impl Iterator<Item = &Arc<Term>> {
+        self.terms.iter().filter(|term| {
+            term.has_begun() && term.epoch.copies().all(|copy| self.may_act(copy, &term.epoch))
+        })
+    }
+
+    pub fn answer(&self, node: NodeId) -> Answer {
+        let Disk { standing, settled, copy } = self.disk(node);
+        Answer {
+            incarnation: self.node(node).incarnation,
+            standing: standing.clone(),
+            settled: *settled,
+            tip: copy.as_ref().map(|copy| copy.tip()),
+            complete: copy.as_ref().is_some_and(|copy| copy.is_complete()),
+        }
+    }
+
+    fn stamper(&self, number: EpochNumber) -> &Epoch {
+        let term = self.terms.iter().find(|term| term.stamped && term.epoch.number == number);
+        &term.expect("some epoch has stamped each record").epoch
+    }
+
+    fn descends(&self, mut tip: Stamp, from: Stamp) -> bool {
+        while tip.epoch > from.epoch {
+            tip = self.stamper(tip.epoch).inherits;
+        }
+        tip >= from
+    }
+
+    pub fn has_all_saved(&self, tip: Stamp) -> bool {
+        self.saved.iter().all(|&saved| self.descends(tip, saved))
+    }
+
+    /// The rows that one node would send to complete another's copy, if they would.
+    pub fn rows_for(&self, node: NodeId, from: NodeId) -> Option<(Stamp, Rows)> {
+        let copy = self.disk(node).copy.as_ref().filter(|copy| !copy.is_complete())?;
+        self.disk(from).copy.as_ref()?.pin(copy.base()).filter(|&(stamp, _)| copy.contains(stamp))
+    }
+
+    /// Whether a node has every saved record, and has the rows or can get them.
+    pub fn can_restore(&self, node: NodeId) -> bool {
+        self.disk(node).copy.as_ref().is_some_and(|copy| {
+            self.has_all_saved(copy.tip())
+                && (copy.is_complete() || self.nodes().any(|n| self.rows_for(node, n).is_some()))
+        })
+    }
+
+    pub fn save(&mut self, stamp: Stamp) {
+        let mut saved = std::mem::take(&mut self.saved);
+        if !saved.iter().any(|&later| self.descends(later, stamp)) {
+            saved.retain(|&earlier| !self.descends(stamp, earlier));
+            saved.push(stamp);
+        }
+        self.saved = saved;
+    }
+
+    pub fn term_mut(&mut self, index: usize) -> &mut Term {
+        Arc::make_mut(&mut self.terms[index])
+    }
+
+    pub fn add_term(&mut self, term: Term) {
+        let rank = |term: &Term| (term.epoch.number, term.epoch.primary, term.epoch.backup);
+        let place = self.terms.partition_point(|other| rank(other) <= rank(&term));
+        self.terms.insert(place, Arc::new(term));
+        self.proposals += 1;
+    }
+
+    pub fn write_disk(&mut self, node: NodeId, change: impl FnOnce(&mut Disk)) {
+        let mut disk = self.disk(node).clone();
+        change(&mut disk);
+        if !disk.answers_alike(self.disk(node)) {
+            self.outdate_answers(node);
+        }
+        let node = self.node_mut(node);
+        node.route.take_if(|route| *route <= disk.standing.top());
+        node.disk = Arc::new(disk);
+    }
+
+    pub fn restart(&mut self, node: NodeId) {
+        self.node_mut(node).incarnation.0 += 1;
+        self.node_mut(node).route = None;
+        self.outdate_answers(node);
+    }
+
+    fn outdate_answers(&mut self, node: NodeId) {
+        for term in self.terms.iter_mut().filter(|term| term.awaited & bit(node) != 0) {
+            Arc::make_mut(term).changed |= bit(node);
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! What can happen next. Each step is one synced write at one node, and its conditions mirror a
+//! handler in the replication crate's `replica` module.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use shardline_transaction::replication::{
+    Epoch, EpochNumber, MemberState, NodeId, Peer, Verdict, judge,
+};
+
+use super::state::{Disk, Log, NodeSet, State, Term, bit};
+use super::{Bounds, Fault, Rule};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    /// A learner that is to be the backup catches up in the same step.
+    Propose {
+        by: NodeId,
+        parent: Epoch,
+        proposal: Epoch,
+        learner: Option<NodeId>,
+    },
+    Convene {
+        answered: NodeSet,
+        proposal: Epoch,
+    },
+    /// A node takes its next step in an epoch, or notes it.
+    In(Epoch, NodeId, Act),
+    FetchRows {
+        node: NodeId,
+        from: NodeId,
+    },
+    DropCopy(NodeId),
+    Snapshot(NodeId),
+    Strike(NodeId, Fault),
+    /// As when `cluster wait` succeeds.
+    Mended,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Act {
+    Consents,
+    Accepts,
+    Begins,
+    Writes,
+    Syncs,
+    /// As a backup: opens a copy, or syncs one more record.
+    Follows,
+    /// As a learner that is given up on: gets the log so far, and no more.
+    Strays,
+    LearnsOfSettling,
+}
+
+impl Bounds {
+    pub(super) fn list_steps(&self, state: &State, steps: &mut Vec<Step>) {
+        let may_propose = state.proposals < self.proposals;
+        let may_stray = state.strays < self.strays;
+        for term in &state.terms {
+            for node in state.nodes() {
+                let acts = [
+                    (Act::Consents, self.may_consent(state, term, node)),
+                    (Act::Accepts, self.may_accept(state, term, node)),
+                    (Act::Follows, self.may_follow(state, term, node)),
+                    (Act::Strays, may_stray && self.may_be_learner(state, term, node)),
+                    (Act::LearnsOfSettling, self.may_learn(state, term, node)),
+                ];
+                let acts = acts.into_iter().filter(|&(_, possible)| possible);
+                steps.extend(acts.map(|(act, _)| Step::In(term.epoch, node, act)));
+            }
+            self.list_leading(state, term, steps);
+            if may_propose && term.holds {
+                self.list_proposals(state, term, steps);
+            }
+        }
+        if may_propose {
+            self.list_reunions(state, steps);
+        }
+        for node in state.nodes() {
+            let sources = state.nodes().filter(|&from| state.rows_for(node, from).is_some());
+            steps.extend(sources.map(|from| Step::FetchRows { node, from }));
+            let Disk { standing, settled, copy } = state.disk(node);
+            if copy.is_some() && standing.permits(settled.number) && !settled.has_copy_on(node) {
+                steps.push(Step::DropCopy(node));
+            }
+        }
+        if state.faults < self.faults {
+            self.list_faults(state, steps);
+        }
+    }
+
+    pub(super) fn may_consent(&self, state: &State, term: &Term, node: NodeId) -> bool {
+        let (standing, me) = (&state.disk(node).standing, state.peer(node));
+        term.parent.is_some_and(|parent| {
+            let forgets = !self.keeps(Rule::ConsentOnce) && parent.arbiter == Some(me);
+            !standing.notes.contains(&term.epoch)
+                && !state.has_left(node, &parent)
+                && (standing.may_consent(me, &parent, &term.epoch) || forgets && !term.holds)
+        })
+    }
+
+    pub(super) fn may_accept(&self, state: &State, term: &Term, node: NodeId) -> bool {
+        term.awaited & bit(node) != 0 && state.disk(node).standing.permits(term.epoch.number)
+    }
+
+    pub(super) fn may_back(&self, state: &State, epoch: &Epoch) -> bool {
+        epoch.backup.is_some_and(|backup| {
+            let unfenced = !self.keeps(Rule::Fence) && state.is_running(backup);
+            state.may_act(backup, epoch)
+                || unfenced && state.disk(backup.node).standing.anchor == *epoch
+        })
+    }
+
+    fn may_follow(&self, state: &State, term: &Term, node: NodeId) -> bool {
+        let Some(stream) = &term.stream else { return false };
+        let floor = || state.disk(node).copy.as_ref().map(|copy| copy.floor());
+        term.epoch.backup.is_some_and(|backup| backup.node == node)
+            && self.may_back(state, &term.epoch)
+            && (term.synced[1] != stream.tip() || floor() != Some(stream.floor()))
+    }
+
+    fn may_be_learner(&self, state: &State, term: &Term, node: NodeId) -> bool {
+        let epoch = &term.epoch;
+        term.settled
+            && !epoch.has_copy_on(node)
+            && [epoch.primary, state.peer(node)].iter().all(|&peer| state.may_act(peer, epoch))
+    }
+
+    /// Others hear of it too, but a node that has nothing to forget only gains by that.
+    fn may_learn(&self, state: &State, term: &Term, node: NodeId) -> bool {
+        let Disk { standing, settled, copy } = state.disk(node);
+        term.settled
+            && settled.number < term.epoch.number
+            && (self.keeps(Rule::Tombstone) || standing.permits(term.epoch.number))
+            && (copy.is_some() || !standing.notes.is_empty() || state.unmended == Some(node))
+    }
+
+    fn may_lead(&self, state: &State, peer: Peer, epoch: &Epoch) -> bool {
+        let Disk { standing, copy, .. } = state.disk(peer.node);
+        let covers = |copy: &Log| {
+            copy.covers(epoch.inherits) || !self.keeps(Rule::Covers) && copy.is_complete()
+        };
+        state.is_running(peer)
+            && !state.has_left(peer.node, epoch)
+            && standing.may_propose(peer, epoch)
+            && copy.as_ref().is_some_and(covers)
+    }
+
+    fn list_leading(&self, state: &State, term: &Term, steps: &mut Vec<Step>) {
+        let primary = term.epoch.primary;
+        if !term.holds || !self.may_lead(state, primary, &term.epoch) {
+            return;
+        }
+        let mut act = |act| steps.push(Step::In(term.epoch, primary.node, act));
+        let Some(stream) = &term.stream else { return act(Act::Begins) };
+        if state.writes < self.writes {
+            act(Act::Writes);
+        }
+        if term.synced[0] != stream.tip() {
+            act(Act::Syncs);
+        }
+    }
+
+    fn list_proposals(&self, state: &State, term: &Term, steps: &mut Vec<Step>) {
+        let parent = term.epoch;
+        let arbiters = |primary: Peer, backup: Peer| {
+            let others = state.members().filter(move |&n| n != primary.node && n != backup.node);
+            others.map(|node| Some(state.peer(node))).chain(self.few_machines.then_some(None))
+        };
+        for me in parent.copies().filter(|&copy| self.may_lead(state, copy, &parent)) {
+            let inherits = state.disk(me.node).copy.as_ref().expect("it may lead").tip();
+            let mut propose = |primary, backup, arbiter, learner| {
+                let number = EpochNumber(parent.number.0 + 1);
+                let proposal = Epoch { number, primary, backup, arbiter, inherits };
+                steps.push(Step::Propose { by: me.node, parent, proposal, learner });
+            };
+            if let Some(arbiter) = parent.arbiter {
+                arbiters(me, arbiter)
+                    .flatten()
+                    .for_each(|new| propose(me, Some(arbiter), Some(new), None));
+            }
+
+            // The rest are handovers, which the primary makes once its log has drained.
+            let tip = term.stream.as_ref().map(|stream| stream.tip());
+            if me != parent.primary || tip != Some(term.on_both_disks()) {
+                continue;
+            }
+            if let Some(backup) = parent.backup {
+                let others = arbiters(me, backup).filter(|&new| new != parent.arbiter);
+                others.for_each(|new| propose(me, Some(backup), new, None));
+                if term.settled {
+                    propose(backup, Some(me), parent.arbiter, None);
+                }
+                if term.settled && self.few_machines {
+                    propose(me, None, None, None);
+                }
+            }
+            for node in state.nodes().filter(|&node| self.may_be_learner(state, term, node)) {
+                let learner = state.peer(node);
+                arbiters(me, learner).for_each(|new| propose(me, Some(learner), new, Some(node)));
+            }
+        }
+    }
+
+    /// The answers are read in one step, since they count only if each is unchanged when accepted.
+    pub(super) fn judge(&self, state: &State, answered: NodeSet) -> Verdict {
+        let nodes = state.nodes().filter(|&node| answered & bit(node) != 0);
+        let mut answers: BTreeMap<_, _> = nodes.map(|node| (node, state.answer(node))).collect();
+        let top = answers.values().map(|answer| answer.standing.top()).max().unwrap_or_default();
+        if !self.keeps(Rule::FollowNotes) {
+            answers.values_mut().for_each(|answer| answer.standing.notes.clear());
+        }
+        let members = state.members().filter(|_| self.keeps(Rule::LoneHearsEveryone));
+        let mut verdict = judge(&answers, members, |node| match state.node(node).lost {
+            true if !self.keeps(Rule::RefuseAfterLosses) => MemberState::LostWithData,
+            true => MemberState::Lost,
+            false if !self.keeps(Rule::HearAll) => MemberState::Lost,
+            false => MemberState::Active,
+        });
+        if let Verdict::Lead { number, .. } = &mut verdict
+            && !self.keeps(Rule::FollowNotes)
+        {
+            number.0 = top.0 + 1;
+        }
+        verdict
+    }
+
+    fn list_reunions(&self, state: &State, steps: &mut Vec<Step>) {
+        let everyone = state.nodes().fold(0, |set, node| set | bit(node));
+        for answered in (1..=everyone).filter(|set| set & !everyone == 0) {
+            let Verdict::Lead { leader, number, .. } = self.judge(state, answered) else {
+                continue;
+            };
+            let Some(copy) = state.disk(leader).copy.as_ref().filter(|c| c.is_complete()) else {
+                continue;
+            };
+            let others = state.nodes().filter(|&node| node != leader && answered & bit(node) != 0);
+            let others = others.map(|node| state.peer(node));
+            let worth = |peer: &Peer| {
+                state.disk(peer.node).copy.as_ref().map(|copy| (copy.is_complete(), copy.tip()))
+            };
+            let best = others.clone().map(|peer| worth(&peer)).max();
+            let backups = others.clone().filter(|peer| Some(worth(peer)) == best);
+            for backup in backups.map(Some).chain(self.few_machines.then_some(None)) {
+                let arbiter = backup.and_then(|backup| others.clone().find(|&peer| peer != backup));
+                let (primary, inherits) = (state.peer(leader), copy.tip());
+                let proposal = Epoch { number, primary, backup, arbiter, inherits };
+                steps.push(Step::Convene { answered, proposal });
+            }
+        }
+    }
+
+    fn list_faults(&self, state: &State, steps: &mut Vec<Step>) {
+        // What a lone copy has saved is on one disk until an epoch with a backup has settled.
+        let is_lone = |term: &Term| term.stamped && term.epoch.backup.is_none();
+        let last = state.terms.iter().rfind(|term| term.settled || is_lone(term));
+        let alone = last.is_some_and(|term| is_lone(term));
+        let redundant = self.overlapping || state.unmended.is_none() && !alone;
+        for (node, &fault) in state.nodes().flat_map(|n| self.kinds.iter().map(move |k| (n, k))) {
+            let possible = match (fault, &state.snapshot) {
+                (Fault::Restart, _) => true,
+                (Fault::EmptyDisk | Fault::Loss, _) => redundant,
+                (Fault::OldDisk, Some((of, _))) => redundant && *of == node,
+                (Fault::OldDisk, None) => {
+                    steps.push(Step::Snapshot(node));
+                    false
+                }
+            };
+            steps.extend(possible.then_some(Step::Strike(node, fault)));
+        }
+        let Some(node) = state.unmended else { return };
+        let has_learnt = |term: &Term| {
+            state.disk(node).settled == term.epoch
+                || state.node(node).lost && term.epoch.nodes().all(|named| named != node)
+                || !self.keeps(Rule::Relearn)
+        };
+        if state.serving().any(|term| term.settled && has_learnt(term)) {
+            steps.push(Step::Mended);
+        }
+    }
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name = |epoch: &Epoch| {
+            format!("epoch {} {:?}", epoch.number, epoch.nodes().collect::<Vec<_>>())
+        };
+        match self {
+            Step::Propose { by, proposal, .. } => write!(f, "{by} Proposes {}", name(proposal)),
+            Step::Convene { answered, proposal } => {
+                let nodes = (0..8).map(NodeId).filter(|&node| answered & bit(node) != 0);
+                write!(f, "{:?} Convene {}", nodes.collect::<Vec<_>>(), name(proposal))
+            }
+            Step::In(epoch, node, act) => write!(f, "{node} {act:?}: {}", name(epoch)),
+            _ => write!(f, "{self:?}"),
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The bounds that are small enough to check every time. `journal/model-check.md` has larger ones.
+
+use clap::{Parser, ValueEnum};
+
+use super::{Bounds, Rule};
+
+fn bounds(flags: &str) -> Bounds {
+    #[derive(Parser)]
+    #[command(no_binary_name = true)]
+    struct Flags {
+        #[command(flatten)]
+        bounds: Bounds,
+    }
+    Flags::parse_from(flags.split_whitespace()).bounds
+}
+
+fn holds_in_every_state(flags: &str) {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let finding = bounds(flags).check(cores.min(8));
+    assert!(finding.counterexample.is_none(), "{finding}");
+    assert!(finding.states > 100_000, "the model hardly moves: {finding}");
+}
+
+#[test]
+fn no_order_of_messages_loses_a_write() {
+    holds_in_every_state("--proposals 2 --writes 1");
+    holds_in_every_state("--proposals 3 --writes 0 --nodes 3");
+}
+
+#[test]
+fn nor_does_an_empty_disk() {
+    holds_in_every_state("--proposals 2 --writes 1 --kinds empty-disk");
+}
+
+#[test]
+fn nor_an_old_disk() {
+    holds_in_every_state("--proposals 2 --writes 0 --kinds old-disk");
+}
+
+#[test]
+fn nor_a_restart_or_a_lost_node() {
+    holds_in_every_state("--proposals 2 --writes 0 --kinds restart,loss");
+}
+
+#[test]
+fn nor_growing_from_one_machine_or_shrinking_to_it() {
+    for roles in [1, 2] {
+        let kinds = "--kinds empty-disk,old-disk";
+        holds_in_every_state(&format!(
+            "--nodes 3 --roles {roles} --few-machines --writes 0 {kinds}"
+        ));
+    }
+}
+
+#[test]
+fn after_two_losses_old_rows_are_never_served() {
+    holds_in_every_state("--proposals 2 --writes 0 --kinds loss --faults 2 --overlapping");
+}
+
+#[test]
+fn long_histories_keep_the_promises_too() {
+    let all = "--kinds restart,empty-disk,old-disk,loss --few-machines";
+    let flags = format!("--nodes 5 --proposals 6 --writes 2 --strays 2 --faults 3 {all}");
+    let finding = bounds(&flags).sample(1, 500_000);
+    assert!(finding.counterexample.is_none(), "{finding}");
+}
+
+/// One thread makes the search, and so the counterexample, the same every time.
+#[test]
+fn every_rule_is_needed() {
+    std::thread::scope(|scope| {
+        for &rule in Rule::value_variants() {
+            scope.spawn(move || {
+                let without = |flags| Bounds { without: Some(rule), ..bounds(flags) };
+                let sample = |flags| without(flags).sample(1, 20_000_000);
+                let finding = match rule {
+                    Rule::Fence | Rule::ConsentOnce | Rule::AwaitConsent | Rule::Covers => {
+                        sample("")
+                    }
+                    Rule::Unchanged => sample(""),
+                    Rule::Unanimous => sample("--kinds empty-disk,old-disk"),
+                    Rule::Tombstone => without("--writes 0 --kinds old-disk").check(1),
+                    Rule::FirstRecord => without("--nodes 3 --proposals 3").check(1),
+                    Rule::Incarnations | Rule::KeepRows | Rule::HearAll | Rule::FloorWaits => {
+                        sample("--kinds empty-disk")
+                    }
+                    Rule::FollowNotes | Rule::KeepNotes => {
+                        sample("--proposals 4 --writes 0 --kinds empty-disk,old-disk")
+                    }
+                    Rule::LoneHearsEveryone => {
+                        sample("--nodes 3 --roles 1 --few-machines --kinds old-disk")
+                    }
+                    Rule::RefuseAfterLosses => sample("--kinds loss --faults 2 --overlapping"),
+                    Rule::Relearn => without("--writes 0 --kinds empty-disk --faults 2").check(1),
+                };
+                println!("without {rule:?}, {} states: {finding}", finding.states);
+                assert!(finding.counterexample.is_some(), "{rule:?} is not needed");
+            });
+        }
+    });
+}

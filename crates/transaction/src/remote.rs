@@ -198,7 +198,8 @@ impl Txn {
     /// one instant. From then on no locks are taken, and no other space may be read.
     pub async fn freeze(&self, spaces: &[Space]) -> Result<(), Abort> {
         let needless = self.with_attempt(|attempt, _| {
-            let wrote = attempt.participants.values().any(|participant| participant.wrote);
+            // A prepare record lists its branch's locks, so they may not be let go before it is.
+            let wrote = attempt.participants.values().any(|p| p.wrote || p.prepared_early);
             attempt.frozen || wrote || attempt.owns_catalog || attempt.deferred > 0
         })?;
         // One that has written must keep its locks, so it goes on reading under them.

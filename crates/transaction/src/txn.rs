@@ -130,10 +130,10 @@ impl Txn {
 
     /// Arranges to hold a crowded row's lock for as short a time as can be.
     async fn approach_crowd(&self) -> Result<(), Abort> {
-        match self.with_branch(|branch| (branch.runner, branch.movable))? {
-            (Some(_), true) => Err(Abort::Crowded(self.partition())),
-            (Some(_), false) => Ok(()),
-            (None, _) => {
+        match self.with_branch(|branch| (branch.frozen, branch.runner, branch.movable))? {
+            (true, ..) | (_, Some(_), false) => Ok(()),
+            (_, Some(_), true) => Err(Abort::Crowded(self.partition())),
+            (_, None, _) => {
                 // Preparing twice, or in the thick of a conflict, only holds the other locks longer.
                 let lead = Txn { leads: true, ..self.clone() };
                 let worthwhile = lead.with_attempt(|attempt, _| {

@@ -6,7 +6,7 @@ use shardline_replication::MemberState;
 use super::api::{Refused, for_all};
 use super::survey::Survey;
 use super::target::Target;
-use super::{lifecycle, local};
+use super::{lifecycle, local, report};
 use crate::http::admin::Order;
 
 /// Starts new nodes on this machine. Those of an interrupted `add` count towards `count`.
@@ -63,7 +63,12 @@ fn await_shares(target: &Target, names: &[String]) -> Result<()> {
 }
 
 pub fn drain(target: &Target, node: &str) -> Result<()> {
-    let name = target.member_named(&target.survey().require_answer()?, node)?;
+    let survey = target.survey().require_answer()?;
+    let name = target.member_named(&survey, node)?;
+    ensure!(
+        survey.machines_without(&name) >= 2,
+        "without {name} no partition could have a backup; add a node on another machine first"
+    );
     await_drained(target, &name)?;
     println!("{name} is drained. It takes partitions again when it is restarted.");
     Ok(())
@@ -98,6 +103,7 @@ pub fn remove(mut target: Target, node: &str) -> Result<()> {
         lifecycle::stop_by_address(&target, address.filter(is_it).as_slice())?;
     }
     println!("Removed {name}. Its directory is no longer needed.");
+    report::warn_of_few_machines(target.survey().machines_without(&name));
     Ok(())
 }
 

@@ -103,6 +103,12 @@ impl Survey {
         self.members.get(name).map(|member| member.state)
     }
 
+    /// How many machines may hold partitions if this node may not.
+    pub fn machines_without(&self, name: &str) -> usize {
+        let others = self.members.values().filter(|m| m.is_active() && m.profile.name != name);
+        others.map(|member| &member.profile.machine).collect::<BTreeSet<_>>().len()
+    }
+
     fn copies(&self) -> impl Iterator<Item = &CopyStatus> {
         self.answers.iter().flat_map(|status| &status.copies)
     }

@@ -8,8 +8,18 @@ use std::cell::Cell;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
+use rustix::thread::disable_transparent_huge_pages;
 use shardline_transaction::Node;
 use tracing::{info, warn};
+
+/// Huge pages make a big tree faster to search, but cost a small node several times its own size.
+const HUGE_PAGES_FROM: u64 = 48 << 20;
+
+/// Call it before starting threads, each of which would take a huge page or two at once.
+pub fn start_small() {
+    // Where the kernel has no such switch, its own choice stands.
+    let _ = disable_transparent_huge_pages(true);
+}
 
 pub struct MemoryWatch {
     pub limit: u64,
@@ -17,6 +27,7 @@ pub struct MemoryWatch {
     /// While resident memory is over the limit: the size of the rows when it got there.
     rows_at_limit: Cell<Option<u64>>,
     short: Cell<bool>,
+    has_grown: Cell<bool>,
 }
 
 impl MemoryWatch {
@@ -26,11 +37,15 @@ impl MemoryWatch {
             statm: File::open("/proc/self/statm").ok(),
             rows_at_limit: Cell::new(None),
             short: Cell::new(false),
+            has_grown: Cell::new(false),
         }
     }
 
     pub fn check(&self, node: &Node) {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
+        if resident > HUGE_PAGES_FROM && !self.has_grown.replace(true) {
+            let _ = disable_transparent_huge_pages(false);
+        }
         let short = if resident > limit {
             let rows: u64 = node.status().copies.iter().map(|copy| copy.bytes).sum();
             let rows_at_limit = self.rows_at_limit.get().unwrap_or(rows);

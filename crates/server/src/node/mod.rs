@@ -42,6 +42,7 @@ use memory::MemoryWatch;
 const STACK_BYTES: usize = 512 << 20;
 
 pub fn run(args: Args) -> ExitCode {
+    memory::start_small();
     let log = tracing_subscriber::fmt()
         .with_max_level(args.log_level)
         .with_writer(std::io::stderr)

@@ -23,6 +23,12 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE_A_TRY: Duration = Duration::from_millis(300);
 const PATIENCE_WHEN_AWAY: Duration = Duration::from_millis(30);
 
+/// The time that one node may take to get round so many participants. Every wait in their attempt
+/// is that much longer. Otherwise thousands of them ask why it is slow, and keep it from ever ending.
+pub(crate) fn leeway(participants: usize) -> Duration {
+    Duration::from_micros(60 * participants as u64)
+}
+
 pub(crate) struct Attempt {
     pub id: AttemptId,
     pub age: Age,
@@ -180,6 +186,7 @@ impl Attempt {
     ) -> u32 {
         let (attempt, age, catalog, movable) =
             (self.id, self.age, self.versions(), self.movable && self.tries == 0);
+        let breadth = self.participants.len();
         let participant = self.participants.entry(partition).or_default();
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         let alone = self.unanswered == (step - participant.answered) as usize;
@@ -189,12 +196,12 @@ impl Attempt {
         participant.is_ready = matches!(finish, Finish::Prepare { early: true, .. });
         participant.prepared_early |= participant.is_ready;
         (participant.heard_at, participant.chase_at) =
-            (replication.now(), replication.now() + PROBE);
+            (replication.now(), replication.now() + PROBE + leeway(breadth));
         if self.aborted.is_none() {
             participant.deliver(
                 replication,
                 partition,
-                Work { attempt, age, step, catalog, movable, ops, finish },
+                Work { attempt, age, step, catalog, movable, breadth: breadth as u32, ops, finish },
             );
         }
         step
@@ -202,8 +209,9 @@ impl Attempt {
 
     /// This node has not run for a while, so the participants' silence means nothing.
     pub fn restart_waits(&mut self, now: Time) {
+        let leeway = leeway(self.participants.len());
         for participant in self.participants.values_mut() {
-            let wait = if participant.bounced.is_some() { RESEND } else { PROBE };
+            let wait = if participant.bounced.is_some() { RESEND } else { PROBE + leeway };
             (participant.heard_at, participant.chase_at) = (now, now + wait);
         }
     }
@@ -229,7 +237,7 @@ impl Attempt {
 
     /// Chases unanswered work, and returns a partition that has been given up on.
     fn chase(&mut self, replication: &mut Replication) -> Option<PartitionId> {
-        let now = replication.now();
+        let (now, leeway) = (replication.now(), leeway(self.participants.len()));
         let waited_for = self.participants.iter_mut().filter(|(_, p)| p.answered < p.steps);
         for (&partition, participant) in waited_for.filter(|(_, p)| p.chase_at <= now) {
             replication.seek(partition);
@@ -239,10 +247,10 @@ impl Attempt {
                 Some(_) => PATIENCE.min(PATIENCE_A_TRY * self.tries.saturating_add(1)),
                 None => PATIENCE,
             };
-            if now - participant.heard_at > patience {
+            if now - participant.heard_at > patience + 2 * leeway {
                 return Some(partition);
             }
-            participant.chase_at = now + PROBE;
+            participant.chase_at = now + PROBE + leeway;
             match participant.bounced.take() {
                 Some(work) => participant.deliver(replication, partition, work),
                 None => {

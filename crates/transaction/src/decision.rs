@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use shardline_replication::{NodeId, PartitionId, Replication, Time};
 use shardline_store::Batch;
 
+use crate::attempt::leeway;
 use crate::ids::{AttemptId, DECISIONS};
 use crate::message::{Message, Receipt, ToPrimary};
 use crate::primary::{Primary, Then};
@@ -67,7 +68,7 @@ impl Primary {
             let outcome = ToPrimary::Outcome { attempt, home: self.partition, committed: true };
             tell(replication, participant, outcome);
         }
-        *repeat_at = replication.now() + REPEAT;
+        *repeat_at = replication.now() + REPEAT + leeway(awaited.len());
     }
 
     pub fn repeat_outcomes(&mut self, replication: &mut Replication) {

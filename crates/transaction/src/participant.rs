@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shardline_replication::{NodeId, PartitionId, Peer, Position, Replication};
 
+use crate::attempt::leeway;
 use crate::ids::AttemptId;
 use crate::message::{Bytes, Finish, Message, Op, ToPrimary, ToRunner, Work};
 use crate::primary::{Branch, Primary, Then};
@@ -42,7 +43,9 @@ impl State {
             self.send(from.node, &lost(attempt, partition, work.step));
             return false;
         };
-        (branch.runner, branch.since, branch.ask_at) = (Some(from), now, now + ASK_RUNNER);
+        (branch.runner, branch.since) = (Some(from), now);
+        branch.leeway = leeway(work.breadth as usize);
+        branch.ask_at = now + ASK_RUNNER + branch.leeway;
         branch.steps += 1;
         branch.movable = work.movable;
         branch.queue.push_back(work);
@@ -61,7 +64,7 @@ impl State {
             && let Some(branch) = primary.branches.get_mut(&attempt).filter(|branch| branch.running)
         {
             // Confirmed, so that a partition which can save nothing does not keep the runner hoping.
-            branch.ask_at = now + ASK_RUNNER;
+            branch.ask_at = now + ASK_RUNNER + branch.leeway;
             let working = Message::About(attempt, partition, ToRunner::Working);
             let ticket = self.replication.confirm(partition, Position::default());
             primary.after(ticket, Then::Send(from, working));
@@ -87,7 +90,7 @@ impl Primary {
             let waited = now - branch.since;
             match (branch.prepared, branch.runner) {
                 (Some(home), _) if branch.ask_at <= now => {
-                    branch.ask_at = now + ASK_HOME;
+                    branch.ask_at = now + ASK_HOME + branch.leeway;
                     replication.seek(home);
                     tell(
                         replication,
@@ -95,12 +98,12 @@ impl Primary {
                         ToPrimary::Ask { attempt, participant: self.partition },
                     );
                 }
-                (None, Some(runner)) if waited >= ASK_RUNNER => {
+                (None, Some(runner)) if waited >= ASK_RUNNER + branch.leeway => {
                     // A branch that has not prepared has promised nothing, so it may just end.
                     if replication.is_gone(runner, branch.since) {
                         orphans.push(attempt);
                     } else if branch.ask_at <= now {
-                        branch.ask_at = now + waited.min(ASK_RUNNER_AT_LEAST);
+                        branch.ask_at = now + waited.min(ASK_RUNNER_AT_LEAST + branch.leeway);
                         let question = Message::About(attempt, self.partition, ToRunner::IsRunning);
                         replication.send(runner.node, &question);
                     }
@@ -238,7 +241,10 @@ impl Txn {
             Finish::Nothing => None,
             Finish::Prepare { home, .. } => {
                 let ask_at = replication.now() + ASK_HOME;
-                primary.branches.entry(attempt).and_modify(|branch| branch.ask_at = ask_at);
+                primary
+                    .branches
+                    .entry(attempt)
+                    .and_modify(|branch| branch.ask_at = ask_at + branch.leeway);
                 Some(primary.prepare(replication, attempt, home))
             }
             Finish::Confirm | Finish::Release => {

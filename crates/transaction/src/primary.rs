@@ -11,6 +11,7 @@
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::task::Waker;
+use std::time::Duration;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
@@ -88,6 +89,8 @@ pub(crate) struct Branch {
     /// When it last got work or prepared, and when it next asks why nothing has followed.
     pub since: Time,
     pub ask_at: Time,
+    /// How much longer it waits before asking, because its attempt has many other branches.
+    pub leeway: Duration,
 }
 
 impl Branch {
@@ -110,6 +113,7 @@ impl Branch {
             waiting_since: now,
             since: now,
             ask_at: now,
+            leeway: Duration::ZERO,
         }
     }
 

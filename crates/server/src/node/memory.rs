@@ -12,10 +12,13 @@ use rustix::thread::disable_transparent_huge_pages;
 use shardline_transaction::Node;
 use tracing::{info, warn};
 
-/// Huge pages make a big tree faster to search, but cost a small node several times its own size.
-const HUGE_PAGES_FROM: u64 = 48 << 20;
+/// Huge pages and a stock of free memory make a big node faster, but would double a small one.
+const SMALL: u64 = 48 << 20;
+/// A small node gives back free memory once its size has stood still for this many checks.
+const CALM_CHECKS: u32 = 5;
 
-/// Call it before starting threads, each of which would take a huge page or two at once.
+/// Call it before starting threads, each of which would take a huge page or two at once. Child
+/// processes inherit it.
 pub fn start_small() {
     // Where the kernel has no such switch, its own choice stands.
     let _ = disable_transparent_huge_pages(true);
@@ -28,6 +31,8 @@ pub struct MemoryWatch {
     rows_at_limit: Cell<Option<u64>>,
     short: Cell<bool>,
     has_grown: Cell<bool>,
+    /// The last size seen, and for how many checks it has not grown.
+    calm: Cell<(u64, u32)>,
 }
 
 impl MemoryWatch {
@@ -38,13 +43,14 @@ impl MemoryWatch {
             rows_at_limit: Cell::new(None),
             short: Cell::new(false),
             has_grown: Cell::new(false),
+            calm: Cell::default(),
         }
     }
 
     pub fn check(&self, node: &Node) {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
-        if resident > HUGE_PAGES_FROM && !self.has_grown.replace(true) {
-            let _ = disable_transparent_huge_pages(false);
+        if !self.has_grown.get() {
+            self.stay_small(resident);
         }
         let short = if resident > limit {
             let rows: u64 = node.status().copies.iter().map(|copy| copy.bytes).sum();
@@ -62,6 +68,18 @@ impl MemoryWatch {
             } else {
                 info!(resident, limit, "there is room again; taking writes that add data");
             }
+        }
+    }
+
+    fn stay_small(&self, resident: u64) {
+        let (before, checks) = self.calm.get();
+        let checks = if resident > before { 0 } else { checks.saturating_add(1) };
+        self.calm.set((resident, checks));
+        if resident > SMALL {
+            self.has_grown.set(true);
+            let _ = disable_transparent_huge_pages(false);
+        } else if checks == CALM_CHECKS {
+            mimalloc::collect(true);
         }
     }
 

@@ -29,6 +29,7 @@ use tracing::{error, info, warn};
 
 pub use args::Args;
 pub use directory::Directory;
+pub use memory::start_small;
 
 use crate::certs::NodeCredentials;
 use crate::peers::Peers;
@@ -42,7 +43,7 @@ use memory::MemoryWatch;
 const STACK_BYTES: usize = 512 << 20;
 
 pub fn run(args: Args) -> ExitCode {
-    memory::start_small();
+    start_small();
     let log = tracing_subscriber::fmt()
         .with_max_level(args.log_level)
         .with_writer(std::io::stderr)

@@ -28,7 +28,7 @@ pub struct Trial {
     /// The `shardline` program.
     #[arg(long, default_value = "target/release/shardline")]
     binary: PathBuf,
-    /// A new directory for the cluster and the history. It is kept only if the check fails.
+    /// A new directory for the cluster and the history. It is deleted if the check passes.
     #[arg(long)]
     dir: PathBuf,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(3..100))]
@@ -39,6 +39,9 @@ pub struct Trial {
     /// The faults to take turns [default: all]. Each happens at least once, however long that takes.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Keep the directory even if the check passes.
+    #[arg(long)]
+    keep: bool,
     #[command(flatten)]
     load: Load,
     /// Flags for every node, after `--`.
@@ -53,7 +56,10 @@ impl Trial {
         fs::create_dir_all(&self.dir)?;
         self.run_in_directory()
             .with_context(|| format!("the evidence is in {}", self.dir.display()))?;
-        Ok(fs::remove_dir_all(&self.dir)?)
+        if !self.keep {
+            fs::remove_dir_all(&self.dir)?;
+        }
+        Ok(())
     }
 
     fn run_in_directory(&self) -> Result<()> {

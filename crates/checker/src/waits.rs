@@ -51,6 +51,12 @@ pub fn report(history: &History, events: &[Event]) -> String {
     let last = all.iter().map(|transaction| transaction.end).max().unwrap_or(0);
     let calm = Event { at: first, nodes: Vec::new(), what: "no fault".into() };
     let events: Vec<_> = std::iter::once(&calm).chain(events).collect();
+    let spared = |transaction: &Transaction| {
+        let first = events.partition_point(|event| event.at <= transaction.start).saturating_sub(1);
+        let mut lived_through =
+            events[first..].iter().take_while(|event| event.at <= transaction.end);
+        !lived_through.any(|event| event.nodes.contains(&transaction.node))
+    };
     let mut table = format!(
         "{:>6} {:<28} {:<12} {:>7} {:>10}  errors on the other nodes\n",
         "at s", "event", "nodes", "acked/s", "longest ms"
@@ -61,7 +67,7 @@ pub fn report(history: &History, events: &[Event]) -> String {
         for transaction in all.iter().filter(|t| t.start < until && t.end >= event.at) {
             let ended = transaction.end < until;
             acknowledged += u64::from(ended && transaction.acknowledged());
-            if !event.nodes.contains(&transaction.node) {
+            if spared(transaction) {
                 longest = longest.max(transaction.end.min(until) - transaction.start.max(event.at));
                 if let Some(error) = trouble(transaction).filter(|_| ended) {
                     *errors.entry(error).or_insert(0) += 1;

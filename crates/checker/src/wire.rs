@@ -11,6 +11,7 @@ use fallible_iterator::FallibleIterator;
 use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Message};
 use postgres_protocol::message::frontend;
+use rustix::net::sockopt;
 
 use crate::history::Answer;
 
@@ -40,6 +41,9 @@ impl Connection {
         let address = address.to_socket_addrs()?.next().ok_or(io::Error::other("no address"))?;
         let stream = TcpStream::connect_timeout(&address, Duration::from_secs(1))?;
         stream.set_nodelay(true)?;
+        // A machine that loses power closes nothing. Only a probe finds that it has forgotten us.
+        sockopt::set_socket_keepalive(&stream, true).map_err(io::Error::from)?;
+        sockopt::set_tcp_keepidle(&stream, Duration::from_secs(1)).map_err(io::Error::from)?;
         stream.set_read_timeout(Some(patience))?;
         stream.set_write_timeout(Some(patience))?;
         let mut connection = Connection {

@@ -75,7 +75,7 @@ impl Recorder {
             inserts("notices", ["(0, '')".into()].into_iter()),
             inserts("lists", (0..stock.shelves).flat_map(mortal)),
             inserts("counters", counters),
-            inserts("accounts", (0..ACCOUNTS).map(|id| format!("({id}, {OPENING_BALANCE})"))),
+            inserts("purses", (0..ACCOUNTS).map(|id| format!("({id}, {OPENING_BALANCE})"))),
         ];
         let mut connection = Connection::open(&nodes[0], PATIENCE)
             .with_context(|| format!("cannot connect to {}", nodes[0]))?;
@@ -125,7 +125,7 @@ impl Recorder {
         let tables = loop {
             let node = nodes.next().expect("there is a node");
             let sql = "SELECT shelf, slot, items FROM lists; SELECT id, amount FROM counters; \
-                SELECT id, balance FROM accounts; SELECT request, payer, payee, amount FROM payments; \
+                SELECT id, balance FROM purses; SELECT request, payer, payee, amount FROM payments; \
                 SELECT items FROM notices";
             match Connection::open(node, PATIENCE).and_then(|mut open| open.query(sql)) {
                 Ok(tables) => break tables,

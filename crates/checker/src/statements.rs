@@ -10,6 +10,7 @@
 //! guards, and yet a value, or the sum of a pair, names exactly the writes that it includes.
 //!
 //! **Accounts** trade money under request ids, as Kestrel's wallets do, and their total is constant.
+//! Their names in SQL differ from Kestrel's, so that `shardline bench` can add its load meanwhile.
 
 use serde::{Deserialize, Serialize};
 
@@ -108,8 +109,8 @@ impl Verb {
             Verb::Debit => format!("{SET} - $2 WHERE id = $1"),
             Verb::Take => format!("{SET} - $2 WHERE id = $1 AND amount >= $2"),
             Verb::Sweep => format!("{SET} % {UNIT} + $2 WHERE id = $1"),
-            Verb::Pay => "SELECT pay($1, $2, $3, $4)".into(),
-            Verb::Total => "SELECT count(*), sum(balance) FROM accounts".into(),
+            Verb::Pay => "SELECT remit($1, $2, $3, $4)".into(),
+            Verb::Total => "SELECT count(*), sum(balance) FROM purses".into(),
         }
     }
 
@@ -157,7 +158,7 @@ pub fn schema(counter_type: &str) -> Vec<String> {
             "CREATE TABLE counters (id bigint PRIMARY KEY, \
              amount {counter_type} NOT NULL CHECK (amount >= 0))"
         ),
-        "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0))"
+        "CREATE TABLE purses (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0))"
             .into(),
         "CREATE TABLE notices (id bigint PRIMARY KEY, items text NOT NULL)".into(),
         "CREATE TABLE payments (request bigint PRIMARY KEY, payer bigint NOT NULL, \
@@ -172,13 +173,13 @@ pub fn schema(counter_type: &str) -> Vec<String> {
                  RAISE EXCEPTION '{COMPLAINT}%', coalesce(v_items, '{NO_ROW}');
              END $$"
         ),
-        "CREATE FUNCTION pay(p_request bigint, p_payer bigint, p_payee bigint, p_amount bigint)
+        "CREATE FUNCTION remit(p_request bigint, p_payer bigint, p_payee bigint, p_amount bigint)
          RETURNS bigint LANGUAGE plpgsql AS $$
          DECLARE v_balance bigint;
          BEGIN
-             UPDATE accounts SET balance = balance - p_amount WHERE id = p_payer
+             UPDATE purses SET balance = balance - p_amount WHERE id = p_payer
              RETURNING balance INTO STRICT v_balance;
-             UPDATE accounts SET balance = balance + p_amount WHERE id = p_payee;
+             UPDATE purses SET balance = balance + p_amount WHERE id = p_payee;
              IF NOT FOUND THEN
                  RAISE EXCEPTION 'account % does not exist', p_payee;
              END IF;

@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 
 use harness::{Cluster, eventually, fail, shardline, succeed};
 use postgres::SimpleQueryMessage;
+use postgres::error::SqlState;
 
 fn backup(cluster: &Cluster, dir: &Path) -> Command {
     let mut command = shardline();
@@ -92,6 +93,39 @@ fn every_kind_of_object_and_value_comes_back() {
                 assert_eq!(code(&source), code(&target), "{sql}");
             }
         }
+    }
+}
+
+#[test]
+fn passwords_and_grants_come_back_though_the_new_cluster_has_another_password() {
+    let source = Cluster::start(1);
+    ask(
+        &source,
+        "CREATE TABLE vault (n int PRIMARY KEY); INSERT INTO vault VALUES (7);
+         CREATE FUNCTION peek() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT n FROM vault';
+         CREATE FUNCTION closed() RETURNS int LANGUAGE sql AS 'SELECT 1';
+         REVOKE ALL ON FUNCTION peek, closed FROM PUBLIC;
+         CREATE ROLE gates; GRANT EXECUTE ON FUNCTION peek TO gates;
+         CREATE ROLE gate LOGIN PASSWORD 'turnstile'; GRANT gates TO gate;
+         ALTER ROLE shardline PASSWORD 'old'",
+    );
+    let dir = source.dir().join("backup");
+    succeed(backup(&source, &dir).env("PGPASSWORD", "old"));
+    let target = Cluster::start(1);
+    ask(&target, "ALTER ROLE shardline PASSWORD 'new'");
+    succeed(restore(&target, &dir).env("PGPASSWORD", "new"));
+
+    let log_in = |login: &str| {
+        let config = format!("host=127.0.0.1 port={} dbname=shardline {login}", target.sql_port(0));
+        postgres::Client::connect(&config, postgres::NoTls)
+    };
+    assert!(log_in("user=shardline password=old").is_ok());
+    assert!(log_in("user=gate password=wrong").is_err());
+    let mut gate = log_in("user=gate password=turnstile").unwrap();
+    assert_eq!(gate.query_one("SELECT peek()", &[]).unwrap().get::<_, i32>(0), 7);
+    for sql in ["SELECT * FROM vault", "SELECT closed()", "SELECT * FROM shardline_dump"] {
+        let error = gate.batch_execute(sql).unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::INSUFFICIENT_PRIVILEGE), "{sql}");
     }
 }
 

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use shardline_value::{quote_identifier as name, quote_literal as literal};
 
 use super::table::{Record, record};
-use crate::access::{PUBLIC, SUPERUSER};
+use crate::access::{PUBLIC, Role, SUPERUSER};
 use crate::catalog::{
     Attribute, Distribution, ForeignKey, Identity, Index, IndexKind, Language, Oid, Parameter,
     Reaction, Returns, Routine, Schema, Sequence, Table,
@@ -42,6 +42,8 @@ pub fn rows(run: &Run) -> Vec<Record> {
         let query = format!("SELECT shardline_dump_sequence({})", relation(&sequence.name));
         rows.push(row("ask", query));
     }
+    // Last of all, since until then the restore logs in with the new cluster's own password.
+    rows.push(row("after", role("ALTER", SUPERUSER, &schema.access.roles[SUPERUSER])));
     rows
 }
 
@@ -97,15 +99,17 @@ fn before(schema: &Schema) -> Vec<String> {
     sql
 }
 
+fn role(verb: &str, role_name: &str, role: &Role) -> String {
+    let mut sql = format!("{verb} ROLE {}", name(role_name));
+    let options = [(role.superuser, " SUPERUSER"), (role.can_login, " LOGIN")];
+    sql.extend(options.into_iter().filter_map(|(is_on, word)| is_on.then_some(word)));
+    sql.extend(role.verifier.iter().map(|kept| format!(" PASSWORD '{}'", kept.spell())));
+    sql
+}
+
 fn roles(schema: &Schema, sql: &mut Vec<String>) {
-    for (role_name, role) in &schema.access.roles {
-        let verb = if role_name == SUPERUSER { "ALTER" } else { "CREATE" };
-        let mut statement = format!("{verb} ROLE {}", name(role_name));
-        let options = [(role.superuser, " SUPERUSER"), (role.can_login, " LOGIN")];
-        statement.extend(options.into_iter().filter_map(|(is_on, word)| is_on.then_some(word)));
-        statement.extend(role.verifier.iter().map(|kept| format!(" PASSWORD '{}'", kept.spell())));
-        sql.push(statement);
-    }
+    let others = schema.access.roles.iter().filter(|(role_name, _)| *role_name != SUPERUSER);
+    sql.extend(others.map(|(role_name, other)| role("CREATE", role_name, other)));
     for (member, role) in &schema.access.roles {
         let groups = role.member_of.iter();
         sql.extend(groups.map(|group| format!("GRANT {} TO {}", name(group), name(member))));

@@ -10,7 +10,7 @@ use super::view::{Round, state_of};
 use crate::cluster::report::count;
 
 /// More nodes than this are counted, not named.
-const NAMES_LISTED: usize = 3;
+const NAMES_LISTED: usize = 2;
 
 #[derive(Clone, Serialize)]
 pub struct Event {
@@ -64,6 +64,7 @@ impl Changes {
             news.entry((Kind::Move, "left the cluster")).or_default().insert(&gone.name);
         }
 
+        let all_answer = self.nodes.values().all(|node| node.state != "down");
         let mut moves = BTreeMap::<_, (usize, BTreeSet<_>, BTreeSet<_>)>::new();
         for (&partition, &to) in servers {
             let Some(from) = self.servers.insert(partition, to).filter(|from| *from != to) else {
@@ -72,7 +73,8 @@ impl Changes {
             let (giver, taker) = (self.nodes.get(&from), &self.nodes[&to]);
             // A node that was only cut off or paused may be answering again by now.
             let is_failover = giver.is_some_and(|giver| giver.state == "down")
-                || before.get(&to).is_some_and(|then| taker.takeovers > then.takeovers);
+                || all_answer
+                    && before.get(&to).is_some_and(|then| taker.takeovers > then.takeovers);
             let change =
                 if is_failover { (Kind::Failover, "failed over") } else { (Kind::Move, "moved") };
             let (partitions, givers, takers) = moves.entry(change).or_default();
@@ -102,5 +104,5 @@ fn list(names: &BTreeSet<&str>) -> String {
     if names.len() > NAMES_LISTED {
         return count(names.len(), "node");
     }
-    Vec::from_iter(names.iter().copied()).join(", ")
+    Vec::from_iter(names.iter().copied()).join(" and ")
 }

@@ -6,7 +6,7 @@
 
 import { brief, clear, colour, font, size, whole } from "./canvas.js";
 
-const HEIGHT = 440;
+const HEIGHT = 500;
 const SMALLEST_SQUARE = 4.5;
 const TONES = { stalled: "bad", changing: "warm", copying: "cool" };
 const canvas = document.getElementById("map");

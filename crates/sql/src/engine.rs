@@ -1,16 +1,16 @@
 //! One node's engine: its caches, and the entry points for connections and for jobs.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use shardline_store::Space;
-use shardline_transaction::{Catalog, Engine, Halt, PartitionId, Task, Txn};
+use shardline_transaction::{Catalog, CatalogVersion, Engine, Halt, PartitionId, Task, Txn};
 use shardline_value::{Result, Type, row};
 
 use crate::cache::Cache;
-use crate::catalog::{Database, Schema};
+use crate::catalog::{Database, Schema, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks};
-use crate::plan::Need;
+use crate::plan::Stake;
 use crate::script::Entry;
 use crate::{Prepared, Query, Role, Script, Statement, parse};
 
@@ -25,6 +25,8 @@ pub struct SqlEngine(Rc<Caches>);
 struct Caches {
     statements: Cache<Statement>,
     databases: RefCell<Vec<Rc<Database>>>,
+    /// The last catalog seen and its stamp, which spares each job a lookup.
+    latest: Cell<Option<(CatalogVersion, Stamp)>>,
     sequence_blocks: SequenceBlocks,
 }
 
@@ -77,16 +79,16 @@ impl SqlEngine {
     ) -> Option<PartitionId> {
         let database = self.database(catalog).ok()?;
         let context = &script.session.context;
-        let mut best: Option<(Need, PartitionId)> = None;
+        let mut best: Option<(Stake, PartitionId)> = None;
         for entry in &script.entries {
             let Entry::Statement { query, values, .. } = entry else { continue };
             let Ok(planned) = database.plan(&query.source.key) else { break };
             let better =
-                planned.footprint.home().filter(|(_, need)| best.is_none_or(|(b, _)| *need < b));
-            if let Some((place, need)) = better {
+                planned.footprint.home().filter(|(_, stake)| best.is_none_or(|(b, _)| *stake < b));
+            if let Some((place, stake)) = better {
                 let frame = Frame::new(context, planned.arguments(values.clone(), context).ok()?);
                 let value = frame.eval(place, &[]).ok()?;
-                best = Some((need, execute::partition_of(&value, partition_count)?));
+                best = Some((stake, execute::partition_of(&value, partition_count)?));
             }
         }
         best.map(|(_, partition)| partition)
@@ -107,7 +109,11 @@ impl SqlEngine {
     }
 
     pub(crate) fn database(&self, catalog: &Catalog) -> Result<Rc<Database>> {
-        let stamp = Schema::stamp_in(catalog);
+        let stamp = match self.0.latest.get() {
+            Some((version, stamp)) if version == catalog.version => stamp,
+            _ => Schema::stamp_in(catalog),
+        };
+        self.0.latest.set(Some((catalog.version, stamp)));
         let mut databases = self.0.databases.borrow_mut();
         if let Some(database) = databases.iter().find(|database| database.stamp == stamp) {
             return Ok(database.clone());

@@ -32,6 +32,8 @@ use crate::{Column, bail, error};
 
 /// Everything that walks a plan recurses, so this bounds the stack that any of it needs.
 const DEEPEST_NESTING: usize = 1000;
+/// Views of views can stand for more than would ever be bound.
+const MOST_STEPS: usize = 4_000_000;
 
 pub struct Binder<'a> {
     database: &'a Database,
@@ -46,6 +48,7 @@ pub struct Binder<'a> {
     levels: Vec<Level>,
     common_tables: Vec<CommonTable>,
     depth: usize,
+    steps: usize,
     /// The tables and views that have been named.
     pub reads: Vec<Oid>,
     /// The privileges that its own text needs. A view or a default acts with its owner's.
@@ -101,6 +104,7 @@ impl<'a> Binder<'a> {
             levels: Vec::new(),
             common_tables: Vec::new(),
             depth: 0,
+            steps: 0,
             reads: Vec::new(),
             needs: Vec::new(),
         }
@@ -123,6 +127,7 @@ impl<'a> Binder<'a> {
     /// Runs a step that may recurse.
     fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.depth += 1;
+        self.steps += 1;
         self.check_depth(0)?;
         let bound = bind(self);
         self.depth -= 1;
@@ -130,7 +135,7 @@ impl<'a> Binder<'a> {
     }
 
     fn check_depth(&self, added: usize) -> Result<()> {
-        if self.depth + added > DEEPEST_NESTING {
+        if self.depth + added > DEEPEST_NESTING || self.steps > MOST_STEPS {
             bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
         }
         Ok(())
@@ -144,9 +149,9 @@ impl<'a> Binder<'a> {
     ) -> Result<T> {
         let tree = Tree::parse(text)?;
         let mut binder = Binder::new(self.database, Vec::new());
-        (binder.slots.0, binder.depth) = (self.slots.0, self.depth);
+        (binder.slots.0, binder.depth, binder.steps) = (self.slots.0, self.depth, self.steps);
         let bound = binder.nested(|binder| bind(binder, tree.root()))?;
-        self.slots = binder.slots;
+        (self.slots, self.steps) = (binder.slots, binder.steps);
         Ok(bound)
     }
 

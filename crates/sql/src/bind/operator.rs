@@ -141,6 +141,7 @@ impl Binder<'_> {
     }
 
     fn between(&mut self, value: &Typed, low: &Typed, high: &Typed) -> Result<Expr> {
+        [value, low, high].into_iter().try_for_each(check_copyable)?;
         let above = self.binary(">=", value.clone(), low.clone())?;
         let below = self.binary("<=", value.clone(), high.clone())?;
         Ok(all_of(vec![above.expr, below.expr]))
@@ -159,6 +160,7 @@ impl Binder<'_> {
         let mut result = self.binary(symbol, left, right)?;
         // Working back from the last field: each earlier one decides, unless it is equal.
         while let Some((left, right)) = pairs.pop() {
+            [&left, &right].into_iter().try_for_each(check_copyable)?;
             let equal = self.binary("=", left.clone(), right.clone())?.expr;
             result.expr = match symbol {
                 "=" => all_of(vec![equal, result.expr]),
@@ -190,6 +192,7 @@ impl Binder<'_> {
             let test = Binary { op, left: Type::UNKNOWN, right: Type::UNKNOWN, result: Type::BOOL };
             return test.quantified(is_negated, value, Expr::apply(Op::Array, elements));
         }
+        value.iter().try_for_each(check_copyable)?;
         let tests = choices
             .into_iter()
             .map(|choice| Ok(self.compare_rows(symbol, value.clone(), choice)?.expr));
@@ -197,6 +200,13 @@ impl Binder<'_> {
         let is_conjunction = is_negated || tests.len() == 1;
         Ok(Typed::boolean(if is_conjunction { all_of(tests) } else { Expr::apply(Op::Or, tests) }))
     }
+}
+
+fn check_copyable(value: &Typed) -> Result<()> {
+    if !value.expr.may_be_copied() {
+        bail!(STATEMENT_TOO_COMPLEX, "an operand that is needed twice is too complex");
+    }
+    Ok(())
 }
 
 fn paired(left: Vec<Typed>, right: Vec<Typed>) -> Result<impl Iterator<Item = (Typed, Typed)>> {

@@ -106,7 +106,9 @@ impl Relation {
         values: &mut [Value],
     ) {
         let columns = &self.table.columns;
-        for &column in &self.table.key {
+        let needed =
+            self.table.key.iter().rposition(|&column| wanted(column)).map_or(0, |last| last + 1);
+        for &column in &self.table.key[..needed] {
             match wanted(column) {
                 true => values[column] = key::decode(&mut key, columns[column].ty),
                 false => key::skip(&mut key, columns[column].ty),

@@ -84,7 +84,10 @@ impl<'a> Frame<'a> {
 
     #[inline]
     pub fn get(&self, slot: Slot) -> Value {
-        self.variables.borrow().get(slot.0).map_or(Value::Null, copy)
+        match self.variables.borrow().get(slot.0) {
+            Some(value) => copy(value),
+            None => Value::Null,
+        }
     }
 
     #[inline]

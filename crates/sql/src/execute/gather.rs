@@ -7,7 +7,7 @@
 use shardline_transaction::{Call, Halt, PartitionId};
 use shardline_value::{Result, SqlError, Value, row};
 
-use super::{Boxed, Charge, Flow, Frame, Run, Sink, Stop, breathe};
+use super::{Boxed, Charge, Flow, Frame, Run, ShortRow, Sink, Stop, breathe};
 use crate::access::Privilege;
 use crate::catalog::Oid;
 use crate::job::{self, Job};
@@ -67,20 +67,45 @@ impl Run {
         };
         let wants_more = matches!(own, Ok(true));
         let (replies, _charge) = self.finish_calls(calls, own.map(drop)).await?;
-        let mut values = Vec::with_capacity(input.width);
         for reply in replies.iter().take_while(|_| wants_more) {
-            let mut reader = row::Reader::new(reply);
-            // A row of no columns is sent as one NULL.
-            while !reader.rest().is_empty() {
-                values.clear();
-                values.extend(reader.by_ref().take(input.width.max(1)));
-                if !sink(&values[..input.width])? {
-                    return Ok(false);
-                }
-                breathe!(self);
+            if !self.unpack(reply, input.width, sink).await? {
+                return Ok(false);
             }
         }
         Ok(wants_more)
+    }
+
+    async fn unpack(&self, reply: &[u8], width: usize, sink: Sink<'_>) -> Flow<bool> {
+        let (mut reader, mut values) = (row::Reader::new(reply), ShortRow::new());
+        // A row of no columns is sent as one NULL.
+        while !reader.rest().is_empty() {
+            values.clear();
+            reader.by_ref().take(width.max(1)).for_each(|value| values.push(value));
+            if !sink(&values[..width])? {
+                return Ok(false);
+            }
+            breathe!(self);
+        }
+        Ok(true)
+    }
+
+    /// The partition that a whole plan would be sent to, if that is another one.
+    pub fn only_remote_partition(&self, frame: &Frame, plan: &Plan) -> Option<PartitionId> {
+        let Operator::Gather(gather) = &plan.operator else { return None };
+        let Route::One(value) = &gather.route else { return None };
+        Some(self.partition_of(&frame.eval(value, &[]).ok()?)).filter(|&p| Some(p) != self.here)
+    }
+
+    /// Starts such a plan, for [`Run::receive`] to finish.
+    pub fn send_ahead(&self, frame: &Frame, plan: &Plan, partition: PartitionId) -> Result<Call> {
+        let Operator::Gather(gather) = &plan.operator else {
+            return Err(SqlError::internal("only a whole piece can be sent ahead"));
+        };
+        self.send(partition, &piece(frame, gather, &plan.inputs[0], false))
+    }
+
+    pub async fn receive(&self, call: Call, width: usize, sink: Sink<'_>) -> Flow<bool> {
+        self.unpack(&call.await.map_err(stop)?, width, sink).await
     }
 
     /// Runs a plan whose rows are not needed, and counts them. If `is_count_needed` is false the

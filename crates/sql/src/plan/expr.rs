@@ -13,6 +13,8 @@ use crate::catalog::Oid;
 use crate::execute::Frame;
 use crate::system::Builtin;
 
+const LARGEST_COPIED: usize = 2000;
+
 /// The place of a parameter, a PL/pgSQL variable, or a value that one part of a plan hands to another.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Slot(pub usize);
@@ -265,6 +267,18 @@ impl Expr {
         columns.sort_unstable();
         columns.dedup();
         columns
+    }
+
+    /// Whether it is small enough to be copied. Copies within copies would grow without bound.
+    pub fn may_be_copied(&self) -> bool {
+        let mut size = 0;
+        self.visit(&mut |expr| {
+            size += 1;
+            if let Expr::Apply(Op::Subquery(subquery), _) = expr {
+                subquery.plan.visit_exprs(&mut |_| size += 1);
+            }
+        });
+        size <= LARGEST_COPIED
     }
 
     pub fn as_column(&self) -> Option<usize> {

@@ -17,7 +17,7 @@ const MOST_LISTED: usize = 64;
 #[derive(Clone, Debug, Default)]
 pub struct Footprint {
     /// The distribution values of the partitions that are known to be visited, in order.
-    places: Vec<(Expr, Need)>,
+    places: Vec<(Expr, Stake)>,
     /// The rows that are named by key.
     pub touches: Vec<Touch>,
     /// Whether it may visit other partitions too, or needs something that only the coordinator has.
@@ -32,7 +32,7 @@ pub struct Footprint {
 
 /// How much a transaction gains by having its home where it does something, the most first.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub enum Need {
+pub enum Stake {
     /// It must wait for the answer, which from anywhere else takes a round trip.
     Answer,
     /// A write that can be deferred.
@@ -50,8 +50,8 @@ pub enum Reach<'a> {
 
 impl Footprint {
     /// The distribution value of the best home.
-    pub fn home(&self) -> Option<(&Expr, Need)> {
-        self.places.iter().map(|(place, need)| (place, *need)).min_by_key(|(_, need)| *need)
+    pub fn home(&self) -> Option<(&Expr, Stake)> {
+        self.places.iter().map(|(place, stake)| (place, *stake)).min_by_key(|(_, stake)| *stake)
     }
 
     pub fn reach(&self) -> Reach<'_> {
@@ -96,7 +96,8 @@ impl Footprint {
         own.add_plan(database, plan);
         let is_escrow = |plan: &Plan| matches!(&plan.operator, Operator::Write(w) if matches!(w.action, Action::UpdateInPlace(Some(_))));
         if own.writes && matches!(own.reach(), Reach::One(_)) {
-            own.places[0].1 = if plan.contains(&is_escrow) { Need::Addition } else { Need::Effect };
+            own.places[0].1 =
+                if plan.contains(&is_escrow) { Stake::Addition } else { Stake::Effect };
         }
         self.add_other(&own, |expr| Some(expr.clone()));
     }
@@ -156,7 +157,7 @@ impl Footprint {
                     let table = &database.schema.tables[&write.table];
                     insert_route(table, &plan.inputs[0])
                         .into_iter()
-                        .for_each(|v| self.add_place(v, Need::Effect));
+                        .for_each(|v| self.add_place(v, Stake::Effect));
                 }
             }
             Operator::System(_) => self.roams = true,
@@ -178,9 +179,9 @@ impl Footprint {
 
     /// `translated` puts one of its expressions in this one's terms, if that can be done.
     fn add_other(&mut self, other: &Footprint, translated: impl Fn(&Expr) -> Option<Expr>) {
-        for (place, need) in &other.places {
+        for (place, stake) in &other.places {
             match translated(place) {
-                Some(place) => self.add_place(place, *need),
+                Some(place) => self.add_place(place, *stake),
                 None => self.roams = true,
             }
         }
@@ -196,17 +197,17 @@ impl Footprint {
 
     fn add_route(&mut self, route: &Route) {
         match route {
-            Route::One(place) => self.add_place(place.clone(), Need::Answer),
+            Route::One(place) => self.add_place(place.clone(), Stake::Answer),
             Route::Several(_) | Route::Numbered(_) => self.roams = true,
             Route::All => (self.roams, self.scatters) = (true, true),
         }
     }
 
-    fn add_place(&mut self, place: Expr, need: Need) {
+    fn add_place(&mut self, place: Expr, stake: Stake) {
         match self.places.iter().position(|(known, _)| *known == place) {
-            Some(known) => self.places[known].1 = need.min(self.places[known].1),
+            Some(known) => self.places[known].1 = stake.min(self.places[known].1),
             None if self.places.len() == MOST_LISTED => self.roams = true,
-            None => self.places.push((place, need)),
+            None => self.places.push((place, stake)),
         }
     }
 

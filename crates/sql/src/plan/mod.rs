@@ -27,7 +27,7 @@ use std::cmp::Ordering;
 pub use escrow::{Escrow, Limit, Term};
 pub use explain::explain;
 pub use expr::*;
-pub use footprint::{Footprint, Need, Reach};
+pub use footprint::{Footprint, Reach, Stake};
 pub use gather::{Credit, Gather, Piece, Route};
 pub use locking::fit_locks;
 pub use scan::{Intent, KeyPart, Scan};

@@ -40,7 +40,12 @@ impl Pusher<'_> {
                 return self.join(join, left, right, conditions);
             }
             Operator::Project(exprs) => {
-                let passed = take(&|c| c.uses_only(|column| exprs[column].is_movable()));
+                let passed = take(&|c| {
+                    c.uses_only(|column| {
+                        is_plain(&exprs[column])
+                            || (exprs[column].is_movable() && c.may_be_copied())
+                    })
+                });
                 passed.into_iter().map(|c| c.with_columns(|column| exprs[column].clone())).collect()
             }
             Operator::Aggregate(aggregation) if aggregation.groups > 0 => {
@@ -141,6 +146,10 @@ impl Pusher<'_> {
             (_, inputs) => inputs.iter().map(|input| self.cost(input)).max().unwrap_or(0),
         }
     }
+}
+
+fn is_plain(expr: &Expr) -> bool {
+    !matches!(expr, Expr::Apply(..))
 }
 
 /// Turns `[NOT] EXISTS (SELECT … WHERE …)` into a join, if only its `WHERE` refers to the outer row.

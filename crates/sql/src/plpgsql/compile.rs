@@ -5,8 +5,9 @@ use std::rc::Rc;
 use pg_raw_parse::Node;
 use shardline_value::{Result, SqlError, Type, Value};
 
+use super::ahead::opening_reads;
 use super::parser;
-use super::program::{Declared, Fragment, Program, Purpose, Target};
+use super::program::{Declared, Fragment, FragmentId, Program, Purpose, Target};
 use crate::access::Need;
 use crate::bind::{Binder, Rows, Shape, Typed, Variable, shape_digest};
 use crate::catalog::{Database, Language, Routine};
@@ -26,6 +27,7 @@ pub struct Function {
     pub(super) initial_values: Vec<Value>,
     /// One for each of the program's fragments.
     pub(super) units: Vec<Result<Unit>>,
+    pub(super) opening_reads: Vec<FragmentId>,
 }
 
 /// A planned fragment.
@@ -63,9 +65,20 @@ impl Function {
         let mut compiler = Compiler { database, routine, program: &program, variables, is_fixed };
         let mut units: Vec<_> =
             program.fragments.iter().map(|fragment| compiler.unit(fragment)).collect();
-        let footprint = compiler.footprint(&mut units);
+        let is_known = known_slots(routine, &program, &units);
+        let footprint = compiler.footprint(&mut units, &is_known);
+        let opening_reads = opening_reads(&program, &units, is_known);
         let (routine, variables, credit) = (routine.clone(), compiler.variables, Credit::default());
-        Ok(Function { routine, footprint, credit, program, variables, initial_values, units })
+        Ok(Function {
+            routine,
+            footprint,
+            credit,
+            program,
+            variables,
+            initial_values,
+            units,
+            opening_reads,
+        })
     }
 
     pub fn plans(&self) -> impl Iterator<Item = &Plan> {
@@ -76,6 +89,18 @@ impl Function {
     pub fn errors(&self) -> impl Iterator<Item = &SqlError> {
         self.units.iter().filter_map(|unit| unit.as_ref().err())
     }
+}
+
+/// Tells the arguments that keep their values throughout a call.
+fn known_slots(
+    routine: &Routine,
+    program: &Program,
+    units: &[Result<Unit>],
+) -> impl Fn(Slot) -> bool + use<> {
+    let stored = units.iter().flatten().flat_map(|unit| &unit.stores).map(|(slot, _)| *slot);
+    let changed: Vec<Slot> = stored.chain(program.outputs.iter().copied()).collect();
+    let arguments = routine.arguments().count();
+    move |slot| slot.0 < arguments && !changed.contains(&slot)
 }
 
 fn initial_value(variable: &Variable) -> Value {
@@ -235,10 +260,9 @@ impl<'a> Compiler<'a> {
     }
 
     /// Also fits the statements' locks to each other.
-    fn footprint(&self, units: &mut [Result<Unit>]) -> Footprint {
+    fn footprint(&self, units: &mut [Result<Unit>], is_known: impl Fn(Slot) -> bool) -> Footprint {
         let mut footprint = Footprint::default();
-        let mut is_changed = vec![false; self.variables.len()];
-        self.program.outputs.iter().for_each(|slot| is_changed[slot.0] = true);
+
         for (unit, fragment) in units.iter().zip(&self.program.fragments) {
             match unit {
                 Ok(Unit { plan: Some(plan), stores, .. }) => {
@@ -246,7 +270,6 @@ impl<'a> Compiler<'a> {
                         true => footprint.add_effect(self.database, plan),
                         false => footprint.add_plan(self.database, plan),
                     }
-                    stores.iter().for_each(|(slot, _)| is_changed[slot.0] = true);
                 }
                 Ok(_) | Err(_) => footprint.add_anything(),
             }
@@ -255,8 +278,7 @@ impl<'a> Compiler<'a> {
             let plans = units.iter_mut().flatten().filter_map(|unit| unit.plan.as_mut());
             plans.for_each(|plan| fit_locks(&self.database.schema, plan, &footprint.touches));
         }
-        let arguments = self.routine.arguments().count();
-        footprint.keep_known(|slot| slot.0 < arguments && !is_changed[slot.0]);
+        footprint.keep_known(is_known);
         if self.program.is_dynamic {
             footprint.add_anything();
         }

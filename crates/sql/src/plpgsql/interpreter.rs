@@ -3,9 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use shardline_transaction::Call;
 use shardline_value::{Result, SqlError, Type, Value};
 use smallvec::SmallVec;
 
+use super::ahead::Ahead;
 use super::compile::{self, Function, Unit};
 use super::program::*;
 use super::raise::error_items;
@@ -25,6 +27,7 @@ pub(super) struct Interpreter<'a> {
     /// Compiled again if the call changes the schema.
     function: RefCell<Rc<Function>>,
     line: Cell<usize>,
+    ahead: Ahead,
     /// The rows of a function that returns a set.
     results: RefCell<Buffer<'a>>,
     /// The errors that are being handled, the innermost last.
@@ -50,11 +53,17 @@ pub async fn invoke(run: &Run, function: Rc<Function>, frame: &Frame<'_>) -> Flo
         program: &function.program,
         function: RefCell::new(function.clone()),
         line: Cell::new(0),
+        ahead: Ahead::default(),
         results: RefCell::new(Buffer::new(run)),
         handling: RefCell::default(),
     };
     let routine = &function.routine;
-    let returned = match interpreter.statements(&function.program.body).await {
+    interpreter.ahead.send(run, frame, &function)?;
+    let outcome = interpreter.statements(&function.program.body).await;
+    if !interpreter.ahead.is_empty() && !matches!(outcome, Err(Stop::Abort(_))) {
+        Box::pin(interpreter.ahead.abandon(run)).await?;
+    }
+    let returned = match outcome {
         Ok(Next::Return(value)) => value,
         Ok(Next::Onward | Next::Exit { .. }) => None,
         Err(Stop::Error(error)) => return Err(interpreter.locate(error).into()),
@@ -152,7 +161,8 @@ impl Interpreter<'_> {
                 let function = self.current()?;
                 let (unit, plan) = self.planned(&function, *query)?;
                 let must_be_one = *is_strict || !matches!(unit.tag, Tag::Select(_));
-                let (row, count) = self.first_row(plan, must_be_one).await?;
+                let (row, count) =
+                    self.first_row_of(plan, self.ahead.take(*query), must_be_one).await?;
                 check_count(count, *is_strict)?;
                 self.store(&unit.stores, &row)?;
                 self.count(count);
@@ -215,7 +225,20 @@ impl Interpreter<'_> {
     }
 
     /// The first row, or else NULLs, and whether there were none, one, or (if that is asked) two.
-    async fn first_row(&self, plan: &Plan, looks_further: bool) -> Flow<(FewValues, u64)> {
+    fn first_row(
+        &self,
+        plan: &Plan,
+        looks_further: bool,
+    ) -> impl Future<Output = Flow<(FewValues, u64)>> {
+        self.first_row_of(plan, None, looks_further)
+    }
+
+    async fn first_row_of(
+        &self,
+        plan: &Plan,
+        sent: Option<Call>,
+        looks_further: bool,
+    ) -> Flow<(FewValues, u64)> {
         let (mut first, mut count) = (FewValues::new(), 0);
         let mut take = |row: &[Value]| {
             if count == 0 {
@@ -224,7 +247,10 @@ impl Interpreter<'_> {
             count += 1;
             Ok(looks_further && count < 2)
         };
-        self.run.stream_inline(self.frame, plan, &mut take).await?;
+        match sent {
+            Some(call) => Box::pin(self.run.receive(call, plan.width, &mut take)).await?,
+            None => self.run.stream_inline(self.frame, plan, &mut take).await?,
+        };
         if count == 0 {
             first.resize(plan.width, Value::Null);
         }

@@ -5,6 +5,7 @@
 //! reached, as in PostgreSQL. Planning them all at once gives the function's footprint, which
 //! says before a call starts where it should run.
 
+mod ahead;
 mod compile;
 mod cursor;
 mod interpreter;

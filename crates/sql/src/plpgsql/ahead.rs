@@ -1,0 +1,89 @@
+//! Sends a function's opening reads all at once, so that together they cost one round trip.
+//!
+//! A read can go early if it depends only on the arguments and nothing before it can write. Its
+//! answer, or its error, is looked at only when its turn comes. If that never comes, all that has
+//! happened is that a lock was taken for nothing.
+
+use std::cell::RefCell;
+
+use shardline_transaction::Call;
+use shardline_value::Result;
+
+use super::compile::{Function, Unit};
+use super::program::{FragmentId, Kind, Program};
+use crate::execute::{Flow, Frame, Run, Stop};
+use crate::plan::{Expr, Op, Operator, Plan, Slot};
+
+/// The reads that can be sent when a call starts, if there are several.
+pub fn opening_reads(
+    program: &Program,
+    units: &[Result<Unit>],
+    is_known: impl Fn(Slot) -> bool,
+) -> Vec<FragmentId> {
+    let plans = units.iter().map_while(|unit| unit.as_ref().ok()?.plan.as_ref());
+    let harmless: Vec<&Plan> = plans.take_while(|plan| !may_write(plan)).collect();
+    let is_ready = |plan: &Plan| {
+        let mut is_ready = matches!(plan.operator, Operator::Gather(_));
+        plan.visit_exprs(&mut |expr| {
+            is_ready &= !matches!(expr, Expr::Variable(slot) if !is_known(*slot))
+        });
+        is_ready
+    };
+    // Fragments are numbered in the order of the text, and the outermost statements run in that order.
+    let reads = program.body.iter().filter_map(|statement| match statement.kind {
+        Kind::Select { query, .. } if harmless.get(query.0).is_some_and(|plan| is_ready(plan)) => {
+            Some(query)
+        }
+        _ => None,
+    });
+    let reads: Vec<FragmentId> = reads.collect();
+    if reads.len() < 2 || program.is_dynamic { Vec::new() } else { reads }
+}
+
+fn may_write(plan: &Plan) -> bool {
+    let mut calls = false;
+    plan.visit_exprs(&mut |expr| {
+        calls |= matches!(expr, Expr::Apply(Op::Routine(_) | Op::Builtin(_), _))
+    });
+    calls || !plan.is_repeatable()
+}
+
+/// The reads of one call that have been sent and not yet looked at.
+#[derive(Default)]
+pub struct Ahead(RefCell<Vec<(usize, Call)>>);
+
+impl Ahead {
+    pub fn send(&self, run: &Run, frame: &Frame, function: &Function) -> Result<()> {
+        let reads = function.opening_reads.iter().filter_map(|read| {
+            let plan = function.units[read.0].as_ref().ok()?.plan.as_ref()?;
+            Some((read.0, plan, run.only_remote_partition(frame, plan)?))
+        });
+        // A lone read gains no round trip, and would take its lock out of the order that was written.
+        if reads.clone().count() > 1 {
+            for (fragment, plan, partition) in reads {
+                self.0.borrow_mut().push((fragment, run.send_ahead(frame, plan, partition)?));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn take(&self, fragment: FragmentId) -> Option<Call> {
+        let mut calls = self.0.borrow_mut();
+        let position = calls.iter().position(|(sent, _)| *sent == fragment.0)?;
+        Some(calls.remove(position).1)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.borrow().is_empty()
+    }
+
+    /// Waits for the reads whose turn never came, and ignores what they found.
+    pub async fn abandon(&self, run: &Run) -> Flow<()> {
+        for (_, call) in self.0.take() {
+            if let Err(abort @ Stop::Abort(_)) = run.receive(call, 0, &mut |_| Ok(false)).await {
+                return Err(abort);
+            }
+        }
+        Ok(())
+    }
+}

@@ -51,5 +51,5 @@ fn escrow_gives_the_answers_of_an_exclusive_lock() {
             format!("UPDATE {{}} SET {column} = {column} {sign} {amount} WHERE id = 1 AND {guard}");
         both(&update, " RETURNING *");
     }
-    assert!(node.node.counts()["claim admitted"] > 500);
+    assert!(node.count("claim admitted") > 500);
 }

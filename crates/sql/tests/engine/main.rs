@@ -1,7 +1,7 @@
-//! Runs the engine on a real node without I/O.
+//! Runs the engine on real nodes without I/O.
 //!
 //! Each file in `scripts` tells one story: statements, `----`, then what they give. A story is run
-//! three ways that must all agree: on one partition, where nothing is ever sent; on many, where work
+//! three ways that must all agree: on one partition, where nothing is ever sent; on four nodes, where work
 //! is sent and deferred; and step by step in transaction blocks, where all of it is sent and none
 //! deferred. Set `REWRITE=1` to write the expected output afresh, then review the diff.
 
@@ -9,6 +9,7 @@ mod escrow;
 mod limits;
 mod locks;
 mod node;
+mod round_trips;
 
 use std::fmt::Write;
 use std::path::Path;
@@ -61,8 +62,7 @@ fn expand(statements: &str) -> String {
     lines.collect::<Vec<_>>().join("\n")
 }
 
-fn tell(story: &str, partitions: u32, run: fn(&TestNode, &str) -> Reply) -> String {
-    let node = TestNode::start(partitions);
+fn tell(story: &str, node: TestNode, run: fn(&TestNode, &str) -> Reply) -> String {
     let cases = story.trim_end().split("\n\n").map(|case| {
         let statements = case.split_once("\n----").map_or(case, |(statements, _)| statements);
         format!("{statements}\n----\n{}", render(&run(&node, &expand(statements))))
@@ -75,14 +75,16 @@ fn check(name: &str) {
         Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/engine/scripts/{name}.txt"));
     let mut story = std::fs::read_to_string(&path).unwrap();
     if std::env::var_os("REWRITE").is_some() {
-        story = tell(&story, 16, TestNode::run);
+        story = tell(&story, TestNode::start(16), TestNode::run);
         std::fs::write(&path, &story).unwrap();
     }
-    let ways =
-        [(1, TestNode::run as fn(&TestNode, &str) -> Reply), (16, TestNode::run), (16, in_block)];
-    for (way, (partitions, run)) in ways.into_iter().enumerate() {
-        for (expected, told) in story.split("\n\n").zip(tell(&story, partitions, run).split("\n\n"))
-        {
+    let tellings = [
+        tell(&story, TestNode::start(1), TestNode::run),
+        tell(&story, TestNode::with_peers(16, 3), TestNode::run),
+        tell(&story, TestNode::with_peers(16, 3), in_block),
+    ];
+    for (way, telling) in tellings.iter().enumerate() {
+        for (expected, told) in story.split("\n\n").zip(telling.split("\n\n")) {
             assert!(
                 expected == told,
                 "{name}, told in way {way}, gave\n{told}\n\nand not\n{expected}"

@@ -1,51 +1,106 @@
-//! One node in the test's own thread, with a disk that syncs at once and a clock that jumps.
+//! A node in the test's own thread, perhaps with peers. Disks sync at once and the clock jumps.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use shardline_sql::{Query, Reply, Script, Session, SqlEngine, Statement};
-use shardline_transaction::replication::{Config, Incarnation, Profile, Time};
+use shardline_transaction::replication::{
+    Config, Incarnation, Packet, Peer, Profile, Status, Time,
+};
 use shardline_transaction::{Block, Failure, Node, Recovery, Request};
 use shardline_value::Result;
+
+pub const ROUND_TRIP: Duration = Duration::from_micros(1300);
+const TURN: Duration = Duration::from_micros(10);
 
 pub struct TestNode {
     pub engine: SqlEngine,
     pub node: Node,
-    now: Cell<Time>,
+    peers: Vec<Node>,
+    /// Packets on their way, each with when it arrives and who sent it.
+    network: RefCell<VecDeque<(Time, Peer, Packet)>>,
+    pub now: Cell<Time>,
     scripts: Cell<u64>,
+}
+
+fn new_node(number: u64, engine: SqlEngine) -> Node {
+    let name = format!("node-{number}");
+    let profile = Profile { machine: name.clone(), name, ..Profile::default() };
+    let config = Config { checkpoint_bytes: 1 << 40, ..Config::new(profile, Incarnation(number)) };
+    Recovery::new(config).finish(Rc::new(engine), Time(0))
 }
 
 impl TestNode {
     pub fn start(partitions: u32) -> TestNode {
-        let engine = SqlEngine::new();
-        let profile = Profile { name: "alone".into(), ..Profile::default() };
-        let config = Config { checkpoint_bytes: 1 << 40, ..Config::new(profile, Incarnation(1)) };
-        let node = Recovery::new(config).finish(Rc::new(engine.clone()), Time(0));
-        node.found(partitions).unwrap();
-        let node = TestNode { engine, node, now: Cell::default(), scripts: Cell::default() };
-        node.run("SELECT 1");
-        node
+        TestNode::with_peers(partitions, 0)
     }
 
-    /// Turns the node until the future is ready, or gives up after this much of the node's time.
+    pub fn with_peers(partitions: u32, peers: u64) -> TestNode {
+        let engine = SqlEngine::new();
+        let node = new_node(1, engine.clone());
+        let peers = (0..peers).map(|number| new_node(2 + number, SqlEngine::new())).collect();
+        let (network, now, scripts) = Default::default();
+        let test = TestNode { engine, node, peers, network, now, scripts };
+        for (one, other) in
+            test.nodes().flat_map(|one| test.peers.iter().map(move |other| (one, other)))
+        {
+            if !std::ptr::eq(one, other) {
+                one.greet(other.greeting()).unwrap();
+                other.greet(one.greeting()).unwrap();
+            }
+        }
+        test.node.found(partitions).unwrap();
+        while !Status::shortcomings(&Vec::from_iter(test.nodes().map(Node::status))).is_empty() {
+            test.idle(ROUND_TRIP);
+        }
+        test
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = &Node> {
+        [&self.node].into_iter().chain(&self.peers)
+    }
+
+    /// How often something has happened on all the nodes together.
+    pub fn count(&self, event: &str) -> u64 {
+        self.nodes().filter_map(|node| node.counts().get(event).copied()).sum()
+    }
+
+    fn turn(&self) {
+        let (now, mut network) = (self.now.get() + TURN, self.network.borrow_mut());
+        self.now.set(now);
+        while let Some((_, from, packet)) = network.pop_front_if(|(arrival, ..)| *arrival <= now) {
+            let receiver = self.nodes().find(|node| node.greeting().peer().node == packet.to);
+            receiver.unwrap().receive(now, from, &packet.bytes).unwrap();
+        }
+        for node in self.nodes() {
+            node.turn(now);
+            while let Some(write) = node.poll_write() {
+                node.synced(now, write.number);
+            }
+            while let Some(packet) = node.poll_packet() {
+                network.push_back((now + ROUND_TRIP / 2, node.greeting().peer(), packet));
+            }
+        }
+    }
+
+    /// Turns the nodes until the future is ready, or gives up after this much of their time.
     pub fn wait_at_most<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
         let (mut future, deadline) = (pin!(future), self.now.get() + limit);
         while self.now.get() < deadline {
-            if let Poll::Ready(result) =
-                future.as_mut().poll(&mut Context::from_waker(Waker::noop()))
-            {
-                return Some(result);
-            }
-            self.now.update(|now| now + Duration::from_micros(20));
-            self.node.turn(self.now.get());
-            while let Some(write) = self.node.poll_write() {
-                self.node.synced(self.now.get(), write.number);
+            match future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(result) => return Some(result),
+                Poll::Pending => self.turn(),
             }
         }
         None
+    }
+
+    pub fn idle(&self, span: Duration) {
+        self.wait_at_most(span, std::future::pending::<()>());
     }
 
     pub fn wait<T>(&self, future: impl Future<Output = T>) -> T {

@@ -1,0 +1,96 @@
+//! How many round trips between nodes a transaction waits for, one after another.
+//!
+//! The least for a write is two: from the gateway to the home, and from the home to its backup.
+//! Other partitions add two more, for the prepare and for its backup, however many they are.
+
+use crate::node::{ROUND_TRIP, TestNode};
+
+const SETUP: [&str; 4] = [
+    include_str!("../../../../examples/kestrel/schema.sql"),
+    include_str!("../../../../examples/kestrel/distribute.sql"),
+    include_str!("../../../../examples/kestrel/functions.sql"),
+    "INSERT INTO fares VALUES (1, 1, 150);
+     INSERT INTO wallets (rider_id, city, balance) SELECT n, 1, 1e6 FROM generate_series(1, 100) n;
+     INSERT INTO accounts SELECT n, 'account', 0 FROM generate_series(0, 100) n;
+     CREATE FUNCTION credit_first(rider bigint, request bigint) RETURNS bigint LANGUAGE plpgsql AS $$
+     BEGIN
+         UPDATE accounts SET balance = balance + 1 WHERE account_id = 0;
+         RETURN post_entry(rider, request, 'pay', -1);
+     END $$;
+     CREATE FUNCTION total(a bigint, b bigint, c bigint, d bigint) RETURNS bigint LANGUAGE plpgsql AS $$
+     DECLARE w bigint; x bigint; y bigint; z bigint;
+     BEGIN
+         SELECT balance INTO w FROM wallets WHERE rider_id = a;
+         SELECT balance INTO x FROM wallets WHERE rider_id = b;
+         IF NOT FOUND THEN RETURN NULL; END IF;
+         SELECT balance INTO STRICT y FROM wallets WHERE rider_id = c;
+         SELECT balance INTO z FROM wallets WHERE rider_id = d;
+         RETURN w + x + y + z;
+     END $$;
+     CREATE FUNCTION open_account(rider bigint, account bigint) RETURNS void LANGUAGE plpgsql AS $$
+     BEGIN
+         PERFORM FROM wallets WHERE rider_id = rider;
+         UPDATE accounts SET name = 'again' WHERE account_id = account;
+         IF NOT FOUND THEN INSERT INTO accounts VALUES (account, 'new', 0); END IF;
+     END $$",
+];
+
+fn cluster() -> TestNode {
+    let node = TestNode::with_peers(32, 7);
+    SETUP.into_iter().for_each(|text| assert_eq!(node.run(text).error, None));
+    // Each node fetches a new catalog when it first needs it.
+    assert_eq!(node.run("SELECT count(*) FROM wallets").error, None);
+    node
+}
+
+/// The most that a statement takes, with `#` standing for each of several numbers in turn.
+fn most_round_trips(node: &TestNode, statement: &str) -> u128 {
+    let trips = (1..=20).map(|number| {
+        node.idle(4 * ROUND_TRIP);
+        let start = node.now.get();
+        assert_eq!(node.run(&statement.replace('#', &number.to_string())).error, None);
+        (node.now.get() - start).as_micros() / ROUND_TRIP.as_micros()
+    });
+    trips.max().unwrap()
+}
+
+#[test]
+fn payments_wait_for_nothing_before_they_prepare() {
+    let node = cluster();
+    let expected = [
+        ("SELECT tap(#, 100 + #, 1, 1)", 2),
+        ("SELECT pay(#, 200 + #, 0, 5)", 4),
+        ("SELECT transfer(#, 300 + #, 50 + #, 5)", 4),
+        ("SELECT group_fare(#, 400 + #, 30 + #, 60 + #, 0, 5)", 4),
+        ("SELECT credit_first(#, 500 + #)", 4),
+        (
+            "UPDATE wallets SET city = 2 WHERE rider_id = #; INSERT INTO accounts VALUES (600 + #, '', 0)",
+            4,
+        ),
+        // A refund learns its rider from the ledger, and returns that rider's balance.
+        ("SELECT refund(200 + #, 700 + #, 1)", 5),
+    ];
+    assert_eq!(expected.map(|(text, _)| (text, most_round_trips(&node, text))), expected);
+}
+
+#[test]
+fn independent_reads_take_no_longer_than_one() {
+    let node = cluster();
+    let list = most_round_trips(
+        &node,
+        "SELECT sum(balance) FROM wallets WHERE rider_id IN (#, 20 + #, 40 + #, 60 + #)",
+    );
+    assert!(most_round_trips(&node, "SELECT total(#, 20 + #, 40 + #, 60 + #)") <= list);
+    // The read that would fail is sent, but its turn never comes.
+    assert_eq!(node.run("SELECT total(1, -1, -2, 4)").error, None);
+    assert!(node.run("SELECT total(1, 2, -2, 4)").error.is_some());
+}
+
+#[test]
+fn a_result_that_is_seldom_the_usual_one_stops_being_assumed() {
+    let node = cluster();
+    for account in 1000..1100 {
+        assert_eq!(node.run(&format!("SELECT open_account(1, {account})")).error, None);
+    }
+    assert_eq!(node.count("abort by a wrong assumption"), 1);
+}

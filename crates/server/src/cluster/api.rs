@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
 use shardline_replication::Status;
 use ureq::http::Response;
@@ -56,14 +56,14 @@ impl Api {
 
     pub fn get<T: DeserializeOwned>(&self, address: &str, path: &str) -> Result<T> {
         let request = self.authorize(self.agent.get(self.url(address, path)));
-        let json = accepted(request.call()?)?.with_config().limit(256 << 20).read_to_vec()?;
+        let json = accepted(request.call())?.with_config().limit(256 << 20).read_to_vec()?;
         serde_json::from_slice(&json).context("its answer is not a Shardline node's")
     }
 
     pub fn order(&self, address: &str, order: &Order) -> Result<()> {
         let request = self.authorize(self.agent.post(self.url(address, admin::ORDER)));
         let json = serde_json::to_vec(order)?;
-        accepted(request.content_type("application/json").send(json)?).map(drop)
+        accepted(request.content_type("application/json").send(json)).map(drop)
     }
 
     fn url(&self, address: &str, path: &str) -> String {
@@ -84,7 +84,12 @@ impl Api {
 #[error("{0}")]
 pub struct Refused(String);
 
-fn accepted(response: Response<Body>) -> Result<Body> {
+fn accepted(response: Result<Response<Body>, ureq::Error>) -> Result<Body> {
+    let response = response.map_err(|error| match error {
+        ureq::Error::Protocol(_) => anyhow!("this is not its HTTP port, or it wants --certs"),
+        ureq::Error::Io(error) => error.into(),
+        error => error.into(),
+    })?;
     let (head, mut body) = response.into_parts();
     if !head.status.is_success() {
         let reason = body.read_to_string()?;

@@ -49,7 +49,8 @@ pub fn start(args: StartArgs) -> Result<()> {
     local.start(&target.api, &nodes, target.deadline)?;
 
     if local.layout.founded {
-        target.wait("waiting for the partitions", Survey::until_serving)?;
+        let mut serving = BTreeSet::new();
+        target.wait("waiting for the partitions", |survey| survey.until_serving(&mut serving))?;
     } else {
         // An earlier start may have been interrupted after it founded the cluster.
         if target.survey().answers.iter().all(|status| status.cluster.is_none()) {

@@ -58,7 +58,7 @@ fn await_shares(target: &Target, names: &[String]) -> Result<()> {
             .iter()
             .filter(|name| survey.answer_of(name).is_none_or(|status| status.cluster.is_none()));
         let outside: Vec<_> = outside.map(|name| format!("{name} has yet to join")).collect();
-        if outside.is_empty() { survey.until_settled() } else { outside }
+        if outside.is_empty() { survey.until_balanced() } else { outside }
     })
 }
 

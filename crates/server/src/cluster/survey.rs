@@ -5,8 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
+use bytesize::ByteSize;
 use serde::Serialize;
-use shardline_replication::{CopyState, CopyStatus, Member, MemberState, NodeId, Status};
+use shardline_replication::{
+    CopyState, CopyStatus, Member, MemberState, NodeId, PartitionId, Status,
+};
 
 use super::api::{Api, for_all};
 
@@ -135,8 +138,9 @@ impl Survey {
         }
     }
 
-    /// The goal: any node that answers can run any transaction.
-    pub fn until_serving(&self) -> Vec<String> {
+    /// The goal: any node that answers can run any transaction. `serving` gathers the partitions
+    /// seen to serve, since at any one moment a few may be in the middle of a handover.
+    pub fn until_serving(&self, serving: &mut BTreeSet<PartitionId>) -> Vec<String> {
         if self.answers.is_empty() {
             return self.silences();
         }
@@ -144,11 +148,10 @@ impl Survey {
         let mut obstacles: Vec<_> =
             outside.map(|status| format!("{} is in no cluster", status.profile.name)).collect();
 
-        let serving = self
-            .copies()
-            .filter(|copy| matches!(copy.state, CopyState::Primary | CopyState::Copying { .. }))
-            .map(|copy| copy.partition)
-            .collect::<BTreeSet<_>>();
+        let serves = |copy: &&CopyStatus| {
+            matches!(copy.state, CopyState::Primary | CopyState::Copying { .. })
+        };
+        serving.extend(self.copies().filter(serves).map(|copy| copy.partition));
         let all = self.answers.iter().map(|status| status.partition_count).max().unwrap_or(0);
         if serving.len() < all as usize {
             obstacles.push(format!("{} of {all} partitions serve", serving.len()));
@@ -180,28 +183,37 @@ impl Survey {
         needs
     }
 
-    /// The goal: every partition serves, and is where the balancer wants it. Nodes may be down.
-    pub fn until_settled(&self) -> Vec<String> {
-        let mut obstacles = self.until_serving();
+    /// The goal: every partition is where the balancer wants it.
+    pub fn until_balanced(&self) -> Vec<String> {
         match self.answers.iter().filter_map(|status| status.moves_wanted).max() {
-            None => obstacles.push("the balancer has no plan yet".into()),
-            Some(0) => {}
-            Some(moves) => obstacles.push(format!("{moves} partitions have yet to move")),
+            None => [vec!["the balancer has no plan yet".into()], self.silences()].concat(),
+            Some(0) => self.until_calm(),
+            Some(moves) => {
+                let moves = format!("{moves} partitions have yet to move");
+                [moves].into_iter().chain(self.copying()).collect()
+            }
         }
+    }
+
+    /// The goal: every partition serves, no rows are being copied, and all nodes know the same.
+    fn until_calm(&self) -> Vec<String> {
+        let mut obstacles = self.until_serving(&mut BTreeSet::new());
+        obstacles.extend(self.copying());
+        let digests: BTreeSet<_> = self.answers.iter().map(|s| s.directory_digest).collect();
+        if obstacles.is_empty() && (digests.len() > 1 || digests.contains(&None)) {
+            obstacles.push("some nodes have yet to learn where the partitions are".into());
+        }
+        obstacles
+    }
+
+    fn copying(&self) -> Option<String> {
         let (mut copying, mut sent) = (0, 0);
         for copy in self.copies() {
             if let CopyState::Copying { sent_bytes, .. } = copy.state {
                 (copying, sent) = (copying + 1, sent + sent_bytes);
             }
         }
-        if copying > 0 {
-            obstacles.push(format!("{copying} are being copied ({})", bytesize::ByteSize(sent)));
-        }
-        let digests: BTreeSet<_> = self.answers.iter().map(|s| s.directory_digest).collect();
-        if obstacles.is_empty() && (digests.len() > 1 || digests.contains(&None)) {
-            obstacles.push("some nodes have yet to learn where the partitions are".into());
-        }
-        obstacles
+        (copying > 0).then(|| format!("{copying} are being copied ({} sent)", ByteSize(sent)))
     }
 
     /// The goal: the cluster can lose any one disk, and nothing is moving.
@@ -211,7 +223,7 @@ impl Survey {
             let said = obstacles.clone();
             let is_news = |line: &String| !said.iter().any(|said| said.starts_with(line));
             obstacles.extend(Status::shortcomings(&self.answers).into_iter().filter(is_news));
-            obstacles.extend(self.awaited());
+            obstacles.extend(self.copying().into_iter().chain(self.awaited()));
         }
         obstacles
     }
@@ -244,8 +256,11 @@ impl Survey {
             .map(|copy| copy.partition)
             .collect::<BTreeSet<_>>();
         match in_use.len() {
-            0 => self.until_settled(),
-            count => vec![format!("{count} partitions still use {name}")],
+            0 => self.until_calm(),
+            count => {
+                let in_use = format!("{count} partitions still use {name}");
+                [in_use].into_iter().chain(self.copying()).chain(self.awaited()).collect()
+            }
         }
     }
 }

@@ -71,7 +71,7 @@ impl Target {
     }
 
     /// Waits until `goal` finds no obstacle in a survey.
-    pub fn wait(&self, doing: &str, goal: impl Fn(&Survey) -> Vec<String>) -> Result<()> {
+    pub fn wait(&self, doing: &str, mut goal: impl FnMut(&Survey) -> Vec<String>) -> Result<()> {
         self.deadline.wait(doing, || Ok(goal(&self.survey())))
     }
 

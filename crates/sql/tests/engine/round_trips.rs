@@ -76,11 +76,8 @@ fn payments_wait_for_nothing_before_they_prepare() {
 #[test]
 fn independent_reads_take_no_longer_than_one() {
     let node = cluster();
-    let list = most_round_trips(
-        &node,
-        "SELECT sum(balance) FROM wallets WHERE rider_id IN (#, 20 + #, 40 + #, 60 + #)",
-    );
-    assert!(most_round_trips(&node, "SELECT total(#, 20 + #, 40 + #, 60 + #)") <= list);
+    // To the home, the reads, their confirmation by two hops, and the home's own.
+    assert_eq!(most_round_trips(&node, "SELECT total(#, 20 + #, 40 + #, 60 + #)"), 5);
     // The read that would fail is sent, but its turn never comes.
     assert_eq!(node.run("SELECT total(1, -1, -2, 4)").error, None);
     assert!(node.run("SELECT total(1, 2, -2, 4)").error.is_some());

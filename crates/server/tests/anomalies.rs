@@ -1,0 +1,142 @@
+//! The classic isolation anomalies cannot happen, whichever nodes the sessions use.
+//!
+//! Each case is run in many interleavings, and must be explained by a serial order. To show that
+//! the cases have teeth, each must also be caught on PostgreSQL at READ COMMITTED, unless even that
+//! level prevents it.
+
+mod harness;
+
+use harness::Cluster;
+use postgres::Client;
+use shardline_oracle::{Anomaly, Reference};
+
+const SCHEMA: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL CHECK (n >= 0), tag text UNIQUE, kind int);
+    CREATE INDEX ON t (kind);
+    CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES t);
+    CREATE TABLE setting (id int PRIMARY KEY, n int);
+    CREATE TABLE entry (owner int, id int, PRIMARY KEY (owner, id));";
+
+const RESET: &str = "
+    DELETE FROM child; DELETE FROM t; DELETE FROM setting; DELETE FROM entry;
+    INSERT INTO t VALUES (1, 10, 'a', 1), (2, 20, 'b', 1);
+    INSERT INTO setting VALUES (1, 0);";
+
+const CONTENTS: &str = "
+    SELECT concat_ws(' ', id, n, tag) FROM t UNION ALL SELECT 'child' || id FROM child
+    UNION ALL SELECT 'setting' || n FROM setting UNION ALL SELECT 'entry' || id FROM entry";
+
+const READ_1: &str = "SELECT n FROM t WHERE id = 1";
+const READ_2: &str = "SELECT n FROM t WHERE id = 2";
+const SET_1: &str = "UPDATE t SET n = 11 WHERE id = 1";
+const SET_2: &str = "UPDATE t SET n = 21 WHERE id = 2";
+const CLEAR_1: &str = "UPDATE t SET n = 0 WHERE id = 1";
+const CLEAR_2: &str = "UPDATE t SET n = 0 WHERE id = 2";
+const CREDIT_1: &str = "UPDATE t SET n = n + 5 WHERE id = 1";
+const DEBIT_1: &str = "UPDATE t SET n = n - 7 WHERE id = 1";
+const DEBIT_2: &str = "UPDATE t SET n = n - 5 WHERE id = 2";
+const GUARDED_DEBIT_1: &str = "UPDATE t SET n = n - 12 WHERE id = 1 AND n >= 12";
+const INSERT_3: &str = "INSERT INTO t VALUES (3, 30, 'c', 2)";
+const INSERT_4: &str = "INSERT INTO t VALUES (4, 40, 'd', 2)";
+const SUM: &str = "SELECT sum(n) FROM t";
+const BY_INDEX: &str = "SELECT id FROM t WHERE kind = 2";
+const RANGE: &str = "SELECT id FROM entry WHERE owner = 1 AND id BETWEEN 1 AND 9";
+const COMMIT: &str = "COMMIT";
+
+type Case = (&'static str, &'static [&'static [&'static str]]);
+
+/// Those that READ COMMITTED allows.
+#[rustfmt::skip]
+const SUBTLE: &[Case] = &[
+    ("unrepeatable read", &[&[READ_1, READ_1, COMMIT], &[SET_1, COMMIT]]),
+    ("lost update (P4)", &[&[READ_1, SET_1, COMMIT], &[READ_1, CLEAR_1, COMMIT]]),
+    ("read skew (G-single)", &[&[READ_1, READ_2, COMMIT], &[SET_1, SET_2, COMMIT]]),
+    ("write skew (G2-item)", &[&[READ_2, CLEAR_1, COMMIT], &[READ_1, CLEAR_2, COMMIT]]),
+    ("circular information flow (G1c)", &[&[SET_1, READ_2, COMMIT], &[SET_2, READ_1, COMMIT]]),
+    ("phantom (PMP)", &[&[SUM, SUM, COMMIT], &[INSERT_3, COMMIT]]),
+    ("write skew on a scan (G2)", &[&[SUM, INSERT_3, COMMIT], &[SUM, INSERT_4, COMMIT]]),
+    ("write skew on an index", &[&[BY_INDEX, INSERT_3, COMMIT], &[BY_INDEX, INSERT_4, COMMIT]]),
+    ("write skew on a range", &[
+        &[RANGE, "INSERT INTO entry VALUES (1, 1)", COMMIT],
+        &[RANGE, "INSERT INTO entry VALUES (1, 9)", COMMIT],
+    ]),
+    ("write skew on missing keys", &[
+        &["SELECT n FROM t WHERE id = 4", INSERT_3, COMMIT],
+        &["SELECT n FROM t WHERE tag = 'c'", INSERT_4, COMMIT],
+    ]),
+    ("write skew through a limit", &[
+        &["SELECT id FROM entry WHERE owner = 1 ORDER BY id LIMIT 1", SET_1, COMMIT],
+        &[READ_1, "INSERT INTO entry VALUES (1, 5)", COMMIT],
+    ]),
+    ("write skew through a reference table", &[
+        &["SELECT n FROM setting WHERE id = 1", SET_1, COMMIT],
+        &[READ_1, "UPDATE setting SET n = 1", COMMIT],
+    ]),
+    ("a write that misses a new row", &[
+        &["DELETE FROM t WHERE n > 25", SET_1, COMMIT],
+        &[INSERT_3, READ_1, COMMIT],
+    ]),
+    ("read-only anomaly", &[&[SUM, CLEAR_1, COMMIT], &[SET_2, COMMIT], &[READ_1, READ_2, COMMIT]]),
+    ("a report across a transfer", &[
+        &[DEBIT_2, CREDIT_1, COMMIT],
+        &[READ_1, "SELECT sum(n) FROM t WHERE id > 1", COMMIT],
+    ]),
+    ("a guard that misses a credit", &[&[CREDIT_1, READ_2, COMMIT], &[GUARDED_DEBIT_1, SET_2, COMMIT]]),
+    ("a read that was rolled back to a savepoint", &[
+        &["SAVEPOINT s", READ_2, "ROLLBACK TO s", CLEAR_1, COMMIT],
+        &[READ_1, CLEAR_2, COMMIT],
+    ]),
+];
+
+/// Those that any sound database prevents.
+#[rustfmt::skip]
+const GROSS: &[Case] = &[
+    ("dirty write (G0)", &[&[SET_1, SET_2, COMMIT], &[CLEAR_1, CLEAR_2, COMMIT]]),
+    ("deadlock", &[&[SET_1, SET_2, COMMIT], &[CLEAR_2, CLEAR_1, COMMIT]]),
+    ("aborted read (G1a)", &[&[SET_1, "ROLLBACK"], &[READ_1, READ_1, COMMIT]]),
+    ("intermediate read (G1b)", &[&[CLEAR_1, SET_1, COMMIT], &[READ_1, COMMIT]]),
+    ("an observed transaction vanishes (OTV)", &[
+        &[SET_1, SET_2, COMMIT], &[CLEAR_1, CLEAR_2, COMMIT], &["SELECT n FROM t", COMMIT],
+    ]),
+    ("overdraft", &[&[DEBIT_1, COMMIT], &[DEBIT_1, COMMIT], &[CREDIT_1, "ROLLBACK"]]),
+    ("a debit beside a guard", &[&[CREDIT_1, COMMIT], &[GUARDED_DEBIT_1, COMMIT], &[DEBIT_1, COMMIT]]),
+    ("duplicate key", &[&[INSERT_3, COMMIT], &["UPDATE t SET tag = 'c' WHERE id = 1", COMMIT]]),
+    ("orphan", &[
+        &["INSERT INTO child VALUES (7, 2)", COMMIT], &["DELETE FROM t WHERE id = 2", COMMIT],
+    ]),
+];
+
+fn find(sessions: &[&[&str]], clients: &mut [Client]) -> Option<String> {
+    Anomaly { reset: RESET, sessions, contents: CONTENTS }.find(clients).unwrap()
+}
+
+fn assert_prevented(cases: &[Case]) {
+    let cluster = Cluster::start(3);
+    let mut clients = [0, 1, 2].map(|node| cluster.connect(node));
+    clients[0].batch_execute(SCHEMA).unwrap();
+    clients[0].batch_execute("SELECT create_reference_table('setting')").unwrap();
+    for (name, sessions) in cases {
+        assert_eq!(find(sessions, &mut clients), None, "{name}");
+    }
+}
+
+#[test]
+fn subtle_anomalies_are_prevented() {
+    assert_prevented(SUBTLE);
+}
+
+#[test]
+fn gross_anomalies_are_prevented() {
+    assert_prevented(GROSS);
+}
+
+#[test]
+fn subtle_anomalies_are_caught_at_read_committed() {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let mut clients = [(); 3].map(|()| postgres.connect().unwrap());
+    clients[0].batch_execute(SCHEMA).unwrap();
+    for (name, sessions) in SUBTLE {
+        // Only a schedule that keeps to time shows an anomaly, and a busy machine may not.
+        harness::eventually(name, || find(sessions, &mut clients).is_some());
+    }
+}

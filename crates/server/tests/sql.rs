@@ -1,0 +1,60 @@
+//! Our SQL gives PostgreSQL's answers, on one node and on several.
+//!
+//! To add a case, write it into a file in `sql/` and let PostgreSQL fill in the result:
+//! `cargo run -p shardline-oracle -- record crates/server/tests/sql/FILE.slt`.
+
+mod harness;
+
+use std::path::PathBuf;
+
+use harness::Cluster;
+use shardline_oracle::{Reference, compare, logic_test};
+
+fn files() -> impl Iterator<Item = PathBuf> {
+    std::fs::read_dir("tests/sql").unwrap().map(|entry| entry.unwrap().path())
+}
+
+#[track_caller]
+fn assert_none(failures: Vec<String>) {
+    assert!(failures.is_empty(), "{} failed:\n\n{}", failures.len(), failures.join("\n"));
+}
+
+/// Each of a file's connections goes to another node.
+fn run_files(size: u16) {
+    let run = |file: PathBuf| {
+        let (cluster, mut nodes) = (Cluster::start(size), (0..size).cycle());
+        logic_test::run(&file, || cluster.connect(nodes.next().unwrap())).unwrap()
+    };
+    assert_none(files().flat_map(run).collect());
+}
+
+#[test]
+fn files_pass_on_one_node() {
+    run_files(1);
+}
+
+#[test]
+fn files_pass_on_three_nodes() {
+    run_files(3);
+}
+
+#[test]
+fn files_pass_on_postgresql() {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let run = |file: PathBuf| {
+        postgres.reset().unwrap();
+        logic_test::run(&file, || postgres.connect().unwrap()).unwrap()
+    };
+    assert_none(files().flat_map(run).collect());
+}
+
+/// `shardline-oracle compare` runs more seeds.
+#[test]
+fn random_statements_get_postgresqls_answers() {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let cluster = Cluster::start(3);
+    let mut nodes = [0, 1, 2].map(|node| cluster.connect(node));
+    let report = compare(&mut nodes, &postgres, 0..12, |_| {}).unwrap();
+    assert!(report.differences.is_empty(), "{report}");
+    assert!(report.with_rows > report.statements / 3, "too little was compared: {report}");
+}

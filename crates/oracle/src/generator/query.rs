@@ -21,6 +21,7 @@ impl Generator {
                     false,
                 )
             }
+            4 if self.chance(50) => (self.window_query(), false),
             4..7 => {
                 let classes = self.classes();
                 (self.ordered_query(&classes, 2), true)
@@ -48,6 +49,38 @@ impl Generator {
             sql += &format!(" ORDER BY {first}{}{}", key.join(", "), self.limit());
         }
         (sql + self.pick(&["", "", "", "", " FOR UPDATE"]), ordered)
+    }
+
+    /// Sorted by all that it shows, so that rows that tie are identical and may swap their values.
+    fn window_query(&mut self) -> String {
+        let classes = [self.classes()[0], Class::Int];
+        let source = self.select(&classes, 1, true);
+        let calls = [
+            "row_number()",
+            "rank()",
+            "dense_rank()",
+            "ntile(3)",
+            "lag(o0)",
+            "lead(o1, 2, 0)",
+            "last_value(o0)",
+            "sum(o1)",
+            "count(*) FILTER (WHERE o1 > 2)",
+        ];
+        let frames = [
+            "",
+            "",
+            "ROWS 2 PRECEDING",
+            "ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING",
+            "RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING",
+        ];
+        let partition = self.pick(&["", "PARTITION BY o0", "PARTITION BY o1 % 2"]);
+        let window =
+            format!("{partition} ORDER BY o1{}, o0 {}", self.direction(), self.pick(&frames));
+        let filter = self.filter(&outputs("x", &classes), 1);
+        format!(
+            "SELECT * FROM (SELECT *, {} OVER ({window}) FROM ({source}) s) x{filter}",
+            self.pick(&calls)
+        )
     }
 
     fn classes(&mut self) -> Vec<Class> {

@@ -14,7 +14,15 @@ impl Generator {
         let table = self.any_table();
         let (write, scope) = (self.write_to(&table), table.operands(&table.name));
         let class = self.class(&scope);
-        match self.rng.u8(..5) {
+        match self.rng.u8(..8) {
+            7 => {
+                let (name, classes) = (&table.name, [class, Class::Int]);
+                let returning = format!("RETURNING {} AS o0", self.expression(class, &scope, 1));
+                let query = self.ordered_query(&classes, 1);
+                format!(
+                    "WITH w AS ({write} {returning}) SELECT o0, (SELECT count(*) FROM {name}) AS o1 FROM w UNION ALL ({query})"
+                )
+            }
             0 => format!("{write} RETURNING {}.*", table.name),
             1 => format!("{write} RETURNING {} AS o0", self.expression(class, &scope, 1)),
             _ => write,
@@ -161,7 +169,7 @@ impl Generator {
             }
             2 if may_nest => {
                 format!(
-                    "IF {} THEN {} ELSE {} END IF;",
+                    "IF ({}) THEN {} ELSE {} END IF;",
                     self.condition(&variables, 2),
                     nested(self),
                     nested(self)

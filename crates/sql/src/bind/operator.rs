@@ -100,6 +100,16 @@ impl Binder<'_> {
             AEXPR_NULLIF => {
                 let (left, right) = (self.expression(left)?, self.expression(right)?);
                 let Binary { left: compared, .. } = Binary::resolve("=", left.ty, right.ty)?;
+                // PostgreSQL has operators that compare these with wider types as they are.
+                let is_kept = [Type::DATE, Type::TIMESTAMP, Type::FLOAT4, Type::NAME]
+                    .contains(&left.ty.base());
+                if is_kept && left.ty.base() != compared {
+                    let same = self.binary("=", left.clone(), right)?.expr;
+                    return Ok(Typed::new(
+                        Expr::apply(Op::Case, vec![same, Expr::NULL, left.expr]),
+                        left.ty,
+                    ));
+                }
                 let ty =
                     if left.ty.is_integer() && compared.is_integer() { left.ty } else { compared };
                 Ok(Typed::new(Expr::apply(Op::NullIf, self.comparable(vec![left, right])?), ty))

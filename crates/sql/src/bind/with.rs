@@ -31,7 +31,7 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Self) -> Result<Rows>,
     ) -> Result<Rows> {
         let outer = self.common_tables.len();
-        let (rows, level) = self.in_level(|binder| {
+        let ((rows, is_reused), level) = self.in_level(|binder| {
             let mut written = Vec::new();
             let tables =
                 clause.into_iter().flat_map(|c| c.ctes().iter().map(move |table| (c, table)));
@@ -45,16 +45,12 @@ impl Binder<'_> {
                 written.extend(writes.map(|table| (table, binder.reads.len())));
             }
             let rows = bind(binder)?;
-            // In PostgreSQL the parts of one statement do not see each other's writes. Here they would.
-            for (table, end) in written {
-                if binder.reads[end..].contains(&table) {
-                    refuse!("using a table again in the statement whose WITH changes it");
-                }
-            }
-            Ok(rows)
+            Ok((rows, written.iter().any(|(table, end)| binder.reads[*end..].contains(table))))
         })?;
         self.common_tables.truncate(outer);
-        Ok(Rows { plan: rows.plan.with_variables(level.hoisted), ..rows })
+        let plan = rows.plan.with_variables(level.hoisted);
+        // The parts of one statement do not see each other's writes.
+        Ok(Rows { plan: if is_reused { plan.with_writes_last() } else { plan }, ..rows })
     }
 
     pub(super) fn common_table(&mut self, name: &str) -> Result<Option<Rows>> {

@@ -14,6 +14,7 @@ pub struct Frame<'a> {
     variables: RefCell<Vec<Value>>,
     /// How often the job had changed the schema when the plans that use this frame were made.
     pub(super) schema_changes: Cell<u32>,
+    pub(super) postponed: RefCell<Vec<super::postpone::Postponed>>,
 }
 
 /// Walks the arguments of an operation that evaluates only those it needs. Both evaluators use it.
@@ -68,7 +69,12 @@ impl<'a> Lazy<'a> {
 
 impl<'a> Frame<'a> {
     pub fn new(context: &'a Context, variables: Vec<Value>) -> Frame<'a> {
-        Frame { context, variables: RefCell::new(variables), schema_changes: Cell::new(0) }
+        Frame {
+            context,
+            variables: RefCell::new(variables),
+            schema_changes: Cell::new(0),
+            postponed: RefCell::default(),
+        }
     }
 
     /// Gives the slots that have no value yet the ones in `initial`.

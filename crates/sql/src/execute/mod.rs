@@ -17,6 +17,7 @@ mod memory;
 mod operators;
 mod order;
 mod rights;
+mod postpone;
 mod scan;
 mod sequence;
 mod serve;

@@ -63,12 +63,15 @@ impl Run {
             Operator::Recurse { slot, all } => {
                 Box::pin(self.recurse(frame, inputs, *slot, *all, sink))
             }
+            Operator::Settle => Box::pin(self.settle_postponed(frame, &inputs[0], sink)),
             Operator::Gather(gather) => self.gather(frame, gather, &inputs[0], sink),
             Operator::Write(write) => match (&write.action, &inputs[0].operator) {
                 (Action::UpdateInPlace(escrow), Operator::Scan(scan)) => {
                     Box::pin(self.update_in_place(frame, write, scan, escrow.as_ref(), sink))
                 }
-                (Action::Insert, Operator::Values(rows)) if rows.len() == 1 => {
+                (Action::Insert, Operator::Values(rows))
+                    if rows.len() == 1 && !write.is_postponed =>
+                {
                     Box::pin(self.insert_one(frame, write, &rows[0], sink))
                 }
                 _ => Box::pin(self.write(frame, write, &inputs[0], sink)),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use shardline_transaction::Mode;
+use shardline_value::Value;
 
 use super::access::{ROWS_AN_ACCESS, Spot, Verb};
 use super::{Buffer, Change, Flow, Frame, Row, Run, Sink, breathe};
@@ -22,19 +23,45 @@ impl Run {
         let relation = self.relation(frame, write.table)?;
         let arbiters: Vec<&Index> =
             arbiters.iter().map(|&index| &relation.table.indexes[index]).collect();
+        // An update that moves a row out of the way, or into it, changes what the next row meets.
+        let moves_rows = arbiters.iter().any(|index| write.assigns_any(&index.columns));
+        let (mut taken, mut written) = (BTreeSet::new(), Vec::new());
+        for rows in rows.chunks(if moves_rows { 1 } else { usize::MAX }) {
+            written.push(
+                self.upsert_batch(frame, write, &relation, &arbiters, rows, &mut taken).await?,
+            );
+        }
+        for rows in written {
+            if !self.emit(&rows, sink).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Gives the rows as written. `taken` holds the spots of all that the statement has written.
+    async fn upsert_batch(
+        &self,
+        frame: &Frame<'_>,
+        write: &Write,
+        relation: &Relation,
+        arbiters: &[&Index],
+        rows: &[Row],
+        taken: &mut BTreeSet<Spot>,
+    ) -> Flow<Buffer<'_>> {
+        let spots_of = |row: &[Value]| -> Vec<Spot> {
+            let unique = arbiters.iter().filter(|index| Relation::must_be_unique(index, row));
+            unique.map(|index| Spot::of_entry(self, relation, index, row)).collect()
+        };
         let mut spots = Vec::with_capacity(rows.len());
         for row in rows {
-            self.check_row(frame, &relation, row)?;
-            let unique = arbiters.iter().filter(|index| Relation::must_be_unique(index, row));
-            spots.push(Vec::from_iter(
-                unique.map(|index| Spot::of_entry(self, &relation, index, row)),
-            ));
+            self.check_row(frame, relation, row)?;
+            spots.push(spots_of(row));
             breathe!(self, ROWS_AN_ACCESS);
         }
         let updates = matches!(write.action, Action::Upsert(_));
-        let mut found = self.occupants(&relation, &spots, updates).await?.into_iter();
+        let mut found = self.occupants(relation, &spots, updates).await?.into_iter();
 
-        let mut taken = BTreeSet::new();
         let (mut olds, mut news) = (Vec::new(), Buffer::new(self));
         for (row, spots) in rows.iter().zip(&spots) {
             breathe!(self, ROWS_AN_ACCESS);
@@ -57,16 +84,15 @@ impl Run {
                 }
                 _ => continue,
             };
-            taken.extend(spots);
+            taken.extend(spots_of(&new));
             olds.push(occupant);
             news.push(new)?;
         }
         let changes = olds.iter().zip(news.iter());
         let changes: Vec<_> =
             changes.map(|(old, new)| Change { old: old.as_deref(), new: Some(new) }).collect();
-        self.check_current(frame)?;
-        self.make_changes(frame, &relation, &changes, &write.credit).await?;
-        self.emit(&news, sink).await
+        self.make_or_postpone(frame, write, relation, &changes).await?;
+        Ok(news)
     }
 
     /// The row that has each spot, if any does. It is left empty unless `needs_values`.

@@ -67,6 +67,9 @@ impl Run {
         if !write.inserts() && input.width > relation.width() {
             rows = self.once_each(&relation, rows)?;
         }
+        if write.is_postponed && !write.inserts() {
+            rows.rows.retain(|row| !frame.has_changed(&relation, row));
+        }
         let mut updated = Buffer::new(self);
         let changes: Vec<Change> = match &write.action {
             Action::InsertOrSkip(arbiters) => {
@@ -86,8 +89,7 @@ impl Run {
                 pairs.map(|(old, new)| Change { old: Some(old), new: Some(new) }).collect()
             }
         };
-        self.check_current(frame)?;
-        self.make_changes(frame, &relation, &changes, &write.credit).await?;
+        self.make_or_postpone(frame, write, &relation, &changes).await?;
         self.emit(if updated.is_empty() { &rows } else { &updated }, sink).await
     }
 

@@ -103,9 +103,11 @@ fn place(database: &Database, mut top: Plan) -> Result<Placed> {
                 Placed { plan: top, locus }
             }
         },
+        Operator::Write(write) if write.is_postponed => at_coordinator(top, inputs),
         Operator::Write(write) => place_write(database, (**write).clone(), inputs.remove(0))?,
         Operator::System(_)
         | Operator::Window(_)
+        | Operator::Settle
         | Operator::Append
         | Operator::Intersect { .. }
         | Operator::Except { .. }

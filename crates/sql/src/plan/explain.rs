@@ -96,6 +96,7 @@ impl Explainer<'_> {
             },
             Operator::Values(_) => "Values",
             Operator::Window(_) => "Window",
+            Operator::Settle => "Write Last",
             Operator::Expand(..) => "Generate",
             Operator::Filter(_) => "Filter",
             Operator::Project(_) => "Project",

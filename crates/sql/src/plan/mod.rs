@@ -78,6 +78,8 @@ pub enum Operator {
     },
     Gather(Box<Gather>),
     Write(Box<Write>),
+    /// Runs its input, then makes the changes that the writes in it have postponed.
+    Settle,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -268,7 +270,24 @@ impl Plan {
     }
 
     pub fn writes(&self) -> bool {
-        self.contains(&|plan| matches!(plan.operator, Operator::Write(_)))
+        self.contains(&|plan| matches!(plan.operator, Operator::Write(_) | Operator::Settle))
+    }
+
+    /// Makes all its writes, those of `WITH` too, take effect only once everything has been read.
+    pub fn with_writes_last(mut self) -> Plan {
+        fn postpone(plan: &mut Plan) {
+            plan.inputs.iter_mut().for_each(postpone);
+            if let Operator::Write(write) = &mut plan.operator {
+                write.is_postponed = true;
+            }
+            for expr in plan.operator.exprs_mut() {
+                if let Expr::Apply(Op::Subquery(subquery), _) = expr {
+                    postpone(&mut subquery.plan);
+                }
+            }
+        }
+        postpone(&mut self);
+        self.then(Operator::Settle)
     }
 
     /// Whether running it twice is as good as running it once.
@@ -316,6 +335,7 @@ macro_rules! list_exprs {
                 | Operator::Window(_)
                 | Operator::Distinct(_)
                 | Operator::Append
+                | Operator::Settle
                 | Operator::Intersect { .. }
                 | Operator::Except { .. }
                 | Operator::Recurse { .. } => vec![],

@@ -41,7 +41,7 @@ pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
             write.returned = (0..wanted.len()).filter(|&column| wanted[column]).collect();
             wanted = vec![true; width];
         }
-        Operator::Append | Operator::Let(_) | Operator::Gather(_) => {}
+        Operator::Append | Operator::Settle | Operator::Let(_) | Operator::Gather(_) => {}
         Operator::Values(_)
         | Operator::System(_)
         | Operator::Aggregate(_)

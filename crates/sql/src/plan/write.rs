@@ -17,6 +17,8 @@ pub struct Write {
     pub conditions: Vec<Expr>,
     /// The columns of its rows that anyone reads.
     pub returned: Vec<usize>,
+    /// Whether its changes wait for a `Settle`.
+    pub is_postponed: bool,
     #[serde(skip)]
     pub credit: Credit,
 }
@@ -37,7 +39,7 @@ pub enum Action {
 impl Write {
     pub fn new(table: Oid, action: Action, assignments: Vec<(usize, Expr)>) -> Write {
         let (conditions, returned, credit) = Default::default();
-        Write { table, action, assignments, conditions, returned, credit }
+        Write { table, action, assignments, conditions, returned, is_postponed: false, credit }
     }
 
     pub fn inserts(&self) -> bool {

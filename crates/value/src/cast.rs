@@ -6,7 +6,8 @@ use crate::types::Category;
 use crate::value::unpadded;
 use crate::wire::parse_float;
 use crate::{
-    Context, Kind, Numeric, Result, SqlError, SqlState, Text, Type, Value, Volatility, time,
+    Context, Kind, Numeric, Result, SqlError, SqlState, Text, TimeZone, Type, Value, Volatility,
+    time,
 };
 
 /// How plainly the user asked for a conversion. Each level allows all that the ones before it do.
@@ -78,6 +79,18 @@ impl Cast {
             }
             _ => enforce(self.convert(value, context)?, self.to, self.explicit),
         }
+    }
+
+    /// What a literal becomes, if that is the same in every context. `'2024-01-01'` is always the
+    /// same date, but not the same `timestamptz`; `'today'` is neither.
+    pub fn apply_anywhere(self, literal: &Value) -> Result<Option<Value>> {
+        let here = self.apply(literal.clone(), &Context::default())?;
+        if self.volatility() == Volatility::Immutable {
+            return Ok(Some(here));
+        }
+        let mut elsewhere = Context::new(0, 0);
+        elsewhere.time_zone = TimeZone::fixed(time::HOUR).unwrap_or_default();
+        Ok(self.apply(literal.clone(), &elsewhere).ok().filter(|there| there.is_identical(&here)))
     }
 
     fn convert(self, value: Value, context: &Context) -> Result<Value> {

@@ -27,11 +27,14 @@ const ADD_CASTS: &str = "You might need to add explicit type casts.";
 /// Functions that PostgreSQL has and we lack. They are refused, rather than reported as misspelt.
 fn is_unsupported_function(name: &str) -> bool {
     const FAMILIES: &str = "json_ jsonb_ lo_ pg_ regr_ ts_ to_json to_ts txid_ xml xpath";
-    const NAMES: &str = "acosh array_dims array_fill array_to_json asinh atanh bit_count convert \
-        corr cosd cosh cot covar_pop covar_samp daterange get_bit int4range int8range make_time \
-        mode normalize numrange overlaps parse_ident percentile_cont percentile_disc regexp_instr \
-        regexp_matches regexp_split_to_table row_to_json set_bit setseed sind sinh string_to_table \
-        tand tanh timeofday to_ascii trim_array tsrange tstzrange unistr";
+    const NAMES: &str = "\
+        acosh array_dims array_fill array_positions array_to_json asinh atanh bit_count convert \
+        corr cosd cosh cot covar_pop covar_samp cume_dist current_query daterange get_bit \
+        grouping hashint4 hashint8 hashtext hashtextextended inet_client_addr inet_server_addr \
+        inet_server_port int4range int8range make_time mode normalize nth_value numrange \
+        overlaps parse_ident percent_rank percentile_cont percentile_disc regexp_instr \
+        regexp_matches regexp_split_to_table row_to_json set_bit set_config setseed sind sinh \
+        string_to_table tand tanh timeofday to_ascii trim_array tsrange tstzrange unistr";
     FAMILIES.split(' ').any(|prefix| name.starts_with(prefix))
         || NAMES.split(' ').any(|n| n == name)
 }

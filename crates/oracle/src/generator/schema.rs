@@ -138,6 +138,16 @@ impl Generator {
                 )
             }
             (_, 0) => format!("CREATE UNIQUE INDEX {} ON {name} ({list})", self.name("i")),
+            (_, 1) => {
+                let (operand, unique) =
+                    (&table.operands(name)[positions[0]], self.pick(&["", "UNIQUE"]));
+                let (index, element) = (
+                    self.name("i"),
+                    self.pick(&[&*list, &format!("({0} IS NULL), {0}", operand.sql)]).to_owned(),
+                );
+                let condition = format!("{} > {}", operand.sql, self.literal(operand.class));
+                format!("CREATE {unique} INDEX {index} ON {name} ({element}) WHERE {condition}")
+            }
             (_, 4) => format!("ALTER TABLE {name} ADD UNIQUE ({list})"),
             _ => format!("CREATE INDEX {} ON {name} ({list})", self.name("i")),
         };

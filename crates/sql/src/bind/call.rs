@@ -7,6 +7,7 @@ use shardline_value::{
     resolve_function, resolve_operator,
 };
 
+use super::row::unpack_row;
 use super::select::{position_in, sort_key};
 use super::window::is_window_function;
 use super::{Binder, Rows, Typed};
@@ -220,6 +221,16 @@ impl<'a> Binder<'a> {
         }
         match name {
             "generate_series" => self.series(arguments.values).map(Callee::Set),
+            "pg_typeof" if types.len() == 1 => {
+                // The argument stays, since it may be an aggregate or have an effect.
+                let (argument, oid) =
+                    (arguments.values.remove(0).expr, Expr::constant(types[0].oid()));
+                let always = Expr::apply(
+                    Op::Case,
+                    vec![Expr::apply(Op::IsNull, vec![argument]), oid.clone(), oid],
+                );
+                Ok(Callee::Scalar(Typed::new(always, Type::REGTYPE)))
+            }
             "unnest" => {
                 let columns =
                     types.iter().map(|ty| Some(Column { name: name.into(), ty: ty.element()? }));
@@ -345,7 +356,17 @@ impl<'a> Binder<'a> {
         if let Some(clause) = self.level().clause {
             bail!(GROUPING_ERROR, "aggregate functions are not allowed in {clause}");
         }
-        let values = call.args().iter().map(|node| self.in_clause(INSIDE, node));
+        let values = call.args().iter().map(|node| match node {
+            // `count(DISTINCT (a, b))` only compares its rows, which it can do as arrays.
+            Node::RowExpr(row) if name == "count" => {
+                let fields = row.args().iter().map(|field| Ok(self.in_clause(INSIDE, field)?.expr));
+                Ok(Typed::new(
+                    Expr::apply(Op::Array, fields.collect::<Result<_>>()?),
+                    Type::TEXT.array(),
+                ))
+            }
+            _ => self.in_clause(INSIDE, node),
+        });
         let values = values.collect::<Result<Vec<_>>>()?;
         let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
         if values.is_empty() && !call.agg_star {
@@ -409,8 +430,4 @@ fn interval_arguments(given: Arguments) -> Arguments {
         *slot = value.clone();
     }
     Arguments { values, names: vec![None; NAMES.len()] }
-}
-
-fn unpack_row(row: Expr, columns: Vec<Column>) -> Rows {
-    Rows { plan: Plan::unpack(Expr::Apply(Op::Array, vec![row]), columns.len()), columns }
 }

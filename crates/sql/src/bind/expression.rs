@@ -8,6 +8,7 @@ use pg_raw_parse::{ConstValue, Node};
 use shardline_value::{Coercion, Result, Type, Value};
 
 use super::introspection::{EXPANDED, EXPANDED_FIELDS};
+use super::row::row_text;
 use super::{Binder, Typed};
 use crate::parse::tree;
 use crate::plan::{Expr, Op, Slot};
@@ -67,10 +68,10 @@ impl Binder<'_> {
                 let elements = self.expressions(array.elements())?;
                 (array.location, self.array(elements))
             }
-            Node::CollateClause(collate) => match tree::names(collate.collname()).last() {
-                Some(&("C" | "POSIX" | "default")) => return self.expression(collate.arg()),
-                _ => refuse!("a collation other than \"C\""),
-            },
+            Node::CollateClause(collate) => {
+                tree::check_collation(collate)?;
+                return self.expression(collate.arg());
+            }
             Node::SetToDefault(_) => bail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
             Node::RowExpr(_) => refuse!("a row as one value"),
             _ => refuse!("this kind of expression"),
@@ -110,7 +111,12 @@ impl Binder<'_> {
             let elements = elements.map(|value| self.cast(value, element, Coercion::Explicit));
             return Ok(Typed::new(Expr::apply(Op::Array, elements.collect::<Result<_>>()?), ty));
         }
-        let value = self.expression(cast.arg())?;
+        let value = match cast.arg() {
+            Node::RowExpr(_) if ty.is_string() => {
+                row_text(self.written_row(cast.arg())?.unwrap_or_default())
+            }
+            other => self.expression(other)?,
+        };
         Ok(Typed::new(self.cast(value, ty, Coercion::Explicit)?, ty))
     }
 
@@ -123,16 +129,6 @@ impl Binder<'_> {
         let operands = self.expressions(logic.args())?.into_iter();
         let operands = operands.map(|operand| self.require(operand, Type::BOOL, name));
         Ok(Typed::boolean(Expr::apply(op, operands.collect::<Result<_>>()?)))
-    }
-
-    /// The fields of a row, or else the one value that the node is.
-    pub(super) fn fields(&mut self, node: Node) -> Result<Vec<Typed>> {
-        let is_bare = matches!(node, Node::ColumnRef(reference) if reference.fields().len() == 1);
-        match (node, self.record_fields(node).filter(|_| is_bare)) {
-            (Node::RowExpr(row), _) => self.expressions(row.args()),
-            (_, Some(fields)) => Ok(fields?.into_iter().map(|(_, value)| value).collect()),
-            _ => Ok(vec![self.expression(node)?]),
-        }
     }
 
     fn null_test(&mut self, test: &NullTest) -> Result<Typed> {
@@ -189,15 +185,26 @@ impl Binder<'_> {
     }
 
     fn subscript(&mut self, indirection: &A_Indirection) -> Result<Typed> {
-        let array = self.expression(indirection.arg())?;
         let steps: Vec<Node> = indirection.indirection().iter().collect();
+        if let [Node::String(name)] = steps[..]
+            && self.written_row(indirection.arg())?.is_some()
+        {
+            return self.field_of(indirection.arg(), name.sval().unwrap_or_default());
+        }
+        let array = self.expression(indirection.arg())?;
         if let ([Node::String(name)], EXPANDED) = (&steps[..], array.ty)
             && let Some(field) = EXPANDED_FIELDS.iter().position(|&it| Some(it) == name.sval())
         {
             let arguments = vec![array.expr, Expr::constant(field as i64 + 1)];
             return Ok(Typed::new(Expr::apply(Op::Element, arguments), Type::INT2));
         }
-        let [Node::A_Indices(indices)] = steps[..] else { refuse!("selecting a field of a value") };
+        let indices = match steps[..] {
+            [Node::A_Indices(indices)] => indices,
+            [Node::String(name)] => {
+                return self.field_of(indirection.arg(), name.sval().unwrap_or_default());
+            }
+            _ => refuse!("this kind of subscript"),
+        };
         let Some(element) = array.ty.element() else {
             bail!(
                 DATATYPE_MISMATCH,
@@ -274,7 +281,9 @@ fn own_name<'n>(node: Node<'n>) -> Option<&'n str> {
         Node::FuncCall(call) => tree::names(call.funcname()).pop()?,
         Node::TypeCast(cast) => own_name(cast.arg())?,
         Node::CollateClause(collate) => column_name(collate.arg())?,
-        Node::A_Indirection(indirection) => column_name(indirection.arg())?,
+        Node::A_Indirection(indirection) => tree::names(indirection.indirection())
+            .pop()
+            .or_else(|| column_name(indirection.arg()))?,
         Node::CaseExpr(case) => own_name(case.defresult())?,
         Node::A_Expr(operation) if operation.kind == A_Expr_Kind::AEXPR_NULLIF => "nullif",
         Node::A_ArrayExpr(_) => "array",

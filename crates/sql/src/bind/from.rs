@@ -125,6 +125,9 @@ impl Binder<'_> {
             rows.columns.iter_mut().zip(&view.columns).for_each(|(c, name)| c.name = name.clone());
             return Ok(Source::new(rows, Some(name)));
         }
+        if schema.find_sequence(name).is_some() {
+            refuse!("reading a sequence as a table");
+        }
         let table = schema.table_named(name)?;
         self.reads.push(table.id);
         self.needs.push((table.id, Privilege::Select));

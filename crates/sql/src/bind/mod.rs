@@ -4,11 +4,13 @@
 //! end. A reference to an outer query becomes a variable, which that query sets for each of its rows.
 
 mod call;
+mod conflict;
 mod expression;
 mod from;
 mod grouping;
 mod introspection;
 mod operator;
+mod row;
 mod scope;
 mod select;
 mod statement;
@@ -20,12 +22,12 @@ mod write;
 use pg_raw_parse::Node;
 use scope::Level;
 pub use scope::{Precedence, Shape, Variable, shape_digest};
-use shardline_value::{Cast, Coercion, Context, Result, SqlError, Type, Value};
-pub use statement::{Planned, count_parameters, plan_statement};
+use shardline_value::{Cast, Coercion, Result, SqlError, Type, Value};
+pub use statement::{Bound, Planned, count_parameters, plan_statement};
 use with::CommonTable;
 
 use crate::access::Need;
-use crate::catalog::{Attribute, Database, Oid, Table};
+use crate::catalog::{Attribute, Database, Oid, Presence, Table};
 use crate::parse::tree::{self, Tree};
 use crate::plan::{self, Expr, Op, Plan, Slots};
 use crate::{Column, bail, error};
@@ -212,10 +214,11 @@ impl<'a> Binder<'a> {
             expr if cast.is_identity() => expr,
             Expr::Constant(Value::Null) => Expr::NULL,
             expr => {
-                if let (Expr::Constant(literal), Type::UNKNOWN) = (&expr, value.ty) {
-                    cast.apply(literal.clone(), &Context::default())?;
-                }
-                Expr::apply(Op::Cast(cast), vec![expr])
+                let constant = match (&expr, value.ty) {
+                    (Expr::Constant(literal), Type::UNKNOWN) => cast.apply_anywhere(literal)?,
+                    _ => None,
+                };
+                constant.map_or_else(|| Expr::apply(Op::Cast(cast), vec![expr]), Expr::Constant)
             }
         }))
     }
@@ -288,6 +291,31 @@ fn naming_function(from: Type, to: Type) -> Option<String> {
     } else {
         (has_names(from) && to.is_string()).then(|| format!("{}out", from.name()))
     }
+}
+
+/// Binds what the hidden column of an index must equal.
+pub fn derived(
+    database: &Database,
+    table: &Table,
+    text: &str,
+    presence: Presence,
+) -> Result<Typed> {
+    let mut binder = Binder::new(database, Vec::new());
+    let value = binder.stored(text, Some(table), "index expressions")?;
+    if value.expr.waits() {
+        crate::refuse!("an index that calls a user's function");
+    } else if value
+        .expr
+        .contains(&|e| matches!(e, Expr::Apply(Op::Cast(c), _) if c.source() == Type::UNKNOWN))
+    {
+        crate::refuse!("an index with a constant that depends on the time or the time zone");
+    } else if !value.expr.is_immutable() {
+        bail!(INVALID_OBJECT_DEFINITION, "functions in index expression must be marked IMMUTABLE");
+    } else if presence != Presence::Condition {
+        return Ok(value);
+    }
+    let condition = binder.require(value, Type::BOOL, "WHERE")?;
+    Ok(Typed::boolean(Expr::Apply(Op::NullIf, vec![condition, Expr::constant(false)])))
 }
 
 /// Binds the condition of a `CHECK`.

@@ -118,7 +118,7 @@ impl Variable {
     fn value(&self) -> Result<Typed> {
         Ok(match self.shape {
             Shape::Scalar(ty) => Typed::new(Expr::Variable(self.slot), ty),
-            Shape::Record(_) => refuse!("using the record \"{}\" as one value", self.name),
+            Shape::Record(_) => super::row::row_text(self.fields()?),
         })
     }
 
@@ -270,8 +270,31 @@ impl Binder<'_> {
         }
     }
 
+    /// The fields of the row that a name stands for, if it stands for one.
+    pub(super) fn named_row(
+        &mut self,
+        reference: &ColumnRef,
+    ) -> Result<Option<Vec<(String, Typed)>>> {
+        let [name] = tree::names(reference.fields())[..] else { return Ok(None) };
+        let mut columns = self.levels.iter().flat_map(|level| &level.names);
+        if reference.fields().len() > 1 {
+            return self.star(Node::ColumnRef(reference));
+        } else if columns.any(|column| column.name == name) {
+            return Ok(None);
+        }
+        match (self.find_variable(None, name), self.level_with(name)) {
+            (None, Some(depth)) => Ok(Some(self.columns_at(depth, Some(name)))),
+            _ => self.record_fields(Node::ColumnRef(reference)).transpose(),
+        }
+    }
+
+    fn columns_at(&mut self, depth: usize, table: Option<&str>) -> Vec<(String, Typed)> {
+        let names = self.levels[depth].names.clone().into_iter().filter(|name| name.is_in(table));
+        names.map(|name| (name.name, self.taken_from(depth, name.value))).collect()
+    }
+
     /// The fields of the record variable that a node names, if it names one.
-    pub(super) fn record_fields(&self, node: Node) -> Option<Result<Vec<(String, Typed)>>> {
+    fn record_fields(&self, node: Node) -> Option<Result<Vec<(String, Typed)>>> {
         let Node::ColumnRef(reference) = node else { return None };
         let [name] = tree::names(reference.fields())[..] else { return None };
         self.find_variable(None, name).filter(|variable| variable.is_record()).map(Variable::fields)
@@ -279,7 +302,11 @@ impl Binder<'_> {
 
     /// What `*` or `name.*` stands for, if the node is that.
     pub(super) fn star(&mut self, node: Node) -> Result<Option<Vec<(String, Typed)>>> {
-        let Node::ColumnRef(reference) = node else { return Ok(None) };
+        let reference = match node {
+            Node::ColumnRef(reference) => reference,
+            Node::A_Indirection(selection) => return self.all_fields_of(selection),
+            _ => return Ok(None),
+        };
         let parts = tree::names(reference.fields());
         if parts.len() == reference.fields().len() {
             return Ok(None);
@@ -294,7 +321,6 @@ impl Binder<'_> {
                 return self.record_fields(node).ok_or_else(missing)?.map(Some);
             }
         };
-        let names = self.levels[depth].names.clone().into_iter().filter(|name| name.is_in(table));
-        Ok(Some(names.map(|name| (name.name, self.taken_from(depth, name.value))).collect()))
+        Ok(Some(self.columns_at(depth, table)))
     }
 }

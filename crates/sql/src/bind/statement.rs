@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::rc::Rc;
 
 use pg_raw_parse::Node;
-use pg_raw_parse::nodes::{CopyStmt, ExplainStmt};
+use pg_raw_parse::nodes::{CopyStmt, ExplainStmt, LockStmt};
 use pg_raw_parse::raw::OverridingKind;
 use shardline_transaction::Mode;
 use shardline_value::{Coercion, Context, Result, Type, Value};
@@ -14,7 +14,7 @@ use crate::access::{Need, Privilege};
 use crate::catalog::Database;
 use crate::parse::lexer::{Kind, Lexer};
 use crate::parse::tree::{self, Tree};
-use crate::plan::{self, Action, Expr, Footprint, Operator, Plan, Scan, Slot, Write};
+use crate::plan::{self, Action, Expr, Footprint, Operator, Order, Plan, Scan, Slot, Write};
 use crate::{Column, Tag, bail, refuse};
 
 /// The protocol counts parameters in 16 bits.
@@ -43,6 +43,12 @@ pub struct Bound {
     pub tag: Tag,
     pub returns_rows: bool,
     copied: Option<Vec<Type>>,
+}
+
+impl Bound {
+    pub fn query(rows: Rows) -> Bound {
+        Bound { rows, tag: Tag::Select(0), returns_rows: true, copied: None }
+    }
 }
 
 impl Planned {
@@ -121,6 +127,7 @@ impl Binder<'_> {
                 let Some(call) = statement.funccall() else { return Ok(None) };
                 (self.procedure_call(call)?.0, "CALL".into())
             }
+            Node::LockStmt(lock) => (self.lock_tables(lock)?, "LOCK TABLE".into()),
             Node::ExplainStmt(explain) => (self.explain(explain)?, "EXPLAIN".into()),
             Node::CopyStmt(copy) if copy.is_from => return self.copy_from(copy).map(Some),
             Node::CopyStmt(copy) => (self.copy_to(copy)?, Tag::Copy(0)),
@@ -142,6 +149,32 @@ impl Binder<'_> {
         let exprs = values.map(|(value, column)| self.cast(value, column.ty, Coercion::Explicit));
         let exprs = exprs.collect::<Result<_>>()?;
         Ok(Rows { plan: rows.plan.project(exprs), columns })
+    }
+
+    /// Starts a scan of each table, which locks all of it. The modes weaker than `SHARE` only keep
+    /// the schema from changing, as any statement does.
+    fn lock_tables(&mut self, lock: &LockStmt) -> Result<Rows> {
+        const SHARE: i32 = 5;
+        if lock.nowait {
+            refuse!("NOWAIT");
+        }
+        let (mode, privilege) = match lock.mode {
+            ..=SHARE => (Mode::Shared, Privilege::Select),
+            _ => (Mode::Exclusive, Privilege::Update),
+        };
+        self.check_depth(lock.relations().len())?;
+        let mut plan = Plan::row(Vec::new());
+        for relation in lock.relations() {
+            let Node::RangeVar(relation) = relation else { continue };
+            let table = self.written_table(Some(relation))?;
+            self.needs.push((table.id, privilege));
+            let (count, offset) = (Expr::constant(i64::from(lock.mode >= SHARE)), Expr::NULL);
+            let first = Order { keys: Vec::new(), count, offset, is_partial: false };
+            let scan =
+                Scan::whole(table, mode).project(Vec::new()).then(Operator::Order(Box::new(first)));
+            plan = Plan { operator: Operator::Append, inputs: vec![plan, scan], width: 0 };
+        }
+        Ok(Rows { plan, columns: Vec::new() })
     }
 
     fn explain(&mut self, explain: &ExplainStmt) -> Result<Rows> {

@@ -40,6 +40,24 @@ impl Binder<'_> {
         Ok(Typed::new(self.once(kind, rows.plan, captures), ty))
     }
 
+    /// One column, counted from 1, for `SET (a, b) = (SELECT …)`. The query is run for each.
+    pub(super) fn column_of_subquery(
+        &mut self,
+        link: &SubLink,
+        number: i32,
+        count: i32,
+    ) -> Result<Typed> {
+        let (rows, captures) = self.capturing(|binder| binder.query(link.subselect(), &[]))?;
+        let (rows, position) = (rows.settled(), number as usize - 1);
+        if rows.columns.len() != count as usize {
+            bail!(SYNTAX_ERROR, "number of columns does not match number of values");
+        } else if !rows.plan.is_repeatable() {
+            refuse!("assigning several columns from a volatile subquery");
+        }
+        let plan = rows.plan.project(vec![Expr::Column(position)]);
+        Ok(Typed::new(self.once(SubqueryKind::Scalar, plan, captures), rows.columns[position].ty))
+    }
+
     /// A subquery, hoisted if it can be.
     fn once(&mut self, kind: SubqueryKind, plan: Plan, captures: Captures) -> Expr {
         if !captures.is_empty() || !self.level().may_hoist {

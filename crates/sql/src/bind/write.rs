@@ -2,8 +2,8 @@
 
 use pg_raw_parse::Node;
 use pg_raw_parse::list::{CastNodeList, NodeList};
-use pg_raw_parse::nodes::{InsertStmt, OnConflictClause, RangeVar, ResTarget, ReturningClause};
-use pg_raw_parse::raw::{OnConflictAction, OverridingKind};
+use pg_raw_parse::nodes::{InsertStmt, RangeVar, ResTarget, ReturningClause};
+use pg_raw_parse::raw::OverridingKind;
 use shardline_transaction::Mode;
 use shardline_value::{Result, SqlError};
 
@@ -28,7 +28,8 @@ impl<'a> Binder<'a> {
         let table = self.written_table(relation)?;
         let alias = relation.and_then(RangeVar::alias).and_then(|alias| alias.aliasname());
         let names = table_names(table, alias.unwrap_or(&table.name));
-        let rows = self.with(with, |binder| {
+        let mut is_read_again = false;
+        let mut rows = self.with(with, |binder| {
             binder.reads.push(table.id);
             binder.level().may_hoist = true;
             let (input, write) = match node {
@@ -56,8 +57,18 @@ impl<'a> Binder<'a> {
             };
             let privileges = privileges(node, &write, returning.is_some());
             binder.needs.extend(privileges.into_iter().map(|privilege| (table.id, privilege)));
-            binder.returning(input.then(Operator::Write(Box::new(write))), returning)
+            let earlier = binder.reads.len();
+            let rows = binder.returning(input.then(Operator::Write(Box::new(write))), returning)?;
+            // A subquery in `RETURNING` sees the table as it was.
+            is_read_again = binder.reads[earlier..].contains(&table.id);
+            Ok(rows)
         })?;
+        if is_read_again {
+            if !self.levels.is_empty() {
+                refuse!("a write in WITH whose RETURNING reads its own table");
+            }
+            rows.plan = rows.plan.with_writes_last();
+        }
         Ok((rows, table.id))
     }
 
@@ -97,7 +108,7 @@ impl<'a> Binder<'a> {
         Ok(source.plan.filter(self.conditions("WHERE", filter)?))
     }
 
-    fn assignments(
+    pub(super) fn assignments(
         &mut self,
         table: &Table,
         list: &CastNodeList<ResTarget>,
@@ -117,7 +128,16 @@ impl<'a> Binder<'a> {
                     Node::RowExpr(_) => {
                         bail!(SYNTAX_ERROR, "number of columns does not match number of values")
                     }
-                    _ => refuse!("assigning several columns from a subquery"),
+                    Node::SubLink(link) => {
+                        let value =
+                            self.column_of_subquery(link, several.colno, several.ncolumns)?;
+                        assignments.push((position, self.assigned(value, column)?));
+                        continue;
+                    }
+                    _ => bail!(
+                        FEATURE_NOT_SUPPORTED,
+                        "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression"
+                    ),
                 },
                 node => node,
             };
@@ -134,6 +154,12 @@ impl<'a> Binder<'a> {
                 }
             };
             assignments.push((position, value));
+        }
+        // These are worked out from the new row. They are listed so that the planner knows they change.
+        for (column, expr) in &self.database.relation(table.id)?.derived {
+            if !expr.uses_only(|used| assignments.iter().all(|(assigned, _)| *assigned != used)) {
+                assignments.push((*column, Expr::NULL));
+            }
         }
         Ok(assignments)
     }
@@ -251,27 +277,6 @@ impl<'a> Binder<'a> {
         });
         exprs.collect()
     }
-
-    fn on_conflict(&mut self, table: &Table, clause: &OnConflictClause) -> Result<Write> {
-        let arbiters = arbiters(table, clause)?;
-        if clause.action == OnConflictAction::ONCONFLICT_NOTHING {
-            return Ok(Write::new(table.id, Action::InsertOrSkip(arbiters), Vec::new()));
-        }
-        let (Some(_), Some(&arbiter)) = (clause.infer(), arbiters.first()) else {
-            bail!(
-                SYNTAX_ERROR,
-                "ON CONFLICT DO UPDATE requires inference specification or constraint name"
-            )
-        };
-        let refused = table_names(table, "excluded").into_iter();
-        let refused = refused.map(|name| name.shifted(table.columns.len()));
-        let names: Vec<Name> = self.level().names.iter().cloned().chain(refused).collect();
-        self.seeing(&names, |binder| {
-            let assignments = binder.assignments(table, clause.target_list())?;
-            let conditions = binder.conditions("WHERE", clause.where_clause())?;
-            Ok(Write { conditions, ..Write::new(table.id, Action::Upsert(arbiter), assignments) })
-        })
-    }
 }
 
 /// A write that shows anything of the rows, even by which of them it picks, needs to read them too.
@@ -303,38 +308,6 @@ pub struct Filler<'t> {
     overriding: OverridingKind::Type,
     /// Each is bound when it is first needed.
     defaults: Vec<Option<Expr>>,
-}
-
-/// The unique indexes in which a clash is handled and is no error.
-fn arbiters(table: &Table, clause: &OnConflictClause) -> Result<Vec<usize>> {
-    let unique = (0..table.indexes.len()).filter(|&index| table.indexes[index].is_unique());
-    let Some(target) = clause.infer() else { return Ok(unique.collect()) };
-    if let Some(name) = target.conname() {
-        let named = unique.filter(|&index| table.indexes[index].name == name).collect::<Vec<_>>();
-        if named.is_empty() {
-            bail!(
-                UNDEFINED_OBJECT,
-                "constraint \"{name}\" for table \"{}\" does not exist",
-                table.name
-            );
-        }
-        return Ok(named);
-    }
-    let columns = target.index_elems().iter().map(|element| match element {
-        Node::IndexElem(element) if tree::is_absent(element.expr()) => {
-            table.column_named(element.name().unwrap_or_default())
-        }
-        _ => refuse!("an expression in ON CONFLICT"),
-    });
-    let columns = columns.collect::<Result<Vec<_>>>()?;
-    let matching: Vec<_> = unique.filter(|&index| table.indexes[index].is_on(&columns)).collect();
-    if matching.is_empty() {
-        bail!(
-            INVALID_COLUMN_REFERENCE,
-            "there is no unique or exclusion constraint matching the ON CONFLICT specification"
-        );
-    }
-    Ok(matching)
 }
 
 fn as_target(node: Node<'_>) -> Option<&ResTarget> {

@@ -44,6 +44,8 @@ pub struct Schema {
     pub views: BTreeMap<Oid, View>,
     pub sequences: BTreeMap<Oid, Sequence>,
     pub routines: BTreeMap<Oid, Routine>,
+    /// On a relation, or on one of a table's columns.
+    pub comments: BTreeMap<(Oid, Option<usize>), String>,
     pub access: Access,
     oids_used: u32,
     spaces_used: u32,

@@ -11,6 +11,7 @@ use shardline_value::{Result, Type, Value, key, row};
 
 use super::{Database, Index, Presence, Table};
 use crate::bind;
+use crate::execute::Frame;
 use crate::plan::{Expr, Write};
 
 pub struct Relation {
@@ -19,6 +20,8 @@ pub struct Relation {
     pub stored: Vec<usize>,
     /// The conditions of `table.checks`.
     pub checks: Vec<Expr>,
+    /// The hidden columns of indexes, each with what it must equal.
+    pub derived: Vec<(usize, Expr)>,
     pub not_null: Vec<usize>,
     /// Whether any foreign key points at it.
     pub is_referenced: bool,
@@ -34,7 +37,12 @@ impl Relation {
         };
         let checks =
             table.checks.iter().map(|check| bind::check(database, table, &check.condition));
+        let derived = table.columns.iter().enumerate().filter(|(_, column)| column.is_derived());
+        let derived = derived.map(|(position, column)| {
+            Ok((position, bind::derived(database, table, &column.name, column.presence)?.expr))
+        });
         Ok(Relation {
+            derived: derived.collect::<Result<_>>()?,
             table: table.clone(),
             stored: positions.clone().filter(is_stored).collect(),
             checks: checks.collect::<Result<_>>()?,
@@ -52,6 +60,20 @@ impl Relation {
     pub fn is_counter(&self, column: usize) -> bool {
         let ty = self.table.columns[column].ty;
         (ty.is_integer() || ty.base() == Type::NUMERIC) && !self.table.key.contains(&column)
+    }
+
+    /// A column, or what it is derived as.
+    pub fn value_of(&self, column: usize) -> Expr {
+        let derived = self.derived.iter().find(|(position, _)| *position == column);
+        derived.map_or(Expr::Column(column), |(_, expr)| expr.clone())
+    }
+
+    /// Completes a row that is about to be written.
+    pub fn derive(&self, frame: &Frame, values: &mut [Value]) -> Result<()> {
+        for (column, expr) in &self.derived {
+            values[*column] = frame.eval(expr, values)?;
+        }
+        Ok(())
     }
 
     pub fn append_key(&self, values: &[Value], bytes: &mut Vec<u8>) {

@@ -58,6 +58,10 @@ pub enum Presence {
     /// The random id that tells apart the rows of a table without a primary key.
     RowId,
     Dropped,
+    /// Kept equal to an index's expression, whose text is its name.
+    Derived,
+    /// The same for an index's `WHERE`, but NULL where that is false.
+    Condition,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -122,6 +126,10 @@ impl Attribute {
         }
     }
 
+    pub fn is_derived(&self) -> bool {
+        matches!(self.presence, Presence::Derived | Presence::Condition)
+    }
+
     pub fn retire(&mut self) {
         *self = Attribute { presence: Presence::Dropped, ..Attribute::new("", self.ty) };
     }
@@ -181,6 +189,16 @@ impl Table {
 
     pub fn column_names(&self, columns: &[usize]) -> Vec<&str> {
         columns.iter().map(|&column| self.columns[column].name.as_str()).collect()
+    }
+
+    /// The columns that an index was defined with, and the one that stands for its `WHERE`.
+    pub fn index_parts<'i>(&self, index: &'i Index) -> (&'i [usize], Option<usize>) {
+        match &index.columns[..] {
+            [rest @ .., last] if self.columns[*last].presence == Presence::Condition => {
+                (rest, Some(*last))
+            }
+            all => (all, None),
+        }
     }
 
     pub fn primary_key(&self) -> Option<&Index> {

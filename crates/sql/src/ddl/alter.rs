@@ -8,7 +8,7 @@ use shardline_value::{Coercion, Result};
 use super::Editor;
 use super::constraint::{Consequence, make_equal_keys};
 use crate::bind::{Binder, Typed};
-use crate::catalog::{Database, Distribution, Oid, no_such_relation};
+use crate::catalog::{Database, Distribution, Oid, Table, no_such_relation};
 use crate::execute::Flow;
 use crate::parse::lexer::{Lexer, quote_name};
 use crate::parse::tree;
@@ -138,7 +138,12 @@ impl Editor<'_> {
     }
 
     async fn drop_column(&mut self, id: Oid, column: usize, cascades: bool) -> Flow<()> {
-        let indexes = self.table(id).indexes.iter().filter(|index| index.columns.contains(&column));
+        let doomed = [self.derived_from(id, column)?, vec![column]].concat();
+        let indexes = self
+            .table(id)
+            .indexes
+            .iter()
+            .filter(|index| index.columns.iter().any(|c| doomed.contains(c)));
         let indexes: Vec<Oid> = indexes.map(|index| index.id).collect();
         self.table(id).foreign_keys.retain(|key| !key.columns.contains(&column));
         indexes.into_iter().try_for_each(|index| self.drop_index(id, index, cascades))?;
@@ -203,6 +208,9 @@ impl Editor<'_> {
         {
             refuse!("this change to the type of a column in a foreign key");
         }
+        if !self.derived_from(id, column)?.is_empty() {
+            refuse!("changing the type of a column in an index's expression");
+        }
         let mut binder = Binder::new(&database, Vec::new());
         let value = match using {
             Some(using) => binder.stored(&using, Some(table), "transform expressions")?,
@@ -221,7 +229,10 @@ impl Editor<'_> {
 
     pub(super) fn rename(&mut self, rename: &RenameStmt) -> Result<&'static str> {
         use ObjectType::*;
-        if !matches!(rename.rename_type, OBJECT_TABLE | OBJECT_COLUMN | OBJECT_INDEX) {
+        if !matches!(
+            rename.rename_type,
+            OBJECT_TABLE | OBJECT_COLUMN | OBJECT_INDEX | OBJECT_TABCONSTRAINT
+        ) {
             refuse!("this form of RENAME");
         }
         let (name, new_name) =
@@ -230,10 +241,13 @@ impl Editor<'_> {
         if self.schema.find_relation(name).is_none() {
             return self.object(no_such_relation(name), rename.missing_ok).map(|()| tag);
         }
-        if let Some(column) = rename.subname() {
-            return self
-                .rename_column(self.schema.table_named(name)?.id, column, new_name)
-                .map(|()| tag);
+        if let Some(part) = rename.subname() {
+            let id = self.schema.table_named(name)?.id;
+            match rename.rename_type {
+                OBJECT_COLUMN => self.rename_column(id, part, new_name)?,
+                _ => self.rename_constraint(id, part, new_name)?,
+            }
+            return Ok(tag);
         }
         self.is_free(new_name, false)?;
         let indexes = self.schema.tables.values_mut().flat_map(|table| &mut table.indexes);
@@ -242,6 +256,33 @@ impl Editor<'_> {
             None => self.table(self.schema.table_named(name)?.id).name = new_name.into(),
         }
         Ok(tag)
+    }
+
+    fn rename_constraint(&mut self, id: Oid, name: &str, new_name: &str) -> Result<()> {
+        let table = &self.schema.tables[&id];
+        if !table.has_constraint(name) {
+            bail!(
+                UNDEFINED_OBJECT,
+                "constraint \"{name}\" for table \"{}\" does not exist",
+                table.name
+            );
+        } else if table.has_constraint(new_name) {
+            bail!(
+                DUPLICATE_OBJECT,
+                "constraint \"{new_name}\" for relation \"{}\" already exists",
+                table.name
+            );
+        } else if self.schema.find_index(name).is_some() {
+            self.is_free(new_name, false)?;
+        }
+        let Table { indexes, checks, foreign_keys, .. } = self.table(id);
+        let names =
+            (indexes.iter_mut().filter(|index| index.is_constraint()).map(|index| &mut index.name))
+                .chain(checks.iter_mut().map(|check| &mut check.name))
+                .chain(foreign_keys.iter_mut().map(|key| &mut key.name));
+        names.filter(|own| *own == name).for_each(|own| *own = new_name.into());
+        checks.sort_by(|one, other| one.name.cmp(&other.name));
+        Ok(())
     }
 
     fn rename_column(&mut self, id: Oid, name: &str, new_name: &str) -> Result<()> {
@@ -255,14 +296,16 @@ impl Editor<'_> {
             );
         }
         table.columns[column].name = new_name.into();
-        for check in table.checks.iter_mut().filter(|check| check.columns.contains(&column)) {
-            let mentions =
-                Lexer::new(&check.condition).filter(|token| token.name().as_deref() == Some(name));
+        let derived = table
+            .columns
+            .iter_mut()
+            .filter(|column| column.is_derived())
+            .map(|column| &mut column.name);
+        let checks = table.checks.iter_mut().filter(|check| check.columns.contains(&column));
+        for text in checks.map(|check| &mut check.condition).chain(derived) {
+            let mentions = Lexer::new(text).filter(|token| token.name().as_deref() == Some(name));
             let mentions: Vec<_> = mentions.map(|token| token.start..token.end()).collect();
-            mentions
-                .into_iter()
-                .rev()
-                .for_each(|at| check.condition.replace_range(at, &quote_name(new_name)));
+            mentions.into_iter().rev().for_each(|at| text.replace_range(at, &quote_name(new_name)));
         }
         // If the name was also a function's or a type's, a check has just been spoilt.
         Database::draft(&self.schema).relation(id).map(drop)

@@ -1,12 +1,11 @@
 //! Constraints and indexes: defining them, and holding the existing rows to them.
 
-use pg_raw_parse::Node;
-use pg_raw_parse::nodes::{Constraint, IndexStmt};
+use pg_raw_parse::nodes::Constraint;
 use pg_raw_parse::raw::ConstrType;
-use shardline_value::{Result, SqlState, Type};
+use shardline_value::{Cast, Coercion, Result, SqlState, Type};
 
 use super::Editor;
-use super::table::{Placed, storage_option};
+use super::table::Placed;
 use crate::catalog::{Check, Database, ForeignKey, Index, IndexKind, Oid, Reaction, Table};
 use crate::execute::{Flow, Stop, breathe};
 use crate::parse::tree;
@@ -79,7 +78,7 @@ impl Editor<'_> {
         }
     }
 
-    fn add_index(
+    pub(super) fn add_index(
         &mut self,
         table: Oid,
         name: Option<&str>,
@@ -162,6 +161,9 @@ impl Editor<'_> {
         for (&own, &its) in columns.iter().zip(&parent_columns) {
             let (own, its) = (child.columns[own].ty, parent.columns[its].ty);
             if !make_equal_keys(own, its) {
+                if Cast::find(own, its, Coercion::Implicit).is_some() {
+                    refuse!("a foreign key from {own} to {its}");
+                }
                 return Err(error!(
                     DATATYPE_MISMATCH,
                     "foreign key constraint \"{name}\" cannot be implemented"
@@ -184,30 +186,6 @@ impl Editor<'_> {
         };
         self.table(table).foreign_keys.push(key);
         Ok(id)
-    }
-
-    pub(super) async fn create_index(&mut self, create: &IndexStmt) -> Flow<()> {
-        let table = self.schema.table_named(tree::relation_name(create.relation())?)?;
-        if !matches!(create.access_method(), Some("btree" | "hash")) {
-            refuse!("this kind of index");
-        }
-        if !tree::is_absent(create.where_clause()) || create.nulls_not_distinct {
-            refuse!("an index with WHERE or NULLS NOT DISTINCT");
-        }
-        create.options().iter().try_for_each(storage_option)?;
-        // Neither a column's direction nor INCLUDE can change an answer.
-        let columns =
-            create.index_params().iter().map(|element| match (element.name(), element.expr()) {
-                (Some(name), Node::None) => column_named(table, name),
-                _ => refuse!("an index on an expression"),
-            });
-        let (table, columns) = (table.id, columns.collect::<Result<_>>()?);
-        if create.idxname().map_or(Ok(true), |name| self.is_free(name, create.if_not_exists))? {
-            let kind = if create.unique { IndexKind::Unique } else { IndexKind::Plain };
-            let index = self.add_index(table, create.idxname(), kind, columns)?;
-            self.enforce(table, Consequence::Fill(index)).await?;
-        }
-        Ok(())
     }
 
     /// Installs the schema, and brings a table's rows into line with it.
@@ -261,7 +239,7 @@ impl Editor<'_> {
     }
 }
 
-fn column_named(table: &Table, name: &str) -> Result<usize> {
+pub fn column_named(table: &Table, name: &str) -> Result<usize> {
     table
         .find_column(name)
         .ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))

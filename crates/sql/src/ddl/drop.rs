@@ -109,6 +109,12 @@ impl Editor<'_> {
         self.drop_foreign_keys(|key| key.parent_index == id, cascades)?;
         let removed: Vec<_> =
             self.table(table).indexes.extract_if(.., |index| index.id == id).collect();
+        for &column in removed.iter().flat_map(|index| &index.columns) {
+            let column = &mut self.table(table).columns[column];
+            if column.is_derived() {
+                column.retire();
+            }
+        }
         // If it is the primary key, its space goes when the table is rewritten.
         let others = removed.iter().filter(|index| index.kind != IndexKind::PrimaryKey);
         self.dropped.extend(others.filter_map(|index| index.space));

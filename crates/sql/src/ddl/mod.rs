@@ -5,9 +5,11 @@
 //! ordinary reads and writes, and all of it commits or rolls back with the transaction.
 
 mod alter;
+mod comment;
 mod constraint;
 mod drop;
 mod grant;
+mod index;
 mod rewrite;
 mod role;
 mod routine;
@@ -23,7 +25,7 @@ use shardline_store::Space;
 use shardline_value::{Result, SqlError, SqlState};
 
 use crate::access::Privilege;
-use crate::catalog::{Oid, Schema, Table};
+use crate::catalog::{Oid, Presence, Schema, Table};
 use crate::execute::{Boxed, Flow, Run};
 use crate::parse::tree::{self, Tree};
 use crate::{Severity, Tag, error, refuse};
@@ -71,6 +73,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
             Node::DropRoleStmt(drop) => editor.drop_roles(drop).map(|()| "DROP ROLE")?,
             Node::GrantStmt(grant) => editor.grant(grant)?,
             Node::GrantRoleStmt(grant) => editor.grant_role(grant)?,
+            Node::CommentStmt(comment) => editor.comment(comment).map(|()| "COMMENT")?,
             Node::DropStmt(drop) => editor.drop(drop)?,
             Node::TruncateStmt(truncate) => editor.truncate(truncate).map(|()| "TRUNCATE TABLE")?,
             _ => refuse!("{}", tree::leading_words(text)),
@@ -118,6 +121,7 @@ impl<'a> Editor<'a> {
         }
         view::check_views(&self.schema)?;
         self.schema.forget_grants_on_dropped();
+        self.forget_comments_on_dropped();
         self.run.change_schema(&self.schema, &std::mem::take(&mut self.dropped)).await
     }
 
@@ -147,7 +151,18 @@ impl<'a> Editor<'a> {
 
     /// Makes up a name for something of a table's, as PostgreSQL does: `wallets_balance_check`.
     fn name_for(&self, table: &Table, columns: &[usize], suffix: &str) -> String {
-        let stem = [vec![table.name.as_str()], table.column_names(columns)].concat().join("_");
+        let parts =
+            columns.iter().map(|&column| &table.columns[column]).filter_map(|column| match column
+                .presence
+            {
+                Presence::Condition => None,
+                // An expression goes by the name of the function that it calls.
+                Presence::Derived => {
+                    column.name.split('(').next().filter(|name| !name.is_empty()).or(Some("expr"))
+                }
+                _ => Some(column.name.as_str()),
+            });
+        let stem = [table.name.as_str()].into_iter().chain(parts).collect::<Vec<_>>().join("_");
         let mut names = (0..).map(|attempt| {
             let suffix =
                 if attempt == 0 { format!("_{suffix}") } else { format!("_{suffix}{attempt}") };

@@ -88,6 +88,7 @@ impl Editor<'_> {
             let mut rows = self.read_share(&old, &share).await?;
             for row in &mut rows.rows {
                 *row = run.evaluate_all(&frame, &exprs, row).await?;
+                relation.derive(&frame, row)?;
                 breathe!(run);
             }
             let changes: Vec<_> = rows.iter().map(Change::insert).collect();

@@ -73,10 +73,12 @@ impl Editor<'_> {
         let mut routine =
             Routine { is_procedure: create.is_procedure, ..blank(self.schema.new_oid(), name) };
         create.options().iter().try_for_each(|option| configure(&mut routine, option))?;
-        if !tree::is_absent(create.sql_body()) {
-            refuse!("a function whose body is not a string");
-        }
-        if !create.options().iter().any(|option| tree::option_name(option) == "language") {
+        if let Node::ReturnStmt(_) = create.sql_body() {
+            routine.body = format!("SELECT {}", tree::text_after(self.text, "return"));
+            routine.language = Language::Sql;
+        } else if !tree::is_absent(create.sql_body()) {
+            refuse!("BEGIN ATOMIC");
+        } else if !create.options().iter().any(|option| tree::option_name(option) == "language") {
             bail!(INVALID_FUNCTION_DEFINITION, "no language specified");
         }
         routine.parameters =
@@ -130,7 +132,13 @@ impl Editor<'_> {
         if parameter.mode == FUNC_PARAM_VARIADIC {
             refuse!("VARIADIC");
         }
-        let ty = self.scalar_type(parameter.arg_type())?;
+        let type_name = parameter.arg_type().and_then(|name| tree::type_name_parts(name).pop());
+        let ty = match self.scalar_type(parameter.arg_type()) {
+            Err(_) if self.schema.find_table(type_name.unwrap_or_default()).is_some() => {
+                refuse!("a parameter that is a row")
+            }
+            ty => ty?,
+        };
         let default = tree::present(parameter.defexpr()).map(|_| {
             let mut tokens = Lexer::from_location(self.text, parameter.location);
             tokens.find(|token| token.is_any(&["default", "="]));
@@ -200,7 +208,10 @@ impl Editor<'_> {
         });
         let types = types.collect::<Result<Vec<_>>>()?;
         let mut routines = self.schema.routines_named(name);
-        routines.retain(|routine| wanted.args_unspecified || routine.signature() == types);
+        routines.retain(|routine| {
+            let arguments = routine.arguments().map(|parameter| &parameter.ty);
+            wanted.args_unspecified || routine.signature() == types || arguments.eq(&types)
+        });
         match routines[..] {
             [] => {
                 let types: Vec<String> = types.iter().map(Type::to_string).collect();

@@ -117,9 +117,7 @@ impl Editor<'_> {
         definition: &'n ColumnDef,
     ) -> Result<Vec<Placed<'n>>> {
         use ConstrType::*;
-        if definition.coll_clause().is_some() {
-            refuse!("COLLATE on a column");
-        }
+        definition.coll_clause().into_iter().try_for_each(tree::check_collation)?;
         let serial =
             definition.type_name().and_then(|name| serial_type(&tree::type_name_parts(name)));
         let ty = serial.map_or_else(|| tree::resolve_type(definition.type_name()), Ok)?;

@@ -78,7 +78,7 @@ impl Run {
                     if !self.holds(frame, &write.conditions, &both).await? {
                         continue;
                     }
-                    let mut new = self.assign(frame, write, &both).await?;
+                    let mut new = self.assign(frame, write, relation, &both).await?;
                     new.truncate(relation.width());
                     new
                 }

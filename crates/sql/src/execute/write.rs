@@ -67,7 +67,9 @@ impl Run {
         if !write.inserts() && input.width > relation.width() {
             rows = self.once_each(&relation, rows)?;
         }
-        if write.is_postponed && !write.inserts() {
+        if write.inserts() {
+            rows.rows.iter_mut().try_for_each(|row| relation.derive(frame, row))?;
+        } else if write.is_postponed {
             rows.rows.retain(|row| !frame.has_changed(&relation, row));
         }
         let mut updated = Buffer::new(self);
@@ -82,7 +84,7 @@ impl Run {
             Action::Delete => rows.iter().map(|row| Change { old: Some(row), new: None }).collect(),
             Action::Update | Action::UpdateInPlace(_) => {
                 for row in rows.iter() {
-                    updated.push(self.assign(frame, write, row).await?)?;
+                    updated.push(self.assign(frame, write, &relation, row).await?)?;
                     breathe!(self);
                 }
                 let pairs = rows.iter().zip(updated.iter());
@@ -111,6 +113,7 @@ impl Run {
             });
         }
         let relation = self.relation(frame, write.table)?;
+        relation.derive(frame, &mut row)?;
         let table = &relation.table;
         let is_plain =
             table.foreign_keys.is_empty() && table.indexes.iter().all(|i| i.space.is_none());
@@ -151,12 +154,14 @@ impl Run {
         &self,
         frame: &Frame<'_>,
         write: &Write,
+        relation: &Relation,
         old: &[Value],
     ) -> Flow<Row> {
         let mut new = old.to_vec();
         for (column, value) in &write.assignments {
             new[*column] = self.evaluate(frame, value, old).await?;
         }
+        relation.derive(frame, &mut new)?;
         Ok(new)
     }
 
@@ -331,9 +336,10 @@ impl Run {
                 .with_constraint(name);
             }
         };
-        let Some(Index { name, columns, .. }) = index else {
+        let Some(index @ Index { name, .. }) = index else {
             return SqlError::internal("two rows were given the same id");
         };
+        let (columns, _) = table.index_parts(index);
         error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"")
             .with_detail(format!("{} already exists.", self.describe_key(relation, row, columns)))
             .with_table(&table.name)

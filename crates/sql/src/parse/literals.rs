@@ -32,7 +32,7 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
     let mut lifted =
         Lifted { text: String::with_capacity(text.len() + 8), types: vec![], values: vec![] };
     let mut copied = 0;
-    let mut is_ordering = false;
+    let (mut is_ordering, mut is_naming) = (false, false);
     while let Some(mut token) = tokens.next() {
         let start = token.start;
         match token.kind {
@@ -40,9 +40,13 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
             Kind::Word if token.is_any(NEED_LITERALS) => {
                 return None;
             }
-            Kind::Word => is_ordering |= token.is("order"),
+            Kind::Word => {
+                is_ordering |= token.is("order");
+                // What names an index must look like its definition.
+                is_naming = token.is("conflict") || (is_naming && !token.is("do"));
+            }
             Kind::Symbol if token.is("(") && previous.is_any(SIZED_TYPES) => return None,
-            Kind::Number | Kind::String | Kind::Symbol if !is_ordering => {
+            Kind::Number | Kind::String | Kind::Symbol if !is_ordering && !is_naming => {
                 if let Some((value, ty)) = literal(previous, &mut token, &mut tokens) {
                     lifted.values.push(value);
                     lifted.types.push(ty);

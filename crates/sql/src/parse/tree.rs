@@ -1,7 +1,7 @@
 //! PostgreSQL's parse tree, and readers for the parts of it that turn up everywhere.
 
 use pg_raw_parse::list::NodeList;
-use pg_raw_parse::nodes::{DefElem, RangeVar, TypeName};
+use pg_raw_parse::nodes::{CollateClause, DefElem, RangeVar, TypeName};
 use pg_raw_parse::{ConstValue, Error, Node, ParseResult};
 use shardline_value::{Result, Type};
 
@@ -101,6 +101,13 @@ pub fn resolve_type(name: Option<&TypeName>) -> Result<Type> {
         0 => Ok(ty),
         1 => Ok(ty.array()),
         _ => refuse!("an array of several dimensions"),
+    }
+}
+
+pub fn check_collation(clause: &CollateClause) -> Result<()> {
+    match names(clause.collname()).last() {
+        Some(&("C" | "POSIX" | "default")) => Ok(()),
+        _ => refuse!("a collation other than \"C\""),
     }
 }
 

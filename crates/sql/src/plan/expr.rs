@@ -236,6 +236,15 @@ impl Expr {
         visitor(self);
     }
 
+    /// Puts a column wherever `part` occurs.
+    pub fn replace(&mut self, part: &Expr, column: usize) {
+        match self {
+            Expr::Apply(..) if self == part => *self = Expr::Column(column),
+            Expr::Apply(_, arguments) => arguments.iter_mut().for_each(|a| a.replace(part, column)),
+            _ => {}
+        }
+    }
+
     pub fn waits(&self) -> bool {
         matches!(self, Expr::Apply(op, arguments) if op.waits() || arguments.iter().any(Expr::waits))
     }
@@ -244,6 +253,12 @@ impl Expr {
     pub fn is_volatile(&self) -> bool {
         self.contains(
             &|e| matches!(e, Expr::Apply(op, _) if op.volatility() == Volatility::Volatile),
+        )
+    }
+
+    pub fn is_immutable(&self) -> bool {
+        !self.contains(
+            &|e| matches!(e, Expr::Apply(op, _) if op.volatility() != Volatility::Immutable),
         )
     }
 

@@ -350,7 +350,7 @@ impl Operator {
 }
 
 pub fn optimize(database: &Database, slots: &mut Slots, plan: Plan) -> Result<Plan> {
-    let mut plan = pushdown::push_down(&database.schema, slots, plan);
+    let mut plan = pushdown::push_down(database, slots, plan);
     optimize_subqueries(database, slots, &mut plan)?;
     let everything = vec![true; plan.width];
     prune::prune(&mut plan, everything);

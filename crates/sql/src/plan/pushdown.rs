@@ -4,17 +4,17 @@
 //! first. The other side also gets a narrowed plan, if knowing the join's keys would help it.
 
 use super::{Comparison, Expr, Join, JoinKind, Op, Operator, Plan, Slots, Subquery, SubqueryKind};
-use crate::catalog::Schema;
+use crate::catalog::Database;
 
 /// A side of a join is planned twice, so bigger ones are left alone lest planning take for ever.
 const LARGEST_REPLANNED: usize = 16;
 
-pub fn push_down(schema: &Schema, slots: &mut Slots, plan: Plan) -> Plan {
-    Pusher { schema, slots }.push(plan, Vec::new())
+pub fn push_down(database: &Database, slots: &mut Slots, plan: Plan) -> Plan {
+    Pusher { database, slots }.push(plan, Vec::new())
 }
 
 struct Pusher<'a> {
-    schema: &'a Schema,
+    database: &'a Database,
     slots: &'a mut Slots,
 }
 
@@ -26,7 +26,12 @@ impl Pusher<'_> {
         };
         let passed = match &mut plan.operator {
             Operator::Scan(scan) => {
-                scan.restrict(&self.schema.tables[&scan.table], conditions);
+                // An index on an expression is one on the hidden column that equals it.
+                let relation = self.database.relation(scan.table);
+                for (column, derived) in relation.iter().flat_map(|relation| &relation.derived) {
+                    conditions.iter_mut().for_each(|condition| condition.replace(derived, *column));
+                }
+                scan.restrict(&self.database.schema.tables[&scan.table], conditions);
                 return plan;
             }
             Operator::Filter(own) => {
@@ -141,7 +146,7 @@ impl Pusher<'_> {
     /// The cost of the worst scan that the plan cannot avoid.
     fn cost(&self, plan: &Plan) -> usize {
         match (&plan.operator, plan.inputs.as_slice()) {
-            (Operator::Scan(scan), _) => scan.cost(&self.schema.tables[&scan.table]),
+            (Operator::Scan(scan), _) => scan.cost(&self.database.schema.tables[&scan.table]),
             (Operator::Join(_), [left, _, narrowed]) => self.cost(left).max(self.cost(narrowed)),
             (_, inputs) => inputs.iter().map(|input| self.cost(input)).max().unwrap_or(0),
         }

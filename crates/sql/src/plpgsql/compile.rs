@@ -9,8 +9,8 @@ use super::ahead::opening_reads;
 use super::parser;
 use super::program::{Declared, Fragment, FragmentId, Program, Purpose, Target};
 use crate::access::Need;
-use crate::bind::{Binder, Rows, Shape, Typed, Variable, shape_digest};
-use crate::catalog::{Database, Language, Routine};
+use crate::bind::{Binder, Bound, Rows, Shape, Typed, Variable, shape_digest};
+use crate::catalog::{Database, Language, Returns, Routine};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
 use crate::plan::{Credit, Expr, Footprint, Op, Plan, Slot, fit_locks};
@@ -175,7 +175,11 @@ impl<'a> Compiler<'a> {
     fn unit(&mut self, fragment: &Fragment) -> Result<Unit> {
         let tree = Tree::parse(&fragment.sql)?;
         let mut binder = self.binder(fragment);
-        let Some(bound) = binder.statement(tree.root())? else {
+        let bound = match self.whole_row(fragment, tree.root()) {
+            Some(row) => Some(Bound::query(binder.spread(row)?)),
+            None => binder.statement(tree.root())?,
+        };
+        let Some(bound) = bound else {
             if !matches!(fragment.purpose, Purpose::Effect) {
                 bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data");
             }
@@ -221,6 +225,24 @@ impl<'a> Compiler<'a> {
             stores,
             needs: binder.needs,
         })
+    }
+
+    /// The expression of a fragment that gives a record, or a function's row, its value.
+    fn whole_row<'n>(&self, fragment: &Fragment, root: Node<'n>) -> Option<Node<'n>> {
+        let takes_row = match &fragment.purpose {
+            Purpose::Store(targets) => {
+                targets.iter().all(|t| t.field.is_none() && self.variables[t.slot.0].is_record())
+            }
+            _ => matches!(self.routine.returns, Returns::Row(_)),
+        };
+        match root {
+            Node::SelectStmt(select)
+                if fragment.is_whole && takes_row && select.from_clause().is_empty() =>
+            {
+                select.target_list().first().map(|target| target.val())
+            }
+            _ => None,
+        }
     }
 
     fn output_target(&self, fragment: &Fragment, argument: Node) -> Result<Target> {
@@ -292,6 +314,8 @@ impl<'a> Compiler<'a> {
 fn converted(binder: &mut Binder, rows: Rows, types: &[Type]) -> Result<Rows> {
     match (rows.columns.len(), types.len()) {
         (given, wanted) if given == wanted => {}
+        // The row NULL.
+        (0, wanted) => return Ok(Rows { plan: Plan::row(vec![Expr::NULL; wanted]), ..rows }),
         (given, 1) => bail!(SYNTAX_ERROR, "query returned {given} columns"),
         _ => bail!(DATATYPE_MISMATCH, "structure of query does not match function result type"),
     }

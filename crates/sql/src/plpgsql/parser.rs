@@ -143,6 +143,7 @@ impl Parser<'_> {
             sql: sql.into(),
             scope: self.scope.clone(),
             purpose,
+            is_whole: false,
         });
         Ok(FragmentId(self.program.fragments.len() - 1))
     }
@@ -157,7 +158,13 @@ impl Parser<'_> {
     }
 
     pub fn assignment(&mut self, target: Target, value: &str) -> Result<Kind> {
-        self.select(value, Purpose::Store(vec![target])).map(Kind::Assign)
+        self.whole(value, Purpose::Store(vec![target])).map(Kind::Assign)
+    }
+
+    pub fn whole(&mut self, value: &str, purpose: Purpose) -> Result<FragmentId> {
+        let fragment = self.select(value, purpose)?;
+        self.program.fragments[fragment.0].is_whole = true;
+        Ok(fragment)
     }
 
     pub fn label(&mut self) -> Result<Option<String>> {
@@ -216,7 +223,10 @@ impl Parser<'_> {
 
     fn declaration(&mut self) -> Result<Option<Kind>> {
         let name = self.cursor.name()?;
-        if self.cursor.sees(&["alias", "cursor", "scroll", "refcursor"]) {
+        if self.cursor.takes("alias") {
+            return self.alias(name).map(|()| None);
+        }
+        if self.cursor.sees(&["cursor", "scroll", "refcursor"]) {
             refuse!("{} in a declaration", self.cursor.peek(0).text.to_uppercase());
         }
         let is_constant = self.cursor.takes("constant");
@@ -242,6 +252,21 @@ impl Parser<'_> {
         // A frame starts out reset, so only a block that may be entered again needs it done.
         let is_in_loop = self.enclosing.iter().any(|(_, is_loop)| *is_loop);
         Ok((is_in_loop || !matches!(kind, Kind::Reset(_))).then_some(kind))
+    }
+
+    /// Gives a name to a parameter that has only a number.
+    fn alias(&mut self, name: String) -> Result<()> {
+        self.cursor.expect("for")?;
+        let number =
+            self.cursor.advance().text.strip_prefix('$').and_then(|n| n.parse::<usize>().ok());
+        let inputs = self.routine.parameters.iter().take_while(|parameter| parameter.is_input);
+        match number.filter(|number| (1..=inputs.count()).contains(number)) {
+            Some(number) if self.program.declarations[number - 1].name.is_empty() => {
+                self.program.declarations[number - 1].name = name;
+            }
+            _ => refuse!("ALIAS for anything but a parameter without a name"),
+        }
+        self.cursor.expect(";")
     }
 
     pub fn statements(&mut self, ends: &[&str]) -> Result<Vec<Statement>> {

@@ -47,6 +47,8 @@ pub struct Fragment {
     /// The variables in view, the innermost last.
     pub scope: Vec<Slot>,
     pub purpose: Purpose,
+    /// Whether it is an expression that is assigned or returned, and so may be a whole row.
+    pub is_whole: bool,
 }
 
 pub enum Purpose {

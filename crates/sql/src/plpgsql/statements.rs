@@ -20,6 +20,9 @@ impl Parser<'_> {
             let value = self.cursor.until(&[])?;
             return Ok(vec![self.assignment(target, value)?]);
         }
+        if self.cursor.peek(1).is("[") {
+            refuse!("assigning to an element of an array");
+        }
         let word = self.cursor.advance();
         let kind = match word.text.to_ascii_lowercase().as_str() {
             "declare" | "begin" => {
@@ -241,22 +244,9 @@ impl Parser<'_> {
             (_, false) => {
                 bail!(DATATYPE_MISMATCH, "RETURN cannot have a parameter in this function")
             }
-            (value, true) => Some(self.select(&self.result_list(value), Purpose::Result)?),
+            (value, true) => Some(self.whole(value, Purpose::Result)?),
         };
         Ok(if is_next { Kind::ReturnNext(value) } else { Kind::Return(value) })
-    }
-
-    /// A select list with one entry for each column of the result.
-    fn result_list(&self, value: &str) -> String {
-        let Returns::Row(columns) = &self.routine.returns else { return value.into() };
-        let tokens: Vec<_> = Lexer::new(value).skip_while(|token| token.is("row")).collect();
-        match tokens[..] {
-            [null] if null.is("null") => vec!["NULL"; columns.len()].join(", "),
-            [open, .., close] if open.is("(") && close.is(")") => {
-                value[open.end()..close.start].into()
-            }
-            _ => format!("{value}.*"),
-        }
     }
 
     fn raise(&mut self) -> Result<Kind> {

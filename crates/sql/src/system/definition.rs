@@ -81,17 +81,25 @@ fn of_reaction(event: &str, reaction: Reaction) -> String {
 
 /// `qualifier` goes before the table's name.
 pub fn of_index(table: &Table, index: &Index, qualifier: &str) -> String {
+    let (columns, condition) = table.index_parts(index);
+    let condition = condition.map(|column| format!(" WHERE {}", table.columns[column].name));
     format!(
-        "CREATE {}INDEX {} ON {qualifier}{} USING btree {}",
+        "CREATE {}INDEX {} ON {qualifier}{} USING btree {}{}",
         if index.is_unique() { "UNIQUE " } else { "" },
         quote_if_needed(&index.name),
         quote_if_needed(&table.name),
-        column_list(table, &index.columns),
+        column_list(table, columns),
+        condition.unwrap_or_default(),
     )
 }
 
+/// A column or an expression of an index.
+pub fn of_element(column: &Attribute) -> String {
+    if column.is_derived() { column.name.clone() } else { quote_if_needed(&column.name) }
+}
+
 fn column_list(table: &Table, columns: &[usize]) -> String {
-    let names: Vec<_> = table.column_names(columns).into_iter().map(quote_if_needed).collect();
+    let names: Vec<_> = columns.iter().map(|&column| of_element(&table.columns[column])).collect();
     format!("({})", names.join(", "))
 }
 

@@ -94,6 +94,7 @@ fn before(schema: &Schema) -> Vec<String> {
     schema.views.keys().for_each(|&id| view(schema, id, &mut made, &mut sql));
     sql.extend(schema.routines.values().map(|r| routine(schema, r, r.language, &r.body)));
     schema.tables.values().for_each(|table| finish_table(table, &mut sql));
+    sql.extend(schema.comments.iter().map(|(&subject, text)| comment(schema, subject, text)));
     roles(schema, &mut sql);
     grants(schema, &mut sql);
     sql
@@ -164,6 +165,20 @@ fn bare_table(schema: &Schema, table: &Table) -> String {
     format!("CREATE TABLE {} ({})", name(&table.name), parts.join(", "))
 }
 
+fn comment(schema: &Schema, (id, column): (Oid, Option<usize>), text: &str) -> String {
+    let relation = name(schema.relation_name(id).unwrap_or_default());
+    let subject = match (schema.tables.get(&id), column) {
+        (Some(table), Some(column)) => {
+            format!("COLUMN {relation}.{}", name(&table.columns[column].name))
+        }
+        (Some(_), None) => format!("TABLE {relation}"),
+        _ if schema.views.contains_key(&id) => format!("VIEW {relation}"),
+        _ if schema.sequences.contains_key(&id) => format!("SEQUENCE {relation}"),
+        _ => format!("INDEX {relation}"),
+    };
+    format!("COMMENT ON {subject} IS {}", literal(text))
+}
+
 fn finish_table(table: &Table, sql: &mut Vec<String>) {
     let alter = format!("ALTER TABLE {}", name(&table.name));
     for (_, column) in table.visible_columns().filter(|(_, column)| column.identity.is_none()) {
@@ -178,13 +193,10 @@ fn finish_table(table: &Table, sql: &mut Vec<String>) {
         ));
     }
     for index in &table.indexes {
-        let (on, columns) = (name(&table.name), list(table.column_names(&index.columns)));
-        let definition = format!("INDEX {} ON {on} ({columns})", name(&index.name));
         sql.push(match index.kind {
             IndexKind::PrimaryKey => continue,
             IndexKind::UniqueConstraint => format!("{alter} ADD {}", constraint(table, index)),
-            IndexKind::Unique => format!("CREATE UNIQUE {definition}"),
-            IndexKind::Plain => format!("CREATE {definition}"),
+            IndexKind::Unique | IndexKind::Plain => super::definition::of_index(table, index, ""),
         });
     }
 }

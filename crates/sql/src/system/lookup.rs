@@ -15,6 +15,10 @@ use crate::{bail, error};
 /// A system table's OID is this plus its position.
 const FIRST_SYSTEM_OID: u32 = 12_000;
 
+pub fn system_oid(table: &str) -> Option<Oid> {
+    super::find_table(None, table).map(|at| Oid(FIRST_SYSTEM_OID + at as u32))
+}
+
 /// A function of its arguments and the schema. It gives NULL for an object that does not exist.
 pub struct Lookup {
     pub name: &'static str,
@@ -48,7 +52,8 @@ pub static LOOKUPS: &[Lookup] = lookups! {
     pg_table_is_visible(OID) | pg_type_is_visible(OID) | pg_function_is_visible(OID)
         | pg_collation_is_visible(OID) -> BOOL = true;
     obj_description(OID) | obj_description(OID, NAME) | col_description(OID, INT4)
-        | shobj_description(OID, NAME) | pg_get_triggerdef(OID, BOOL)
+        -> TEXT = call.comment();
+    shobj_description(OID, NAME) | pg_get_triggerdef(OID, BOOL)
         | pg_get_statisticsobjdef_columns(OID) -> TEXT = Value::Null;
     pg_get_expr(TEXT, OID) | pg_get_expr(TEXT, OID, BOOL) -> TEXT = call.text(0);
 
@@ -110,8 +115,7 @@ impl Call<'_> {
             return Ok(number);
         }
         let name = relation_in(self.text(position))?;
-        let system = || super::find_table(None, &name).map(|at| Oid(FIRST_SYSTEM_OID + at as u32));
-        let found = system().or_else(|| self.schema().find_relation(&name));
+        let found = system_oid(&name).or_else(|| self.schema().find_relation(&name));
         Ok(found.ok_or_else(|| no_such_relation(&name))?.0.into())
     }
 
@@ -162,6 +166,11 @@ impl Call<'_> {
             .map_or("???".into(), |ty| ty.with_modifier(modifier).to_string())
     }
 
+    fn comment(&self) -> Option<&str> {
+        let column = self.int(1).and_then(|number| usize::try_from(number - 1).ok());
+        self.schema().comments.get(&(self.oid(), column)).map(String::as_str)
+    }
+
     fn role_name(&self) -> String {
         let role = self.schema().access.roles.iter().find(|(_, role)| role.id == self.oid());
         role.map_or_else(|| format!("unknown (OID={})", self.oid().0), |(name, _)| name.clone())
@@ -174,8 +183,8 @@ impl Call<'_> {
             None => Some(definition::of_index(table, index, "public.")),
             Some(0) => Some(definition::of_index(table, index, "")),
             Some(number) => {
-                let column = index.columns.get(usize::try_from(number - 1).ok()?)?;
-                Some(quote_if_needed(&table.columns[*column].name))
+                let column = table.index_parts(index).0.get(usize::try_from(number - 1).ok()?)?;
+                Some(definition::of_element(&table.columns[*column]))
             }
         }
     }

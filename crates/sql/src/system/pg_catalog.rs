@@ -69,6 +69,11 @@ pub fn tables() -> Vec<SystemTable> {
              attacl _text, attoptions _text",
             attributes,
         ),
+        SystemTable::new(
+            "pg_description",
+            "objoid oid, classoid oid, objsubid int4, description text",
+            comments,
+        ),
         SystemTable::new("pg_attrdef", "adrelid oid, adnum int2, adbin text", defaults),
         SystemTable::new(
             "pg_index",
@@ -164,7 +169,6 @@ const ALWAYS_EMPTY: &[(&str, &str)] = &[
         "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid,
         refobjsubid int4, deptype char",
     ),
-    ("pg_description", "objoid oid, classoid oid, objsubid int4, description text"),
     ("pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
     ("pg_extension", "oid oid, extname name, extnamespace oid, extversion text"),
     ("pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
@@ -220,8 +224,8 @@ fn classes(run: &Run) -> Vec<Record> {
                 !table.foreign_keys.is_empty() || schema.references_to(table.id).next().is_some(),
         }
     });
-    let indexes = schema.indexes().map(|(_, index)| {
-        let width = index.columns.len();
+    let indexes = schema.indexes().map(|(table, index)| {
+        let width = table.index_parts(index).0.len();
         record! { oid: index.id, relname: index.name, relkind: "i", relam: BTREE, relnatts: width }
     });
     let views = schema.views.values().map(|view| {
@@ -241,7 +245,8 @@ fn attributes(run: &Run) -> Vec<Record> {
         rows.extend(columns.map(|(position, column)| attribute(table.id, position, column)));
     }
     for (table, index) in database.schema.indexes() {
-        let columns = index.columns.iter().map(|&position| &table.columns[position]).enumerate();
+        let columns =
+            table.index_parts(index).0.iter().map(|&position| &table.columns[position]).enumerate();
         rows.extend(columns.map(|(position, column)| {
             attribute(index.id, position, &Attribute::new(&column.name, column.ty))
         }));
@@ -277,6 +282,15 @@ fn defaults(run: &Run) -> Vec<Record> {
     rows.collect()
 }
 
+fn comments(run: &Run) -> Vec<Record> {
+    let (database, class) = (run.database(), super::lookup::system_oid("pg_class"));
+    let rows = database.schema.comments.iter().map(|((id, column), text)| {
+        let number = column.map_or(0, |position| position + 1);
+        record! { objoid: *id, classoid: class, objsubid: number, description: *text }
+    });
+    rows.collect()
+}
+
 fn numbers(positions: &[usize]) -> Vec<usize> {
     positions.iter().map(|position| position + 1).collect()
 }
@@ -284,11 +298,21 @@ fn numbers(positions: &[usize]) -> Vec<usize> {
 fn indexes(run: &Run) -> Vec<Record> {
     let database = run.database();
     let rows = database.schema.indexes().map(|(table, index)| {
-        let (width, zeros) = (index.columns.len(), vec![0; index.columns.len()]);
+        let (columns, condition) = table.index_parts(index);
+        let (width, zeros) = (columns.len(), vec![0; columns.len()]);
+        let derived = |&column: &usize| {
+            Some(&table.columns[column])
+                .filter(|column| column.is_derived())
+                .map(|column| column.name.clone())
+        };
+        let keys: Vec<_> =
+            columns.iter().map(|column| derived(column).map_or(column + 1, |_| 0)).collect();
         record! {
             indexrelid: index.id, indrelid: table.id, indnatts: width, indnkeyatts: width,
             indisunique: index.is_unique(), indisprimary: index.kind == IndexKind::PrimaryKey,
-            indkey: numbers(&index.columns), indcollation: zeros, indclass: zeros,
+            indkey: keys, indcollation: zeros, indclass: zeros,
+            indexprs: columns.iter().filter_map(derived).reduce(|a, b| format!("{a}, {b}")),
+            indpred: condition.as_ref().and_then(derived),
             // Clients read this one in the text form of PostgreSQL's `int2vector`.
             indoption: vec!["0"; width].join(" "),
         }

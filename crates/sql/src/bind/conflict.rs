@@ -1,0 +1,91 @@
+//! `ON CONFLICT`: which unique indexes it is about, and what it does on a clash.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::{InferClause, OnConflictClause};
+use pg_raw_parse::raw::OnConflictAction;
+use shardline_value::Result;
+
+use super::Binder;
+use super::scope::{Name, table_names};
+use crate::bail;
+use crate::catalog::{Index, Table};
+use crate::plan::{Action, Expr, Write};
+
+impl Binder<'_> {
+    pub(super) fn on_conflict(
+        &mut self,
+        table: &Table,
+        clause: &OnConflictClause,
+    ) -> Result<Write> {
+        let mut arbiters: Vec<usize> =
+            (0..table.indexes.len()).filter(|&index| table.indexes[index].is_unique()).collect();
+        if let Some(target) = clause.infer() {
+            self.keep_meant(table, target, &mut arbiters)?;
+        }
+        if clause.action == OnConflictAction::ONCONFLICT_NOTHING {
+            return Ok(Write::new(table.id, Action::InsertOrSkip(arbiters), Vec::new()));
+        }
+        let (Some(_), Some(&arbiter)) = (clause.infer(), arbiters.first()) else {
+            bail!(
+                SYNTAX_ERROR,
+                "ON CONFLICT DO UPDATE requires inference specification or constraint name"
+            )
+        };
+        let refused = table_names(table, "excluded").into_iter();
+        let refused = refused.map(|name| name.shifted(table.columns.len()));
+        let names: Vec<Name> = self.level().names.iter().cloned().chain(refused).collect();
+        self.seeing(&names, |binder| {
+            let assignments = binder.assignments(table, clause.target_list())?;
+            let conditions = binder.conditions("WHERE", clause.where_clause())?;
+            Ok(Write { conditions, ..Write::new(table.id, Action::Upsert(arbiter), assignments) })
+        })
+    }
+
+    fn keep_meant(
+        &mut self,
+        table: &Table,
+        target: &InferClause,
+        indexes: &mut Vec<usize>,
+    ) -> Result<()> {
+        if let Some(name) = target.conname() {
+            indexes.retain(|&index| table.indexes[index].name == name);
+            if indexes.is_empty() {
+                bail!(
+                    UNDEFINED_OBJECT,
+                    "constraint \"{name}\" for table \"{}\" does not exist",
+                    table.name
+                );
+            }
+            return Ok(());
+        }
+        let mut elements = Vec::new();
+        for node in target.index_elems() {
+            let Node::IndexElem(element) = node else { continue };
+            elements.push(match element.name() {
+                Some(name) => Expr::Column(table.column_named(name)?),
+                None => self.in_clause("index expressions", element.expr())?.expr,
+            });
+        }
+        let known = self.conditions("index predicates", target.where_clause())?;
+        let relation = self.database.relation(table.id)?;
+        let is_meant = |index: &Index| {
+            let (columns, condition) = table.index_parts(index);
+            let own: Vec<Expr> = columns.iter().map(|&column| relation.value_of(column)).collect();
+            let needed = match condition.map(|column| relation.value_of(column)) {
+                Some(Expr::Apply(_, mut sides)) => sides.remove(0).into_conjuncts(),
+                _ => Vec::new(),
+            };
+            own.iter().all(|element| elements.contains(element))
+                && elements.iter().all(|element| own.contains(element))
+                && needed.iter().all(|condition| known.contains(condition))
+        };
+        indexes.retain(|&index| is_meant(&table.indexes[index]));
+        if indexes.is_empty() {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
+            );
+        }
+        Ok(())
+    }
+}

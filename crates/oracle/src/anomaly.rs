@@ -67,6 +67,8 @@ impl Anomaly<'_> {
         clients: &mut [Client],
     ) -> Result<(Vec<Transcript>, Answer)> {
         clients[0].batch_execute(self.reset)?;
+        // Lets every node finish with the reset, which would otherwise delay the first statements.
+        clients.iter_mut().try_for_each(|client| client.batch_execute(self.contents))?;
         let transcripts: Vec<_> = std::thread::scope(|scope| {
             let mut threads = Vec::new();
             for (steps, client) in self.sessions.iter().zip(clients.iter_mut()) {
@@ -74,10 +76,13 @@ impl Anomaly<'_> {
                 let (turns, inbox) = mpsc::channel::<mpsc::Sender<()>>();
                 threads.push((turns, scope.spawn(move || play(client, steps, || inbox.recv()))));
             }
-            for &session in schedule {
+            for (step, &session) in schedule.iter().enumerate() {
                 let (turn, returned) = mpsc::channel();
                 let _ = threads[session].0.send(turn);
-                let _ = returned.recv_timeout(PROBABLY_WAITING);
+                // Until a second session has begun there is nobody to wait for.
+                let is_alone = schedule[..step].iter().all(|&earlier| earlier == session);
+                let _ =
+                    returned.recv_timeout(if is_alone { Duration::MAX } else { PROBABLY_WAITING });
             }
             threads
                 .into_iter()

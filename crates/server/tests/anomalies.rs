@@ -15,12 +15,13 @@ const SCHEMA: &str = "
     CREATE INDEX ON t (kind);
     CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES t);
     CREATE TABLE setting (id int PRIMARY KEY, n int);
-    CREATE TABLE entry (owner int, id int, PRIMARY KEY (owner, id));";
+    CREATE TABLE entry (owner int, id int, PRIMARY KEY (owner, id));
+    INSERT INTO setting VALUES (1, 0);";
 
 const RESET: &str = "
-    DELETE FROM child; DELETE FROM t; DELETE FROM setting; DELETE FROM entry;
+    DELETE FROM child; DELETE FROM t; DELETE FROM entry;
     INSERT INTO t VALUES (1, 10, 'a', 1), (2, 20, 'b', 1);
-    INSERT INTO setting VALUES (1, 0);";
+    UPDATE setting SET n = 0 WHERE n <> 0;";
 
 const CONTENTS: &str = "
     SELECT concat_ws(' ', id, n, tag) FROM t UNION ALL SELECT 'child' || id FROM child
@@ -111,7 +112,8 @@ fn find(sessions: &[&[&str]], clients: &mut [Client]) -> Option<String> {
 }
 
 fn assert_prevented(cases: &[Case]) {
-    let cluster = Cluster::start(3);
+    // Few partitions keep the thousands of scans quick.
+    let cluster = Cluster::start_with(3, &["--partitions", "13"]);
     let mut clients = [0, 1, 2].map(|node| cluster.connect(node));
     clients[0].batch_execute(SCHEMA).unwrap();
     clients[0].batch_execute("SELECT create_reference_table('setting')").unwrap();

@@ -52,7 +52,8 @@ fn files_pass_on_postgresql() {
 #[test]
 fn random_statements_get_postgresqls_answers() {
     let Some(postgres) = Reference::start().unwrap() else { return };
-    let cluster = Cluster::start(3);
+    // With few partitions, rows both share them and lie apart.
+    let cluster = Cluster::start_with(3, &["--partitions", "7"]);
     let mut nodes = [0, 1, 2].map(|node| cluster.connect(node));
     let report = compare(&mut nodes, &postgres, 0..12, |_| {}).unwrap();
     assert!(report.differences.is_empty(), "{report}");

@@ -33,6 +33,8 @@ struct Link {
     /// Who answered the latest ping to be answered, and when that ping was sent.
     echo: Option<(Incarnation, Time)>,
     disk_stalled: bool,
+    /// Whether its disk is about to count as stalled, or has only just begun to.
+    disk_in_doubt: bool,
     /// When the connection first broke since the last echo, and whether it has again.
     broken: Option<(Time, bool)>,
 }
@@ -77,6 +79,11 @@ impl Liveness {
             link.broken.take_if(|(since, _)| *since <= sent);
             // When both disks are slow, a failover would only add to their work.
             link.disk_stalled = their_stall > DISK_STALL && own_stall < their_stall / 2;
+            link.disk_in_doubt =
+                (DISK_STALL - PING_INTERVAL..DISK_STALL + PING_INTERVAL).contains(&their_stall);
+            if link.disk_in_doubt && !link.disk_stalled {
+                link.ping_at = link.ping_at.min(sent + PING_INTERVAL / 5);
+            }
         }
     }
 
@@ -90,6 +97,7 @@ impl Liveness {
     pub fn is_uneasy(&self, now: Time) -> bool {
         self.links.values().any(|link| {
             link.broken.is_some_and(|(since, _)| now - since <= REDIAL_SILENT)
+                || link.disk_in_doubt && link.silence(now) < FRESH
                 || (FRESH..SILENCE + PING_INTERVAL).contains(&link.silence(now))
         })
     }
@@ -104,8 +112,8 @@ impl Liveness {
         replaced || refused || link.disk_stalled || link.silence(now).min(now - since) > SILENCE
     }
 
-    pub fn has_stalled_disk(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.disk_stalled)
+    pub fn is_disk_in_doubt(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.disk_in_doubt)
     }
 
     /// Whether a watched node has left recent pings unanswered.

@@ -55,6 +55,8 @@ pub(crate) enum Entry<'a> {
 pub(crate) struct Log {
     buffer: Vec<u8>,
     mark: Option<CheckpointMark>,
+    /// Set when a write is wanted only to try the disk: since when it is thought to have stalled.
+    trial: Option<Time>,
     issued: WriteNumber,
     /// When each write that is not yet synced was issued, oldest first.
     unsynced: VecDeque<Time>,
@@ -102,12 +104,17 @@ impl Log {
         self.unsynced.front().map_or(Duration::ZERO, |&issued| now - issued)
     }
 
+    /// Makes sure that a write is under way, and counts it as waiting since an earlier time.
+    pub fn try_disk(&mut self, since: Time) {
+        self.trial = self.unsynced.is_empty().then_some(since);
+    }
+
     pub fn poll_write(&mut self, now: Time) -> Option<LogWrite> {
-        if self.buffer.is_empty() && self.mark.is_none() {
+        if self.buffer.is_empty() && self.mark.is_none() && self.trial.is_none() {
             return None;
         }
         self.issued.0 += 1;
-        self.unsynced.push_back(now);
+        self.unsynced.push_back(self.trial.take().unwrap_or(now));
         let bytes = std::mem::replace(&mut self.buffer, Vec::with_capacity(1000));
         Some(LogWrite { number: self.issued, bytes, mark: self.mark.take() })
     }

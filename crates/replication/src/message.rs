@@ -19,6 +19,11 @@ pub(crate) enum Message<'a> {
         sent: Time,
         disk_stall: Duration,
     },
+    /// To the other nodes of a machine, which likely share the sender's stalled disk. One that is
+    /// idle would not find out until a transaction had begun to wait for it.
+    TryDisk {
+        stall: Duration,
+    },
     About(PartitionId, #[serde(borrow)] Topic<'a>),
 
     /// To the steward, which answers with its digest: this node is up, and this is its load.

@@ -1,6 +1,7 @@
 //! All of a node's replicas behind one front: what the driver feeds, and what transactions use.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -29,6 +30,10 @@ const BUSY_TICK: Duration = Duration::from_millis(5);
 /// A longer gap between ticks means that this node was paused or starved.
 const ABSENCE: Duration = Duration::from_millis(350);
 
+/// While its oldest write has waited this long, a node warns the others on its machine.
+const SUSPICIOUS_STALL: RangeInclusive<Duration> =
+    Duration::from_millis(200)..=Duration::from_millis(450);
+
 pub(crate) type Replicas = FxHashMap<PartitionId, Replica>;
 
 /// News for the layer above, which must take all of it before it touches any rows.
@@ -56,6 +61,7 @@ pub struct Replication {
     checkpointer: Checkpointer,
     /// Partitions with records or reads from this turn.
     dirty: Vec<PartitionId>,
+    warned_at: Time,
     ticked_at: Time,
     tick_at: Time,
 }
@@ -77,6 +83,7 @@ impl Replication {
             transfers: Transfers::default(),
             checkpointer: Checkpointer::default(),
             dirty: Vec::new(),
+            warned_at: now,
             ticked_at: now,
             tick_at: now,
         };
@@ -179,9 +186,13 @@ impl Replication {
             Message::Pong { sent, disk_stall } => {
                 cx.liveness.on_pong(from, sent.min(cx.now), disk_stall, stall(cx));
                 self.routing.on_direct_echo(from.node);
-                if self.cx.liveness.has_stalled_disk(from.node) {
+                if self.cx.liveness.is_disk_in_doubt(from.node) {
                     self.tick_soon();
                 }
+            }
+            Message::TryDisk { stall } => {
+                let stall = stall.min(*SUSPICIOUS_STALL.end()).as_micros() as u64;
+                cx.log.try_disk(Time(cx.now.0.saturating_sub(stall)));
             }
             Message::News(news) => self.on_news(news),
             _ if ours.is_none() && frame.cluster.is_some() => self.sponsor(from.node),
@@ -284,6 +295,7 @@ impl Replication {
             self.steward = None;
         }
         self.gossip();
+        self.warn_of_stall();
         self.routing.expire(now);
         if self.cx.directory.cluster().is_some() {
             self.checkpointer.consider(&mut self.cx, &self.replicas);
@@ -295,6 +307,22 @@ impl Replication {
         let hurried = busy || self.cx.liveness.is_uneasy(now);
         self.tick_at = if hurried { now + BUSY_TICK } else { Time((now.0 / beat + 1) * beat) };
         self.ticked_at = now;
+    }
+
+    fn warn_of_stall(&mut self) {
+        let (me, cx) = (self.me().node, &mut self.cx);
+        let stall = cx.log.stall(cx.now);
+        if SUSPICIOUS_STALL.contains(&stall) && cx.now - self.warned_at > PING_INTERVAL {
+            self.warned_at = cx.now;
+            let others = cx.directory.members().iter().filter(|&(&node, member)| {
+                node != me
+                    && member.is_present()
+                    && member.profile.machine == cx.config.profile.machine
+            });
+            for node in others.map(|(&node, _)| node).collect::<Vec<_>>() {
+                cx.send(node, &Message::TryDisk { stall });
+            }
+        }
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

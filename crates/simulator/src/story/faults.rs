@@ -21,6 +21,8 @@ pub enum Fault {
     PartialCut,
     /// As `PartialCut`, but connections are refused, so that both ends give up on each other at once.
     Severed,
+    /// Many ways between two hosts are cut, each in one direction and for a time of its own.
+    Tangle,
     /// The cluster falls into two sides.
     Split,
     LossyNetwork,
@@ -35,7 +37,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 18] = {
+    pub const ALL: [Fault; 19] = {
         use Fault::*;
         [
             Kill,
@@ -46,6 +48,7 @@ impl Fault {
             OneWayCut,
             PartialCut,
             Severed,
+            Tangle,
             Split,
             LossyNetwork,
             SlowNetwork,
@@ -60,9 +63,9 @@ impl Fault {
     };
 
     /// Those that end an epoch quickly, or hold up the next.
-    pub const SHARP: [Fault; 9] = {
+    pub const SHARP: [Fault; 10] = {
         use Fault::*;
-        [Kill, PowerLoss, Pause, Severed, Severed, OneWayCut, StalledDisk, EmptyDisk, OldDisk]
+        [Kill, PowerLoss, Pause, Severed, Severed, Tangle, Tangle, StalledDisk, EmptyDisk, OldDisk]
     };
 }
 
@@ -143,12 +146,24 @@ impl Story {
                 let one = self.dice.pick_any(&others);
                 others.retain(|&host| Some(host) == one || self.dice.chance(0.3));
                 self.obstruct_both_ways(victims, &others, self.cut(), until);
-                for (&victim, &other) in victims
-                    .iter()
-                    .flat_map(|victim| others.iter().map(move |other| (victim, other)))
+                for (victim, other) in pairs(victims, &others) {
+                    self.refuse(victim, other);
+                    self.refuse(other, victim);
+                }
+            }
+            Fault::Tangle => {
+                let all = self.world().present();
+                for (from, to) in
+                    pairs(&all, &all).filter(|(from, to)| from != to && self.dice.chance(0.3))
                 {
-                    for (host, about) in [(victim, other), (other, victim)].repeat(2) {
-                        self.world().mislead(host, about);
+                    self.obstruct(
+                        &[from],
+                        &[to],
+                        self.cut(),
+                        self.now() + self.dice.span(span / 8, span),
+                    );
+                    if self.dice.chance(0.5) {
+                        self.refuse(from, to);
                     }
                 }
             }
@@ -251,6 +266,11 @@ impl Story {
         }
     }
 
+    /// Tells a node that a connection broke, and that dialling again was refused.
+    fn refuse(&self, host: HostId, by: HostId) {
+        (0..2).for_each(|_| self.world().mislead(host, by));
+    }
+
     fn cut(&self) -> Effect {
         self.dice.pick(&[Effect::Loses(1.0), Effect::Holds])
     }
@@ -265,4 +285,8 @@ impl Story {
         self.obstruct(a, b, effect, until);
         self.obstruct(b, a, effect, until);
     }
+}
+
+fn pairs(firsts: &[HostId], seconds: &[HostId]) -> impl Iterator<Item = (HostId, HostId)> {
+    firsts.iter().flat_map(move |&first| seconds.iter().map(move |&second| (first, second)))
 }

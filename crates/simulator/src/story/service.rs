@@ -11,28 +11,29 @@ use crate::check::{Entry, Kind, Outcome};
 use crate::dice::{micros, millis, seconds};
 use crate::world::HostId;
 
-const LIMIT_AFTER_KILL: Duration = millis(500);
-const LIMIT_AFTER_SILENCE: Duration = seconds(1);
-const LIMIT_WHILE_MOVING: Duration = millis(500);
-
+/// No client of a surviving node waits longer than this for one fault, whatever the load.
+const PROMISED_LIMIT: Duration = seconds(1);
+/// Nor longer than this for a kill or a move, on a cluster that keeps up with its load.
+const TARGET: Duration = millis(500);
 /// Clients that never wait longer than this without a fault are not queueing.
 const UNHURRIED: Duration = millis(100);
 
 impl Story {
     pub(super) async fn calm(&self, plan: &Plan) -> Result<(), Violation> {
-        let queueing = self.rehearse().await;
+        let overloaded = self.is_overloaded().await;
         for _ in 0..plan.membership_changes {
             self.change_member(plan.theme).await?;
             self.rush();
             self.until_whole(PATIENCE).await?;
         }
         self.check_no_takeover()?;
-        self.check_service(Duration::ZERO, &[], LIMIT_WHILE_MOVING + queueing)
+        let limit = if overloaded { PROMISED_LIMIT } else { TARGET };
+        self.check_service(Duration::ZERO, &[], limit)
     }
 
     pub(super) async fn single_faults(&self) -> Result<(), Violation> {
         use Fault::*;
-        let queueing = self.rehearse().await;
+        let overloaded = self.is_overloaded().await;
         self.sleep_between(millis(100), seconds(2)).await;
         self.check_no_takeover()?;
         for _ in 0..2 {
@@ -54,14 +55,11 @@ impl Story {
                 OldDisk,
             ];
             let (fault, victim) = (self.dice.pick(&faults), self.any_host());
-            // A disk is known to have stalled only once it is written to, so two are two faults.
-            let victims =
-                if fault == StalledDisk { vec![victim] } else { self.world().machine_of(victim) };
+            let victims = self.world().machine_of(victim);
             self.inflict(fault, &victims, self.dice.span(millis(50), seconds(3))).await;
             self.rush();
             self.until_whole(PATIENCE).await?;
-            let limit =
-                queueing + if fault == Kill { LIMIT_AFTER_KILL } else { LIMIT_AFTER_SILENCE };
+            let limit = if fault == Kill && !overloaded { TARGET } else { PROMISED_LIMIT };
             self.sleep(limit).await;
             self.check_service(since, &victims, limit)?;
             self.until_whole(PATIENCE).await?;
@@ -69,19 +67,14 @@ impl Story {
         Ok(())
     }
 
-    /// The limits are for a cluster that keeps up with its load. Some workloads put a dozen clients on
-    /// two rows, and they queue for long with no fault at all. Returns what to allow for that.
-    async fn rehearse(&self) -> Duration {
+    /// Some workloads put a dozen clients on two rows, and they queue for long with no fault at all.
+    async fn is_overloaded(&self) -> bool {
         self.world().rush(60);
         self.sleep(seconds(1)).await;
         let history = self.workload.history.borrow();
-        let waits = history
-            .entries
-            .iter()
-            .filter(|entry| entry.ended.is_some())
-            .map(|entry| entry.took(self.now()));
-        let slowest = waits.max().unwrap_or_default();
-        if slowest > UNHURRIED { slowest } else { Duration::ZERO }
+        let overloaded = history.entries.iter().any(|entry| entry.took(self.now()) > UNHURRIED);
+        self.count(if overloaded { "timed while overloaded" } else { "timed while keeping up" });
+        overloaded
     }
 
     fn check_no_takeover(&self) -> Result<(), Violation> {

@@ -25,6 +25,12 @@ pub struct Obstacle {
     pub effect: Effect,
 }
 
+impl Obstacle {
+    fn is_between(&self, from: HostId, to: HostId, now: Duration) -> bool {
+        now < self.until && self.from.contains(&from) && self.to.contains(&to)
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub enum Effect {
     /// Loses this share of the packets.
@@ -142,14 +148,9 @@ impl World {
     fn launch(&mut self, from: HostId, to: HostId, link: u64, cargo: Cargo) {
         let now = self.agenda.now();
         let mut arrival = now + self.dice.span(self.climate.delay / 4, self.climate.delay);
-        self.obstacles.retain(|obstacle| now < obstacle.until);
-        for obstacle in self.obstacles.iter().filter(|it| it.from.contains(&from)) {
-            match obstacle.effect {
-                _ if !obstacle.to.contains(&to) => {}
-                Effect::Loses(share) if self.dice.chance(share) => return,
-                Effect::Loses(_) => {}
-                Effect::Holds => arrival = arrival.max(obstacle.until),
-                Effect::Delays(most) => arrival += self.dice.span(most / 16, most),
+        for obstacle in self.obstacles.iter().filter(|it| it.is_between(from, to, now)) {
+            if let Effect::Delays(most) = obstacle.effect {
+                arrival += self.dice.span(most / 16, most);
             }
         }
         if let Cargo::Packet { .. } = cargo {
@@ -160,7 +161,25 @@ impl World {
         self.agenda.schedule(arrival, Event::Arrival(Flight { from, to, link, sent: now, cargo }));
     }
 
-    pub(super) fn arrive(&mut self, Flight { from, to, link, sent, cargo }: Flight) {
+    /// Cuts act here, so that one aimed at a step also catches the packets which that step sent.
+    pub(super) fn arrive(&mut self, flight: Flight) {
+        let now = self.agenda.now();
+        self.obstacles.retain(|obstacle| now < obstacle.until);
+        for obstacle in
+            self.obstacles.iter().filter(|it| it.is_between(flight.from, flight.to, now))
+        {
+            match obstacle.effect {
+                Effect::Loses(share) if self.dice.chance(share) => return,
+                Effect::Holds => {
+                    return self.agenda.schedule(obstacle.until, Event::Arrival(flight));
+                }
+                Effect::Loses(_) | Effect::Delays(_) => {}
+            }
+        }
+        self.deliver(flight);
+    }
+
+    fn deliver(&mut self, Flight { from, to, link, sent, cargo }: Flight) {
         // What a process sent just before it died may never have left its machine.
         let died = self.hosts[from.0].died;
         let unsent = sent <= died && died < sent + micros(200) && self.dice.chance(0.5);

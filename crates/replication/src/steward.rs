@@ -117,7 +117,7 @@ impl Steward {
         let members = cx.directory.members();
         let host = |&id: &NodeId| Host { id, machine: &members[&id].profile.machine };
         let listed: Vec<Host> = hosts.iter().map(host).collect();
-        let known = self.wanted.iter().zip(cx.directory.settled()).zip(&self.loads);
+        let known = self.wanted.iter().zip(&cx.routes).zip(&self.loads);
         let shards = known.map(|((wanted, actual), &load)| {
             let possible = nodes(wanted).all(|node| hosts.contains(&node));
             Shard { placement: if possible { *wanted } else { actual.placement() }, load }

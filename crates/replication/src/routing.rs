@@ -87,13 +87,14 @@ impl Replication {
         self.routing.asked_at.insert(partition, cx.now);
         let epoch = cx.route(partition);
         let steward = cx.route(PartitionId::SYSTEM).primary.node;
-        let mut anyone_answers = false;
+        let me = cx.me.node;
+        let others = epoch.nodes().filter(|&node| node != me).count();
+        let silent = epoch.nodes().filter(|&node| cx.live(node).is_none()).count();
         for node in epoch.nodes() {
-            anyone_answers |= node != cx.me.node && cx.live(node).is_some();
             cx.tell(node, partition, Topic::Where { known: epoch.number });
         }
-        if !anyone_answers {
-            // This node may be a deposed primary, cut off from all who would have told it.
+        if silent >= others.min(2) {
+            // Two nodes can go on without the third, which may be cut off from them as this one is.
             let neighbour = cx.spare(&[cx.me.node]).map(|peer| peer.node);
             for node in neighbour.into_iter().chain([steward]) {
                 cx.tell(node, partition, Topic::Where { known: epoch.number });

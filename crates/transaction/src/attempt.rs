@@ -36,6 +36,8 @@ pub(crate) struct Attempt {
     pub home: Option<PartitionId>,
     /// How many attempts at this transaction came before.
     pub tries: u32,
+    /// How many of them, this one included, gave up waiting for locks in every partition.
+    pub timeouts: u32,
     /// The catalog that the partitions name, and the same with this attempt's own changes.
     pub committed_catalog: Rc<Catalog>,
     pub catalog: Rc<Catalog>,
@@ -96,6 +98,7 @@ impl Attempt {
             age,
             home,
             tries: 0,
+            timeouts: 0,
             committed_catalog: catalog.clone(),
             catalog,
             owns_catalog: false,

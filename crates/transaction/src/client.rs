@@ -135,7 +135,7 @@ impl Block {
         let id = self.shared.state().new_attempt_id();
         let txn = Txn::new(&self.shared, id, None, true);
         let mut attempt = Attempt::new(id, self.age, None, txn.catalog.clone());
-        attempt.tries = retries.count;
+        (attempt.tries, attempt.timeouts) = (retries.count, retries.timeouts);
         self.shared.state().attempts.insert(id, attempt);
         txn
     }

@@ -157,8 +157,8 @@ impl Txn {
     /// Takes locks in every partition. The whole cluster queues behind those that it has, so if
     /// the rest do not come soon it lets go. Each try waits longer, and then leaves others that long.
     async fn lock_everywhere(&self, op: Op, patience: Duration) -> Result<(), Abort> {
-        let tries = self.with_attempt(|attempt, _| attempt.tries)?;
-        let extension = PATIENCE_A_TRY * tries.min(50);
+        let timeouts = self.with_attempt(|attempt, _| attempt.timeouts)?;
+        let extension = PATIENCE_A_TRY * timeouts.min(50);
         let limit = patience + PATIENCE_A_PARTITION * self.partition_count() + extension;
         let (mut locked, mut late) =
             (pin!(self.everywhere(op, Finish::Nothing)), pin!(self.shared.sleep(limit)));
@@ -170,6 +170,7 @@ impl Txn {
             return result;
         }
         self.shared.state().replication.count("locks everywhere given up");
+        self.with_attempt(|attempt, _| attempt.timeouts += 1)?;
         self.shared.state().abort(self.attempt, Abort::Conflict);
         self.shared.sleep(extension).await;
         Err(Abort::Conflict)

@@ -20,6 +20,7 @@ const MEND_AFTER: u32 = 10;
 #[derive(Default)]
 pub(crate) struct Retries {
     pub count: u32,
+    pub timeouts: u32,
     pub misjudged: bool,
     stale: u32,
     losing_since: Option<Time>,
@@ -54,7 +55,9 @@ impl Shared {
             });
             woken.await;
         }
-        self.state().attempts.remove(&id);
+        if let Some(attempt) = self.state().attempts.remove(&id) {
+            retries.timeouts = attempt.timeouts;
+        }
         retries.count += 1;
         retries.stale += u32::from(why == Abort::StaleCatalog);
         retries.misjudged |= why == Abort::Misjudged;

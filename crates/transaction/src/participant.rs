@@ -86,6 +86,7 @@ impl Primary {
     /// Chases the branches that have waited too long for their runners or their homes.
     pub fn chase_branches(&mut self, replication: &mut Replication) {
         let (now, mut orphans) = (replication.now(), Vec::new());
+        let contended = self.locks.has_waiters();
         for (&attempt, branch) in &mut self.branches {
             let waited = now - branch.since;
             match (branch.prepared, branch.runner) {
@@ -106,6 +107,9 @@ impl Primary {
                         branch.ask_at = now + waited.min(ASK_RUNNER_AT_LEAST + branch.leeway);
                         let question = Message::About(attempt, self.partition, ToRunner::IsRunning);
                         replication.send(runner.node, &question);
+                    } else if contended || !branch.parked.is_empty() {
+                        // Word of its end may have been lost, and others are paying for that.
+                        branch.ask_at = branch.ask_at.min(now + ASK_HOME + branch.leeway);
                     }
                 }
                 _ => {}

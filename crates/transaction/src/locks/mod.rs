@@ -229,6 +229,10 @@ impl LockTable {
             .map(|other| other.owner)
     }
 
+    pub fn has_waiters(&self) -> bool {
+        self.owners.values().any(|holdings| holdings.wanted.is_some())
+    }
+
     /// The lock that an owner is queued for.
     pub fn wanted_by(&self, attempt: AttemptId) -> Option<(&Target, Mode)> {
         let (target, request) = self.owners.get(&attempt)?.wanted.as_ref()?;

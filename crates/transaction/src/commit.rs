@@ -44,7 +44,11 @@ impl Txn {
             let prepared = attempt.participants.iter().filter(|(_, p)| p.prepared_early || p.wrote);
             prepared.map(|(&partition, _)| partition).collect()
         })?;
-        if prepared.is_empty() && self.with_branch(|branch| branch.writes.is_empty())? {
+        // One that prepared early may turn out to have written nothing. Its locks last until the
+        // home has confirmed, and then an abort frees them as well as a commit would.
+        let others_wrote =
+            self.with_attempt(|attempt, _| attempt.participants.values().any(|p| p.wrote))?;
+        if !others_wrote && self.with_branch(|branch| branch.writes.is_empty())? {
             return self.release_home();
         }
         self.with_branch(|_| ())?;

@@ -83,11 +83,30 @@ impl Txn {
         self.send_op(partition, Op::Job(Bytes(job)))
     }
 
+    /// Like `call`, for a job that writes and is probably the last to be sent anywhere. The prepares
+    /// go with it, which saves a round trip; if more work follows after all, they are made again.
+    pub fn call_last(&self, partition: PartitionId, job: Vec<u8>) -> Call {
+        let Some(home) = self.here().filter(|&home| home != partition && self.may_defer()) else {
+            return self.call(partition, job);
+        };
+        let prepare = Finish::Prepare { home, early: true };
+        let call = self.send_finishing(partition, Op::Job(Bytes(job)), Some(prepare));
+        let _ = self.with_attempt(|attempt, replication| {
+            replication.count("prepare with the last call");
+            attempt.send_to(replication, prepare, |_, participant| !participant.is_ready);
+        });
+        call
+    }
+
     pub(crate) fn send_op(&self, partition: PartitionId, op: Op) -> Call {
+        self.send_finishing(partition, op, None)
+    }
+
+    fn send_finishing(&self, partition: PartitionId, op: Op, finish: Option<Finish>) -> Call {
         let step = self.with_attempt(|attempt, replication| {
             // A block shows its client each result, so each is confirmed as it is read.
             let confirms = attempt.home.is_none() && !attempt.frozen;
-            let finish = if confirms { Finish::Confirm } else { Finish::Nothing };
+            let finish = finish.unwrap_or(if confirms { Finish::Confirm } else { Finish::Nothing });
             attempt.queue(partition, op);
             let step = attempt.send(replication, partition, finish);
             attempt.replies.insert((partition, step), Ok(Vec::new()));

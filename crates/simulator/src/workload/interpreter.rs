@@ -230,8 +230,14 @@ impl Run {
 
     async fn visit(&mut self, visits: &[(PartitionId, Vec<Step>)]) -> Result<(), Stop> {
         let send = |(partition, steps): &(PartitionId, Vec<Step>)| {
-            (Some(*partition) != self.txn.here())
-                .then(|| self.txn.call(*partition, self.job(steps)))
+            (Some(*partition) != self.txn.here()).then(|| {
+                // Calling it the last is only a guess, which must do no harm when it is wrong.
+                let job = self.job(steps);
+                match job.len().is_multiple_of(4) {
+                    true => self.txn.call_last(*partition, job),
+                    false => self.txn.call(*partition, job),
+                }
+            })
         };
         let mut calls = visits.iter().map(send).collect::<Vec<_>>().into_iter();
         let mut result = Ok(());

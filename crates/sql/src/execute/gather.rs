@@ -4,6 +4,8 @@
 //! usual result, and it travels with the prepare. If it turns out otherwise, it fails there, and the
 //! whole transaction is run again with nothing deferred. So deferring never changes an answer.
 
+use std::rc::Rc;
+
 use shardline_transaction::{Call, Halt, PartitionId};
 use shardline_value::{Result, SqlError, Value, row};
 
@@ -58,6 +60,13 @@ impl Run {
     ) -> Flow<bool> {
         self.check_current(frame)?;
         let job = piece(frame, gather, input, false);
+        if let [partition] = *partitions
+            && Some(partition) != self.here
+            && input.writes()
+        {
+            let call = self.send_write(partition, &job, &gather.finality)?;
+            return self.receive(call, input.width, sink).await;
+        }
         let remote = partitions.iter().filter(|&&partition| Some(partition) != self.here);
         let calls =
             remote.map(|&partition| self.send(partition, &job)).collect::<Result<Vec<_>>>()?;
@@ -181,7 +190,10 @@ impl Run {
             function.credit.record(true);
             return Ok(Value::Null);
         }
-        let reply = self.send(partition, &job)?.await;
+        let reply = match function.footprint.writes {
+            true => self.send_write(partition, &job, &function.finality)?.await,
+            false => self.send(partition, &job)?.await,
+        };
         if !matches!(reply, Err(Halt::Abort(_))) {
             function.credit.record(reply.is_ok());
         }
@@ -192,7 +204,25 @@ impl Run {
         if !self.is_coordinator {
             return Err(SqlError::internal("work that was sent to one partition needs another"));
         }
+        self.note_finality(false);
         Ok(self.txn.call(partition, self.encode(job)))
+    }
+
+    /// Sends a write whose result is needed. If it has usually been its transaction's last work, the
+    /// prepares go with it, so that it costs no round trip of its own.
+    fn send_write(&self, partition: PartitionId, job: &Job, finality: &Rc<Credit>) -> Result<Call> {
+        self.note_finality(false);
+        let call = match finality.is_earned() && self.deferrals_left.get() > 0 {
+            true => self.txn.call_last(partition, self.encode(job)),
+            false => self.send(partition, job)?,
+        };
+        // In a block, each step's last write would pass for the transaction's.
+        self.latest_write.set(self.here.map(|_| finality.clone()));
+        Ok(call)
+    }
+
+    pub(super) fn note_finality(&self, was_last: bool) {
+        self.latest_write.take().inspect(|finality| finality.record(was_last));
     }
 
     /// Awaits all the calls, even after an error, so that none is running when that is caught.
@@ -229,6 +259,7 @@ impl Run {
     }
 
     pub(super) fn defer(&self, partition: PartitionId, job: &Job) {
+        self.note_finality(false);
         self.deferrals_left.update(|left| left.saturating_sub(1));
         self.txn.defer(partition, self.encode(job));
     }

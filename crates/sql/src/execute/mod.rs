@@ -42,6 +42,7 @@ use shardline_value::{Result, SqlError, Value, key};
 pub use write::Change;
 
 use crate::catalog::{Database, Oid, Relation, Schema};
+use crate::plan::Credit;
 use crate::{Notice, Sequences, Session, Severity, SqlEngine, bail};
 
 /// About how many rows a job handles between pauses.
@@ -114,6 +115,8 @@ pub struct Run {
     depth: Cell<u32>,
     /// How much more work may be deferred. It is 0 wherever an error could be caught.
     deferrals_left: Cell<u32>,
+    /// The finality of the write that was last waited for, until more work is sent.
+    latest_write: Cell<Option<Rc<Credit>>>,
 }
 
 /// Counts one level of nesting for as long as it lives.

@@ -39,6 +39,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         schema_changes: Cell::default(),
         notices: RefCell::default(),
         sequences: RefCell::default(),
+        latest_write: Cell::default(),
         scratch: Cell::default(),
         work: Cell::default(),
         memory: Cell::default(),
@@ -118,6 +119,7 @@ impl Run {
                 }
             }
         }
+        self.note_finality(true);
         reply.sequences = self.sequences.take();
         let bytes = job::encode(&reply);
         if reply.error.is_some() { Err(Halt::Error(bytes)) } else { Ok(bytes) }

@@ -1,6 +1,7 @@
 //! The seam in a plan between the coordinator and the partitions that hold the rows.
 
 use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,9 @@ pub struct Gather {
     parcel: OnceCell<Parcel>,
     #[serde(skip)]
     pub credit: Credit,
+    /// Whether it has been the last work that its transactions sent anywhere.
+    #[serde(skip)]
+    pub finality: Rc<Credit>,
 }
 
 /// Partitions, named by values of a distribution column.
@@ -45,7 +49,12 @@ pub struct Parcel {
 
 impl Gather {
     pub fn new(route: Route) -> Gather {
-        Gather { route, parcel: OnceCell::new(), credit: Credit::default() }
+        Gather {
+            route,
+            parcel: OnceCell::new(),
+            credit: Credit::default(),
+            finality: Rc::default(),
+        }
     }
 
     pub fn parcel(&self, input: &Plan) -> &Parcel {
@@ -94,6 +103,11 @@ impl Credit {
 
     pub fn is_good(&self) -> bool {
         self.0.get() >= 0
+    }
+
+    /// The same, but without the benefit of the doubt at first.
+    pub fn is_earned(&self) -> bool {
+        self.0.get() > 0
     }
 
     pub fn record(&self, went_as_usual: bool) {

@@ -21,6 +21,8 @@ pub struct Function {
     pub footprint: Footprint,
     /// How calls that were sent to another partition have gone.
     pub credit: Credit,
+    /// Whether such calls have been the last work that their transactions sent anywhere.
+    pub finality: Rc<Credit>,
     pub(super) program: Program,
     /// One for each of the program's declarations.
     pub(super) variables: Vec<Variable>,
@@ -73,6 +75,7 @@ impl Function {
             routine,
             footprint,
             credit,
+            finality: Rc::default(),
             program,
             variables,
             initial_values,

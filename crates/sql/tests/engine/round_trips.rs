@@ -67,8 +67,10 @@ fn payments_wait_for_nothing_before_they_prepare() {
             "UPDATE wallets SET city = 2 WHERE rider_id = #; INSERT INTO accounts VALUES (600 + #, '', 0)",
             4,
         ),
-        // A refund learns its rider from the ledger, and returns that rider's balance.
+        // A refund returns the balance of a rider that it learns from the ledger. Each node takes
+        // a round trip for that until it has seen that nothing else follows.
         ("SELECT refund(200 + #, 700 + #, 1)", 5),
+        ("SELECT refund(200 + #, 800 + #, 1)", 4),
     ];
     assert_eq!(expected.map(|(text, _)| (text, most_round_trips(&node, text))), expected);
 }

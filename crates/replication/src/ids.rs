@@ -61,6 +61,12 @@ impl PartitionId {
     }
 }
 
+impl EpochNumber {
+    pub fn next(self) -> EpochNumber {
+        EpochNumber(self.0.saturating_add(1))
+    }
+}
+
 impl Time {
     pub const NEVER: Time = Time(u64::MAX);
 }

@@ -195,7 +195,7 @@ impl Attempt {
         let alone = self.unanswered == (step - participant.answered) as usize;
         self.last_alone = alone.then_some(partition);
         self.unanswered += 1;
-        participant.steps += 1;
+        participant.steps = step.saturating_add(1);
         participant.is_ready = matches!(finish, Finish::Prepare { early: true, .. });
         participant.prepared_early |= participant.is_ready;
         (participant.heard_at, participant.chase_at) =

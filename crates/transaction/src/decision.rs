@@ -128,7 +128,7 @@ impl State {
         } else if primary.branches.get(&attempt).is_some_and(|branch| branch.prepared.is_some()) {
             let ticket = primary.commit(replication, &*self.engine, attempt, Batch::new());
             primary.after(ticket, Then::Receipt(attempt, home));
-        } else {
+        } else if !primary.is_backed_up() {
             replication.count("outcome repeated");
             primary.confirm(replication, Then::Receipt(attempt, home));
         }
@@ -143,7 +143,7 @@ impl State {
     ) {
         let primary = self.primaries.get_mut(&home).expect("only a primary is asked");
         // An attempt can commit only through its branch here, which no later tenure will have.
-        if primary.branches.contains_key(&attempt) {
+        if primary.branches.contains_key(&attempt) || primary.is_backed_up() {
             return;
         }
         let committed = primary.rows(&self.replication).get(DECISIONS, &attempt.key()).is_some();

@@ -12,7 +12,7 @@ use shardline_store::Space;
 
 use crate::catalog::CatalogVersion;
 use crate::ids::{Age, AttemptId};
-use crate::{Failure, Halt};
+use crate::{Abort, Failure, Halt};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) enum Message<'a> {
@@ -37,6 +37,33 @@ pub(crate) enum Message<'a> {
         #[serde(with = "serde_bytes")]
         changes: Vec<u8>,
     },
+}
+
+impl Message<'_> {
+    /// The highest partition that it names, among those that the receiver may go on to send to.
+    pub fn highest_partition(&self) -> PartitionId {
+        let (Message::For(partition, _)
+        | Message::About(_, partition, _)
+        | Message::IsCurrent(partition, _)) = self
+        else {
+            return PartitionId::SYSTEM;
+        };
+        let other = match self {
+            Message::For(_, ToPrimary::Outcome { home, .. }) => home,
+            Message::For(_, ToPrimary::Ask { participant, .. }) => participant,
+            Message::For(_, ToPrimary::Work(work))
+            | Message::About(.., ToRunner::Bounced(work)) => match &work.finish {
+                Finish::Prepare { home, .. } => home,
+                Finish::Nothing | Finish::Confirm | Finish::Release => partition,
+            },
+            Message::About(
+                ..,
+                ToRunner::Done { result: Err(Halt::Abort(Abort::Lost(lost))), .. },
+            ) => lost,
+            _ => partition,
+        };
+        *partition.max(other)
+    }
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -70,17 +97,6 @@ pub(crate) enum ToPrimary<'a> {
         attempt: AttemptId,
         participant: PartitionId,
     },
-}
-
-impl ToPrimary<'_> {
-    /// The other partition that it names, if any.
-    pub fn other_partition(&self) -> Option<PartitionId> {
-        match self {
-            ToPrimary::Work(Work { finish: Finish::Prepare { home, .. }, .. })
-            | ToPrimary::Outcome { home, .. } => Some(*home),
-            _ => None,
-        }
-    }
 }
 
 #[derive(Debug, Deserialize, Serialize)]

@@ -101,12 +101,15 @@ impl Node {
 
     fn handle(&self, from: Peer, message: Message) -> Result<(), Malformed> {
         tracing::trace!(from = %from.node, ?message);
-        if let Message::For(partition, message) = message {
-            return self.handle_at_primary(from, partition, message);
-        }
         let mut state = self.shared.state();
+        if message.highest_partition().0 >= state.replication.partition_count() {
+            return Err(Malformed);
+        }
         match message {
-            Message::For(..) => unreachable!("handled above"),
+            Message::For(partition, message) => {
+                drop(state);
+                self.handle_at_primary(from, partition, message);
+            }
             Message::About(attempt, partition, message) => {
                 state.on_runner_message(from.node, attempt, partition, message);
             }
@@ -134,18 +137,8 @@ impl Node {
         Ok(())
     }
 
-    fn handle_at_primary(
-        &self,
-        from: Peer,
-        partition: PartitionId,
-        message: ToPrimary,
-    ) -> Result<(), Malformed> {
+    fn handle_at_primary(&self, from: Peer, partition: PartitionId, message: ToPrimary) {
         let mut state = self.shared.state();
-        if message.other_partition().unwrap_or_default().max(partition).0
-            >= state.replication.partition_count()
-        {
-            return Err(Malformed);
-        }
         let leads = state.primaries.contains_key(&partition);
         if !leads {
             state.replication.redirect(from.node, partition);
@@ -185,7 +178,6 @@ impl Node {
                 primary.on_superseded(replication, Peer { incarnation, ..from });
             }
         }
-        Ok(())
     }
 
     /// A connection to that node was refused or closed. A hint that speeds up failover.

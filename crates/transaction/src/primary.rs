@@ -32,6 +32,7 @@ use crate::{Claim, Engine, Mode};
 
 /// The keys of a partition share this many notes of when they were last written.
 const WRITE_NOTES: usize = 512;
+const MOST_WAITING: usize = 50_000;
 
 pub(crate) struct Primary {
     pub partition: PartitionId,
@@ -124,8 +125,8 @@ impl Branch {
 
     /// What a long read pinned of a space, once it reads without locks.
     pub fn frozen_tree(&self, space: Space) -> Option<&Tree> {
-        let pinned = || self.pinned.iter().find(|(pinned, _)| *pinned == space);
-        self.frozen.then(|| &pinned().expect("a long read keeps to the spaces that it pinned").1)
+        let pinned = self.pinned.iter().find(|(pinned, _)| self.frozen && *pinned == space);
+        pinned.map(|(_, tree)| tree)
     }
 
     pub fn wake(&mut self) {
@@ -214,6 +215,11 @@ impl Primary {
     pub fn confirm(&mut self, replication: &mut Replication, then: Then) {
         let ticket = replication.confirm(self.partition, self.tip);
         self.after(ticket, then);
+    }
+
+    /// Whether the log has stalled for so long that questions which will be repeated are best dropped.
+    pub fn is_backed_up(&self) -> bool {
+        self.waiting.len() > MOST_WAITING
     }
 
     pub fn after(&mut self, ticket: Ticket, then: Then) {

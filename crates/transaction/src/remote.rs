@@ -215,7 +215,7 @@ impl Txn {
     }
 
     /// For a long read in a transaction that writes nothing: pins these spaces in every partition at
-    /// one instant. From then on no locks are taken, and no other space may be read.
+    /// one instant. From then on no locks are taken, and to write or read another space aborts.
     pub async fn freeze(&self, spaces: &[Space]) -> Result<(), Abort> {
         let needless = self.with_attempt(|attempt, _| {
             // A prepare record lists its branch's locks, so they may not be let go before it is.

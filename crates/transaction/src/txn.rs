@@ -111,10 +111,16 @@ impl Txn {
 
     async fn lock(&self, target: Target, mode: Mode) -> Result<(), Abort> {
         let queued = self.with_primary(|primary, replication| {
-            let Branch { age, frozen, .. } = *self.branch(primary);
-            if frozen {
-                return false;
+            let branch = self.branch(primary);
+            if branch.frozen {
+                // A long read can neither write nor look beyond what it pinned.
+                let pinned = branch.frozen_tree(target.start().space());
+                return pinned
+                    .filter(|_| mode == Mode::Shared)
+                    .map(|_| false)
+                    .ok_or(Abort::Canceled);
             }
+            let age = branch.age;
             let key = target.start().clone();
             let grant = primary.locks.acquire(Owner { attempt: self.attempt, age }, target, mode);
             if grant != Grant::Alone && key.space() != CATALOG_NAME {
@@ -123,8 +129,8 @@ impl Txn {
                 }
                 primary.meetings.count(key, replication.now());
             }
-            grant == Grant::Queued
-        })?;
+            Ok(grant == Grant::Queued)
+        })??;
         if queued { Box::pin(self.wait_for_lock()).await } else { Ok(()) }
     }
 

@@ -320,6 +320,9 @@ impl Replica {
         let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_mut()) else {
             return;
         };
+        if stamp.position > history.tip().position {
+            return;
+        }
         let mut behind = false;
         if from == cx.me {
             leader.synced = leader.synced.max(stamp);

@@ -202,7 +202,7 @@ impl Replica {
         }
 
         cx.count("reunion");
-        let number = number.max(EpochNumber(route.number.0 + 1));
+        let number = number.max(route.number.next());
         let inherits = self.history.as_ref().expect("a leader has a copy").tip();
         let proposal = Epoch { number, primary: me, backup, arbiter, inherits };
         reunion.convened = Some((proposal, reunion.answers.keys().copied().collect()));

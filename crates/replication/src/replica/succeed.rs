@@ -24,7 +24,8 @@ impl Replica {
         let proposal = self.proposal.take_if(|proposal| proposal.epoch.number <= epoch.number);
         (self.entered_at, self.doubted_at) = (cx.now, None);
         (self.following, self.reunion) = (None, None);
-        let leads = epoch.primary == cx.me && self.may_propose(cx);
+        let fits = self.history.as_ref().is_some_and(|history| history.floor() <= epoch.inherits);
+        let leads = epoch.primary == cx.me && fits && self.may_propose(cx);
         // A tenure goes on only if no other primary can have served in between.
         if !leads || proposal.is_none_or(|proposal| proposal.epoch != epoch) {
             self.depose(cx);
@@ -93,7 +94,7 @@ impl Replica {
         assert!(self.may_propose(cx));
         let parent = cx.route(self.partition);
         let inherits = self.history.as_ref().expect("a proposer has a copy").tip();
-        let number = EpochNumber(parent.number.0 + 1);
+        let number = parent.number.next();
         let epoch = Epoch { number, primary, backup, arbiter, inherits };
         self.note(cx, epoch);
         self.proposal = Some(Proposal { parent, epoch, made_at: cx.now, repeat_at: cx.now });

@@ -2,7 +2,8 @@
 
 mod harness;
 
-use harness::{Cluster, Payments, fail};
+use harness::{Cluster, Payments, eventually, fail};
+use rustix::process::Signal;
 
 /// How many partitions each running node is the primary of.
 fn primaries(cluster: &Cluster) -> Vec<usize> {
@@ -57,4 +58,41 @@ fn a_rolling_restart_fails_no_payment_on_the_other_nodes() {
         cluster.wait();
         payments.finish().check_none_failed(&cluster, node);
     }
+}
+
+#[test]
+fn adding_and_removing_survive_interruptions_and_crashes() {
+    let cluster = Cluster::start(3);
+    Payments::create_tables(&cluster);
+    let payments = Payments::start(&cluster, &[0, 2]);
+
+    // The new node is frozen so that the command cannot finish, and then both are killed.
+    let mut add = cluster.command(&["add"]).spawn().unwrap();
+    eventually("the new node runs", || cluster.messages(3).contains("listening"));
+    cluster.signal(3, Signal::STOP);
+    add.kill().unwrap();
+    let finished = add.wait().unwrap().success();
+    cluster.kill(3);
+    if finished {
+        cluster.restart(3);
+    } else {
+        assert!(cluster.run(&["add"]).contains("Added node-3"));
+    }
+    cluster.wait();
+    assert_eq!(primaries(&cluster).len(), 4);
+
+    // Whichever command comes last decides whether the node stays. Either way all is whole.
+    let mut remove = cluster.command(&["remove", "--node", "1"]).spawn().unwrap();
+    eventually("the drain begins", || cluster.messages(1).contains("Draining"));
+    cluster.run(&["stop", "--node", "1"]);
+    let _ = cluster.command(&["restart", "--node", "1"]).output();
+    assert!(remove.wait().unwrap().success());
+    cluster.wait();
+    let record = payments.finish();
+    record.check_none_failed(&cluster, 3);
+
+    cluster.run(&["stop"]);
+    cluster.run(&["start"]);
+    cluster.wait();
+    record.check(&cluster, 0);
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use shardline_replication::MemberState;
 
 use super::api::for_all;
-use super::local::{self, Local};
+use super::local::{self, Layout, Local};
 use super::report;
 use super::survey::Survey;
 use super::target::{CommonArgs, DEFAULT_DIR, Target};
@@ -59,8 +59,7 @@ pub fn start(args: StartArgs) -> Result<()> {
         target.wait("founding the cluster", Survey::until_whole)?;
     }
     let local = target.local.as_mut().expect("it was made so");
-    local.layout.founded = true;
-    local.save()?;
+    local.change(|layout| layout.founded = true)?;
 
     let port = local.sql_port(*nodes.first().expect("a cluster has a node"));
     println!("{} serving, in {}.", report::count(nodes.len(), "node"), args.dir.display());
@@ -71,26 +70,27 @@ pub fn start(args: StartArgs) -> Result<()> {
 
 /// The cluster in the directory, with the flags that were given, or else a new one.
 fn lay_out(args: &StartArgs) -> Result<Local> {
-    let mut local = Local::find(&args.dir)?.map_or_else(|| Local::create(&args.dir), Ok)?;
-    let existing = local.layout.nodes.len();
-    if existing == 0 {
-        local.grow(args.nodes.unwrap_or(DEFAULT_NODES));
-    } else if args.nodes.is_some_and(|nodes| usize::from(nodes) != existing) {
-        let nodes = report::count(existing, "node");
+    let mut local = Local::open_or_create(&args.dir)?;
+    let Layout { nodes, base_port, .. } = &local.layout;
+    if !nodes.is_empty() && args.nodes.is_some_and(|asked| usize::from(asked) != nodes.len()) {
+        let nodes = report::count(nodes.len(), "node");
         eprintln!("This cluster has {nodes}; `cluster add` and `cluster remove` change that.");
     }
-    if let Some(port) = args.base_port.filter(|&port| port != local.layout.base_port) {
-        let is_running = local.layout.nodes.iter().any(|&index| local.is_running(index));
-        ensure!(!is_running, "the cluster is running from port {}", local.layout.base_port);
-        local.layout.base_port = port;
+    if args.base_port.is_some_and(|asked| asked != *base_port) {
+        let is_running = nodes.iter().any(|&index| local.is_running(index));
+        ensure!(!is_running, "the cluster is running from port {base_port}");
     }
-    if let Some(certs) = &args.common.certs {
-        local.layout.certs = Some(std::path::absolute(certs)?);
-    }
-    if !args.node_flags.is_empty() {
-        local.layout.node_flags.clone_from(&args.node_flags);
-    }
-    local.save()?;
+    let certs = args.common.certs.as_deref().map(std::path::absolute).transpose()?;
+    local.change(|layout| {
+        if layout.nodes.is_empty() {
+            layout.grow(args.nodes.unwrap_or(DEFAULT_NODES));
+        }
+        layout.base_port = args.base_port.unwrap_or(layout.base_port);
+        layout.certs = certs.or(layout.certs.take());
+        if !args.node_flags.is_empty() {
+            layout.node_flags.clone_from(&args.node_flags);
+        }
+    })?;
     Ok(local)
 }
 
@@ -155,9 +155,7 @@ pub fn restart(mut target: Target, node: &str) -> Result<()> {
         bail!("a node on another machine is started there, by `shardline node` or its service");
     };
     let index = local_index(local, node)?;
-    if local.layout.nodes.insert(index) {
-        local.save()?;
-    }
+    local.change(|layout| _ = layout.nodes.insert(index))?;
     // Restarting is what ends a drain, and a drained node can be stopped without harm.
     let name = local::name(index);
     let is_drained = target.api.status(&local.http_address(index)).is_ok_and(|status| {
@@ -167,6 +165,8 @@ pub fn restart(mut target: Target, node: &str) -> Result<()> {
         local.stop([index].into_iter())?;
     }
     local.start(&target.api, &[index].into(), target.deadline)?;
+    // A `remove` may have ended meanwhile, but the node has joined again all the same.
+    local.change(|layout| _ = layout.nodes.insert(index))?;
     println!("{name} is running. `shardline cluster wait` returns when it has caught up.");
     Ok(())
 }
@@ -174,8 +174,8 @@ pub fn restart(mut target: Target, node: &str) -> Result<()> {
 pub fn wait(mut target: Target) -> Result<()> {
     target.wait("waiting for the cluster to be whole", Survey::until_whole)?;
     if let Some(local) = target.local.as_mut().filter(|local| !local.layout.joining.is_empty()) {
-        local.layout.joining.clear();
-        local.save()?;
+        let joined = local.layout.joining.clone();
+        local.change(|layout| layout.joining = &layout.joining - &joined)?;
     }
     println!("The cluster is whole.");
     Ok(())

@@ -40,6 +40,39 @@ pub struct Layout {
     pub node_flags: Vec<String>,
 }
 
+impl Layout {
+    fn read(dir: &Path) -> Result<Option<Layout>> {
+        let path = dir.join(LAYOUT);
+        let layout = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.and_then(|json| Ok(serde_json::from_slice(&json)?)),
+        };
+        layout.map(Some).with_context(|| format!("could not read {}", path.display()))
+    }
+
+    /// For a directory without a layout. If it has nodes' data all the same, it is their cluster.
+    fn infer(dir: &Path) -> Result<Layout> {
+        let used = fs::read_dir(dir)?.flatten().filter(|entry| entry.path().join("log").exists());
+        let nodes: BTreeSet<_> =
+            used.filter_map(|entry| index(entry.file_name().to_str()?)).collect();
+        Ok(Layout {
+            base_port: ports::DEFAULT_SQL,
+            next_index: nodes.last().map_or(0, |last| last.saturating_add(1)),
+            founded: !nodes.is_empty(),
+            nodes,
+            ..Layout::default()
+        })
+    }
+
+    /// Takes `count` new indexes.
+    pub fn grow(&mut self, count: u16) -> std::ops::Range<u16> {
+        let added = self.next_index..self.next_index.saturating_add(count);
+        self.next_index = added.end;
+        self.nodes.extend(added.clone());
+        added
+    }
+}
+
 pub struct Local {
     dir: PathBuf,
     pub layout: Layout,
@@ -55,38 +88,28 @@ pub fn index(name: &str) -> Option<u16> {
 
 impl Local {
     pub fn open(dir: &Path) -> Result<Local> {
-        Local::find(dir)?.with_context(|| {
+        let layout = Layout::read(dir)?.with_context(|| {
             format!("there is no cluster in {}; `shardline cluster start` makes one", dir.display())
-        })
-    }
-
-    pub fn find(dir: &Path) -> Result<Option<Local>> {
-        let path = dir.join(LAYOUT);
-        let layout = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            read => read.and_then(|json| Ok(serde_json::from_slice(&json)?)),
-        };
-        let layout = layout.with_context(|| format!("could not read {}", path.display()))?;
-        Ok(Some(Local { dir: std::path::absolute(dir)?, layout }))
-    }
-
-    /// A cluster of no nodes yet. If nodes' data is there though the layout is gone, it is theirs.
-    pub fn create(dir: &Path) -> Result<Local> {
-        fs::create_dir_all(dir).with_context(|| format!("could not create {}", dir.display()))?;
-        let used = fs::read_dir(dir)?.flatten().filter(|entry| entry.path().join("log").exists());
-        let nodes: BTreeSet<_> =
-            used.filter_map(|entry| index(entry.file_name().to_str()?)).collect();
-        let layout = Layout {
-            base_port: ports::DEFAULT_SQL,
-            next_index: nodes.last().map_or(0, |last| last.saturating_add(1)),
-            founded: !nodes.is_empty(),
-            nodes,
-            ..Layout::default()
-        };
+        })?;
         Ok(Local { dir: std::path::absolute(dir)?, layout })
     }
 
-    pub fn save(&self) -> Result<()> {
+    /// A new cluster has no nodes, and is saved by its first `change`.
+    pub fn open_or_create(dir: &Path) -> Result<Local> {
+        fs::create_dir_all(dir).with_context(|| format!("could not create {}", dir.display()))?;
+        let layout = Layout::read(dir)?.map_or_else(|| Layout::infer(dir), Ok)?;
+        Ok(Local { dir: std::path::absolute(dir)?, layout })
+    }
+
+    /// Changes the layout as it is now, since other commands may be running too.
+    pub fn change(&mut self, change: impl FnOnce(&mut Layout)) -> Result<()> {
+        let directory = File::open(&self.dir)?;
+        directory.lock()?;
+        if let Some(latest) = Layout::read(&self.dir)? {
+            self.layout = latest;
+        }
+        change(&mut self.layout);
+
         let Layout { base_port, next_index, .. } = self.layout;
         ensure!(
             next_index <= ports::PEER_OFFSET
@@ -98,15 +121,7 @@ impl Local {
         file.write_all(&serde_json::to_vec_pretty(&self.layout)?)?;
         file.sync_all()?;
         fs::rename(draft, self.dir.join(LAYOUT))?;
-        Ok(File::open(&self.dir)?.sync_all()?)
-    }
-
-    /// Takes `count` new indexes.
-    pub fn grow(&mut self, count: u16) -> std::ops::Range<u16> {
-        let added = self.layout.next_index..self.layout.next_index.saturating_add(count);
-        self.layout.next_index = added.end;
-        self.layout.nodes.extend(added.clone());
-        added
+        Ok(directory.sync_all()?)
     }
 
     pub fn sql_port(&self, index: u16) -> u16 {

@@ -15,18 +15,20 @@ pub fn add_local(mut target: Target, count: u16) -> Result<()> {
     let Some(local) = &mut target.local else {
         bail!("start `shardline node` on the new machine, and give its HTTP address as --node");
     };
-    let added = local.grow(count.saturating_sub(local.layout.joining.len() as u16));
-    local.layout.joining.extend(added);
-    local.save()?;
-    local.start(&target.api, &local.layout.joining, target.deadline)?;
+    local.change(|layout| {
+        let added = layout.grow(count.saturating_sub(layout.joining.len() as u16));
+        layout.joining.extend(added);
+    })?;
+    let joining = local.layout.joining.clone();
+    local.start(&target.api, &joining, target.deadline)?;
 
-    let names: Vec<_> = local.layout.joining.iter().map(|&index| local::name(index)).collect();
+    let names: Vec<_> = joining.iter().map(|&index| local::name(index)).collect();
     await_shares(&target, &names)?;
     let local = target.local.as_mut().expect("it was a moment ago");
-    for index in std::mem::take(&mut local.layout.joining) {
+    for &index in &joining {
         println!("Added {}, with SQL on port {}.", local::name(index), local.sql_port(index));
     }
-    local.save()
+    local.change(|layout| layout.joining = &layout.joining - &joining)
 }
 
 /// Has running nodes join, if their own --join has not made them.
@@ -88,22 +90,33 @@ fn await_drained(target: &Target, name: &str) -> Result<()> {
 
 pub fn remove(mut target: Target, node: &str) -> Result<()> {
     let name = target.member_named(&target.survey().require_answer()?, node)?;
-    await_drained(&target, &name)?;
-    target.deadline.wait(&format!("removing {name}"), || {
+    // If the node is restarted meanwhile, it is a member again, and all has to be done once more.
+    loop {
+        await_drained(&target, &name)?;
         let survey = target.survey();
-        if survey.members.get(&name).is_none_or(|member| member.is_present()) {
+        if survey.state_of(&name) == Some(MemberState::Draining) {
             tell_one(&target, &survey, &name, MemberState::Removed)?;
         }
-        Ok(survey.until_known_gone(&name))
-    })?;
-
-    if !drop_local(&mut target, &name)? {
-        let address = target.survey().members.get(&name).map(|m| m.profile.http_address.clone());
-        let is_it = |at: &String| target.api.status(at).is_ok_and(|node| node.profile.name == name);
-        lifecycle::stop_by_address(&target, address.filter(is_it).as_slice())?;
+        target.wait(&format!("removing {name}"), |survey| survey.until_agreed(&name))?;
+        if target.survey().has_left(&name) {
+            stop_for_good(&mut target, &name)?;
+            if target.survey().has_left(&name) {
+                break;
+            }
+        }
+        ensure!(!target.deadline.has_passed(), "ran out of time while removing {name}");
     }
     println!("Removed {name}. Its directory is no longer needed.");
     report::warn_of_few_machines(target.survey().machines_without(&name));
+    Ok(())
+}
+
+fn stop_for_good(target: &mut Target, name: &str) -> Result<()> {
+    if !drop_local(target, name)? {
+        let address = target.survey().members.get(name).map(|m| m.profile.http_address.clone());
+        let is_it = |at: &String| target.api.status(at).is_ok_and(|node| node.profile.name == name);
+        lifecycle::stop_by_address(target, address.filter(is_it).as_slice())?;
+    }
     Ok(())
 }
 
@@ -167,9 +180,10 @@ fn drop_local(target: &mut Target, name: &str) -> Result<bool> {
     let (Some(local), Some(index)) = (&mut target.local, local::index(name)) else {
         return Ok(false);
     };
-    local.layout.nodes.remove(&index);
-    local.layout.joining.remove(&index);
-    local.save()?;
+    local.change(|layout| {
+        layout.nodes.remove(&index);
+        layout.joining.remove(&index);
+    })?;
     local.stop([index].into_iter())?;
     Ok(true)
 }

@@ -20,6 +20,10 @@ impl Deadline {
         Deadline(Instant::now() + timeout)
     }
 
+    pub fn has_passed(self) -> bool {
+        Instant::now() >= self.0
+    }
+
     /// Looks, at least once, until `look` finds no obstacle.
     pub fn wait(self, doing: &str, mut look: impl FnMut() -> Result<Vec<String>>) -> Result<()> {
         let style = ProgressStyle::with_template("{spinner} {elapsed:>3} {wide_msg}")?;
@@ -32,7 +36,7 @@ impl Deadline {
             if obstacles.is_empty() {
                 return Ok(());
             }
-            if Instant::now() >= self.0 {
+            if self.has_passed() {
                 let left = abridge(&obstacles, OBSTACLES_REPORTED, "\n  ");
                 bail!("ran out of time while {doing}:\n  {left}");
             }

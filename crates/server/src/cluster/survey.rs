@@ -106,6 +106,10 @@ impl Survey {
         self.members.get(name).map(|member| member.state)
     }
 
+    pub fn has_left(&self, name: &str) -> bool {
+        self.members.get(name).is_some_and(|member| !member.is_present())
+    }
+
     /// How many machines may hold partitions if this node may not.
     pub fn machines_without(&self, name: &str) -> usize {
         let others = self.members.values().filter(|m| m.is_active() && m.profile.name != name);
@@ -228,17 +232,13 @@ impl Survey {
         obstacles
     }
 
-    /// The goal: every other node knows that this one has left.
-    pub fn until_known_gone(&self, name: &str) -> Vec<String> {
-        if self.members.get(name).is_none_or(Member::is_present) {
-            return vec![format!("{name} is still a member")];
-        }
+    /// The goal: the other nodes say the same of this one as the latest account does.
+    pub fn until_agreed(&self, name: &str) -> Vec<String> {
         let others = || self.answers.iter().filter(|status| status.profile.name != name);
-        let lists_it = |status: &Status| {
-            status.members.iter().any(|member| member.profile.name == name && member.is_present())
-        };
         let digests: BTreeSet<_> = others().map(|status| status.directory_digest).collect();
-        if digests.len() > 1 || digests.contains(&None) || others().any(lists_it) {
+        let mut accounts = others().flat_map(|status| &status.members);
+        let differs = |said: &Member| said.profile.name == name && *said != self.members[name];
+        if digests.len() != 1 || digests.contains(&None) || accounts.any(differs) {
             return vec!["some nodes have yet to hear of it".into()];
         }
         Vec::new()

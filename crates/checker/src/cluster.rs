@@ -64,15 +64,16 @@ impl Cluster {
     pub fn add_while(&mut self, meanwhile: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
         self.members.push(self.numbered);
         self.numbered += 1;
-        std::thread::scope(|scope| {
-            let adding = scope.spawn(|| self.command(&["add"]));
-            meanwhile(self).and(adding.join().expect("a command does not panic"))
-        })
+        self.command_while(&["add"], meanwhile)
     }
 
-    pub fn remove(&mut self, node: usize) -> Result<()> {
+    pub fn remove_while(
+        &mut self,
+        node: usize,
+        meanwhile: impl FnOnce(&Cluster) -> Result<()>,
+    ) -> Result<()> {
         self.members.retain(|&member| member != node);
-        self.command(&["remove", "--node", &node.to_string()])
+        self.command_while(&["remove", "--node", &node.to_string()], meanwhile)
     }
 
     pub fn signal(&self, node: usize, signal: Signal) -> Result<()> {
@@ -101,6 +102,17 @@ impl Cluster {
 
     pub fn disk(&self, node: usize) -> PathBuf {
         self.directory.join(format!("node-{node}"))
+    }
+
+    fn command_while(
+        &self,
+        arguments: &[&str],
+        meanwhile: impl FnOnce(&Cluster) -> Result<()>,
+    ) -> Result<()> {
+        std::thread::scope(|scope| {
+            let command = scope.spawn(|| self.command(arguments));
+            meanwhile(self).and(command.join().expect("a command does not panic"))
+        })
     }
 
     fn command(&self, arguments: &[&str]) -> Result<()> {

@@ -3,6 +3,7 @@
 //! Each is healed, and `cluster wait` succeeds, before the next, so the promises allow no loss at
 //! any point. Only the last act goes beyond one backup, after the history is closed.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -55,12 +56,16 @@ pub enum Fault {
     /// Kills a node while partitions move to a new one.
     AddAndKill,
     Remove,
+    /// Kills a node while another is drained.
+    RemoveAndKill,
+    /// Kills, pauses and cuts that overlap at random, with one disk lost in their midst.
+    Storm,
 }
 
 impl Fault {
     pub fn needs_relays(self) -> bool {
         use Fault::*;
-        matches!(self, Isolate | OneWay | PartialCut | Split | Flap | Resets)
+        matches!(self, Isolate | OneWay | PartialCut | Split | Flap | Resets | Storm)
     }
 }
 
@@ -190,19 +195,66 @@ impl Saboteur {
             Fault::AddAndKill => {
                 self.note("add a node, kill another", &[node])?;
                 let delay = Duration::from_millis(self.rng.u64(50..500));
-                self.cluster.add_while(|cluster| {
-                    sleep(delay);
-                    cluster.kill(&[node])?;
-                    sleep(Duration::from_secs(1));
-                    cluster.restart(node)
-                })
+                self.cluster.add_while(|cluster| interrupt(cluster, node, delay))
             }
-            Fault::Remove if all.len() <= 4 => Ok(()),
+            Fault::Remove | Fault::RemoveAndKill if all.len() <= 4 => Ok(()),
             Fault::Remove => {
                 self.note("remove", &[node])?;
-                self.cluster.remove(node)
+                self.cluster.remove_while(node, |_| Ok(()))
             }
+            Fault::RemoveAndKill => {
+                self.note("remove one, kill another", &[node, other])?;
+                let delay = Duration::from_millis(self.rng.u64(50..500));
+                self.cluster.remove_while(node, |cluster| interrupt(cluster, other, delay))
+            }
+            Fault::Storm => self.storm(&all),
         }
+    }
+
+    fn storm(&mut self, all: &[usize]) -> Result<()> {
+        const BLOWS: usize = 24;
+        let (victim, loss_at) = (all[0], self.rng.usize(..BLOWS));
+        self.copy_disk(victim)?;
+        self.note("storm", all)?;
+        let (mut dead, mut paused) = (BTreeSet::new(), BTreeSet::new());
+        for blow in 0..BLOWS {
+            let node = if blow == loss_at { victim } else { all[self.rng.usize(..all.len())] };
+            let troubled: Vec<usize> = dead.union(&paused).copied().collect();
+            let action = if blow == loss_at { 0 } else { self.rng.u32(..8) };
+            match (action, self.rng.choice(troubled)) {
+                (0 | 1, _) if dead.insert(node) => {
+                    paused.remove(&node);
+                    self.cluster.kill(&[node])?;
+                }
+                (2, _) if !dead.contains(&node) && paused.insert(node) => {
+                    self.cluster.signal(node, Signal::STOP)?
+                }
+                (3, _) => {
+                    let others = &all[self.rng.usize(..all.len())..];
+                    self.network().cut(both_ways(&[node], others));
+                }
+                (4, _) => self.network().heal(),
+                (5.., Some(node)) if dead.remove(&node) => self.cluster.restart(node)?,
+                (5.., Some(node)) if paused.remove(&node) => {
+                    self.cluster.signal(node, Signal::CONT)?
+                }
+                _ => {}
+            }
+            if blow == loss_at {
+                match self.rng.u32(..4) {
+                    0 => self.empty(victim)?,
+                    1 => self.flip_bits(victim)?,
+                    _ => self.roll_back(victim)?,
+                }
+                dead.remove(&victim);
+                self.cluster.restart(victim)?;
+            }
+            self.linger(0..600);
+        }
+        self.note("calm", all)?;
+        self.network().heal();
+        paused.into_iter().try_for_each(|node| self.cluster.signal(node, Signal::CONT))?;
+        dead.into_iter().try_for_each(|node| self.cluster.restart(node))
     }
 
     /// Empties all disks but two at once, which leaves some rows without any copy.
@@ -269,6 +321,9 @@ impl Saboteur {
     /// Keeps a copy of a disk as of one instant, and lets it grow old.
     fn copy_disk(&mut self, node: usize) -> Result<()> {
         self.note("pause to copy the disk", &[node])?;
+        if self.old_disk.exists() {
+            fs::remove_dir_all(&self.old_disk)?;
+        }
         self.cluster.signal(node, Signal::STOP)?;
         let copy = std::process::Command::new("cp")
             .arg("-a")
@@ -318,6 +373,13 @@ impl Saboteur {
         self.events.push(event);
         Ok(())
     }
+}
+
+fn interrupt(cluster: &Cluster, node: usize, delay: Duration) -> Result<()> {
+    sleep(delay);
+    cluster.kill(&[node])?;
+    sleep(Duration::from_secs(1));
+    cluster.restart(node)
 }
 
 fn one_way(senders: &[usize], receivers: &[usize]) -> Vec<(usize, usize)> {

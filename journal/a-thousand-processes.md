@@ -1,0 +1,41 @@
+# A thousand processes on one machine
+
+**The run.** `shardline cluster start --nodes 1000`, so 16,000 partitions, on 32 cores and one disk that
+were shared with compilers: the load average was 70 before it began. So times are pessimistic.
+
+| | Measured | Target |
+|---|---|---|
+| Until the cluster was whole | 12.4 s | 60 s |
+| Idle CPU: median, p99, the balancer's node | 0.52%, 0.62%, 6.0% of a core | 1% |
+| Idle memory: median, the busiest node | 35 MB, 79 MB | 30 MB |
+| A killed node restarted, until whole | 7.0 s | |
+| Kestrel | its first `CREATE TABLE` had not finished after 35 s | books right |
+
+There were also about 500 takeovers that no kill explains, most of them while the cluster was founded.
+
+**The schema change swamped its own coordinator.** It locks all 16,000 partitions. Each that had not
+answered within 40 ms was probed and sought, and each that had prepared asked for the outcome every
+40 ms. So the slower the coordinator was, the more it was asked why. Now every wait in an attempt grows by
+60 µs for each of its participants, which for a payment is next to nothing. The price is that a schema
+change of that size stays in doubt a second longer if its coordinator dies. The same eight statements
+through one node, on 400 nodes with 16,000 partitions:
+
+| | Three `CREATE TABLE`s, ms | Attempts aborted | Packets that node sent |
+|---|---|---|---|
+| Before | 679, 3,358, 636 | 24 | 71,230 |
+| After | 273, 340, 309 | 0 | 8,824 |
+
+**Memory was mostly the allocator's.** mimalloc asks for huge pages, and every thread soon had a few.
+They help a big node, so they are now off only until a node has grown to 48 MB. Until then it also gives
+back free memory once its size stands still. Median resident memory on those 400 nodes, of which about
+11 MB is the program itself and is shared:
+
+| At first | No huge pages | And giving back |
+|---|---|---|
+| 33.4 MB | 26.1 MB | 20.4 MB |
+
+**The operator's commands** would have fetched every node's list of members, a million entries at each
+look. They now ask for it from one node of each version of the directory.
+
+**Still open.** The balancer's node hears 500 reports a second whatever the size, and that costs it 5 to
+7% of a core. Three nodes keep a connection from every other, for five minutes after the start.

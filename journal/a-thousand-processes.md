@@ -9,15 +9,16 @@ were shared with compilers: the load average was 70 before it began. So times ar
 | Idle CPU: median, p99, the balancer's node | 0.52%, 0.62%, 6.0% of a core | 1% |
 | Idle memory: median, the busiest node | 35 MB, 79 MB | 30 MB |
 | A killed node restarted, until whole | 7.0 s | |
-| Kestrel | its first `CREATE TABLE` had not finished after 35 s | books right |
+| Kestrel | its tables were still not there after 35 s | books right |
 
-There were also about 500 takeovers that no kill explains, most of them while the cluster was founded.
+There were also 525 takeovers, far more than the kill explains, 312 of them while the cluster was founded.
+The fixes below were made and measured on 400 nodes. **The run of 1,000 has not been repeated.**
 
 **The schema change swamped its own coordinator.** It locks all 16,000 partitions. Each that had not
 answered within 40 ms was probed and sought, and each that had prepared asked for the outcome every
 40 ms. So the slower the coordinator was, the more it was asked why. Now every wait in an attempt grows by
 60 µs for each of its participants, which for a payment is next to nothing. The price is that a schema
-change of that size stays in doubt a second longer if its coordinator dies. The same eight statements
+change of that size stays in doubt a second longer if its coordinator dies. The same nine statements
 through one node, on 400 nodes with 16,000 partitions:
 
 | | Three `CREATE TABLE`s, ms | Attempts aborted | Packets that node sent |
@@ -36,6 +37,11 @@ back free memory once its size stands still. Median resident memory on those 400
 
 **The operator's commands** would have fetched every node's list of members, a million entries at each
 look. They now ask for it from one node of each version of the directory.
+
+**Afterwards, on those 400 nodes** (load average 66 to 86): whole in 4.1 s, and idle at 0.54% and 20.6 MB.
+Kestrel loaded and ran with nothing failed and the books right, though at only 3,395 of the 5,000 a second
+offered. A count of all wallets, begun right after a kill, took 0.58 s, and that kill's 80 takeovers were
+the only ones.
 
 **Still open.** The balancer's node hears 500 reports a second whatever the size, and that costs it 5 to
 7% of a core. Three nodes keep a connection from every other, for five minutes after the start.

@@ -36,7 +36,7 @@ with `strace` (which slows that node, so take them as proportions), for each tra
 
 | Kestrel | Transactions | `sendto` | `epoll_wait` | `fdatasync` |
 |---|---|---|---|---|
-| At 1,000 a second | 750 | 6.7 | 6.6 | 2.6 |
+| At 1,000 a second, debug build | 750 | 6.7 | 6.6 | 2.6 |
 | Flat out | 2,978 | 1.4 | 0.10 | 0.10 |
 
 **A wrong guess.** We chose tokio's `LocalRuntime` over a `LocalSet`, believing that the latter writes to

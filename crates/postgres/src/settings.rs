@@ -19,7 +19,7 @@ pub struct Settings {
     pub idle_in_transaction_timeout: Option<Duration>,
     pub idle_session_timeout: Option<Duration>,
     pub default_read_only: bool,
-    listing: OnceCell<Rc<Vec<(String, String)>>>,
+    listing: OnceCell<Rc<shardline_sql::Settings>>,
 }
 
 /// A session's settings, with and without those of SET LOCAL. Cheap to clone.
@@ -220,7 +220,7 @@ impl Settings {
     }
 
     /// Every parameter under its lower-case name, for `current_setting`.
-    pub fn listing(&self) -> Rc<Vec<(String, String)>> {
+    pub fn listing(&self) -> Rc<shardline_sql::Settings> {
         let list = || {
             let defaults =
                 PARAMETERS.iter().map(|p| (p.name.to_ascii_lowercase(), p.default.into()));

@@ -10,9 +10,10 @@ use shardline_value::{Result, Type, row};
 use crate::cache::Cache;
 use crate::catalog::{Database, Schema, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks};
+use crate::job::Header;
 use crate::plan::Stake;
 use crate::script::Entry;
-use crate::{Prepared, Query, Role, Script, Statement, parse};
+use crate::{Prepared, Query, Role, Script, Sequences, Session, Statement, parse};
 
 /// How many schemas keep their plans. Several are in use only around a change.
 const SCHEMAS_KEPT: usize = 4;
@@ -28,6 +29,8 @@ struct Caches {
     /// The last catalog seen and its stamp, which spares each job a lookup.
     latest: Cell<Option<(CatalogVersion, Stamp)>>,
     sequence_blocks: SequenceBlocks,
+    /// Its role and its lack of settings are shared by the next job's session, if they can be.
+    last_session: RefCell<Session>,
 }
 
 impl SqlEngine {
@@ -122,6 +125,21 @@ impl SqlEngine {
         databases.truncate(SCHEMAS_KEPT - 1);
         databases.insert(0, database.clone());
         Ok(database)
+    }
+
+    pub(crate) fn session(&self, Header { context, role, read_only }: Header) -> Session {
+        let mut last = self.0.last_session.borrow_mut();
+        if *last.role != *role {
+            last.role = role.into();
+        }
+        let (role, settings) = (last.role.clone(), last.settings.clone());
+        Session {
+            context: context.into_owned(),
+            role,
+            read_only,
+            sequences: Sequences::default(),
+            settings,
+        }
     }
 
     pub(crate) fn sequence_blocks(&self) -> &SequenceBlocks {

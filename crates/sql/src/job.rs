@@ -1,4 +1,4 @@
-//! The jobs that nodes send each other. On the wire each follows the [`crate::Session`] it runs in.
+//! The jobs that nodes send each other. On the wire each follows a [`Header`].
 //!
 //! A job holds all that is needed to run it. A statement goes as its text and a piece as its plan;
 //! either way the bytes are the key to the receiver's cache, so that a warm node never looks inside.
@@ -6,11 +6,20 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use shardline_value::{Result, SqlError, Value};
+use shardline_value::{Context, Result, SqlError, Value};
 use smallvec::SmallVec;
 
+use crate::Sequences;
 use crate::catalog::Oid;
 use crate::execute::Access;
+
+/// What every job needs of the session that it runs in.
+#[derive(Deserialize, Serialize)]
+pub struct Header<'a> {
+    pub context: Cow<'a, Context>,
+    pub role: &'a str,
+    pub read_only: bool,
+}
 
 #[derive(Deserialize, Serialize)]
 pub enum Job<'a> {
@@ -18,7 +27,8 @@ pub enum Job<'a> {
     Script {
         #[serde(borrow)]
         steps: SmallVec<[Step<'a>; 1]>,
-        settings: Vec<(String, String)>,
+        settings: Cow<'a, [(String, String)]>,
+        sequences: Cow<'a, Sequences>,
     },
     /// Part of a plan, with the values of the variables that it uses. Answered by its rows.
     Piece {
@@ -48,13 +58,7 @@ pub enum Step<'a> {
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(128);
-    append(value, &mut bytes);
-    bytes
-}
-
-pub fn append(value: &(impl Serialize + ?Sized), bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("our own types always encode");
+    postcard::to_extend(value, Vec::with_capacity(256)).expect("our own types always encode")
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {

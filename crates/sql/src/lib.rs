@@ -30,7 +30,7 @@ pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use engine::SqlEngine;
 pub use parse::{Control, Copy, Modes, Query, Statement};
 pub use reply::{Column, Notice, Outcome, Reply, Severity, Tag};
-pub use script::{Prepared, Script, Sequences, Session};
+pub use script::{Prepared, Script, Sequences, Session, Settings};
 
 /// Builds an error from the name of its SQLSTATE and a format string.
 macro_rules! error {

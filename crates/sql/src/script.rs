@@ -1,5 +1,6 @@
 //! What a connection sends: statements that run as one job, with the session that they run in.
 
+use std::borrow::Cow;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -7,20 +8,37 @@ use shardline_value::{Context, Type, Value};
 use smallvec::SmallVec;
 
 use crate::catalog::Oid;
-use crate::job::{self, Job, Step};
+use crate::job::{self, Header, Job, Step};
 use crate::{Column, Query};
 
 /// All that a statement may know of the connection that sent it.
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Session {
     /// Each script needs a random seed of its own.
     pub context: Context,
     pub role: Rc<str>,
     pub read_only: bool,
     pub sequences: Sequences,
-    /// For `current_setting`. Built-in settings travel only with a statement that names that function.
-    #[serde(skip)]
-    pub settings: Rc<Vec<(String, String)>>,
+    pub settings: Rc<Settings>,
+}
+
+/// The names and values that `current_setting` sees.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// They are many, so they travel only with a statement whose own text asks for them.
+    pub(crate) all: Vec<(String, String)>,
+    /// The application's own, which have a dot in their names, always do.
+    custom: Vec<(String, String)>,
+}
+
+impl FromIterator<(String, String)> for Settings {
+    fn from_iter<I: IntoIterator<Item = (String, String)>>(settings: I) -> Settings {
+        let all: Vec<_> = settings.into_iter().collect();
+        Settings {
+            custom: all.iter().filter(|(name, _)| name.contains('.')).cloned().collect(),
+            all,
+        }
+    }
 }
 
 /// The number that a session last drew from each sequence, the latest last.
@@ -99,17 +117,19 @@ impl Script {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut all_settings = false;
-        let steps = self.entries.iter().map(|entry| match entry {
-            Entry::Statement { query, shape, values } => {
-                all_settings |= query.source.reads_settings;
-                Step::Statement { key: &query.source.key, shape: *shape, values: values.into() }
-            }
-            Entry::Freeze => Step::Freeze,
-        });
-        let steps = steps.collect();
-        let settings = self.session.settings.iter();
-        let settings = settings.filter(|(name, _)| all_settings || name.contains('.')).cloned();
-        job::encode(&(&self.session, Job::Script { steps, settings: settings.collect() }))
+        let Session { context, role, read_only, sequences, settings } = &self.session;
+        let (mut steps, mut all_settings) = (SmallVec::new(), false);
+        for entry in &self.entries {
+            steps.push(match entry {
+                Entry::Statement { query, shape, values } => {
+                    all_settings |= query.source.reads_settings;
+                    Step::Statement { key: &query.source.key, shape: *shape, values: values.into() }
+                }
+                Entry::Freeze => Step::Freeze,
+            });
+        }
+        let settings = Cow::from(if all_settings { &settings.all } else { &settings.custom });
+        let header = Header { context: Cow::Borrowed(context), role, read_only: *read_only };
+        job::encode(&(header, Job::Script { steps, settings, sequences: Cow::Borrowed(sequences) }))
     }
 }

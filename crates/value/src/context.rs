@@ -2,14 +2,15 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde_bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::TimeZone;
 use crate::time::UNIX_EPOCH;
 
 /// Times are microseconds since 2000 in UTC, as in [`crate::Value::TimestampTz`].
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Context {
     /// When the transaction began.
     pub now: i64,
@@ -42,7 +43,29 @@ impl Context {
     }
 }
 
-#[derive(Debug, Default, Deserialize, Serialize)]
+/// Every job carries a context. Its numbers are large, so they go whole and not as varints.
+impl Serialize for Context {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let numbers = [self.now, self.statement_start, self.clock, self.random.seed as i64];
+        let numbers = numbers.map(i64::to_le_bytes);
+        (Bytes::new(numbers.as_flattened()), &self.random.draws, &self.time_zone)
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Context {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (numbers, draws, time_zone): (&Bytes, _, _) = Deserialize::deserialize(deserializer)?;
+        let &[now, start, clock, seed] = numbers.as_chunks().0 else {
+            return Err(de::Error::invalid_length(numbers.len(), &"four numbers"));
+        };
+        let [now, statement_start, clock] = [now, start, clock].map(i64::from_le_bytes);
+        let random = Random { seed: u64::from_le_bytes(seed), draws };
+        Ok(Self { now, statement_start, clock, time_zone, random })
+    }
+}
+
+#[derive(Debug, Default)]
 struct Random {
     seed: u64,
     draws: AtomicU64,

@@ -4,6 +4,7 @@
 //! usual result, and it travels with the prepare. If it turns out otherwise, it fails there, and the
 //! whole transaction is run again with nothing deferred. So deferring never changes an answer.
 
+use std::borrow::Cow;
 use std::rc::Rc;
 
 use shardline_transaction::{Call, Halt, PartitionId};
@@ -12,9 +13,9 @@ use shardline_value::{Result, SqlError, Value, row};
 use super::{Boxed, Charge, Flow, Frame, Run, ShortRow, Sink, Stop, breathe};
 use crate::access::Privilege;
 use crate::catalog::Oid;
-use crate::job::{self, Job};
+use crate::job::{self, Header, Job};
 use crate::plan::{Credit, Expr, Gather, Op, Operator, Plan, Reach, Route};
-use crate::{Session, plpgsql};
+use crate::plpgsql;
 
 impl Run {
     pub(super) fn gather<'a>(
@@ -265,15 +266,8 @@ impl Run {
     }
 
     fn encode(&self, job: &Job) -> Vec<u8> {
-        let Session { context, read_only, settings, .. } = &self.session;
-        let session = Session {
-            context: context.fork(),
-            role: self.current_role(),
-            read_only: *read_only,
-            sequences: Default::default(),
-            settings: settings.clone(),
-        };
-        job::encode(&(session, job))
+        let (context, role) = (Cow::Owned(self.session.context.fork()), self.current_role());
+        job::encode(&(Header { context, role: &role, read_only: self.session.read_only }, job))
     }
 }
 

@@ -220,7 +220,7 @@ impl Run {
     }
 
     pub fn setting(&self, name: &str) -> Option<&str> {
-        let mut settings = self.session.settings.iter();
+        let mut settings = self.session.settings.all.iter();
         settings
             .find(|(known, _)| known.eq_ignore_ascii_case(name))
             .map(|(_, value)| value.as_str())

@@ -13,8 +13,8 @@ use super::{Charge, Flow, Run, Stop};
 use crate::access::SUPERUSER;
 use crate::bind::Planned;
 use crate::catalog::Table;
-use crate::job::{self, Job, Step};
-use crate::{Outcome, Reply, Session, SqlEngine, Tag, bail, ddl};
+use crate::job::{self, Header, Job, Step};
+use crate::{Outcome, Reply, SqlEngine, Tag, bail, ddl};
 
 /// A loop that waits for a write to find nothing would never end if all its writes were assumed to
 /// find something. After this many, work is waited for again.
@@ -22,12 +22,14 @@ const MOST_DEFERRALS: u32 = 64;
 
 pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<u8>, Halt> {
     let fail = |error: SqlError| Halt::Error(job::encode(&Reply::from(error)));
-    let (mut session, mut job): (Session, Job) = job::decode(&bytes).map_err(fail)?;
+    let (header, mut job): (Header, Job) = job::decode(&bytes).map_err(fail)?;
+    let mut session = engine.session(header);
     let mut is_coordinator = false;
-    if let Job::Script { settings, .. } = &mut job {
+    if let Job::Script { settings, sequences, .. } = &mut job {
+        session.sequences = std::mem::take(sequences).into_owned();
         is_coordinator = true;
         if !settings.is_empty() {
-            session.settings = Rc::new(std::mem::take(settings));
+            session.settings = Rc::new(settings.iter().cloned().collect());
         }
     }
     let run = Run {

@@ -122,6 +122,7 @@ pub fn tables() -> Vec<SystemTable> {
         SystemTable::new("pg_settings", "name text, setting text", |run| {
             run.session
                 .settings
+                .all
                 .iter()
                 .map(|(name, value)| record! { name: name, setting: value })
                 .collect()

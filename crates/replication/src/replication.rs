@@ -148,6 +148,7 @@ impl Replication {
             self.tick_soon();
         }
         if epoch.primary != known.primary {
+            self.routing.shaken_at.insert(epoch.primary.node, self.cx.now);
             self.cx.events.push_back(Event::Rerouted(partition));
         }
     }
@@ -254,6 +255,7 @@ impl Replication {
 
     pub fn link_broken(&mut self, node: NodeId) {
         self.cx.liveness.on_broken(node, self.cx.now);
+        self.routing.shaken_at.insert(node, self.cx.now);
         self.tick_soon();
     }
 

@@ -11,6 +11,8 @@ use crate::network::{Envelope, Kind, encode};
 use crate::{Epoch, EpochNumber, Malformed, NodeId, PartitionId, Peer, Replication, Time};
 
 const ASK_AGAIN: Duration = Duration::from_millis(20);
+const ASK_ANYWAY: Duration = Duration::from_millis(300);
+const SHAKEN: Duration = Duration::from_secs(1);
 /// A detour is given up this long after it was last offered or used by the other end.
 const DETOUR: Duration = Duration::from_secs(2);
 
@@ -19,6 +21,8 @@ pub(crate) struct Routing {
     /// For nodes that cannot be reached directly: through whom, and until when.
     detours: FxHashMap<NodeId, (NodeId, Time)>,
     asked_at: FxHashMap<PartitionId, Time>,
+    /// Nodes whose connection has just broken, or that have just become a primary.
+    pub shaken_at: FxHashMap<NodeId, Time>,
 }
 
 impl Routing {
@@ -29,6 +33,7 @@ impl Routing {
     pub fn expire(&mut self, now: Time) {
         self.detours.retain(|_, (_, until)| now < *until);
         self.asked_at.retain(|_, at| now - *at < DETOUR);
+        self.shaken_at.retain(|_, at| now - *at < SHAKEN);
     }
 }
 
@@ -78,14 +83,25 @@ impl Replication {
         members.map(|member| member.profile.name.clone()).collect()
     }
 
+    /// Whether messages to or from a partition's primary may well have been lost lately. If not, a
+    /// late answer most likely means a busy node, and asking after it would only make that worse.
+    pub fn is_shaky(&self, partition: PartitionId) -> bool {
+        let primary = self.route(partition).primary.node;
+        self.routing.shaken_at.contains_key(&primary)
+            || self.cx.liveness.is_quiet(primary, self.cx.now)
+    }
+
     /// Called while an answer from a partition is overdue: looks for a new primary, or a detour.
     pub fn seek(&mut self, partition: PartitionId) {
-        let (cx, asked_at) = (&mut self.cx, self.routing.asked_at.get(&partition));
-        if asked_at.is_some_and(|&at| cx.now - at < ASK_AGAIN) {
+        let (epoch, now) = (self.cx.route(partition), self.cx.now);
+        self.cx.live(epoch.primary.node);
+        let asked_at = *self.routing.asked_at.entry(partition).or_insert(now);
+        if now - asked_at < if self.is_shaky(partition) { ASK_AGAIN } else { ASK_ANYWAY } {
             return;
         }
-        self.routing.asked_at.insert(partition, cx.now);
-        let epoch = cx.route(partition);
+        self.routing.asked_at.insert(partition, now);
+        self.tick_soon();
+        let cx = &mut self.cx;
         let steward = cx.route(PartitionId::SYSTEM).primary.node;
         let me = cx.me.node;
         let others = epoch.nodes().filter(|&node| node != me).count();

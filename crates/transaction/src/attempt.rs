@@ -12,6 +12,7 @@ use shardline_store::Space;
 use crate::catalog::{Catalog, CatalogVersion};
 use crate::ids::{Age, AttemptId};
 use crate::message::{Bytes, Finish, Handoff, Message, Op, ToPrimary, ToRunner, Versions, Work};
+use crate::retry::Chases;
 use crate::state::{State, tell};
 use crate::{Abort, Halt};
 
@@ -77,6 +78,7 @@ pub(crate) struct Participant {
     bounced: Option<Work>,
     heard_at: Time,
     chase_at: Time,
+    chases: Chases,
 }
 
 impl Participant {
@@ -243,7 +245,7 @@ impl Attempt {
         let (now, leeway) = (replication.now(), leeway(self.participants.len()));
         let waited_for = self.participants.iter_mut().filter(|(_, p)| p.answered < p.steps);
         for (&partition, participant) in waited_for.filter(|(_, p)| p.chase_at <= now) {
-            replication.seek(partition);
+            let asks = participant.chases.should_ask(replication, partition);
             let away = participant.bounced.is_some() || replication.is_out_of_reach(partition);
             let patience = match self.home {
                 Some(_) if away => PATIENCE_WHEN_AWAY,
@@ -256,6 +258,7 @@ impl Attempt {
             participant.chase_at = now + PROBE + leeway;
             match participant.bounced.take() {
                 Some(work) => participant.deliver(replication, partition, work),
+                None if !asks => {}
                 None => {
                     let probe = ToPrimary::Probe { attempt: self.id, step: participant.answered };
                     tell(replication, partition, probe);

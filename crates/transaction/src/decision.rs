@@ -18,7 +18,7 @@ use crate::primary::{Primary, Then};
 use crate::state::{State, tell};
 
 /// Participants are in no hurry to save an outcome or to say so, and ask if they miss one.
-const REPEAT: Duration = Duration::from_millis(500);
+const REPEAT: Duration = Duration::from_secs(1);
 const RECEIPT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]

@@ -11,12 +11,12 @@ use shardline_replication::{PartitionId, Replication, Time};
 
 use crate::ids::{Age, AttemptId};
 use crate::message::{self, Body, ToGateway, ToPrimary};
-use crate::retry::GIVE_UP;
+use crate::retry::{Chases, GIVE_UP};
 use crate::state::{Shared, State, tell};
 use crate::{Abort, Failure};
 
 const POLL: Duration = Duration::from_millis(40);
-const POLL_AT_LEAST: Duration = Duration::from_millis(500);
+const POLL_AT_LEAST: Duration = Duration::from_millis(200);
 const RESEND: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
@@ -38,6 +38,7 @@ struct Pending {
     started_at: Time,
     heard_at: Time,
     chase_at: Time,
+    chases: Chases,
     outcome: Option<Result<Vec<u8>, Failure>>,
     waker: Option<Waker>,
 }
@@ -75,7 +76,7 @@ impl Pending {
 
     fn chase(&mut self, replication: &mut Replication) {
         let (now, partition) = (replication.now(), self.home);
-        replication.seek(partition);
+        let asks = self.chases.should_ask(replication, partition) || self.request.canceled;
         if self.tries_out == 0 && self.request.canceled {
             self.finish(Err(Failure::Aborted(Abort::Canceled)));
         } else if self.tries_out == 0 && now - self.heard_at > GIVE_UP {
@@ -88,10 +89,13 @@ impl Pending {
             self.send(replication);
         } else {
             // A long query is asked after less often, but not a home that has stopped answering.
-            let answering = self.heard_at > self.started_at && now - self.heard_at < POLL_AT_LEAST;
+            let answering =
+                self.heard_at > self.started_at && now - self.heard_at < 4 * POLL_AT_LEAST;
             let pause = if answering { (now - self.started_at) / 8 } else { POLL };
             self.chase_at = now + pause.clamp(POLL, POLL_AT_LEAST);
-            self.poll_home(replication);
+            if asks {
+                self.poll_home(replication);
+            }
         }
     }
 }
@@ -178,6 +182,7 @@ impl State {
             started_at: now,
             heard_at: now,
             chase_at: now,
+            chases: Chases::default(),
             outcome: None,
             waker: None,
         };

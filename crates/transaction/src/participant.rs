@@ -92,12 +92,10 @@ impl Primary {
             match (branch.prepared, branch.runner) {
                 (Some(home), _) if branch.ask_at <= now => {
                     branch.ask_at = now + ASK_HOME + branch.leeway;
-                    replication.seek(home);
-                    tell(
-                        replication,
-                        home,
-                        ToPrimary::Ask { attempt, participant: self.partition },
-                    );
+                    if branch.chases.should_ask(replication, home) {
+                        let question = ToPrimary::Ask { attempt, participant: self.partition };
+                        tell(replication, home, question);
+                    }
                 }
                 (None, Some(runner)) if waited >= ASK_RUNNER + branch.leeway => {
                     // A branch that has not prepared has promised nothing, so it may just end.

@@ -27,6 +27,7 @@ use crate::home::Slots;
 use crate::ids::{Age, AttemptId, Key, PREPARED};
 use crate::locks::{Grant, LockTable, Owner, Target};
 use crate::message::{Message, ToRunner, Work};
+use crate::retry::Chases;
 use crate::writes::Writes;
 use crate::{Claim, Engine, Mode};
 
@@ -92,6 +93,7 @@ pub(crate) struct Branch {
     pub ask_at: Time,
     /// How much longer it waits before asking, because its attempt has many other branches.
     pub leeway: Duration,
+    pub chases: Chases,
 }
 
 impl Branch {
@@ -115,6 +117,7 @@ impl Branch {
             since: now,
             ask_at: now,
             leeway: Duration::ZERO,
+            chases: Chases::default(),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{PartitionId, Time};
+use shardline_replication::{PartitionId, Replication, Time};
 
 use crate::ids::AttemptId;
 use crate::message::Body;
@@ -16,6 +16,19 @@ pub(crate) const GIVE_UP: Duration = Duration::from_secs(10);
 
 /// A catalog that proves stale this often is not just changing: the partitions disagree.
 const MEND_AFTER: u32 = 10;
+
+/// Counts how often an overdue answer has been looked for, so as to ask for it only now and then.
+#[derive(Default)]
+pub(crate) struct Chases(u32);
+
+impl Chases {
+    /// Looks for the partition's primary, and returns whether to ask it again.
+    pub fn should_ask(&mut self, replication: &mut Replication, partition: PartitionId) -> bool {
+        replication.seek(partition);
+        self.0 += 1;
+        self.0.is_multiple_of(3) || replication.is_shaky(partition)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Retries {

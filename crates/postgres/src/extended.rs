@@ -13,9 +13,9 @@ use shardline_value::{Context, Result, SqlError, SqlState, Type, Value, utf8};
 use crate::batch::Then;
 use crate::connection::{Connection, Handled};
 use crate::link::Watch;
-use crate::refusal;
 use crate::results::{Cursor, Shape, Sink};
 use crate::wire::{Bind, Format, Formats, Signal, Target, violation};
+use crate::{Frontend, refusal};
 
 /// The most prepared statements, portals or savepoints that one connection may have.
 const NAMES_MAX: usize = 50_000;
@@ -185,16 +185,22 @@ impl Connection<'_> {
         if self.batch.changes_schema {
             self.run_batch(Then::Continue).await?;
         }
-        let catalog = match self.transaction.block.as_ref().and_then(|block| block.catalog()) {
-            Some(catalog) => catalog,
-            None => {
-                let limit = self.settings.current.statement_timeout;
-                let mut watch = Watch::new(self.link, &self.listener, limit);
-                let fresh = watch.over(self.frontend.client.fresh_catalog()).await;
-                fresh.map_err(refusal::interrupted)?.map_err(refusal::failed)?
-            }
-        };
-        Ok(self.frontend.engine.prepare(&catalog, query, declared)?)
+        let Frontend { client, engine, .. } = self.frontend;
+        if let Some(catalog) = self.transaction.block.as_ref().and_then(|block| block.catalog()) {
+            return Ok(engine.prepare(&catalog, query, declared)?);
+        }
+        // A statement that is about to run will have its types checked where it runs. So only an
+        // error, or types that the client waits to be told, need a round trip to be sure of.
+        if self.link.socket.next_tag() == Some(b'B')
+            && let Some(catalog) = client.settled_catalog()
+            && let Ok(prepared) = engine.prepare(&catalog, query, declared)
+        {
+            return Ok(prepared);
+        }
+        let limit = self.settings.current.statement_timeout;
+        let fresh = Watch::new(self.link, &self.listener, limit).over(client.fresh_catalog()).await;
+        let catalog = fresh.map_err(refusal::interrupted)?.map_err(refusal::failed)?;
+        Ok(engine.prepare(&catalog, query, declared)?)
     }
 
     pub fn bind(&mut self, bind: Bind) -> Result<()> {

@@ -9,8 +9,8 @@ use std::rc::Rc;
 use shardline_replication::PartitionId;
 
 use crate::attempt::Attempt;
-use crate::catalog::Catalog;
-use crate::ids::{Age, AttemptId};
+use crate::catalog::{Catalog, CatalogVersion};
+use crate::ids::{Age, AttemptId, CATALOG_NAME, Key};
 use crate::message::{Body, Bytes, Finish};
 use crate::retry::Retries;
 use crate::state::{Shared, State};
@@ -43,6 +43,16 @@ impl Client {
     /// The latest catalog that this node has seen. Good for choosing a home, but it may be stale.
     pub fn catalog(&self) -> Rc<Catalog> {
         self.0.state().catalogs.latest.clone()
+    }
+
+    /// The catalog that a partition on this node names, unless a change of it is under way. It costs
+    /// no round trip, and is stale only if this node has been deposed and does not know it yet.
+    pub fn settled_catalog(&self) -> Option<Rc<Catalog>> {
+        let state = self.0.state();
+        let primary = state.primaries.values().next()?;
+        let is_changing = primary.locks.is_being_written(&Key::new(CATALOG_NAME, &[]));
+        let named = CatalogVersion::named_by(primary.rows(&state.replication));
+        state.catalogs.get(named).filter(|_| !is_changing)
     }
 
     /// A catalog that was current at some instant of the call.

@@ -316,6 +316,8 @@ impl Errand {
         let id = handoff.attempt;
         let txn = Txn::new(&self.shared, id, Some(self.home), true);
         let mut attempt = Attempt::new(id, self.age, Some(self.home), txn.catalog.clone());
+        // It cannot be tried again, so it waits for a busy participant as long as a last try would.
+        attempt.tries = u32::MAX;
         let (mut steps_here, partitions) = (0, txn.partition_count());
         for (partition, steps, unsent) in handoff.participants {
             if partition == self.home {

@@ -100,7 +100,7 @@ impl Socket {
         Ok(self.take_body(1, MESSAGE_MAX)?.map(|body| Frame { tag, body }))
     }
 
-    fn next_tag(&self) -> Option<u8> {
+    pub fn next_tag(&self) -> Option<u8> {
         self.input.first().copied()
     }
 

@@ -271,6 +271,11 @@ impl LockTable {
         self.ranges.iter().filter(|range| range.request.owner.attempt == attempt).count()
     }
 
+    pub fn is_being_written(&self, key: &Key) -> bool {
+        let holder = self.keys.get(key).and_then(|queue| queue.holders.first());
+        holder.is_some_and(|holder| holder.mode == Mode::Exclusive)
+    }
+
     pub fn is_exclusive(&self, attempt: AttemptId, key: &Key) -> bool {
         self.keys.get(key).and_then(|queue| queue.mode_of(attempt)) == Some(Mode::Exclusive)
             || self.has_range_over(attempt, &Target::Key(key.clone()), Mode::Exclusive)

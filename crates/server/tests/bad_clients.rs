@@ -181,6 +181,17 @@ fn deep_nesting_and_huge_values() {
         let answers = ask(&mut wire, sql);
         assert!(answers.last().unwrap().starts_with("ERROR"), "{sql}");
     }
+    let numbers = |count| (0..count).map(|n: u32| n.to_string()).collect::<Vec<_>>().join(",");
+    ask(&mut wire, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (7), (-7)");
+    assert_eq!(
+        ask(&mut wire, &format!("DELETE FROM t WHERE id IN ({})", numbers(100_000))),
+        ["DELETE 1"]
+    );
+    assert_eq!(
+        ask(&mut wire, &format!("DELETE FROM t WHERE id IN ({})", numbers(600_000))),
+        ["ERROR 54000"]
+    );
+    assert_eq!(ask(&mut wire, &format!("SELECT {}", numbers(70_000))), ["ERROR 54011"]);
     wire.send(b"Q\x7F\xFF\xFF\xFF");
     assert_eq!(wire.receive().unwrap(), "FATAL 08P01");
     assert_serves(&cluster);

@@ -18,6 +18,9 @@ use crate::parse::tree;
 use crate::plan::{Expr, Generator, Operator, Order, Plan, SortKey};
 use crate::{Column, bail, refuse};
 
+/// As in PostgreSQL, for the select list and for each clause that groups or sorts.
+const MOST_ENTRIES: usize = 1664;
+
 /// A select list, or the list of `RETURNING`.
 pub type Targets = Vec<(String, Typed)>;
 
@@ -37,6 +40,8 @@ impl Binder<'_> {
         if select.into_clause().is_some() {
             refuse!("SELECT INTO a new table");
         }
+        check_entries(select.group_clause().len())?;
+        check_entries(select.sort_clause().len().max(select.distinct_clause().len()))?;
         self.with(select.with_clause(), |binder| {
             binder.level().may_hoist = !select.from_clause().is_empty();
             let rows = match select.op {
@@ -125,6 +130,7 @@ impl Binder<'_> {
     ) -> Result<Targets> {
         let mut targets = Vec::new();
         for target in list {
+            check_entries(targets.len() + 1)?;
             if let Some(columns) = self.star(target.val())? {
                 targets.extend(columns);
                 continue;
@@ -274,6 +280,13 @@ impl Binder<'_> {
         }
         self.require(value, Type::INT8, clause)
     }
+}
+
+fn check_entries(count: usize) -> Result<()> {
+    if count > MOST_ENTRIES {
+        bail!(TOO_MANY_COLUMNS, "target lists can have at most {MOST_ENTRIES} entries");
+    }
+    Ok(())
 }
 
 pub fn sort_key(item: &SortBy, column: usize) -> Result<SortKey> {

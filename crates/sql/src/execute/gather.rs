@@ -5,6 +5,7 @@
 //! whole transaction is run again with nothing deferred. So deferring never changes an answer.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use shardline_transaction::{Call, Halt, PartitionId};
@@ -15,7 +16,10 @@ use crate::access::Privilege;
 use crate::catalog::Oid;
 use crate::job::{self, Header, Job};
 use crate::plan::{Credit, Expr, Gather, Op, Operator, Plan, Reach, Route};
-use crate::plpgsql;
+use crate::{bail, plpgsql};
+
+/// What the copies of one piece may weigh together, with their values.
+const MOST_SCATTERED_BYTES: usize = 256 << 20;
 
 impl Run {
     pub(super) fn gather<'a>(
@@ -34,13 +38,9 @@ impl Run {
                     partition => partition.map(|partition| vec![partition]),
                 }
             }
-            Route::Several(array) => frame.eval(array, &[]).map(|array| {
-                let values = array.as_array().unwrap_or_default().iter();
-                let mut partitions: Vec<_> = values.map(|value| self.partition_of(value)).collect();
-                partitions.sort_unstable();
-                partitions.dedup();
-                partitions
-            }),
+            Route::Several(list) => {
+                return Box::pin(self.gather_listed(frame, gather, input, list, sink));
+            }
             Route::Numbered(number) => frame.eval(number, &[]).map(|number| {
                 self.partitions()
                     .filter(|partition| number.as_int() == Some(partition.0.into()))
@@ -60,7 +60,7 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         self.check_current(frame)?;
-        let job = piece(frame, gather, input, false);
+        let job = self.piece_job(frame, gather, input, false);
         if let [partition] = *partitions
             && Some(partition) != self.here
             && input.writes()
@@ -68,10 +68,53 @@ impl Run {
             let call = self.send_write(partition, &job, &gather.finality)?;
             return self.receive(call, input.width, sink).await;
         }
+        if partitions.len() > 1 && job::encode(&job).len() * partitions.len() > MOST_SCATTERED_BYTES
+        {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "statement is too big to send to every partition");
+        }
         let remote = partitions.iter().filter(|&&partition| Some(partition) != self.here);
         let calls =
             remote.map(|&partition| self.send(partition, &job)).collect::<Result<Vec<_>>>()?;
-        let own = match calls.len() < partitions.len() {
+        self.gather_replies(frame, input, calls.len() < partitions.len(), calls, sink).await
+    }
+
+    async fn gather_listed(
+        &self,
+        frame: &Frame<'_>,
+        gather: &Gather,
+        input: &Plan,
+        list: &Expr,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        self.check_current(frame)?;
+        let mut shares = BTreeMap::<PartitionId, Vec<Value>>::new();
+        for value in frame.eval(list, &[])?.as_array().unwrap_or_default() {
+            shares.entry(self.partition_of(value)).or_default().push(value.clone());
+        }
+        let includes_here = self.here.is_some_and(|here| shares.remove(&here).is_some());
+        let parcel = gather.parcel(&self.database().schema, input);
+        let calls = shares.into_iter().map(|(partition, mut share)| {
+            share.sort_unstable();
+            let value_of = |&slot| match Some(slot) == parcel.share {
+                true => share.clone().into(),
+                false => frame.get(slot),
+            };
+            let values = parcel.variables.iter().map(value_of).collect();
+            self.send(partition, &Job::Piece { piece: &parcel.bytes, values, must_find_one: false })
+        });
+        let calls = calls.collect::<Result<_>>()?;
+        self.gather_replies(frame, input, includes_here, calls, sink).await
+    }
+
+    async fn gather_replies(
+        &self,
+        frame: &Frame<'_>,
+        input: &Plan,
+        includes_here: bool,
+        calls: Vec<Call>,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let own = match includes_here {
             true => self.stream(frame, input, sink).await,
             false => Ok(true),
         };
@@ -111,7 +154,7 @@ impl Run {
         let Operator::Gather(gather) = &plan.operator else {
             return Err(SqlError::internal("only a whole piece can be sent ahead"));
         };
-        self.send(partition, &piece(frame, gather, &plan.inputs[0], false))
+        self.send(partition, &self.piece_job(frame, gather, &plan.inputs[0], false))
     }
 
     pub async fn receive(&self, call: Call, width: usize, sink: Sink<'_>) -> Flow<bool> {
@@ -139,7 +182,10 @@ impl Run {
             && plan.writes()
         {
             if self.may_defer(&gather.credit) {
-                self.defer(partition, &piece(frame, gather, &plan.inputs[0], is_count_needed));
+                self.defer(
+                    partition,
+                    &self.piece_job(frame, gather, &plan.inputs[0], is_count_needed),
+                );
                 gather.credit.record(true);
                 return Ok(1);
             }
@@ -199,6 +245,18 @@ impl Run {
             function.credit.record(reply.is_ok());
         }
         Ok(job::decode(&reply.map_err(stop)?)?)
+    }
+
+    fn piece_job<'a>(
+        &self,
+        frame: &Frame,
+        gather: &'a Gather,
+        input: &Plan,
+        must_find_one: bool,
+    ) -> Job<'a> {
+        let parcel = gather.parcel(&self.database.borrow().schema, input);
+        let values = parcel.variables.iter().map(|&slot| frame.get(slot)).collect();
+        Job::Piece { piece: &parcel.bytes, values, must_find_one }
     }
 
     pub(super) fn send(&self, partition: PartitionId, job: &Job) -> Result<Call> {
@@ -269,12 +327,6 @@ impl Run {
         let (context, role) = (Cow::Owned(self.session.context.fork()), self.current_role());
         job::encode(&(Header { context, role: &role, read_only: self.session.read_only }, job))
     }
-}
-
-fn piece<'a>(frame: &Frame, gather: &'a Gather, input: &Plan, must_find_one: bool) -> Job<'a> {
-    let parcel = gather.parcel(input);
-    let values = parcel.variables.iter().map(|&slot| frame.get(slot)).collect();
-    Job::Piece { piece: &parcel.bytes, values, must_find_one }
 }
 
 fn stop(halt: Halt) -> Stop {

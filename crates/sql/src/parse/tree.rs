@@ -8,11 +8,22 @@ use shardline_value::{Result, Type};
 use super::lexer::{Kind, Lexer};
 use crate::{bail, error, refuse};
 
+/// Parsing and planning cannot pause, so these bound how long one statement holds up its node.
+const MOST_BYTES: usize = 16 << 20;
+const MOST_TOKENS: usize = 1_000_000;
+
 /// One parsed statement.
 pub struct Tree(ParseResult);
 
 impl Tree {
     pub fn parse(text: &str) -> Result<Tree> {
+        if text.len() > MOST_BYTES
+            || (text.len() > MOST_TOKENS && Lexer::new(text).nth(MOST_TOKENS).is_some())
+        {
+            return Err(error!(PROGRAM_LIMIT_EXCEEDED, "statement is too long")
+                .with_detail(format!("The limits are {MOST_BYTES} bytes and {MOST_TOKENS} tokens."))
+                .with_hint("Send rows with COPY, and long values as parameters."));
+        }
         match pg_raw_parse::parse(text) {
             Ok(tree) if tree.len() == 1 => Ok(Tree(tree)),
             Ok(_) => bail!(SYNTAX_ERROR, "expected exactly one statement"),

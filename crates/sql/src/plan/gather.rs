@@ -6,6 +6,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 
 use super::{Expr, Operator, Plan, Slot};
+use crate::catalog::Schema;
 use crate::job;
 
 /// Runs its input on some partitions, and yields all their rows.
@@ -45,6 +46,8 @@ pub struct Piece {
 pub struct Parcel {
     pub bytes: Vec<u8>,
     pub variables: Vec<Slot>,
+    /// If the route is by a list, the variable for a partition's own share of it.
+    pub share: Option<Slot>,
 }
 
 impl Gather {
@@ -57,8 +60,13 @@ impl Gather {
         }
     }
 
-    pub fn parcel(&self, input: &Plan) -> &Parcel {
+    pub fn parcel(&self, schema: &Schema, input: &Plan) -> &Parcel {
         self.parcel.get_or_init(|| {
+            let mut input = input.clone();
+            let share = match &self.route {
+                Route::Several(list) => Some(share_list(schema, &mut input, list)),
+                Route::One(_) | Route::Numbered(_) | Route::All => None,
+            };
             let mut variables = Vec::new();
             input.visit_exprs(&mut |expr| {
                 if let Expr::Variable(slot) = expr {
@@ -73,10 +81,29 @@ impl Gather {
                 })
             };
             variables.retain(|slot| !is_set_within(slot));
-            let piece = Piece { plan: input.clone(), variables };
-            Parcel { bytes: job::encode(&piece), variables: piece.variables }
+            let piece = Piece { plan: input, variables };
+            Parcel { bytes: job::encode(&piece), variables: piece.variables, share }
         })
     }
+}
+
+/// Makes the scans that look up a list of distribution values take it from a new variable. Each
+/// partition is then sent only its own values, and a long list is not multiplied by their number.
+fn share_list(schema: &Schema, plan: &mut Plan, list: &Expr) -> Slot {
+    fn replace(schema: &Schema, plan: &mut Plan, list: &Expr, share: Slot) {
+        if let Operator::Scan(scan) = &mut plan.operator {
+            scan.replace_list(&schema.tables[&scan.table], list, &Expr::Variable(share));
+        }
+        plan.inputs.iter_mut().for_each(|input| replace(schema, input, list, share));
+    }
+    let mut share = Slot(0);
+    plan.visit_exprs(&mut |expr| {
+        if let Expr::Variable(slot) = expr {
+            share = share.max(Slot(slot.0 + 1));
+        }
+    });
+    replace(schema, plan, list, share);
+    share
 }
 
 impl PartialEq for Gather {

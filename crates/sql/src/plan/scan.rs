@@ -158,6 +158,24 @@ impl Scan {
         }
     }
 
+    /// Puts `other`, a sorted array, wherever the distribution column must be in `list`.
+    pub fn replace_list(&mut self, table: &Table, list: &Expr, other: &Expr) {
+        let Some(column) = table.distribution_column() else { return };
+        let position = self.key_columns(table).iter().position(|&key| key == column);
+        if let Some(KeyPart::In(own)) = position.and_then(|position| self.prefix.get_mut(position))
+            && own == list
+        {
+            *own = other.clone();
+        }
+        for condition in &mut self.conditions {
+            // The choices of an OR may ask more of a row than to be in the list.
+            let is_choice = matches!(condition, Expr::Apply(Op::Or, _));
+            if !is_choice && list_for(condition, column).as_ref() == Some(list) {
+                *condition = Expr::Apply(Op::InSorted, vec![Expr::Column(column), other.clone()]);
+            }
+        }
+    }
+
     /// Arranges for each partition's rows to come in this order, if the key has it.
     pub fn try_order(&mut self, table: &Table, keys: &[SortKey]) -> bool {
         let Some(first) = keys.first() else { return true };

@@ -99,8 +99,12 @@ impl Plan {
 
     /// A lone read of busy rows: what a deposed node would get wrong.
     pub fn probe(&mut self) -> Planned {
-        let verb = if self.rng.bool() { Verb::Read } else { Verb::ReadShelf };
-        self.fill_in(Form::Message, &[verb])
+        self.id += 1;
+        let step = match self.rng.u32(..4) {
+            0 => self.step(Verb::Read, 0, None),
+            _ => Step(Verb::ReadShelf, vec![self.shelf(), 0, SLOTS - 1]),
+        };
+        Planned { id: self.id, form: Form::Message, steps: vec![step] }
     }
 
     /// The same payment again, under the same request id.

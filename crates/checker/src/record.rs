@@ -24,7 +24,7 @@ use crate::statements::{
 use crate::wire::{Connection, Failure};
 
 const UNDEFINED_FUNCTION: &str = "42883";
-const PROBES_A_NODE: usize = 8;
+const PROBES_A_NODE: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(20);
 const CLOSING_PATIENCE: Duration = Duration::from_secs(90);
 
@@ -167,7 +167,7 @@ impl Recorder {
             }
             self.write(&Line::Transaction(transaction))?;
             sleep(match is_probe {
-                true => Duration::from_millis(fastrand::u64(..2000)),
+                true => Duration::from_millis(fastrand::u64(..3000)),
                 false => period.saturating_sub(started.elapsed()),
             });
         }

@@ -1,0 +1,103 @@
+# Checking the promises from outside
+
+The simulator runs the protocols, but not the sockets, the log files, the SQL engine or the command
+line, and it was written with the design in mind. [`crates/checker`](../crates/checker/src/lib.rs)
+was written from [the promises](../docs/promises.md) alone, before the database could run, and sees
+only what a client sees.
+
+## How to make answers checkable
+
+**Rows.** Deciding whether reads and writes of plain registers are serializable is NP-complete. The
+way round is known from Elle: append to lists, so that each value spells out its own history, and
+look for cycles. Deletes break that, since an absent row could be unborn or dead. So each row may do
+only one of the two, by the parity of its slot.
+
+**Hot counters.** Lists cannot reach the escrow path, and an ordinary counter hides which updates a
+read includes. Checking only the final sum would miss a guard that judged a stale value. So each
+update also sets a low bit of its own, under the real amount in the high bits. A read then names its
+updates exactly, and a small search orders the updates so that every guard and floor was right. The
+price is that a pair of counters lasts for 52 updates. The one row that stays hot for a whole run,
+account 0, is checked only by the books.
+
+**Errors** are checked against real time, row by row, and are not put into the serial order. The
+promise is "true at some instant", and a refused transaction has no place in that order.
+
+**Network cuts on one machine** are made by relays in the checker, because firewall rules need
+privileges that `make test` should not ask for.
+
+## Does it catch anything?
+
+On PostgreSQL 15 it passes at `SERIALIZABLE`, also through four crashes (87,786 acknowledged
+transactions, checked in 0.65 s). `cargo test` shows that it fails at the weaker levels, on a lagging
+replica, and on single lies put into a good history.
+
+Three bugs were also planted in Shardline, at 7f58b75, and then removed:
+
+| Planted bug | Result |
+|---|---|
+| A home ignores its saved replies, and runs a resent request again | Caught in a 45 s run of kills and pauses, under all six headings. |
+| A promoted backup drops its prepared transactions | Caught after one kill: the tables could not be read at the end. |
+| A read is not confirmed by the backup | Caught, but barely: one stale read in 7 cuts, and none in 6 pauses. |
+
+The first attempt at the third bug was not caught at all, and I blamed the number of probes, raising
+it from 8 to 32 a node. In fact that bug was harmless as planted: the read still waited for the
+backup's next message. Even so, stale reads are this checker's weak spot. The simulator, which can
+choose the moment, is the better guard against them.
+
+## Mistakes of the checker's own
+
+- Its first full run blamed the database for five false duplicate-key errors. All five followed the
+  same transaction's own upsert of that row, so they were true. The rule was corrected, with a test
+  that the same error after any other step still fails, and a second reader reviewed the change.
+- Its first table of waits showed 20 s time-outs after a power cut. Those clients were connected to
+  the dead machine, which never closed their sockets. Clients now use TCP keep-alive, and a wait
+  counts only if the client's own node was spared throughout.
+
+## What it cannot show
+
+- The test machines' power cut drops unsynced writes from the page cache, but keeps writes made with
+  `O_DIRECT`, which the log uses. So it does show that nothing is acknowledged before it is written.
+  It does not show that the `fdatasync` after the write is there; a disk's own cache never lost
+  anything in these runs.
+- The load is built to conflict, so its throughput and its waits say little about Kestrel's. With no
+  fault at all, its longest wait on separate machines is about 0.4 s.
+
+## Runs on one machine
+
+The machine had 32 cores and a load average of 45 to 90 from other work.
+
+| Commit | Nodes | Faults | Acknowledged | Verdict |
+|---|---|---|---|---|
+| 4abcff2 | 5, 4, 3 | all 20 kinds of the time, 100 s each | 234,716 | held (see the first mistake above) |
+| ced1706 | 5, 4 | all kinds; then mostly disks and flapping cuts; 200 s each | 413,802 | held |
+| 2046d88 | 6 | single kills, pauses and cuts, 240 s | 342,648 | held, and no wait reached 1 s |
+| 1619683 | 3, 4, 5 | storms, and kills during moves, 200 s each | 268,289 | held |
+
+## Runs on separate machines
+
+Six servers and one client, virtual machines of 2 cores each, about 2 ms apart.
+
+**ced1706, 330 s, 151,275 acknowledged: every promise held.** Clients of the spared nodes saw no
+error but the conflicts of `BEGIN … COMMIT`.
+
+| Fault | Longest wait on the other nodes |
+|---|---|
+| none | 0.42 s |
+| power cut of one machine (3 times; once as a node joined, once with two nodes on it) | 0.69-0.79 s |
+| the first of those machines returns | 1.49 s, for a sum over all partitions |
+| pause | 0.70 s |
+| full cut; one-way cut, each way; partial cut | 0.79; 0.81, 0.77; 0.96 s |
+| clock set an hour forward, then back | 0.44 s |
+| empty disk; old disk | 0.73; 0.82 s |
+| add a node; drain one; kill the drained one | 0.48; 0.45; 1.06 s |
+| split into halves for 6 s | all 6 s, as expected with two copies |
+| power cut of all (4 times: plain, with slow disks, during a cut, and with one disk emptied) | until they were started |
+| **10% loss and 20-50 ms of delay on one machine** | **3.8 s; throughput fell from about 650 to 104 a second** |
+| **one disk slowed to 10 operations a second** | **7.0 s; throughput fell to 89 a second** |
+
+The last two are misses: a node that was slow but not silent was never replaced.
+
+**b7b4529, 300 s, 117,425 acknowledged, beside Kestrel at 3,000 a second: every promise held.** There
+were 46 random faults, about 4 s apart: power cuts of one machine and of all, pauses, cuts and empty
+disks. Kestrel ran 869,375 transactions, none failed, and its books were right. The longest wait
+after a fault on one machine was 0.39-1.05 s, and three were over 1 s.

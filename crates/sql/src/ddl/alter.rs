@@ -10,7 +10,7 @@ use super::constraint::{Consequence, make_equal_keys};
 use crate::bind::{Binder, Typed};
 use crate::catalog::{Database, Distribution, Oid, Table, no_such_relation};
 use crate::execute::Flow;
-use crate::parse::lexer::{Lexer, quote_name};
+use crate::parse::lexer::{Lexer, Token, quote_name};
 use crate::parse::tree;
 use crate::plan::Expr;
 use crate::{bail, error, refuse};
@@ -253,7 +253,11 @@ impl Editor<'_> {
         let indexes = self.schema.tables.values_mut().flat_map(|table| &mut table.indexes);
         match indexes.into_iter().find(|index| index.name == name) {
             Some(index) => index.name = new_name.into(),
-            None => self.table(self.schema.table_named(name)?.id).name = new_name.into(),
+            None => {
+                let table = self.table(self.schema.table_named(name)?.id);
+                table.name = new_name.into();
+                rename_in_expressions(table, name, new_name, |next| next.is("."));
+            }
         }
         Ok(tag)
     }
@@ -296,18 +300,28 @@ impl Editor<'_> {
             );
         }
         table.columns[column].name = new_name.into();
-        let derived = table
-            .columns
-            .iter_mut()
-            .filter(|column| column.is_derived())
-            .map(|column| &mut column.name);
-        let checks = table.checks.iter_mut().filter(|check| check.columns.contains(&column));
-        for text in checks.map(|check| &mut check.condition).chain(derived) {
-            let mentions = Lexer::new(text).filter(|token| token.name().as_deref() == Some(name));
-            let mentions: Vec<_> = mentions.map(|token| token.start..token.end()).collect();
-            mentions.into_iter().rev().for_each(|at| text.replace_range(at, &quote_name(new_name)));
-        }
-        // If the name was also a function's or a type's, a check has just been spoilt.
+        rename_in_expressions(table, name, new_name, |next| !next.is_any(&[".", "("]));
+        // If the name was also a type's, a check has just been spoilt.
         Database::draft(&self.schema).relation(id).map(drop)
+    }
+}
+
+/// Changes a name in a table's checks and indexes, wherever the token after it shows it to be meant.
+fn rename_in_expressions(
+    table: &mut Table,
+    name: &str,
+    new_name: &str,
+    is_meant: fn(&Token) -> bool,
+) {
+    let derived = table.columns.iter_mut().filter(|column| column.is_derived());
+    let checks = table.checks.iter_mut().map(|check| &mut check.condition);
+    for text in checks.chain(derived.map(|column| &mut column.name)) {
+        let ended = format!("{text} ;");
+        let tokens: Vec<Token> = Lexer::new(&ended).collect();
+        for pair in tokens.windows(2).rev() {
+            if pair[0].name().as_deref() == Some(name) && is_meant(&pair[1]) {
+                text.replace_range(pair[0].start..pair[0].end(), &quote_name(new_name));
+            }
+        }
     }
 }

@@ -68,6 +68,7 @@ impl Editor<'_> {
         let old_spaces: Vec<_> = old.spaces().collect();
         (old.id, old.name) = (self.schema.new_oid(), String::new());
         (old.indexes, old.checks, old.foreign_keys) = Default::default();
+        old.columns.iter_mut().filter(|column| column.is_derived()).for_each(Attribute::retire);
         self.schema.tables.insert(old.id, old.clone());
         self.lay_out(id);
         // The rows that a row refers to may not have been copied yet.

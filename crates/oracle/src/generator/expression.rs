@@ -301,6 +301,8 @@ impl Generator {
             (Class::Int, 1) => g.pick(&["2.5", "3.0", "100000", "-5000000000"]).into(),
             (Class::Numeric, 1) => g.pick(&["2.3450", "1.499", "1e20"]).into(),
             (Class::Text, 1) => "'abcdefghijk'".into(),
+            (Class::Text, 2 | 3) => g.typed_literal(Class::Text),
+            (Class::Int, 2) => g.typed_literal(Class::Numeric),
             (Class::Date, 1) => g.typed_literal(Class::Timestamp),
             (Class::Timestamp, 1) => g.typed_literal(Class::Date),
             _ => g.literal(*class),
@@ -337,6 +339,13 @@ impl Generator {
                     let operand = g.pick(&keyed);
                     g.restriction(operand)
                 });
+            }
+            6 if !keyed.is_empty() => {
+                let choices = self.several(2..=3, |g| {
+                    let operand = g.pick(&keyed);
+                    g.restriction(operand)
+                });
+                terms.push(format!("({})", choices.join(" OR ")));
             }
             _ => {}
         }

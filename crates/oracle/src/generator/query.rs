@@ -26,6 +26,11 @@ impl Generator {
                 let classes = self.classes();
                 (self.ordered_query(&classes, 2), true)
             }
+            7 => {
+                let table = self.any_table();
+                let condition = self.subquery_condition(&table.operands(&table.name));
+                (format!("SELECT * FROM {} WHERE {condition}", table.name), false)
+            }
             _ => {
                 let classes = self.classes();
                 (self.query(&classes, 2, false), false)
@@ -312,7 +317,17 @@ impl Generator {
     pub fn subquery_condition(&mut self, outer: &[Operand]) -> String {
         let (rest, scope) = self.correlated(outer);
         if self.chance(40) {
-            return format!("({}EXISTS (SELECT 1 {rest}))", self.pick(&["", "NOT "]));
+            let key = self.filter(&scope, 0).replacen(
+                "WHERE",
+                if rest.contains(" WHERE ") { "AND" } else { "WHERE" },
+                1,
+            );
+            return format!("({}EXISTS (SELECT 1 {rest}{key}))", self.pick(&["", "NOT "]));
+        } else if self.chance(20) {
+            let classes = [self.class(&scope), self.class(&scope)];
+            let [left, right] = [outer, &scope]
+                .map(|scope| classes.map(|class| self.expression(class, scope, 0)).join(", "));
+            return format!("(({left}) {}IN (SELECT {right} {rest}))", self.pick(&["", "NOT "]));
         }
         let class = self.class(&scope);
         let operator = self.pick(&["IN", "IN", "IN", "NOT IN", "> ANY", "<= ALL"]);

@@ -52,6 +52,13 @@ impl Generator {
                 self.assignments(table, &scope),
                 self.filter(&scope, 2)
             ),
+            18 if self.chance(50) => {
+                format!(
+                    "UPDATE {name} SET {} WHERE {}",
+                    self.assignments(table, &scope),
+                    self.subquery_condition(&scope)
+                )
+            }
             17 => {
                 // A row that joins several times is updated once, by any of them; so ignore them.
                 let other = self.any_table();

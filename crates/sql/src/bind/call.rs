@@ -61,7 +61,7 @@ impl Arguments<'_> {
 impl<'a> Binder<'a> {
     pub(super) fn call(&mut self, call: &FuncCall) -> Result<Typed> {
         match self.callee(call)? {
-            Callee::Scalar(value) => Ok(value),
+            Callee::Scalar(value) => Ok(Typed::new(self.hoist_if_stable(value.expr), value.ty)),
             Callee::Row(row, _) => Ok(Typed::new(Expr::Apply(Op::RowText, vec![row]), Type::TEXT)),
             Callee::Set(set) => {
                 let level = self.level();

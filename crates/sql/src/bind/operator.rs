@@ -190,23 +190,30 @@ impl Binder<'_> {
         Ok(result)
     }
 
+    /// As in PostgreSQL, the choices that need no row are brought to one type with the value, if
+    /// there is one, and tested as an array. The others are compared one by one.
     fn in_list(&mut self, symbol: &str, left: Node, list: Vec<Node>) -> Result<Typed> {
         let is_negated = symbol == "<>";
-        let mut value = self.fields(left)?;
-        let choices = list.into_iter().map(|node| self.fields(node)).collect::<Result<Vec<_>>>()?;
-        if value.len() == 1 && choices.len() > 1 && choices.iter().all(|choice| choice.len() == 1) {
-            value.extend(choices.into_iter().flatten());
-            let mut elements = self.comparable(value)?;
-            let value = elements.remove(0);
-            let op = Op::Compare(if is_negated { Comparison::NotEqual } else { Comparison::Equal });
-            let test = Binary { op, left: Type::UNKNOWN, right: Type::UNKNOWN, result: Type::BOOL };
-            return test.quantified(is_negated, value, Expr::apply(Op::Array, elements));
+        let value = self.fields(left)?;
+        let mut choices =
+            list.into_iter().map(|node| self.fields(node)).collect::<Result<Vec<_>>>()?;
+        let is_listed =
+            |choice: &[Typed]| matches!(choice, [only] if only.expr.uses_only(|_| false));
+        let listed = choices.iter().filter(|choice| is_listed(choice)).flatten();
+        let types: Vec<Type> = value.iter().chain(listed).map(|value| value.ty.base()).collect();
+        let mut tests = Vec::new();
+        if let ([value], 3.., Ok(ty)) = (&value[..], types.len(), common_type("IN", &types)) {
+            let listed = choices.extract_if(.., |choice| is_listed(choice)).flatten().collect();
+            let elements = self.cast_all(listed, &vec![ty; types.len()])?;
+            let array = Typed::new(Expr::apply(Op::Array, elements), ty.array());
+            let binary = Binary::resolve(symbol, value.ty, ty)?;
+            let sides =
+                self.cast_all(vec![value.clone(), array], &[binary.left, binary.right.array()])?;
+            tests.push(binary.quantified(is_negated, sides[0].clone(), sides[1].clone())?.expr);
         }
-        value.iter().try_for_each(check_copyable)?;
-        let tests = choices
-            .into_iter()
-            .map(|choice| Ok(self.compare_rows(symbol, value.clone(), choice)?.expr));
-        let tests = tests.collect::<Result<Vec<_>>>()?;
+        for choice in choices {
+            tests.push(self.compare_rows(symbol, value.clone(), choice)?.expr);
+        }
         let is_conjunction = is_negated || tests.len() == 1;
         Ok(Typed::boolean(if is_conjunction { all_of(tests) } else { Expr::apply(Op::Or, tests) }))
     }

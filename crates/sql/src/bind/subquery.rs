@@ -11,6 +11,7 @@ use super::operator::{Binary, membership};
 use super::{Binder, Rows, Typed};
 use crate::parse::tree;
 use crate::plan::{Comparison, Expr, Op, Plan, Slot, Subquery, SubqueryKind};
+use crate::system::Builtin;
 use crate::{bail, refuse};
 
 type Captures = Vec<(Slot, Expr)>;
@@ -60,12 +61,31 @@ impl Binder<'_> {
 
     /// A subquery, hoisted if it can be.
     fn once(&mut self, kind: SubqueryKind, plan: Plan, captures: Captures) -> Expr {
-        if !captures.is_empty() || !self.level().may_hoist {
-            return subquery(kind, plan, captures);
+        let is_correlated = !captures.is_empty();
+        let expr = subquery(kind, plan, captures);
+        if is_correlated { expr } else { self.hoist(expr) }
+    }
+
+    /// A variable that holds the value of `expr` from before the query starts, if one may.
+    fn hoist(&mut self, expr: Expr) -> Expr {
+        if !self.level().may_hoist {
+            return expr;
         }
         let slot = self.slots.take();
-        self.level().hoisted.push((slot, subquery(kind, plan, captures)));
+        self.level().hoisted.push((slot, expr));
         Expr::Variable(slot)
+    }
+
+    /// Hoists a call in `WHERE` that gives the same answer for every row, so that it can name a key.
+    pub(super) fn hoist_if_stable(&mut self, call: Expr) -> Expr {
+        let Expr::Apply(op, arguments) = &call else { return call };
+        let is_stable = match op {
+            Op::Routine(id) => self.database.schema.routines.get(id).is_some_and(|r| r.is_stable),
+            Op::Builtin(builtin) => *builtin == Builtin::CurrentSetting,
+            _ => false,
+        };
+        let is_key = self.level().clause == Some("WHERE") && arguments.iter().all(Expr::is_steady);
+        if is_stable && is_key { self.hoist(call) } else { call }
     }
 
     fn quantified(&mut self, link: &SubLink, rows: Rows, captures: Captures) -> Result<Typed> {
@@ -79,12 +99,35 @@ impl Binder<'_> {
         }
         if left.len() > 1 {
             let array = self.once(SubqueryKind::Rows, rows.plan, captures);
-            return self.quantified_rows(symbol, all, left, array, right);
+            let mut conditions = Vec::new();
+            // That each field is among its column's values adds nothing, but may name a key.
+            let is_hoisted_in = symbol == "=" && !all && matches!(array, Expr::Variable(_));
+            for (own, its) in
+                left.iter().zip(&right).filter(|(own, _)| is_hoisted_in && own.expr.is_movable())
+            {
+                let values = Plan::unpack(array.clone(), right.len());
+                conditions.push(
+                    self.quantified_value(symbol, all, [own.clone(), its.clone()], values, vec![])?
+                        .expr,
+                );
+            }
+            conditions.push(self.quantified_rows(symbol, all, left, array, right)?.expr);
+            return Ok(Typed::boolean(super::expression::all_of(conditions)));
         }
-        let (left, right) = (left.remove(0), right.remove(0));
+        self.quantified_value(symbol, all, [left.remove(0), right.remove(0)], rows.plan, captures)
+    }
+
+    fn quantified_value(
+        &mut self,
+        symbol: &str,
+        all: bool,
+        [left, right]: [Typed; 2],
+        plan: Plan,
+        captures: Captures,
+    ) -> Result<Typed> {
         let binary = Binary::resolve(symbol, left.ty, right.ty)?;
         let left = self.cast(left, binary.left, Coercion::Implicit)?;
-        let plan = rows.plan.project(vec![self.cast(right, binary.right, Coercion::Implicit)?]);
+        let plan = plan.project(vec![self.cast(right, binary.right, Coercion::Implicit)?]);
         if binary.is_membership(all) {
             let set = self.once(SubqueryKind::Set, plan, captures);
             return Ok(Typed::boolean(membership(all, left, set)));

@@ -8,6 +8,7 @@ use shardline_value::Result;
 
 use super::subquery::subquery;
 use super::{Binder, Rows};
+use crate::access::Privilege;
 use crate::catalog::Oid;
 use crate::parse::tree;
 use crate::plan::{Expr, Operator, Plan, SubqueryKind};
@@ -42,14 +43,25 @@ impl Binder<'_> {
                 }
                 let (rows, writes) = binder.define(table, clause)?;
                 binder.common_tables.push(CommonTable { name: name.into(), rows, is_used: false });
-                written.extend(writes.map(|table| (table, binder.reads.len())));
+                let deletes = matches!(table.ctequery(), Node::DeleteStmt(_));
+                written
+                    .extend(writes.map(|id| (id, deletes, binder.reads.len(), binder.needs.len())));
             }
             let rows = bind(binder)?;
-            Ok((rows, written.iter().any(|(table, end)| binder.reads[*end..].contains(table))))
+            let is_felt_later = |&(table, deletes, reads, needs): &(Oid, bool, usize, usize)| {
+                let (schema, used) = (&binder.database.schema, &binder.reads[reads..]);
+                let is_inserted =
+                    |parent| binder.needs[needs..].contains(&(parent, Privilege::Insert));
+                used.contains(&table)
+                    || deletes
+                        && schema.references_to(table).any(|(child, _)| used.contains(&child.id))
+                    || schema.tables[&table].foreign_keys.iter().any(|key| is_inserted(key.parent))
+            };
+            Ok((rows, written.iter().any(is_felt_later)))
         })?;
         self.common_tables.truncate(outer);
         let plan = rows.plan.with_variables(level.hoisted);
-        // The parts of one statement do not see each other's writes.
+        // The parts of one statement do not see each other's writes, nor do its foreign keys.
         Ok(Rows { plan: if is_reused { plan.with_writes_last() } else { plan }, ..rows })
     }
 

@@ -58,7 +58,12 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
             Node::AlterTableStmt(alter) => {
                 editor.alter_table(alter).await.map(|()| "ALTER TABLE")?
             }
-            Node::RenameStmt(rename) => editor.rename(rename)?,
+            Node::RenameStmt(rename) => {
+                match (editor.rename(rename)?, view::check_views(&editor.schema)) {
+                    (tag, Ok(())) => tag,
+                    (_, Err(_)) => refuse!("renaming what a view uses"),
+                }
+            }
             Node::ViewStmt(create) => editor.create_view(create).map(|()| "CREATE VIEW")?,
             Node::CreateSeqStmt(create) => {
                 editor.create_sequence(create).map(|()| "CREATE SEQUENCE")?

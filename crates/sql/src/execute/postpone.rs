@@ -70,12 +70,19 @@ impl Run {
         let rows = self.collect(frame, input).await;
         // Taken even after an error, which a function may catch and then use its frame again.
         let (tables, rows) = (frame.postponed.take(), rows?);
-        for Postponed { table, changes, .. } in tables {
+        let mut made = Vec::new();
+        for Postponed { table, changes, .. } in &tables {
             let changes = changes
                 .iter()
                 .map(|[old, new]| Change { old: old.as_deref(), new: new.as_deref() });
-            let (relation, changes) = (self.relation(frame, table)?, Vec::from_iter(changes));
-            self.make_changes(frame, &relation, &changes, &Credit::none()).await?;
+            let (relation, changes) = (self.relation(frame, *table)?, Vec::from_iter(changes));
+            let edits = self.edits_for(frame, &relation, &changes).await?;
+            self.carry_out(&relation, edits, &Credit::none()).await?;
+            made.push((relation, changes));
+        }
+        for (relation, changes) in &made {
+            self.carry_out_with_references(relation, changes, Default::default(), &Credit::none())
+                .await?;
         }
         self.emit(&rows, sink).await
     }

@@ -24,7 +24,8 @@ impl Run {
         let arbiters: Vec<&Index> =
             arbiters.iter().map(|&index| &relation.table.indexes[index]).collect();
         // An update that moves a row out of the way, or into it, changes what the next row meets.
-        let moves_rows = arbiters.iter().any(|index| write.assigns_any(&index.columns));
+        let mut unique = relation.table.indexes.iter().filter(|index| index.is_unique());
+        let moves_rows = unique.any(|index| write.assigns_any(&index.columns));
         let (mut taken, mut written) = (BTreeSet::new(), Vec::new());
         for rows in rows.chunks(if moves_rows { 1 } else { usize::MAX }) {
             written.push(

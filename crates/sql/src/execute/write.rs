@@ -41,7 +41,7 @@ enum Guard<'a> {
 
 /// Accesses, each with the row that it is for and what its failure would mean.
 #[derive(Default)]
-struct Edits<'a> {
+pub(super) struct Edits<'a> {
     accesses: Vec<(Place, Access)>,
     purposes: Vec<(&'a [Value], Guard<'a>)>,
 }
@@ -172,6 +172,17 @@ impl Run {
         changes: &[Change<'_>],
         credit: &Credit,
     ) -> Flow<()> {
+        let edits = self.edits_for(frame, relation, changes).await?;
+        self.carry_out_with_references(relation, changes, edits, credit).await
+    }
+
+    /// What changes need done to rows and index entries.
+    pub(super) async fn edits_for<'a>(
+        &self,
+        frame: &Frame<'_>,
+        relation: &'a Relation,
+        changes: &[Change<'a>],
+    ) -> Flow<Edits<'a>> {
         let table = &relation.table;
         let indexes = || table.indexes.iter().filter(|index| index.space.is_some());
         let moves_entry = |change: &Change, index: &Index| {
@@ -206,7 +217,18 @@ impl Run {
                 .for_each(|i| self.add_entry(relation, i, new, &mut edits));
             breathe!(self, ROWS_AN_ACCESS);
         }
-        for key in &table.foreign_keys {
+        Ok(edits)
+    }
+
+    /// Makes the edits, and holds the changes to the foreign keys from and to their table.
+    pub(super) async fn carry_out_with_references<'a>(
+        &self,
+        relation: &'a Relation,
+        changes: &[Change<'a>],
+        mut edits: Edits<'a>,
+        credit: &Credit,
+    ) -> Flow<()> {
+        for key in &relation.table.foreign_keys {
             self.require_parents(key, changes, &mut edits).await?;
         }
         self.carry_out(relation, edits, credit).await?;
@@ -281,7 +303,12 @@ impl Run {
         Ok(())
     }
 
-    async fn carry_out(&self, relation: &Relation, edits: Edits<'_>, credit: &Credit) -> Flow<()> {
+    pub(super) async fn carry_out(
+        &self,
+        relation: &Relation,
+        edits: Edits<'_>,
+        credit: &Credit,
+    ) -> Flow<()> {
         match self.apply(edits.accesses, credit).await?.map(|failure| edits.purposes[failure]) {
             Some((row, guard)) => Err(self.violation(relation, row, guard).into()),
             None => Ok(()),

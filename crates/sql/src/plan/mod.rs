@@ -9,6 +9,7 @@
 //!
 //! There are no statistics. A plan is judged only by how much of each key it names.
 
+mod access_path;
 mod distribute;
 mod escrow;
 mod explain;

@@ -3,6 +3,7 @@
 //! Tables are joined in the order written, except that the side which names more of its key goes
 //! first. The other side also gets a narrowed plan, if knowing the join's keys would help it.
 
+use super::access_path::restricted;
 use super::{Comparison, Expr, Join, JoinKind, Op, Operator, Plan, Slots, Subquery, SubqueryKind};
 use crate::catalog::Database;
 
@@ -25,15 +26,10 @@ impl Pusher<'_> {
             conditions.extract_if(.., |condition| passes(condition)).collect()
         };
         let passed = match &mut plan.operator {
-            Operator::Scan(scan) => {
-                // An index on an expression is one on the hidden column that equals it.
-                let relation = self.database.relation(scan.table);
-                for (column, derived) in relation.iter().flat_map(|relation| &relation.derived) {
-                    conditions.iter_mut().for_each(|condition| condition.replace(derived, *column));
-                }
-                scan.restrict(&self.database.schema.tables[&scan.table], conditions);
-                return plan;
-            }
+            Operator::Scan(scan) => match self.database.relation(scan.table) {
+                Ok(relation) => return restricted(&relation, scan, conditions),
+                Err(_) => Vec::new(),
+            },
             Operator::Filter(own) => {
                 let (movable, fixed): (Vec<_>, _) = own.drain(..).partition(Expr::is_movable);
                 conditions.splice(0..0, movable);
@@ -102,15 +98,27 @@ impl Pusher<'_> {
             }
         }
         let (left, right) = (self.push(left, to_left), self.push(right, to_right));
-        let should_swap = join.kind == JoinKind::Inner
-            && !join.keys.is_empty()
+        let should_swap = !join.keys.is_empty()
             && left.size() <= LARGEST_REPLANNED
             && self.cost(&right) < self.cost(&left);
-        let plan = match should_swap {
-            true => self.swapped(join, left, right),
-            false => self.narrowed(join, left, right),
+        let plan = match join.kind {
+            JoinKind::Inner if should_swap => self.swapped(join, left, right),
+            JoinKind::Semi if should_swap && join.conditions.is_empty() => {
+                self.driven_by_matches(join, left, right)
+            }
+            _ => self.narrowed(join, left, right),
         };
         plan.filter(above)
+    }
+
+    /// The rows that have a match are an inner join with the other side's distinct keys.
+    fn driven_by_matches(&mut self, mut join: Join, left: Plan, right: Plan) -> Plan {
+        let keys = join.keys.iter_mut().enumerate();
+        let keys = keys.map(|(position, (_, key))| std::mem::replace(key, Expr::Column(position)));
+        let right =
+            right.project(keys.collect()).then(Operator::Distinct((0..join.keys.len()).collect()));
+        let kept = (0..left.width).map(Expr::Column).collect();
+        self.swapped(Join { kind: JoinKind::Inner, ..join }, left, right).project(kept)
     }
 
     fn swapped(&mut self, mut join: Join, left: Plan, right: Plan) -> Plan {

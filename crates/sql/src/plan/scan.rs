@@ -178,6 +178,9 @@ impl Scan {
 
     /// Arranges for each partition's rows to come in this order, if the key has it.
     pub fn try_order(&mut self, table: &Table, keys: &[SortKey]) -> bool {
+        let named =
+            &self.key_columns(table)[..if self.has_one_prefix() { self.prefix.len() } else { 0 }];
+        let keys: Vec<&SortKey> = keys.iter().filter(|key| !named.contains(&key.column)).collect();
         let Some(first) = keys.first() else { return true };
         let rest = &self.key_columns(table)[self.prefix.len()..];
         let follows = |(key, &column): (&SortKey, &usize)| {
@@ -188,7 +191,7 @@ impl Scan {
         let is_ordered = self.index.is_none()
             && self.has_one_prefix()
             && keys.len() <= rest.len()
-            && keys.iter().zip(rest).all(follows);
+            && keys.iter().copied().zip(rest).all(follows);
         self.is_backward = is_ordered && first.is_descending;
         is_ordered
     }

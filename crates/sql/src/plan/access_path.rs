@@ -1,0 +1,87 @@
+//! Conditions that name keys without looking as if they do.
+//!
+//! A scan of a whole table locks all of it, on every partition, so missing a key costs far more here
+//! than in PostgreSQL. These rewrites go further than its planner does.
+
+use shardline_value::{Cast, Coercion, Numeric, Type};
+
+use super::{Comparison, Expr, Op, Operator, Plan, Scan};
+use crate::catalog::Relation;
+
+/// A plan for the rows of `scan` that also meet `conditions`.
+pub fn restricted(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -> Plan {
+    // An index on an expression is one on the hidden column that equals it.
+    for (column, derived) in &relation.derived {
+        conditions.iter_mut().for_each(|condition| condition.replace(derived, *column));
+    }
+    let scan = narrowed(relation, scan, conditions);
+    let alternatives =
+        || scan.conditions.iter().find_map(|condition| either(relation, &scan, condition));
+    scan.prefix.is_empty().then(alternatives).flatten().unwrap_or_else(|| leaf(relation, scan))
+}
+
+fn narrowed(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -> Scan {
+    let mut scan = scan.clone();
+    let implied: Vec<Expr> = conditions.iter().filter_map(without_cast).collect();
+    conditions.extend(implied);
+    scan.restrict(&relation.table, conditions);
+    scan
+}
+
+fn leaf(relation: &Relation, scan: Scan) -> Plan {
+    Plan::leaf(Operator::Scan(Box::new(scan)), relation.width())
+}
+
+/// For `a OR b` where each names a key, though not the same one: the rows of `a`, then those of `b`
+/// that `a` has not given.
+fn either(relation: &Relation, scan: &Scan, condition: &Expr) -> Option<Plan> {
+    const MOST_CHOICES: usize = 8;
+    let Expr::Apply(Op::Or, choices) = condition else { return None };
+    let (mut scans, mut earlier) = (Vec::new(), Vec::new());
+    for choice in (choices.len() <= MOST_CHOICES).then_some(choices)? {
+        let own =
+            narrowed(relation, scan, [choice.clone().into_conjuncts(), earlier.clone()].concat());
+        scans.push((!own.prefix.is_empty()).then(|| leaf(relation, own))?);
+        earlier.push(Expr::Apply(Op::IsDistinct, vec![choice.clone(), Expr::constant(true)]));
+    }
+    let append =
+        |a, b| Plan { operator: Operator::Append, inputs: vec![a, b], width: relation.width() };
+    scans.into_iter().reduce(append)
+}
+
+/// From `column::other = value`, a condition on the bare column that follows from it. Such casts
+/// come from comparing a `char(n)` with a `text`, or an integer with a `numeric`.
+fn without_cast(condition: &Expr) -> Option<Expr> {
+    let cast_column = |expr: &Expr| match expr {
+        Expr::Apply(Op::Cast(cast), of) if of[0].as_column().is_some() => {
+            Some((of[0].clone(), cast.source().base(), cast.target()))
+        }
+        _ => None,
+    };
+    let cast = |value, from, to| {
+        Some(Expr::apply(Op::Cast(Cast::find(from, to, Coercion::Explicit)?), vec![value]))
+    };
+    if let Expr::Apply(Op::InSorted, sides) = condition
+        && let Some((column, Type::BPCHAR, Type::TEXT)) = cast_column(&sides[0])
+    {
+        let array = cast(sides[1].clone(), Type::TEXT.array(), Type::BPCHAR.array())?;
+        let any = Op::Quantified { test: Box::new(Op::Compare(Comparison::Equal)), all: false };
+        return Some(Expr::Apply(any, vec![column, array]));
+    }
+    condition.readings().find_map(|(side, comparison, value)| {
+        let is_key = comparison == Comparison::Equal && value.is_steady();
+        let (column, own, compared) = cast_column(side).filter(|_| is_key)?;
+        let value = match (own, compared) {
+            (Type::BPCHAR, Type::TEXT) => cast(value.clone(), compared, own)?,
+            (Type::INT2 | Type::INT4 | Type::INT8, Type::NUMERIC) => {
+                // Clamped, so that the cast cannot fail.
+                let [least, most] =
+                    [i64::MIN, i64::MAX].map(|end| Expr::constant(Numeric::from(end)));
+                let below = Expr::apply(Op::Least, vec![value.clone(), most]);
+                cast(Expr::apply(Op::Greatest, vec![below, least]), compared, Type::INT8)?
+            }
+            _ => return None,
+        };
+        Some(Expr::equal(column, value))
+    })
+}

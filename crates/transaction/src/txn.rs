@@ -140,10 +140,11 @@ impl Txn {
             (true, ..) | (_, Some(_), false) => Ok(()),
             (_, Some(_), true) => Err(Abort::Crowded(self.partition())),
             (_, None, _) => {
-                // Preparing twice, or in the thick of a conflict, only holds the other locks longer.
+                // Preparing twice only holds the other locks longer. A retry must prepare first like any
+                // other attempt: one that locks the row across the network makes more retries.
                 let lead = Txn { leads: true, ..self.clone() };
                 let worthwhile = lead.with_attempt(|attempt, _| {
-                    attempt.tries == 0 && attempt.participants.values().all(|p| !p.prepared_early)
+                    attempt.participants.values().all(|p| !p.prepared_early)
                 });
                 if worthwhile? { lead.prepare_others(true).await } else { Ok(()) }
             }

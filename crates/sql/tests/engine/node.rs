@@ -126,7 +126,7 @@ impl TestNode {
         Ok(queries.collect())
     }
 
-    fn script(&self, text: &str) -> Result<Script> {
+    pub fn script(&self, text: &str) -> Result<Script> {
         let mut script = self.new_script();
         self.queries(text)?.iter().for_each(|query| script.push(query));
         Ok(script)

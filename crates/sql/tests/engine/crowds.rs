@@ -1,0 +1,55 @@
+//! A hot row whose update does not commute, under many clients and with delays between the nodes.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::Poll;
+use std::time::Duration;
+
+use crate::node::{ROUND_TRIP, TestNode, reply};
+
+const CLIENTS: usize = 64;
+const SPAN: Duration = Duration::from_millis(300);
+
+/// How many transactions commit for each round trip, once the nodes have seen the crowd.
+fn commits_a_round_trip(node: &TestNode, statement: impl Fn(u64) -> String) -> f64 {
+    let mut number = 0;
+    let mut submit = || {
+        number += 1;
+        node.submit(&node.script(&statement(number)).unwrap())
+    };
+    let mut requests: Vec<_> = (0..CLIENTS).map(|_| submit()).collect();
+    let mut run = || {
+        let mut commits = 0;
+        let clients = poll_fn(|cx| {
+            for request in &mut requests {
+                if let Poll::Ready(result) = Pin::new(&mut *request).poll(cx) {
+                    assert_eq!(reply(result).error, None);
+                    (*request, commits) = (submit(), commits + 1);
+                }
+            }
+            Poll::<()>::Pending
+        });
+        node.wait_at_most(SPAN, clients);
+        f64::from(commits) / SPAN.div_duration_f64(ROUND_TRIP)
+    };
+    run();
+    run()
+}
+
+fn counters() -> TestNode {
+    let node = TestNode::with_peers(32, 3);
+    let setup = [
+        include_str!("../../../../examples/counter/schema.sql"),
+        include_str!("../../../../examples/counter/functions.sql"),
+        "INSERT INTO counters VALUES (1, 0); INSERT INTO customers SELECT generate_series(0, 999), 0",
+    ];
+    setup.into_iter().for_each(|text| assert_eq!(node.run(text).error, None));
+    node
+}
+
+#[test]
+fn a_crowded_row_is_not_locked_across_the_network() {
+    let invoice = |number| format!("SELECT invoice({}, {number}, 1)", number % 1000);
+    // A lock that is held for a prepare would allow one commit in two round trips.
+    assert!(commits_a_round_trip(&counters(), invoice) > 8.0);
+}

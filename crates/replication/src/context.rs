@@ -93,9 +93,13 @@ impl Context {
     }
 
     pub fn merge_news(&mut self, news: News) -> News {
+        let digest = self.directory.digest();
         let new = self.directory.merge(news);
         if !new.is_empty() {
             self.log.append(&Entry::Directory(new.clone()));
+            if self.routes.first().is_some_and(|system| system.primary == self.me) {
+                self.directory.remember(digest, new.clone());
+            }
         }
         new
     }

@@ -5,13 +5,15 @@
 //! Each node keeps the whole of it on its disk. That makes it the tombstone of every partition that
 //! the node ever served, and one that an empty or old disk learns again without knowing which.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, Epoch, EpochNumber, Member, MemberState, NodeId, PartitionId};
+
+const CHANGES_REMEMBERED: usize = 2000;
 
 /// Empty until the node belongs to a cluster.
 #[derive(Default)]
@@ -20,6 +22,8 @@ pub(crate) struct Directory {
     members: BTreeMap<NodeId, Member>,
     settled: Vec<Epoch>,
     digest: u64,
+    /// The latest changes, each with the digest before it. Only the steward keeps any.
+    recent: VecDeque<(u64, News)>,
 }
 
 /// Part of a directory, or the whole.
@@ -98,6 +102,24 @@ impl Directory {
         }
         news.members.retain(|member| self.update(member));
         news
+    }
+
+    pub fn remember(&mut self, digest_before: u64, change: News) {
+        self.recent.push_front((digest_before, change));
+        self.recent.truncate(CHANGES_REMEMBERED);
+    }
+
+    /// What has changed since this directory had that digest, if it remembers. That spares a node
+    /// which is a little behind from sending its summary, whose size grows with the cluster's.
+    pub fn news_since(&self, digest: u64) -> Option<News> {
+        let count = self.recent.iter().position(|(before, _)| *before == digest)? + 1;
+        let changes = || self.recent.iter().take(count).map(|(_, change)| change);
+        let members = changes().flat_map(|change| change.members.iter().cloned()).collect();
+        let settled: BTreeMap<_, _> = changes()
+            .flat_map(|change| &change.settled)
+            .map(|&(partition, _)| (partition, self.settled[partition.index()]))
+            .collect();
+        Some(News { cluster: None, members, settled: settled.into_iter().collect() })
     }
 
     fn settle(&mut self, partition: PartitionId, epoch: Epoch) -> bool {

@@ -218,7 +218,7 @@ impl Replication {
             self.replicas.iter_mut().filter_map(|(&id, r)| Some((id, r.leader.as_mut()?)));
         let loads = leaders.map(|(id, leader)| (id, leader.load.sample(elapsed))).collect();
         let steward = cx.route(PartitionId::SYSTEM).primary.node;
-        cx.send(steward, &Message::Report { loads });
+        cx.send(steward, &Message::Report { loads, digest: cx.directory.digest() });
 
         if cx.now - membership.steward_heard_at > 2 * report_interval(cx) {
             let present = cx.directory.members().iter().filter(|(_, member)| member.is_present());

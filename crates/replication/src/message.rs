@@ -29,6 +29,7 @@ pub(crate) enum Message<'a> {
     /// To the steward, which answers with its digest: this node is up, and this is its load.
     Report {
         loads: Vec<(PartitionId, u32)>,
+        digest: u64,
     },
     Digest(u64),
     /// Asks for whatever the receiver's directory has beyond this.

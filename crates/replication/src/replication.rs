@@ -201,9 +201,14 @@ impl Replication {
                 self.on_summary(from.node, &summary, wants_summary);
             }
             Message::Digest(digest) if fellow => self.on_digest(from.node, digest),
-            Message::Report { loads } if fellow => {
+            Message::Report { loads, digest } if fellow => {
                 if let Some(steward) = &mut self.steward {
                     steward.on_report(cx, from.node, &loads);
+                    if digest != cx.directory.digest()
+                        && let Some(news) = cx.directory.news_since(digest)
+                    {
+                        cx.send(from.node, &Message::News(news));
+                    }
                 } else {
                     cx.redirect(from.node, PartitionId::SYSTEM);
                 }

@@ -80,7 +80,8 @@ impl Story {
             let victim = self.choose_victim(plan).await;
             let victims =
                 if self.dice.chance(0.7) { self.world().machine_of(victim) } else { vec![victim] };
-            let span = self.dice.span(plan.fault_span / 50, plan.fault_span);
+            // A few last until clients give up, old copies are dropped and the balancer moves on.
+let span = match plan.theme == Theme::Storm && self.dice.chance(0.02) { true => self.dice.span(seconds(11), seconds(40)), false => self.dice.span(plan.fault_span / 50, plan.fault_span) };
             self.inflict(fault, &victims, span).await;
         }
     }

@@ -81,7 +81,10 @@ impl Story {
             let victims =
                 if self.dice.chance(0.7) { self.world().machine_of(victim) } else { vec![victim] };
             // A few last until clients give up, old copies are dropped and the balancer moves on.
-let span = match plan.theme == Theme::Storm && self.dice.chance(0.02) { true => self.dice.span(seconds(11), seconds(40)), false => self.dice.span(plan.fault_span / 50, plan.fault_span) };
+            let span = match plan.theme == Theme::Storm && self.dice.chance(0.02) {
+                true => self.dice.span(seconds(11), seconds(40)),
+                false => self.dice.span(plan.fault_span / 50, plan.fault_span),
+            };
             self.inflict(fault, &victims, span).await;
         }
     }

@@ -93,7 +93,8 @@ impl Plan {
             length: dice.within(1..=3),
             blocks: dice.pick(&[0.0, 0.1, 0.5]),
             frozen: dice.pick(&[0.0, 0.03, 0.2]),
-            impatient: dice.pick(&[0.0, 0.0, 0.1]), onlookers: dice.chance(0.5),
+            impatient: dice.pick(&[0.0, 0.0, 0.1]),
+            onlookers: dice.chance(0.5),
         };
         let most_clients = if churning { 1 } else { (12 / plan.machines.len() as u32).clamp(1, 4) };
         let clients = dice.within(1..=most_clients);

@@ -49,7 +49,8 @@ pub fn scale(nodes: usize, seed: u64) -> Result<ScaleReport, Violation> {
         length: 1,
         blocks: 0.0,
         frozen: 0.0,
-        impatient: 0.0, onlookers: false,
+        impatient: 0.0,
+        onlookers: false,
     };
     // The clients stay out of the first phases, and are woken by a rush.
     let workload = Workload::new(repertoire, 1, seconds(100_000), millis(1));

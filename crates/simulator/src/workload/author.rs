@@ -63,8 +63,8 @@ pub struct Repertoire {
     pub blocks: f64,
     pub frozen: f64,
     pub impatient: f64,
-/// Whether each node has one more client, which only reads.
-pub onlookers: bool,
+    /// Whether each node has one more client, which only reads.
+    pub onlookers: bool,
 }
 
 /// A transaction, in the parts that a block sends one by one.
@@ -100,9 +100,12 @@ impl Repertoire {
         let frozen = author.dice.chance(self.frozen);
         let mut parts: Vec<_> = if frozen {
             // Sometimes it already holds locks, or has work deferred, when it freezes.
-let before = author.dice.chance(0.3).then(|| author.motif(author.dice.pick(&[Motif::ReadBalances, Motif::ReadLists])));
-let after = [Motif::Survey, Motif::ReadLists].map(|motif| author.motif(motif));
-before.into_iter().chain([vec![Step::Freeze]]).chain(after).collect()
+            let before = author
+                .dice
+                .chance(0.3)
+                .then(|| author.motif(author.dice.pick(&[Motif::ReadBalances, Motif::ReadLists])));
+            let after = [Motif::Survey, Motif::ReadLists].map(|motif| author.motif(motif));
+            before.into_iter().chain([vec![Step::Freeze]]).chain(after).collect()
         } else {
             (0..author.dice.within(1..=self.length)).map(|_| author.any_motif()).collect()
         };
@@ -114,12 +117,16 @@ before.into_iter().chain([vec![Step::Freeze]]).chain(after).collect()
     }
 
     /// A read of one row, or of one partition's table.
-pub fn glance(&self, dice: &Dice) -> Step {
-  let table = dice.pick(&[Table::Accounts, Table::Lists]);
-  if dice.chance(0.3) { Step::Scan(table, 0..Slot::MAX) } else { Step::Read(table, dice.below(self.slots.into()) as Slot) }
-}
+    pub fn glance(&self, dice: &Dice) -> Step {
+        let table = dice.pick(&[Table::Accounts, Table::Lists]);
+        if dice.chance(0.3) {
+            Step::Scan(table, 0..Slot::MAX)
+        } else {
+            Step::Read(table, dice.below(self.slots.into()) as Slot)
+        }
+    }
 
-/// Runs the same steps in every partition.
+    /// Runs the same steps in every partition.
     pub fn everywhere(&self, steps: &[Step]) -> Step {
         Step::Visit((0..self.partitions).map(|it| (PartitionId(it), steps.to_vec())).collect())
     }

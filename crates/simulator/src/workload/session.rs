@@ -47,19 +47,23 @@ impl Session {
     }
 
     /// Keeps reading one partition at a time, and never waits long. The other clients of a node that
-/// is cut off are soon all stuck in writes, and would not show whether it serves stale rows.
-pub async fn look_on(mut self) {
-  while !self.workload.closed.get() {
-    self.workload.agenda.sleep(Some(self.host), self.dice.span(millis(30), millis(300))).await;
-    if self.client.partition_count() > 0 {
-       let home = self.client.nearby();
-let glance = Step::Visit(vec![(home, vec![self.workload.repertoire.glance(&self.dice)])]);
-self.whole(home, vec![glance], Some(millis(100))).await;
+    /// is cut off are soon all stuck in writes, and would not show whether it serves stale rows.
+    pub async fn look_on(mut self) {
+        while !self.workload.closed.get() {
+            self.workload
+                .agenda
+                .sleep(Some(self.host), self.dice.span(millis(30), millis(300)))
+                .await;
+            if self.client.partition_count() > 0 {
+                let home = self.client.nearby();
+                let glance =
+                    Step::Visit(vec![(home, vec![self.workload.repertoire.glance(&self.dice)])]);
+                self.whole(home, vec![glance], Some(millis(100))).await;
+            }
+        }
     }
-  }
-}
 
-/// Runs one transaction. When its patience runs out it cancels it, or just walks away.
+    /// Runs one transaction. When its patience runs out it cancels it, or just walks away.
     pub async fn whole(
         &mut self,
         home: PartitionId,
@@ -72,7 +76,10 @@ self.whole(home, vec![glance], Some(millis(100))).await;
         let result = match self.within(patience, &mut request).await {
             Some(result) => Some(result),
             None if self.dice.chance(0.3) => None,
-None => { request.cancel(); self.within(patience.filter(|_| self.dice.chance(0.8)), request).await }
+            None => {
+                request.cancel();
+                self.within(patience.filter(|_| self.dice.chance(0.8)), request).await
+            }
         };
         let outcome = match result {
             Some(Ok(reply)) => Outcome::Committed(decode(&reply)),

@@ -143,7 +143,11 @@ impl World {
             next_join: Some(now),
         });
         for _ in 0..self.workload.clients_per_node {
-            self.spawn(id, |session| Box::pin(session.work())); } if self.workload.repertoire.onlookers { self.spawn(id, |session| Box::pin(session.look_on())); }
+            self.spawn(id, |session| Box::pin(session.work()));
+        }
+        if self.workload.repertoire.onlookers {
+            self.spawn(id, |session| Box::pin(session.look_on()));
+        }
         self.prod(id);
     }
 
@@ -228,9 +232,11 @@ impl World {
         let time = process.clock.read(now);
         let mut owed = !process.inbox.is_empty() || process.deadline <= time;
         // A node that wakes from a pause may serve its clients before it reads that it was deposed.
-let waiting = process.inbox.len();
-let taken = if self.dice.chance(0.9) { waiting } else { self.dice.below(waiting + 1) };
-for input in self.process_mut(host).inbox.drain(..taken).collect::<Vec<_>>() { self.take_input(host, time, input); }
+        let waiting = process.inbox.len();
+        let taken = if self.dice.chance(0.9) { waiting } else { self.dice.below(waiting + 1) };
+        for input in self.process_mut(host).inbox.drain(..taken).collect::<Vec<_>>() {
+            self.take_input(host, time, input);
+        }
         let process = self.process_mut(host);
         process.run_clients();
         owed |= process.node_woken.take();
@@ -242,7 +248,9 @@ for input in self.process_mut(host).inbox.drain(..taken).collect::<Vec<_>>() { s
 
         let process = self.process_mut(host);
         process.run_clients();
-        if process.node_woken.take() || !process.inbox.is_empty() { process.deadline = time; }
+        if process.node_woken.take() || !process.inbox.is_empty() {
+            process.deadline = time;
+        }
         let wanted = process.clock.when_it_shows(process.deadline);
         match wanted.min(process.next_join.unwrap_or(Duration::MAX)) {
             at if at <= now => self.prod(host),

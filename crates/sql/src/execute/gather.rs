@@ -166,9 +166,13 @@ impl Run {
     pub async fn perform(
         &self,
         frame: &Frame<'_>,
-        plan: &Plan,
+        mut plan: &Plan,
         is_count_needed: bool,
     ) -> Flow<u64> {
+        while let Operator::Let(variables) = &plan.operator {
+            Box::pin(self.set_variables(frame, variables)).await?;
+            plan = &plan.inputs[0];
+        }
         if let Some([Expr::Apply(Op::Routine(routine), arguments)]) = plan.as_row() {
             let arguments = self.evaluate_all(frame, arguments, &[]).await?;
             return Box::pin(self.call(*routine, arguments, false)).await.map(|_| 1);

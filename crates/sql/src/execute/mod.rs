@@ -9,6 +9,7 @@
 
 mod access;
 mod aggregate;
+mod escrow;
 mod eval;
 mod foreign_key;
 mod gather;

@@ -55,9 +55,7 @@ impl Run {
                 Box::pin(self.compare_sets(frame, inputs, false, *all, sink))
             }
             Operator::Let(variables) => Box::pin(async move {
-                for (slot, value) in variables {
-                    frame.set(*slot, self.evaluate(frame, value, &[]).await?);
-                }
+                self.set_variables(frame, variables).await?;
                 self.stream(frame, &inputs[0], sink).await
             }),
             Operator::Recurse { slot, all } => {
@@ -66,8 +64,8 @@ impl Run {
             Operator::Settle => Box::pin(self.settle_postponed(frame, &inputs[0], sink)),
             Operator::Gather(gather) => self.gather(frame, gather, &inputs[0], sink),
             Operator::Write(write) => match (&write.action, &inputs[0].operator) {
-                (Action::UpdateInPlace(escrow), Operator::Scan(scan)) => {
-                    Box::pin(self.update_in_place(frame, write, scan, escrow.as_ref(), sink))
+                (Action::UpdateInPlace, Operator::Scan(scan)) => {
+                    Box::pin(self.update_in_place(frame, write, scan, sink))
                 }
                 (Action::Insert, Operator::Values(rows))
                     if rows.len() == 1 && !write.is_postponed =>
@@ -103,6 +101,17 @@ impl Run {
             }
             _ => self.stream(frame, plan, sink).await,
         }
+    }
+
+    pub(super) async fn set_variables(
+        &self,
+        frame: &Frame<'_>,
+        variables: &[(Slot, Expr)],
+    ) -> Flow<()> {
+        for (slot, value) in variables {
+            frame.set(*slot, self.evaluate(frame, value, &[]).await?);
+        }
+        Ok(())
     }
 
     pub async fn collect(&self, frame: &Frame<'_>, plan: &Plan) -> Flow<Buffer<'_>> {

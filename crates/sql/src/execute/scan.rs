@@ -5,6 +5,7 @@ use shardline_transaction::{Mode, PartitionId};
 use shardline_value::{Result, Value, key};
 
 use super::access::{Access, Place, Spot, Verb};
+use super::escrow::Tried;
 use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, breathe, nulls};
 use crate::catalog::{Index, Relation, Table};
 use crate::plan::{Intent, KeyPart, Scan};
@@ -94,20 +95,16 @@ impl Run {
                 .map_or(Ok(true), |row| reader.read(key, row, sink))?
         } else {
             let Reader { frame, relation, scan, .. } = *reader;
-            let (mut mode, mut row) = (scan.mode, None);
-            match scan.intent {
-                Intent::Write if !self.session.read_only => mode = Mode::Exclusive,
-                Intent::WriteElsewhere
-                    if !self.session.read_only && !relation.escrowed.borrow().is_empty() =>
-                {
-                    row = Box::pin(self.read_beside_escrow(frame, relation, scan, key)).await?;
+            let intent = if self.session.read_only { Intent::Read } else { scan.intent };
+            if intent == Intent::WriteElsewhere && !relation.escrowed.borrow().is_empty() {
+                match Box::pin(self.read_in_escrow(frame, relation, scan, key)).await? {
+                    Tried::Done(row) => return Ok(reader.read(key, &row, sink)?),
+                    Tried::Absent => return Ok(true),
+                    Tried::Refused => {}
                 }
-                Intent::Read | Intent::Write | Intent::WriteElsewhere => {}
             }
-            let row = match row {
-                Some(row) => row,
-                None => self.txn.get(table.space, key, mode).await?,
-            };
+            let mode = if intent == Intent::Write { Mode::Exclusive } else { scan.mode };
+            let row = self.txn.get(table.space, key, mode).await?;
             row.map_or(Ok(true), |row| reader.read(key, &row, sink))?
         })
     }
@@ -154,6 +151,17 @@ impl Run {
         Ok(self.txn.scan(space, from, Some(to).filter(|to| *to != [AFTER_ALL]), mode).await?)
     }
 
+    /// This partition's share of the keys that a scan lists in full.
+    pub(super) fn listed_keys(
+        &self,
+        frame: &Frame,
+        scan: &Scan,
+        table: &Table,
+    ) -> Result<Vec<Vec<u8>>> {
+        let ranges = self.key_ranges(frame, scan, table)?.into_iter();
+        Ok(ranges.filter(|range| self.may_hold(range)).map(|range| range.from).collect())
+    }
+
     fn may_hold(&self, range: &KeyRange) -> bool {
         range.partition.is_none() || range.partition == self.here
     }
@@ -188,10 +196,22 @@ impl Run {
         }
         let keys: Vec<_> =
             self.exchange(lookups).await?.into_iter().flat_map(|a| a.into_rows()).collect();
+        // The lock on an entry keeps its row in being, so a row's key can be had without the row.
+        let is_key_enough = mode == Mode::Shared
+            && !relation.stored.iter().any(|&column| reader.scan.wanted[column]);
         let fetches =
             keys.iter().map(|key| Spot::of_key(self, relation, key).access(Verb::Get(mode)));
-        for (key, answer) in keys.iter().zip(self.exchange(fetches.collect()).await?) {
-            if !answer.into_rows().next().map_or(Ok(true), |row| reader.read(key, &row, sink))? {
+        let rows: Vec<Option<Vec<u8>>> = match is_key_enough {
+            true => vec![Some(Vec::new()); keys.len()],
+            false => self
+                .exchange(fetches.collect())
+                .await?
+                .into_iter()
+                .map(|a| a.into_rows().next())
+                .collect(),
+        };
+        for (key, row) in keys.iter().zip(rows) {
+            if !row.map_or(Ok(true), |row| reader.read(key, &row, sink))? {
                 return Ok(false);
             }
             breathe!(self);

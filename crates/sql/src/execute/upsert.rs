@@ -6,6 +6,7 @@ use shardline_transaction::Mode;
 use shardline_value::Value;
 
 use super::access::{ROWS_AN_ACCESS, Spot, Verb};
+use super::escrow::Tried;
 use super::{Buffer, Change, Flow, Frame, Row, Run, Sink, breathe};
 use crate::catalog::{Index, Relation};
 use crate::error;
@@ -21,6 +22,23 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let relation = self.relation(frame, write.table)?;
+        if let (Some(escrow), [new]) = (&write.escrow, rows) {
+            self.check_row(frame, &relation, new)?;
+            let (key, mut both) = (relation.key(new), [&new[..], new].concat());
+            let tried = self
+                .add_in_escrow(
+                    frame,
+                    &relation,
+                    (escrow, &write.conditions),
+                    &key,
+                    |_| true,
+                    &mut both,
+                )
+                .await?;
+            if let Tried::Done(()) = tried {
+                return Ok(sink(&both[..relation.width()])?);
+            }
+        }
         let arbiters: Vec<&Index> =
             arbiters.iter().map(|&index| &relation.table.indexes[index]).collect();
         // An update that moves a row out of the way, or into it, changes what the next row meets.

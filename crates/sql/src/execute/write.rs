@@ -82,7 +82,7 @@ impl Run {
             }
             Action::Insert => rows.iter().map(Change::insert).collect(),
             Action::Delete => rows.iter().map(|row| Change { old: Some(row), new: None }).collect(),
-            Action::Update | Action::UpdateInPlace(_) => {
+            Action::Update | Action::UpdateInPlace => {
                 for row in rows.iter() {
                     updated.push(self.assign(frame, write, &relation, row).await?)?;
                     breathe!(self);

@@ -3,10 +3,11 @@
 //! A scan of a whole table locks all of it, on every partition, so missing a key costs far more here
 //! than in PostgreSQL. These rewrites go further than its planner does.
 
-use shardline_value::{Cast, Coercion, Numeric, Type};
+use shardline_transaction::Mode;
+use shardline_value::{Cast, Coercion, Numeric, Result, Type};
 
-use super::{Comparison, Expr, Op, Operator, Plan, Scan};
-use crate::catalog::Relation;
+use super::{Action, Comparison, Expr, Op, Operator, Plan, Scan, Slots, Subquery, SubqueryKind};
+use crate::catalog::{Database, Relation};
 
 /// A plan for the rows of `scan` that also meet `conditions`.
 pub fn restricted(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -> Plan {
@@ -18,6 +19,43 @@ pub fn restricted(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -
     let alternatives =
         || scan.conditions.iter().find_map(|condition| either(relation, &scan, condition));
     scan.prefix.is_empty().then(alternatives).flatten().unwrap_or_else(|| leaf(relation, scan))
+}
+
+/// Makes an update by a unique column into two steps: find the row's key, then update by that. The
+/// second is like any update by key, so it can be deferred, and can take an escrow lock.
+pub fn find_key_first(database: &Database, slots: &mut Slots, plan: &mut Plan) -> Result<()> {
+    let (Operator::Project(_), [below]) = (&plan.operator, &mut plan.inputs[..]) else {
+        let is_let = matches!(plan.operator, Operator::Let(_));
+        return if is_let { find_key_first(database, slots, &mut plan.inputs[0]) } else { Ok(()) };
+    };
+    let (Operator::Write(write), [Plan { operator: Operator::Scan(scan), .. }]) =
+        (&below.operator, &mut below.inputs[..])
+    else {
+        return Ok(());
+    };
+    let relation = database.relation(write.table)?;
+    let table = &relation.table;
+    let is_simple =
+        write.action == Action::Update && !write.is_postponed && write.is_self_contained(table);
+    // A part of a key that is NULL could not be found again by `=`.
+    let has_nulls = table.key.iter().any(|&column| !table.columns[column].not_null);
+    if !is_simple || has_nulls || !scan.is_distant_point(table) {
+        return Ok(());
+    }
+    let lookup =
+        leaf(&relation, Scan { mode: Mode::Shared, conditions: Vec::new(), ..(**scan).clone() });
+    let key = Expr::Apply(Op::Array, table.key.iter().copied().map(Expr::Column).collect());
+    let subquery =
+        Subquery { kind: SubqueryKind::Scalar, slots: Vec::new(), plan: lookup.project(vec![key]) };
+    let slot = slots.take();
+    let equalities = table.key.iter().zip(1..).map(|(&column, position)| {
+        let part = Expr::Apply(Op::Element, vec![Expr::Variable(slot), Expr::constant(position)]);
+        Expr::equal(Expr::Column(column), part)
+    });
+    scan.restrict(table, equalities.collect());
+    let found = (slot, Expr::Apply(Op::Subquery(Box::new(subquery)), Vec::new()));
+    *plan = std::mem::replace(plan, Plan::row(Vec::new())).with_variables(vec![found]);
+    Ok(())
 }
 
 fn narrowed(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -> Scan {

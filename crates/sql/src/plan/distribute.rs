@@ -212,7 +212,7 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
     let relation = database.relation(write.table)?;
     let table = &relation.table;
     if let (Action::Update, Operator::Scan(scan)) = (&write.action, &mut input.plan.operator)
-        && scan.is_point(table)
+        && scan.lists_keys(table)
         && write.is_self_contained(table)
         && !table.is_reference()
     {
@@ -221,7 +221,8 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
         let read: Vec<usize> =
             exprs.flat_map(Expr::columns).chain(write.returned.clone()).collect();
         scan.wanted = (0..relation.width()).map(|column| read.contains(&column)).collect();
-        write.action = Action::UpdateInPlace(Escrow::recognize(&relation, &write, scan));
+        write.escrow = Escrow::recognize(&relation, &write, &scan.conditions);
+        write.action = Action::UpdateInPlace;
     }
     let mut stays = write.stays_beside_row(&database.schema, table);
     if write.inserts() {
@@ -233,6 +234,14 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
         }
     }
     let is_with_rows = stays && matches!(input.locus, Locus::Partitions { .. });
+    if let Action::Upsert(arbiter) = write.action
+        && is_with_rows
+        && input.plan.as_row().is_some()
+        && table.indexes[arbiter].space.is_none()
+        && write.is_self_contained(table)
+    {
+        write.escrow = Escrow::recognize(&relation, &write, &write.conditions);
+    }
     let top = Plan::leaf(Operator::Write(Box::new(write)), input.plan.width);
     Ok(if is_with_rows { input.under(top, Some) } else { at_coordinator(top, vec![input]) })
 }

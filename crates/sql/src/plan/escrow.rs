@@ -10,32 +10,37 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Comparison, Expr, Op, Scan, Write};
+use super::{Comparison, Expr, Op, Write};
 use crate::catalog::Relation;
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Escrow {
-    /// The counters that change, each with what is added to it.
-    pub additions: Vec<(usize, Term)>,
+    /// The new value of each counter that changes.
+    pub additions: Vec<Sum>,
     pub limits: Vec<Limit>,
-    /// The statement's conditions that involve no changed counter.
-    pub conditions: Vec<Expr>,
+
     pub pinned: Vec<usize>,
 }
 
-/// An amount to add or subtract.
+/// A changed counter, put through steps whose amounts involve no changed counter.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
-pub struct Term {
-    pub amount: Expr,
-    pub is_negated: bool,
+pub struct Sum {
+    pub column: usize,
+    pub steps: Vec<(Step, Expr)>,
 }
 
-/// `±column + offset` compares so with `bound`.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Step {
+    Add,
+    Subtract,
+    /// Subtracts the sum so far from the amount.
+    SubtractFrom,
+}
+
+/// `sum` compares so with `bound`.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Limit {
-    pub column: usize,
-    pub is_negated: bool,
-    pub offset: Option<Term>,
+    pub sum: Sum,
     pub comparison: Comparison,
     pub bound: Expr,
     /// It is about the value before the addition. A `CHECK` is about the value after.
@@ -43,11 +48,10 @@ pub struct Limit {
 }
 
 impl Escrow {
-    /// For a self-contained update of the one row that `scan` names.
-    pub fn recognize(relation: &Relation, write: &Write, scan: &Scan) -> Option<Escrow> {
+    /// For a self-contained update of rows that are named by key, and that must pass the `guards`.
+    pub fn recognize(relation: &Relation, write: &Write, guards: &[Expr]) -> Option<Escrow> {
         let is_fixed = |expr: &Expr| expr.is_movable() && !write.assigns_any(&expr.columns());
-        let mut escrow =
-            Escrow { additions: vec![], limits: vec![], conditions: vec![], pinned: vec![] };
+        let mut escrow = Escrow { additions: vec![], limits: vec![], pinned: vec![] };
         let mut read = write.returned.clone();
         if write.assigns_any(&read) {
             return None;
@@ -55,61 +59,66 @@ impl Escrow {
         for (column, value) in &write.assignments {
             // Casting to the column's type changes nothing, as long as the sum is within its range.
             let ty = relation.table.columns[*column].ty;
-            let sum = match value {
+            let uncast = match value {
                 Expr::Apply(Op::Cast(cast), sum) if cast.target() == ty => &sum[0],
                 sum => sum,
             };
-            let (subject, false, Some(term)) = linear(sum, &is_fixed)? else { return None };
-            if subject != *column || !relation.is_counter(subject) {
+            let sum = as_sum(uncast, &is_fixed)?;
+            let negates = sum.steps.iter().any(|(step, _)| *step == Step::SubtractFrom);
+            if sum.column != *column || negates || !relation.is_counter(*column) {
                 return None;
             }
-            read.extend(term.amount.columns());
-            escrow.additions.push((subject, term));
+            read.extend(value.columns());
+            escrow.additions.push(sum);
         }
-        let guards = scan.conditions.iter().map(|guard| (guard.clone(), true));
+        let guards = guards.iter().map(|guard| (guard.clone(), true));
         let checks = relation.checks.iter().cloned().flat_map(Expr::into_conjuncts);
         for (condition, is_guard) in guards.chain(checks.map(|check| (check, false))) {
             if !is_fixed(&condition) {
-                escrow.limits.push(limit(&condition, is_guard, &is_fixed)?);
-            } else if is_guard {
-                escrow.conditions.push(condition.clone());
-            } else {
+                escrow.limits.push(as_limit(&condition, is_guard, &is_fixed)?);
+            } else if !is_guard {
                 continue;
             }
             read.extend(condition.columns());
         }
         read.sort_unstable();
         read.dedup();
-        read.retain(|&column| relation.is_counter(column) && !write.assigns_any(&[column]));
-        Some(Escrow { pinned: read, ..escrow })
+        // An upsert also reads the row that it would have inserted, which is nobody else's business.
+        read.retain(|&c| {
+            c < relation.width() && relation.is_counter(c) && !write.assigns_any(&[c])
+        });
+        let is_changed = |limit: &Limit| write.assigns_any(&[limit.sum.column]);
+        escrow.limits.iter().all(is_changed).then_some(Escrow { pinned: read, ..escrow })
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = usize> {
+        self.additions.iter().map(|sum| sum.column)
     }
 }
 
-fn limit(condition: &Expr, is_guard: bool, is_fixed: &impl Fn(&Expr) -> bool) -> Option<Limit> {
+fn as_limit(condition: &Expr, is_guard: bool, is_fixed: &impl Fn(&Expr) -> bool) -> Option<Limit> {
     let (side, comparison, bound) = condition.readings().find(|(.., bound)| is_fixed(bound))?;
-    let (column, is_negated, offset) = linear(side, is_fixed)?;
-    let limit = Limit { column, is_negated, offset, comparison, bound: bound.clone(), is_guard };
+    let limit = Limit { sum: as_sum(side, is_fixed)?, comparison, bound: bound.clone(), is_guard };
     (comparison != Comparison::NotEqual).then_some(limit)
 }
 
-/// Reads an expression as a changed column, whether that is negated, and a fixed term.
-fn linear(expr: &Expr, is_fixed: &impl Fn(&Expr) -> bool) -> Option<(usize, bool, Option<Term>)> {
+fn as_sum(expr: &Expr, is_fixed: &impl Fn(&Expr) -> bool) -> Option<Sum> {
     let (function, sides) = match expr {
-        Expr::Column(column) => return Some((*column, false, None)),
-        Expr::Apply(Op::Function(function), sides) if matches!(function.name(), "+" | "-") => {
-            (function, sides.as_slice())
+        Expr::Column(column) => return Some(Sum { column: *column, steps: Vec::new() }),
+        // A counter that is NULL gets no escrow lock, so the other choices never count.
+        Expr::Apply(Op::Coalesce, choices) if choices[0].as_column().is_some() => {
+            return as_sum(&choices[0], is_fixed);
         }
+        Expr::Apply(Op::Function(function), sides) => (function.name(), sides.as_slice()),
         _ => return None,
     };
-    let subtracts = function.name() == "-";
-    let term = |amount: &Expr, is_negated| Some(Term { amount: amount.clone(), is_negated });
-    match sides {
-        [Expr::Column(column), amount] if is_fixed(amount) => {
-            Some((*column, false, term(amount, subtracts)))
-        }
-        [amount, Expr::Column(column)] if is_fixed(amount) => {
-            Some((*column, subtracts, term(amount, false)))
-        }
-        _ => None,
-    }
+    let (inner, step, amount) = match (function, sides) {
+        ("+", [inner, amount] | [amount, inner]) if is_fixed(amount) => (inner, Step::Add, amount),
+        ("-", [inner, amount]) if is_fixed(amount) => (inner, Step::Subtract, amount),
+        ("-", [amount, inner]) if is_fixed(amount) => (inner, Step::SubtractFrom, amount),
+        _ => return None,
+    };
+    let mut sum = as_sum(inner, is_fixed)?;
+    sum.steps.push((step, amount.clone()));
+    Some(sum)
 }

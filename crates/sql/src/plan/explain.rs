@@ -29,7 +29,7 @@ impl Explainer<'_> {
         let text = self.describe(plan);
         self.line(depth, &text);
         match &plan.operator {
-            Operator::Write(write) if matches!(write.action, Action::UpdateInPlace(_)) => {}
+            Operator::Write(write) if write.action == Action::UpdateInPlace => {}
             _ => plan.inputs.iter().for_each(|input| self.plan(input, depth + 1)),
         }
         plan.operator.exprs().into_iter().for_each(|expr| self.expr(expr, depth + 1));
@@ -141,13 +141,13 @@ impl Explainer<'_> {
 
     fn write(&self, write: &Write) -> String {
         let table = &self.database.schema.tables[&write.table];
-        let (verb, lock) = match &write.action {
-            Action::Insert | Action::InsertOrSkip(_) | Action::Upsert(_) => ("Insert", "exclusive"),
-            Action::Update => ("Update", "exclusive"),
-            Action::UpdateInPlace(None) => ("Update by Key", "exclusive"),
-            Action::UpdateInPlace(Some(_)) => ("Update by Key", "escrow"),
-            Action::Delete => ("Delete", "exclusive"),
+        let verb = match &write.action {
+            Action::Insert | Action::InsertOrSkip(_) | Action::Upsert(_) => "Insert",
+            Action::Update => "Update",
+            Action::UpdateInPlace => "Update by Key",
+            Action::Delete => "Delete",
         };
+        let lock = if write.escrow.is_some() { "escrow" } else { "exclusive" };
         let lock = if table.is_reference() { "the catalog, on all shards" } else { lock };
         format!("{verb} on {} (lock: {lock})", table.name)
     }

@@ -8,7 +8,7 @@ use shardline_transaction::Mode;
 
 use super::distribute::insert_route;
 use super::locking::Touch;
-use super::{Action, Expr, Op, Operator, Plan, Route, Slot};
+use super::{Expr, Op, Operator, Plan, Route, Slot};
 use crate::catalog::{Database, Oid};
 
 /// Keeps calls within calls from multiplying the places and the rows.
@@ -94,7 +94,8 @@ impl Footprint {
     pub fn add_effect(&mut self, database: &Database, plan: &Plan) {
         let mut own = Footprint::default();
         own.add_plan(database, plan);
-        let is_escrow = |plan: &Plan| matches!(&plan.operator, Operator::Write(w) if matches!(w.action, Action::UpdateInPlace(Some(_))));
+        let is_escrow =
+            |plan: &Plan| matches!(&plan.operator, Operator::Write(w) if w.escrow.is_some());
         if own.writes && matches!(own.reach(), Reach::One(_)) {
             own.places[0].1 =
                 if plan.contains(&is_escrow) { Stake::Addition } else { Stake::Effect };

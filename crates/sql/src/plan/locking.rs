@@ -31,16 +31,12 @@ impl Touch {
     pub fn of(schema: &Schema, plan: &Plan) -> Option<Touch> {
         let (scan, manner) =
             match (&plan.operator, plan.inputs.first().map(|input| &input.operator)) {
-                (Operator::Write(write), Some(Operator::Scan(scan))) => match &write.action {
-                    Action::UpdateInPlace(Some(escrow)) => (
-                        scan,
-                        Manner::AddsTo(
-                            escrow.additions.iter().map(|(column, _)| *column).collect(),
-                        ),
-                    ),
-                    Action::UpdateInPlace(None) => (scan, Manner::Writes),
-                    _ => return None,
-                },
+                (Operator::Write(write), Some(Operator::Scan(scan)))
+                    if write.action == Action::UpdateInPlace =>
+                {
+                    let added = write.escrow.as_ref().map(|escrow| escrow.columns().collect());
+                    (scan, added.map_or(Manner::Writes, Manner::AddsTo))
+                }
                 (Operator::Scan(scan), _) if scan.mode == Mode::Shared => {
                     (scan, Manner::Reads(scan.wanted_columns().collect()))
                 }
@@ -78,7 +74,7 @@ pub fn fit_locks(schema: &Schema, plan: &mut Plan, touches: &[Touch]) {
         touch.as_ref().is_some_and(|own| touches.iter().any(|other| own.clashes_with(other)));
     match &mut plan.operator {
         Operator::Scan(scan) if touch.is_some() => fit_read(scan, clashes),
-        Operator::Write(write) if clashes => write.action = Action::UpdateInPlace(None),
+        Operator::Write(write) if clashes => write.escrow = None,
         _ => plan.inputs.iter_mut().for_each(|input| fit_locks(schema, input, touches)),
     }
 }

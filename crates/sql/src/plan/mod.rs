@@ -25,7 +25,7 @@ mod write;
 
 use std::cmp::Ordering;
 
-pub use escrow::{Escrow, Limit, Term};
+pub use escrow::{Escrow, Limit, Step, Sum};
 pub use explain::explain;
 pub use expr::*;
 pub use footprint::{Footprint, Reach, Stake};
@@ -352,6 +352,7 @@ impl Operator {
 
 pub fn optimize(database: &Database, slots: &mut Slots, plan: Plan) -> Result<Plan> {
     let mut plan = pushdown::push_down(database, slots, plan);
+    access_path::find_key_first(database, slots, &mut plan)?;
     optimize_subqueries(database, slots, &mut plan)?;
     let everything = vec![true; plan.width];
     prune::prune(&mut plan, everything);

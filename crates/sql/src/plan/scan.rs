@@ -80,6 +80,20 @@ impl Scan {
         self.index.is_none() && self.prefix.len() == table.key.len() && self.has_one_prefix()
     }
 
+    /// Whether it names whole keys of the table itself, few enough to be taken one by one.
+    pub fn lists_keys(&self, table: &Table) -> bool {
+        let lists = self.prefix.iter().filter(|part| matches!(part, KeyPart::In(_))).count();
+        self.index.is_none() && self.prefix.len() == table.key.len() && lists <= 1
+    }
+
+    /// Whether it names one key of a unique index that lies apart from the rows.
+    pub fn is_distant_point(&self, table: &Table) -> bool {
+        self.index.map(|index| &table.indexes[index]).is_some_and(|index| {
+            let is_whole = self.prefix.len() == index.columns.len() && self.has_one_prefix();
+            is_whole && index.is_unique() && !table.is_beside_rows(index)
+        })
+    }
+
     fn has_one_prefix(&self) -> bool {
         self.prefix.iter().all(|part| matches!(part, KeyPart::Is(_)))
     }

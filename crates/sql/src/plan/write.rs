@@ -19,6 +19,8 @@ pub struct Write {
     pub returned: Vec<usize>,
     /// Whether its changes wait for a `Settle`.
     pub is_postponed: bool,
+    /// For an update in place or an upsert, how to make it if it commutes.
+    pub escrow: Option<Escrow>,
     #[serde(skip)]
     pub credit: Credit,
 }
@@ -31,15 +33,24 @@ pub enum Action {
     /// Updates the row that a new one clashes with in this index.
     Upsert(usize),
     Update,
-    /// An update of one row, named by its key, that no index or foreign key is concerned with.
-    UpdateInPlace(Option<Escrow>),
+    /// An update of rows that are named by key, and that no index or foreign key is concerned with.
+    UpdateInPlace,
     Delete,
 }
 
 impl Write {
     pub fn new(table: Oid, action: Action, assignments: Vec<(usize, Expr)>) -> Write {
         let (conditions, returned, credit) = Default::default();
-        Write { table, action, assignments, conditions, returned, is_postponed: false, credit }
+        Write {
+            table,
+            action,
+            assignments,
+            conditions,
+            returned,
+            is_postponed: false,
+            escrow: None,
+            credit,
+        }
     }
 
     pub fn inserts(&self) -> bool {
@@ -49,7 +60,7 @@ impl Write {
     pub fn verb(&self) -> &'static str {
         match self.action {
             Action::Insert | Action::InsertOrSkip(_) | Action::Upsert(_) => "INSERT",
-            Action::Update | Action::UpdateInPlace(_) => "UPDATE",
+            Action::Update | Action::UpdateInPlace => "UPDATE",
             Action::Delete => "DELETE",
         }
     }

@@ -7,6 +7,7 @@ use crate::node::TestNode;
 const COLUMNS: [&str; 5] = ["small", "big", "held", "money", "loose"];
 const DEFINITION: &str = "(
     id int PRIMARY KEY,
+    name text UNIQUE,
     small smallint CHECK (small > -20000),
     big bigint,
     held int CHECK (100 - held >= 0),
@@ -30,25 +31,40 @@ fn escrow_gives_the_answers_of_an_exclusive_lock() {
         assert_eq!(replies[0], replies[1], "{statement}");
     };
     both(&format!("CREATE TABLE {{}} {DEFINITION}"), "");
-    for round in 0..4000 {
+    for round in 0..8000 {
         if round % 40 == 0 {
-            both("DELETE FROM {}; INSERT INTO {} VALUES (1, 1, 2, 1, 1, 1.0)", "");
+            both("DELETE FROM {}; INSERT INTO {} VALUES (1, 'one', 1, 2, 1, 1, 1.0)", "");
+        }
+        // An upsert can commute only if it has no distant index to look after.
+        if round == 4000 {
+            both("ALTER TABLE {} DROP CONSTRAINT {}_name_key", "");
         }
         let mut pick = |choices: &[&'static str]| random.choice(choices).copied().unwrap();
         let (column, other) = (pick(&COLUMNS), pick(&COLUMNS));
         let (sign, amount, bound) = (pick(&["+", "-"]), pick(&AMOUNTS), pick(&AMOUNTS));
         let comparison = pick(&["<", "<=", "=", ">=", ">", "<>"]);
         let guard = match pick(&["none", "plain", "offset", "negated", "other"]) {
-            "plain" => format!("{column} {comparison} {bound}"),
+            "plain" => format!("t.{column} {comparison} {bound}"),
             "offset" => {
-                format!("{bound} {comparison} {column} {} {}", pick(&["+", "-"]), pick(&AMOUNTS))
+                format!("{bound} {comparison} t.{column} {} {}", pick(&["+", "-"]), pick(&AMOUNTS))
             }
-            "negated" => format!("{} - {column} {comparison} {bound}", pick(&AMOUNTS)),
-            "other" => format!("{column} {comparison} {other}"),
+            "negated" => format!("{} - t.{column} {comparison} {bound}", pick(&AMOUNTS)),
+            "other" => format!("t.{column} {comparison} t.{other}"),
             _ => "true".into(),
         };
-        let update =
-            format!("UPDATE {{}} SET {column} = {column} {sign} {amount} WHERE id = 1 AND {guard}");
+        let value = match pick(&["plain", "plain", "twice", "first", "coalesce"]) {
+            "twice" => format!("t.{column} {sign} {amount} - {}", pick(&AMOUNTS)),
+            "first" => format!("{amount} {sign} t.{column}"),
+            "coalesce" => format!("coalesce(t.{column}, 7) {sign} {amount}"),
+            _ => format!("t.{column} {sign} {amount}"),
+        };
+        let update = match pick(&["id = 1", "id IN (1, 2)", "name = 'one'", "upsert"]) {
+            "upsert" => format!(
+                "INSERT INTO {{}} AS t (id, {other}) VALUES (1, 2) ON CONFLICT (id) \
+                 DO UPDATE SET {column} = {value} + excluded.{other} WHERE {guard}"
+            ),
+            key => format!("UPDATE {{}} t SET {column} = {value} WHERE {key} AND {guard}"),
+        };
         both(&update, " RETURNING *");
     }
     assert!(node.count("claim admitted") > 500);

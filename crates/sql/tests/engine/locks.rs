@@ -12,9 +12,12 @@ const A_WHILE: Duration = Duration::from_millis(3);
 fn pools() -> TestNode {
     let node = TestNode::start(8);
     let setup = "
-        CREATE TABLE pools (id int PRIMARY KEY, balance int CHECK (balance >= floor), floor int, fee int);
+        CREATE TABLE pools (id int PRIMARY KEY, balance int CHECK (balance >= floor), floor int, fee int,
+                            name text UNIQUE);
         CREATE TABLE entries (id int PRIMARY KEY, pool int REFERENCES pools, amount int);
-        INSERT INTO pools VALUES (1, 100, 0, 3);
+        CREATE TABLE tallies (id int PRIMARY KEY, n int);
+        INSERT INTO tallies VALUES (1, 0);
+        INSERT INTO pools VALUES (1, 100, 0, 3, 'main');
         CREATE FUNCTION charge_fee(entry int) RETURNS void LANGUAGE plpgsql AS $$
         DECLARE v int;
         BEGIN
@@ -54,6 +57,17 @@ fn additions_go_side_by_side() {
         DEBIT,
         "UPDATE pools SET balance = balance - 40 WHERE id = 1 AND balance >= 40"
     ));
+}
+
+#[test]
+fn additions_are_recognized_however_they_are_written() {
+    let additions = [
+        "UPDATE pools SET balance = 9 + balance - fee WHERE id = 1",
+        "UPDATE pools SET balance = coalesce(balance, 0) + 1 WHERE id IN (1, 2)",
+        "UPDATE pools SET balance = balance + 1 WHERE name = 'main'",
+        "INSERT INTO tallies VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET n = tallies.n + excluded.n",
+    ];
+    additions.into_iter().for_each(|addition| assert!(!waits(addition, addition), "{addition}"));
 }
 
 #[test]

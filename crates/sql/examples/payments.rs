@@ -1,5 +1,5 @@
 //! Times Kestrel's payments on one node without I/O: the gateway, the engine, locks and the log's
-//! records, but no sockets, disk or backup. `cargo run --release -p shardline-sql --example measure`
+//! records, but no sockets, disk or backup. `cargo run --release -p shardline-sql --example payments`
 
 #[path = "../tests/engine/node.rs"]
 #[allow(dead_code)]

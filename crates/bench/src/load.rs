@@ -109,13 +109,26 @@ pub async fn fill(cluster: &Cluster, workload: &Arc<Workload>, part: Part) -> Re
         let firsts = (1..=*rows).step_by(BATCH_ROWS as usize);
         firsts.map(move |first| Batch { table, first, rows: BATCH_ROWS.min(rows + 1 - first) })
     });
-    let batches: Arc<[Batch]> = batches.skip(part.index).step_by(part.count).collect();
+    let mut batches: Vec<Batch> = batches.skip(part.index).step_by(part.count).collect();
+    batches.sort_by_key(|batch| workload.tables[batch.table].rows > BATCH_ROWS);
+    let batches: Arc<[Batch]> = batches.into();
     let rows = batches.iter().map(|batch| batch.rows as u64).sum();
     let style = ProgressStyle::with_template("loading {wide_bar} {human_pos} rows, {eta} left")?;
     let progress = ProgressBar::new(rows).with_style(style);
 
     let began = Instant::now();
-    let next = Arc::new(AtomicUsize::new(0));
+    // A small table may be a reference table, whose load would wait for and abort all the others.
+    let is_small = |batch: &&Batch| workload.tables[batch.table].rows <= BATCH_ROWS;
+    let mut server = Patient::connect(cluster, part.index).await?;
+    let mut small = 0;
+    for batch in batches.iter().take_while(is_small) {
+        let table = &workload.tables[batch.table];
+        server.copy_in(&table.copy, table.text(batch)?).await?;
+        progress.inc(batch.rows as u64);
+        small += 1;
+    }
+
+    let next = Arc::new(AtomicUsize::new(small));
     let loader_count = (2 * cluster.node_count() / part.count).clamp(4, 32).min(batches.len());
     let mut loaders = JoinSet::new();
     for loader in 0..loader_count {

@@ -56,6 +56,7 @@ pub(crate) struct Attempt {
     /// after every lock had been taken.
     pub last_alone: Option<PartitionId>,
     pub unanswered: usize,
+    answered_at: Time,
     pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
     pub aborted: Option<Abort>,
     /// After an abort: the catalog that a partition named, and whether the lock has been freed.
@@ -113,6 +114,7 @@ impl Attempt {
             frozen: false,
             last_alone: None,
             unanswered: 0,
+            answered_at: Time::default(),
             replies: BTreeMap::new(),
             aborted: None,
             named_catalog: None,
@@ -245,6 +247,10 @@ impl Attempt {
         let (now, leeway) = (replication.now(), leeway(self.participants.len()));
         let waited_for = self.participants.iter_mut().filter(|(_, p)| p.answered < p.steps);
         for (&partition, participant) in waited_for.filter(|(_, p)| p.chase_at <= now) {
+            // While a wide attempt's answers are still coming in, the rest are only further back.
+            if participant.bounced.is_none() && now - self.answered_at < leeway {
+                continue;
+            }
             let asks = participant.chases.should_ask(replication, partition);
             let away = participant.bounced.is_some() || replication.is_out_of_reach(partition);
             let patience = match self.home {
@@ -343,6 +349,7 @@ impl State {
                 (participant.answered, participant.wrote, participant.heard_at) =
                     (step + 1, wrote, now);
                 attempt.unanswered -= 1;
+                attempt.answered_at = now;
                 if let Some(reply) = attempt.replies.get_mut(&(partition, step)) {
                     *reply = result.map(|reply| reply.0);
                     attempt.wake();

@@ -17,6 +17,9 @@ const ASK_HOME: Duration = Duration::from_millis(40);
 /// Any other asks its runner when it has had no work for this long, and then ever less often.
 const ASK_RUNNER: Duration = Duration::from_millis(100);
 const ASK_RUNNER_AT_LEAST: Duration = Duration::from_secs(1);
+/// A branch that holds nobody up has this many times the leeway. Asking starts pings, and those of
+/// a few wide attempts are enough to swamp a big cluster that is already slow.
+const UNHURRIED: u32 = 20;
 
 fn lost(attempt: AttemptId, partition: PartitionId, step: u32) -> Message<'static> {
     let result = Err(Halt::Abort(Abort::Lost(partition)));
@@ -45,7 +48,7 @@ impl State {
         };
         (branch.runner, branch.since) = (Some(from), now);
         branch.leeway = leeway(work.breadth as usize);
-        branch.ask_at = now + ASK_RUNNER + branch.leeway;
+        branch.ask_at = now + ASK_RUNNER;
         branch.steps += 1;
         branch.movable = work.movable;
         branch.queue.push_back(work);
@@ -64,7 +67,7 @@ impl State {
             && let Some(branch) = primary.branches.get_mut(&attempt).filter(|branch| branch.running)
         {
             // Confirmed, so that a partition which can save nothing does not keep the runner hoping.
-            branch.ask_at = now + ASK_RUNNER + branch.leeway;
+            branch.ask_at = now + ASK_RUNNER;
             let working = Message::About(attempt, partition, ToRunner::Working);
             let ticket = self.replication.confirm(partition, Position::default());
             primary.after(ticket, Then::Send(from, working));
@@ -89,25 +92,28 @@ impl Primary {
         let contended = self.locks.has_waiters();
         for (&attempt, branch) in &mut self.branches {
             let waited = now - branch.since;
+            let is_in_the_way = contended || !branch.parked.is_empty();
+            let leeway = if is_in_the_way { branch.leeway } else { UNHURRIED * branch.leeway };
+            let is_due = branch.ask_at + leeway <= now;
             match (branch.prepared, branch.runner) {
-                (Some(home), _) if branch.ask_at <= now => {
-                    branch.ask_at = now + ASK_HOME + branch.leeway;
+                (Some(home), _) if is_due => {
+                    branch.ask_at = now + ASK_HOME;
                     if branch.chases.should_ask(replication, home) {
                         let question = ToPrimary::Ask { attempt, participant: self.partition };
                         tell(replication, home, question);
                     }
                 }
-                (None, Some(runner)) if waited >= ASK_RUNNER + branch.leeway => {
+                (None, Some(runner)) if waited >= ASK_RUNNER + leeway => {
                     // A branch that has not prepared has promised nothing, so it may just end.
                     if replication.is_gone(runner, branch.since) {
                         orphans.push(attempt);
-                    } else if branch.ask_at <= now {
-                        branch.ask_at = now + waited.min(ASK_RUNNER_AT_LEAST + branch.leeway);
+                    } else if is_due {
+                        branch.ask_at = now + waited.min(ASK_RUNNER_AT_LEAST);
                         let question = Message::About(attempt, self.partition, ToRunner::IsRunning);
                         replication.send(runner.node, &question);
-                    } else if contended || !branch.parked.is_empty() {
+                    } else if is_in_the_way {
                         // Word of its end may have been lost, and others are paying for that.
-                        branch.ask_at = branch.ask_at.min(now + ASK_HOME + branch.leeway);
+                        branch.ask_at = branch.ask_at.min(now + ASK_HOME);
                     }
                 }
                 _ => {}
@@ -243,10 +249,7 @@ impl Txn {
             Finish::Nothing => None,
             Finish::Prepare { home, .. } => {
                 let ask_at = replication.now() + ASK_HOME;
-                primary
-                    .branches
-                    .entry(attempt)
-                    .and_modify(|branch| branch.ask_at = ask_at + branch.leeway);
+                primary.branches.entry(attempt).and_modify(|branch| branch.ask_at = ask_at);
                 Some(primary.prepare(replication, attempt, home))
             }
             Finish::Confirm | Finish::Release => {

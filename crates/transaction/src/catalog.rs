@@ -54,7 +54,7 @@ impl Catalog {
     pub(crate) fn stored_in(system: &Rows) -> Catalog {
         let mut batch = Batch::new();
         for (key, row) in system.tree(CATALOG).range(&[], None) {
-            let (space, key) = key.split_first_chunk().expect("a key starts with its space");
+            let Some((space, key)) = key.split_first_chunk() else { continue };
             batch.put(Space(u32::from_be_bytes(*space)), key, row);
         }
         let mut rows = Rows::default();

@@ -36,6 +36,7 @@ impl State {
             return false;
         }
         let branch = self.primaries.get_mut(&partition).and_then(|primary| match work.step {
+            0 if primary.branches.contains_key(&attempt) => None,
             0 => {
                 Some(primary.branches.entry(attempt).or_insert_with(|| Branch::new(work.age, now)))
             }

@@ -16,6 +16,8 @@ row of our own state that is damaged inside a well-formed record; checksums and 
 - A partition out of range, inside an abort or a message that is sent back, was used as an index.
 - First work addressed to an attempt's own home ran beside it in one branch, and a short key in the
   stored catalog was split regardless.
+- A task whose branch had ended took up a new branch that a repeated message had made. A branch now
+  names its task.
 - Three additions overflowed: an epoch's number, a count of steps, and a synced position.
 
 A write or an unpinned read in a long read used to be an assertion against the engine. A damaged job

@@ -326,10 +326,9 @@ impl Errand {
                 attempt.participants.insert(partition, Participant::resumed(steps, unsent));
             }
         }
-        // The branch here becomes the home's own. If it is missing, so are its locks.
-        let whole = txn.with_branch(|branch| {
-            branch.steps == steps_here && !branch.running && branch.runner.take().is_some()
-        });
+        // The branch here becomes the home's own, unless a task has it. If it is gone, so are its locks.
+        let whole =
+            txn.with_branch(|branch| branch.steps == steps_here && branch.runner.take().is_some());
         if self.adopt(id)? || whole != Ok(true) {
             self.with_home(|primary, replication| {
                 if primary.branches.get(&id).is_some_and(|branch| branch.prepared.is_none()) {

@@ -153,8 +153,8 @@ impl Node {
             }
             ToPrimary::Work(work) => {
                 let attempt = work.attempt;
-                if state.on_work(from, partition, work) {
-                    let task = serve(self.shared.clone(), partition, attempt);
+                if let Some(number) = state.on_work(from, partition, work) {
+                    let task = serve(self.shared.clone(), partition, attempt, number);
                     self.tasks.borrow_mut().spawn(Box::pin(task));
                 }
             }
@@ -368,7 +368,7 @@ impl State {
     fn end_closings(&mut self) {
         self.closing.retain(|&partition| {
             let Some(primary) = self.primaries.get(&partition) else { return false };
-            let quiet = primary.branches.values().all(|b| b.prepared.is_some() && !b.running);
+            let quiet = primary.branches.values().all(|b| b.prepared.is_some() && b.task.is_none());
             if quiet {
                 self.replication.end_closing(partition);
             }

@@ -27,13 +27,13 @@ fn lost(attempt: AttemptId, partition: PartitionId, step: u32) -> Message<'stati
 }
 
 impl State {
-    /// Queues work, and returns whether a task must be started for it.
-    pub fn on_work(&mut self, from: Peer, partition: PartitionId, work: Work) -> bool {
-        let (attempt, now) = (work.attempt, self.now());
+    /// Queues work, and returns a number for its task if one must be started.
+    pub fn on_work(&mut self, from: Peer, partition: PartitionId, work: Work) -> Option<u64> {
+        let (attempt, now, task) = (work.attempt, self.now(), self.next_number());
         self.observe(work.age);
         if work.step == 0 && !self.replication.accepts_work(partition) {
             self.send(from.node, &Message::About(attempt, partition, ToRunner::Bounced(work)));
-            return false;
+            return None;
         }
         let branch = self.primaries.get_mut(&partition).and_then(|primary| match work.step {
             0 if primary.branches.contains_key(&attempt) => None,
@@ -45,7 +45,7 @@ impl State {
         let Some(branch) = branch.filter(|b| b.steps == work.step && !b.is_sealed()) else {
             self.replication.count("locks lost");
             self.send(from.node, &lost(attempt, partition, work.step));
-            return false;
+            return None;
         };
         (branch.runner, branch.since) = (Some(from), now);
         branch.leeway = leeway(work.breadth as usize);
@@ -53,7 +53,7 @@ impl State {
         branch.steps += 1;
         branch.movable = work.movable;
         branch.queue.push_back(work);
-        !std::mem::replace(&mut branch.running, true)
+        (*branch.task.get_or_insert(task) == task).then_some(task)
     }
 
     pub fn on_probe(
@@ -65,7 +65,7 @@ impl State {
     ) {
         let now = self.now();
         if let Some(primary) = self.primaries.get_mut(&partition)
-            && let Some(branch) = primary.branches.get_mut(&attempt).filter(|branch| branch.running)
+            && let Some(branch) = primary.branches.get_mut(&attempt).filter(|b| b.task.is_some())
         {
             // Confirmed, so that a partition which can save nothing does not keep the runner hoping.
             branch.ask_at = now + ASK_RUNNER;
@@ -128,12 +128,13 @@ impl Primary {
 }
 
 /// Does a branch's work until there is no more.
-pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: AttemptId) {
+pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: AttemptId, task: u64) {
     let mut txn = Txn::new(&shared, attempt, Some(partition), false);
+    txn.task = Some(task);
     let next = |txn: &Txn| {
         txn.with_branch(|branch| {
             let work = branch.queue.pop_front();
-            branch.running = work.is_some();
+            branch.task.take_if(|_| work.is_none());
             work.zip(branch.runner)
         })
     };
@@ -162,9 +163,10 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
         if over {
             drop(state);
             // A branch that has prepared takes no more work, but only its home can end it.
-            let _ = txn.with_branch(|branch| (branch.runner, branch.running) = (None, false));
             let _ = txn.with_primary(|primary, replication| {
-                if primary.branches[&attempt].prepared.is_none() {
+                let branch = primary.branches.get_mut(&attempt).expect("the branch was just seen");
+                (branch.runner, branch.task) = (None, None);
+                if branch.prepared.is_none() {
                     primary.abort(replication, attempt);
                 }
             });

@@ -78,7 +78,9 @@ pub(crate) struct Branch {
     pub steps: u32,
     /// Work that has not been answered; a task is running the first.
     pub queue: VecDeque<Work>,
-    pub running: bool,
+    /// That task's number, while there is one. A task that outlives its branch must not take up a
+    /// later branch of the same attempt, which a new tenure or a repeated message can make.
+    pub task: Option<u64>,
     /// For each op so far, how many writes came before it.
     pub marks: Vec<usize>,
     pub pinned: Vec<(Space, Tree)>,
@@ -107,7 +109,7 @@ impl Branch {
             prepared: None,
             steps: 0,
             queue: VecDeque::new(),
-            running: false,
+            task: None,
             marks: Vec::new(),
             pinned: Vec::new(),
             frozen: false,

@@ -31,6 +31,8 @@ pub struct Txn {
     /// Whether this is the attempt's own job, rather than a piece that was sent on.
     pub(crate) leads: bool,
     pub(crate) catalog: Rc<Catalog>,
+    /// For work that was sent on, the task's own number; see `Branch::task`.
+    pub(crate) task: Option<u64>,
 }
 
 impl Txn {
@@ -41,7 +43,7 @@ impl Txn {
         leads: bool,
     ) -> Txn {
         let catalog = shared.state().catalogs.latest.clone();
-        Txn { shared: shared.clone(), attempt, here, leads, catalog }
+        Txn { shared: shared.clone(), attempt, here, leads, catalog, task: None }
     }
 
     /// The partition whose rows this job can reach directly. None for a step of a block.
@@ -93,8 +95,9 @@ impl Txn {
         state: &mut State,
         act: impl FnOnce(&mut Primary, &mut Replication) -> T,
     ) -> Result<T, Abort> {
+        let is_own = |branch: &Branch| branch.task == self.task;
         match state.primaries.get_mut(&self.partition()) {
-            Some(primary) if primary.branches.contains_key(&self.attempt) => {
+            Some(primary) if primary.branches.get(&self.attempt).is_some_and(is_own) => {
                 Ok(act(primary, &mut state.replication))
             }
             _ => Err(self.loss(state)),

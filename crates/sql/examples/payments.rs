@@ -46,6 +46,17 @@ fn main() {
         let each = time(&node, text, kind * ROUNDS);
         println!("{each:6.2} µs  {text}");
     }
+    // The first differs from its like only in a literal. The second is new each time.
+    for text in [
+        "SELECT balance FROM wallets WHERE rider_id = #",
+        "SELECT balance AS b# FROM wallets WHERE rider_id = #",
+    ] {
+        let start = Instant::now();
+        (0..RIDERS).for_each(|rider| {
+            assert_eq!(node.run(&text.replace('#', &rider.to_string())).error, None)
+        });
+        println!("{:6.2} µs  {text}", start.elapsed().as_secs_f64() * 1e6 / RIDERS as f64);
+    }
     for text in [
         "SELECT sum(balance) FROM wallets",
         "SELECT rider_id FROM wallets ORDER BY balance LIMIT 5",

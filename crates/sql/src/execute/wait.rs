@@ -83,6 +83,10 @@ impl Run {
 
     async fn subquery(&self, frame: &Frame<'_>, subquery: &Subquery) -> Flow<Value> {
         let kind = subquery.kind;
+        // A write in `WITH` that returns nothing is not waited for.
+        if kind == SubqueryKind::Rows && subquery.plan.width == 0 && subquery.plan.writes() {
+            return Box::pin(self.perform(frame, &subquery.plan, false)).await.map(|_| Value::Null);
+        }
         let mut rows = Buffer::new(self);
         let mut take = |row: &[Value]| -> Result<bool> {
             if kind == SubqueryKind::Scalar && !rows.is_empty() {

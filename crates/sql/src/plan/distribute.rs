@@ -246,10 +246,15 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
     Ok(if is_with_rows { input.under(top, Some) } else { at_coordinator(top, vec![input]) })
 }
 
-/// The value that all the new rows are distributed by, if it is known without making them.
-pub fn insert_route(table: &Table, rows: &Plan) -> Option<Expr> {
+/// The value that the first new row is distributed by, if it is known without making the row.
+pub fn first_new_value<'a>(table: &Table, rows: &'a Plan) -> Option<&'a Expr> {
     let Operator::Values(rows) = &rows.operator else { return None };
-    let column = table.distribution_column()?;
-    let value = &rows.first()?[column];
-    (value.is_steady() && rows.iter().all(|row| row[column] == *value)).then(|| value.clone())
+    Some(&rows.first()?[table.distribution_column()?]).filter(|value| value.is_steady())
+}
+
+/// The same, if it goes for all the new rows.
+fn insert_route(table: &Table, rows: &Plan) -> Option<Expr> {
+    let (value, column) = (first_new_value(table, rows)?, table.distribution_column()?);
+    let is_shared = matches!(&rows.operator, Operator::Values(rows) if rows.iter().all(|row| row[column] == *value));
+    is_shared.then(|| value.clone())
 }

@@ -6,7 +6,7 @@
 use shardline_store::Space;
 use shardline_transaction::Mode;
 
-use super::distribute::insert_route;
+use super::distribute::first_new_value;
 use super::locking::Touch;
 use super::{Expr, Op, Operator, Plan, Route, Slot};
 use crate::catalog::{Database, Oid};
@@ -156,9 +156,10 @@ impl Footprint {
                 self.roams |= !is_sent;
                 if !is_sent && write.inserts() {
                     let table = &database.schema.tables[&write.table];
-                    insert_route(table, &plan.inputs[0])
+                    let first = first_new_value(table, &plan.inputs[0]);
+                    first
                         .into_iter()
-                        .for_each(|v| self.add_place(v, Stake::Effect));
+                        .for_each(|value| self.add_place(value.clone(), Stake::Effect));
                 }
             }
             Operator::System(_) => self.roams = true,
@@ -199,7 +200,14 @@ impl Footprint {
     fn add_route(&mut self, route: &Route) {
         match route {
             Route::One(place) => self.add_place(place.clone(), Stake::Answer),
-            Route::Several(_) | Route::Numbered(_) => self.roams = true,
+            Route::Several(list) => {
+                self.add_place(
+                    Expr::apply(Op::Element, vec![list.clone(), Expr::constant(1)]),
+                    Stake::Answer,
+                );
+                self.roams = true;
+            }
+            Route::Numbered(_) => self.roams = true,
             Route::All => (self.roams, self.scatters) = (true, true),
         }
     }

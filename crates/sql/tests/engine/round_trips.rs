@@ -67,6 +67,12 @@ fn payments_wait_for_nothing_before_they_prepare() {
             "UPDATE wallets SET city = 2 WHERE rider_id = #; INSERT INTO accounts VALUES (600 + #, '', 0)",
             4,
         ),
+        (
+            "WITH a AS (UPDATE wallets SET city = 3 WHERE rider_id = #),
+                b AS (UPDATE accounts SET name = '' WHERE account_id = 30 + #)
+           INSERT INTO fare_ledger VALUES (900 + #, 1, 1, 1), (1000 + #, 1, 1, 1)",
+            4,
+        ),
         // A refund returns the balance of a rider that it learns from the ledger. Each node takes
         // a round trip for that until it has seen that nothing else follows.
         ("SELECT refund(200 + #, 700 + #, 1)", 5),

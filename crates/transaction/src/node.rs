@@ -11,6 +11,7 @@ use shardline_replication::{
     PartitionId, Peer, Placement, Refusal, Status, Time, WriteNumber, frames,
 };
 
+use crate::ids::AttemptId;
 use crate::message::{Message, ToPrimary};
 use crate::participant::serve;
 use crate::primary::{Primary, Then};
@@ -165,9 +166,15 @@ impl Node {
                 state.on_probe(from.node, partition, attempt, step)
             }
             _ if !leads => {}
-            ToPrimary::Abandon(attempt) => state.on_abandon(partition, attempt),
+            ToPrimary::Abandon(attempt) => {
+                self.end_branch(&mut state, partition, attempt, move |state| {
+                    state.on_abandon(partition, attempt);
+                });
+            }
             ToPrimary::Outcome { attempt, home, committed } => {
-                state.on_outcome(partition, attempt, home, committed);
+                self.end_branch(&mut state, partition, attempt, move |state| {
+                    state.on_outcome(partition, attempt, home, committed);
+                });
             }
             ToPrimary::Ask { attempt, participant } => {
                 state.on_ask(from.node, partition, attempt, participant);
@@ -178,6 +185,28 @@ impl Node {
                 primary.on_superseded(replication, Peer { incarnation, ..from });
             }
         }
+    }
+
+    /// Acts on a message that ends a branch: at once, or for a heavy one as if it had come later.
+    fn end_branch(
+        &self,
+        state: &mut State,
+        partition: PartitionId,
+        attempt: AttemptId,
+        end: impl FnOnce(&mut State) + 'static,
+    ) {
+        let branch = state.primaries[&partition].branches.get(&attempt);
+        if !branch.is_some_and(|branch| branch.writes.are_heavy()) {
+            return end(state);
+        }
+        let shared = self.shared.clone();
+        self.tasks.borrow_mut().spawn(Box::pin(async move {
+            shared.next_free_turn().await;
+            let mut state = shared.state();
+            if state.primaries.contains_key(&partition) {
+                end(&mut state);
+            }
+        }));
     }
 
     /// A connection to that node was refused or closed. A hint that speeds up failover.

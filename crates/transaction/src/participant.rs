@@ -248,6 +248,11 @@ impl Txn {
 
     pub(crate) async fn finish(&self, finish: Finish) -> Result<(), Abort> {
         let attempt = self.attempt;
+        if matches!(finish, Finish::Prepare { .. })
+            && self.with_branch(|branch| branch.writes.are_heavy())?
+        {
+            self.pause().await?;
+        }
         let ticket = self.with_primary(|primary, replication| match finish {
             Finish::Nothing => None,
             Finish::Prepare { home, .. } => {

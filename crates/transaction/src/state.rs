@@ -161,6 +161,18 @@ impl Shared {
         .await
     }
 
+    /// Of all who wait for this, one goes on in each turn.
+    pub async fn next_free_turn(&self) {
+        let mut paused = false;
+        let resumed = self.until(|state, waker| {
+            if !paused {
+                state.paused.push_back(waker.clone());
+            }
+            std::mem::replace(&mut paused, true).then_some(())
+        });
+        resumed.await;
+    }
+
     pub async fn sleep(&self, span: Duration) {
         self.within(span, |_, _| None::<()>).await;
     }

@@ -306,14 +306,7 @@ impl Txn {
 
     /// Lets the node's other work run. A long job calls it about every 100 microseconds.
     pub async fn pause(&self) -> Result<(), Abort> {
-        let mut paused = false;
-        let resumed = self.shared.until(|state, waker| {
-            if !paused {
-                state.paused.push_back(waker.clone());
-            }
-            std::mem::replace(&mut paused, true).then_some(())
-        });
-        resumed.await;
+        self.shared.next_free_turn().await;
         match self.here {
             Some(_) => self.with_branch(|_| ()),
             None => self.with_attempt(|_, _| ()),

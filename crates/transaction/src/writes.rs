@@ -49,6 +49,13 @@ impl Writes {
         self.changes.is_empty()
     }
 
+    /// Whether preparing, committing or even freeing them takes long enough to need a turn of its
+    /// own. A bulk load has such writes in every partition, and all of them in one turn would keep
+    /// the node silent until its peers took it for dead.
+    pub fn are_heavy(&self) -> bool {
+        self.changes.len() > 256
+    }
+
     pub fn get(&self, key: &Key) -> Option<&Change> {
         self.changes.get(key)
     }

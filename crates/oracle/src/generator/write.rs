@@ -127,30 +127,44 @@ impl Generator {
         columns.into_iter().map(assignment).collect::<Vec<_>>().join(", ")
     }
 
-    /// The shape that takes an escrow lock.
+    /// The shapes that may take an escrow lock.
     fn update_counter(&mut self, table: &Table) -> String {
         let is_counter = |c: &&Column| !c.keyed && matches!(c.class, Class::Int | Class::Numeric);
         let counters: Vec<_> = table.columns.iter().filter(is_counter).collect();
         let Some(Column { name, class, .. }) = self.rng.choice(counters) else {
             return self.insert_values(table) + " ON CONFLICT DO NOTHING";
         };
-        let mut terms = Vec::new();
-        for key in &table.columns[..table.key_length] {
-            terms.push(format!("{} = {}", key.name, self.literal(key.class)));
-        }
-        if terms.is_empty() || self.chance(40) {
-            terms.push(format!(
-                "{name} {} {}",
+        let own = format!("{}.{name}", table.name);
+        let terms =
+            self.several(1..=2, |g| format!("{} {}", g.pick(&["+", "-"]), g.literal(*class)));
+        let assignment = format!("{name} = {own} {}", terms.join(" "));
+        let mut conditions = Vec::new();
+        if table.key_length == 0 || self.chance(40) {
+            conditions.push(format!(
+                "{own} {} {}",
                 self.pick(&[">=", ">", "<", "<="]),
                 self.literal(*class)
             ));
         }
-        let (sign, delta) = (self.pick(&["+", "-"]), self.literal(*class));
-        format!(
-            "UPDATE {} SET {name} = {name} {sign} {delta} WHERE {}",
-            table.name,
-            terms.join(" AND ")
-        )
+        if table.key_length > 0 && self.chance(30) {
+            let proposed = self.maybe(50, |_| format!(" + excluded.{name}"));
+            let guard: String = conditions.iter().map(|guard| format!(" WHERE {guard}")).collect();
+            let insert = self.insert_values(table);
+            return format!(
+                "{insert} ON CONFLICT ({}) DO UPDATE SET {assignment}{proposed}{guard}",
+                table.key()
+            );
+        }
+        let others = table.columns[table.key_length..].iter().filter(|column| column.keyed);
+        let other = self.rng.choice(others.collect::<Vec<_>>()).filter(|_| self.chance(30));
+        for key in other.map_or(&table.columns[..table.key_length], std::slice::from_ref) {
+            let most = self.pick(&[1, 1, 4]);
+            conditions.push(match &self.several(1..=most, |g| g.literal(key.class))[..] {
+                [value] => format!("{} = {value}", key.name),
+                values => format!("{} IN ({})", key.name, values.join(", ")),
+            });
+        }
+        format!("UPDATE {} SET {assignment} WHERE {}", table.name, conditions.join(" AND "))
     }
 
     /// Defines and calls a function that reports what each of its statements saw.

@@ -25,6 +25,9 @@ ALTER TABLE "Odd ""name"";" ADD COLUMN late int DEFAULT twice(4);
 CREATE TABLE parts (id serial PRIMARY KEY, maker int NOT NULL, whole int REFERENCES parts ON DELETE CASCADE);
 SELECT create_distributed_table('parts', 'maker');
 CREATE INDEX parts_by_whole ON parts (whole);
+CREATE UNIQUE INDEX parts_by_parity ON parts ((maker % 2), abs(whole)) WHERE maker > 3;
+COMMENT ON TABLE parts IS 'It''s a tree';
+COMMENT ON COLUMN parts.whole IS 'The parent';
 INSERT INTO parts (maker) VALUES (1), (2), (3);
 INSERT INTO parts (maker, whole) VALUES (4, 1), (5, 1);
 

@@ -21,3 +21,5 @@ DELETE FROM colours WHERE name = 'red'; SELECT colour FROM "Odd ""name"";" ORDER
 /* fails */ INSERT INTO "Odd ""name"";" (price) VALUES (2)
 /* fails */ INSERT INTO parts VALUES (2, 77, NULL)
 /* fails */ INSERT INTO parts (maker, whole) VALUES (1, 999)
+/* fails */ INSERT INTO parts (maker, whole) VALUES (6, 1)
+SELECT obj_description('parts'::regclass), col_description('parts'::regclass, 3)

@@ -7,9 +7,10 @@ use shardline_value::{
     resolve_function, resolve_operator,
 };
 
+use super::grouping::has_aggregate;
 use super::row::unpack_row;
 use super::select::{position_in, sort_key};
-use super::window::is_window_function;
+use super::window::{has_window, is_window_function};
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Returns, Routine};
 use crate::parse::tree;
@@ -72,12 +73,13 @@ impl<'a> Binder<'a> {
                         "set-returning functions are not allowed in {clause}"
                     )
                 };
-                if set
-                    .arguments
-                    .iter()
-                    .any(|argument| !argument.uses_only(|column| column < position))
-                {
-                    refuse!("a set-returning function within another");
+                let is_plain = |e: &Expr| {
+                    e.uses_only(|column| column < position) && !has_window(e) && !has_aggregate(e)
+                };
+                if !set.arguments.iter().all(is_plain) {
+                    refuse!(
+                        "a set, a window or an aggregate as an argument of a set-returning function"
+                    );
                 }
                 match level.generator.get_or_insert((set.generator, set.arguments.clone())) {
                     (Generator::Elements, arrays) if set.generator == Generator::Elements => {

@@ -29,6 +29,11 @@ impl Editor<'_> {
             return Ok(());
         }
         // Neither a column's direction nor INCLUDE can change an answer.
+        for included in create.index_including_params() {
+            if let Node::IndexElem(element) = included {
+                column_named(self.table(id), element.name().unwrap_or_default())?;
+            }
+        }
         let mut columns = Vec::new();
         for (element, text) in create.index_params().iter().zip(element_texts(self.text)) {
             columns.push(match (element.name(), element.expr()) {

@@ -80,6 +80,8 @@ impl Editor<'_> {
             refuse!("BEGIN ATOMIC");
         } else if !create.options().iter().any(|option| tree::option_name(option) == "language") {
             bail!(INVALID_FUNCTION_DEFINITION, "no language specified");
+        } else if !create.options().iter().any(|option| tree::option_name(option) == "as") {
+            bail!(INVALID_FUNCTION_DEFINITION, "no function body specified");
         }
         routine.parameters =
             create.parameters().iter().map(|p| self.parameter(p)).collect::<Result<_>>()?;

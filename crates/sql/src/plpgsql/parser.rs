@@ -231,7 +231,10 @@ impl Parser<'_> {
         }
         let is_constant = self.cursor.takes("constant");
         let ty = self.cursor.until(&["not", "default", ":=", "="])?;
-        let not_null = self.cursor.takes("not") && self.cursor.takes("null");
+        let not_null = self.cursor.takes("not");
+        if not_null {
+            self.cursor.expect("null")?;
+        }
         let slot = Slot(self.program.declarations.len());
         let kind = match self.cursor.sees(&["default", ":=", "="]) {
             true => {

@@ -12,7 +12,7 @@ We used four methods. Each found bugs that the others missed, so none could have
 
 | Method | Size | What it found |
 |---|---|---|
-| sqllogictest files, recorded from PostgreSQL | about 600 statements | Missing features, chiefly a `WITH` that changes a table twice. No wrong answer. |
+| sqllogictest files, recorded from PostgreSQL | 555 statements | Missing features, chiefly a `WITH` that changes a table twice. No wrong answer. |
 | Random schemas and statements | see below | Five bugs. |
 | Odd statements written by hand, after reading the engine | about 250 | Most of the wrong answers: a subquery in `RETURNING` saw the new row, foreign keys were checked between the parts of a `WITH`, a function's row went into a record as text. |
 | Those statements with tokens swapped at random | 140,000 | No crash. One internal error, and a few things accepted that should not be. |
@@ -23,8 +23,7 @@ end; an index whose `WHERE` named its table could not be built; and `char(n) IN 
 
 We expected the generator to find the most. It found the least for its size, because it can only write
 what its author has thought of. Its worth is in what it did not find, and in guarding each later change
-to the planner. The first two methods are in `make test`, and what the others found became cases in the
-first.
+to the planner. The first two methods are in `make test`, and the third's fixes became cases in the first.
 
 ## Making a difference mean a bug
 
@@ -38,12 +37,28 @@ hash aggregates: 98,763 statements, no difference.
 
 ## The long run
 
-RUNS
+The engine of commit 4ac58a8 against PostgreSQL 15, on four clusters of real processes, with each
+statement outside a block sent to the next node in turn. It took two and a half minutes.
+
+| Nodes | Partitions | Seeds | Statements | Gave or changed rows | Same error | Refused with 0A000 | Differences |
+|---|---|---|---|---|---|---|---|
+| 1 | 3 | 4000-4109 | 27,181 | 12,367 | 2,696 | 3 | 0 |
+| 3 | 2 | 4110-4219 | 27,208 | 12,266 | 2,827 | 3 | 0 |
+| 3 | 7 | 4220-4329 | 27,137 | 11,948 | 2,837 | 2 | 0 |
+| 5 | 31 | 4330-4439 | 27,166 | 12,256 | 2,730 | 2 | 0 |
+| | | | **108,692** | 48,837 | 11,090 | 10 | **0** |
+
+The partitions are few on purpose. With 256, a table's two dozen rows almost never share one, and the
+code that joins, sorts and limits within a partition would hardly be tested.
+
+What this does not cover: the tables are small, one session runs at a time, and sequences are left out
+because their numbers may differ. A script of 25 statements over 240,000 rows, enough to cross the
+executor's batch sizes, was compared once by hand and agreed.
 
 ## Anomalies
 
 A test that says who must wait would tie itself to wait-die. Instead each case only lists what its
-sessions do; every interleaving of two sessions is run (60 of those of three), and whatever commits must
+sessions do; every interleaving of two sessions is run, and 60 of three, and whatever commits must
 be explained by running just those transactions in some order. That needs no expected output, and it
 can be pointed at PostgreSQL under READ COMMITTED, where each of the 17 subtle cases must fail.
 

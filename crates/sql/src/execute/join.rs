@@ -1,10 +1,13 @@
-//! Joins. The left side is read first; how the right side is read depends on how many rows that gave.
+//! Joins, by a hash table of the right side.
+//!
+//! How the right side is read depends on how many rows the left has. For a few, only their matches
+//! are looked up. For many, all of it is read, and the left side flows past without being kept.
 
 use rustc_hash::FxHashMap;
 use shardline_value::{Result, Value};
 use smallvec::SmallVec;
 
-use super::{Charge, Flow, Frame, Row, Run, Sink, breathe};
+use super::{Buffer, Flow, Frame, Row, Run, Sink, breathe};
 use crate::plan::{Expr, Join, JoinKind, Operator, Plan};
 
 /// How many left rows have their matches looked up at once.
@@ -12,8 +15,84 @@ const BATCH_ROWS: usize = 1000;
 /// Beyond this many batches it is cheaper to fetch the whole right side from other partitions.
 /// Within one partition, reading it all costs so little that one batch is the most.
 const MOST_BATCHES: usize = 64;
+/// Rows that flow past cannot pause, so each may have only so many matches.
+const MOST_MATCHES_UNPAUSED: usize = 1000;
 
 type Key = SmallVec<[Value; 2]>;
+
+/// The right side's rows, by their keys.
+struct Lookup<'a> {
+    rows: Buffer<'a>,
+    by_key: FxHashMap<Key, SmallVec<[usize; 1]>>,
+    most_matches: usize,
+}
+
+/// Makes the rows that come of one left row after another.
+struct Pairing<'a> {
+    join: &'a Join,
+    right: &'a Lookup<'a>,
+    left_width: usize,
+    right_width: usize,
+    joined: Row,
+    has_match: bool,
+    is_matched: Vec<bool>,
+}
+
+impl<'a> Pairing<'a> {
+    fn new(join: &'a Join, inputs: &[Plan], right: &'a Lookup) -> Pairing<'a> {
+        let (left_width, right_width) = (inputs[0].width, inputs[1].width);
+        let is_matched = vec![false; right.rows.len()];
+        Pairing {
+            join,
+            right,
+            left_width,
+            right_width,
+            joined: Row::new(),
+            has_match: false,
+            is_matched,
+        }
+    }
+
+    /// Takes the next left row, and gives the positions of the right rows with its key.
+    fn start(&mut self, frame: &Frame, left: &[Value]) -> Result<&'a [usize]> {
+        self.has_match = false;
+        self.joined.clear();
+        self.joined.extend_from_slice(left);
+        let key = key_of(frame, self.join.keys.iter().map(|(key, _)| key), left)?;
+        Ok(key.and_then(|key| self.right.by_key.get(&key)).map_or(&[], |positions| positions))
+    }
+
+    /// The left row beside a right one, unless one match was enough and has been found.
+    fn beside(&mut self, position: usize) -> Option<&[Value]> {
+        if self.has_match && self.only_filters() {
+            return None;
+        }
+        self.joined.truncate(self.left_width);
+        self.joined.extend_from_slice(&self.right.rows[position]);
+        Some(&self.joined)
+    }
+
+    fn accept(&mut self, position: usize, sink: Sink) -> Result<bool> {
+        (self.has_match, self.is_matched[position]) = (true, true);
+        Ok(self.only_filters() || sink(&self.joined)?)
+    }
+
+    fn finish(&mut self, sink: Sink) -> Result<bool> {
+        self.joined.truncate(self.left_width);
+        match (self.join.kind, self.has_match) {
+            (JoinKind::Semi, true) | (JoinKind::Anti, false) => sink(&self.joined),
+            (JoinKind::Left | JoinKind::Full, false) => {
+                self.joined.resize(self.left_width + self.right_width, Value::Null);
+                sink(&self.joined)
+            }
+            _ => Ok(true),
+        }
+    }
+
+    fn only_filters(&self) -> bool {
+        matches!(self.join.kind, JoinKind::Semi | JoinKind::Anti)
+    }
+}
 
 impl Run {
     pub(super) async fn join(
@@ -23,10 +102,22 @@ impl Run {
         inputs: &[Plan],
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let left = self.collect(frame, &inputs[0]).await?;
-        let widths = (inputs[0].width, inputs[1].width);
-        let is_remote = inputs[1].contains(&|plan| matches!(plan.operator, Operator::Gather(_)));
-        let most_narrowed = if is_remote { MOST_BATCHES * BATCH_ROWS } else { BATCH_ROWS };
+        let is_remote =
+            |plan: &Plan| plan.contains(&|plan| matches!(plan.operator, Operator::Gather(_)));
+        let most_narrowed =
+            if is_remote(&inputs[1]) { MOST_BATCHES * BATCH_ROWS } else { BATCH_ROWS };
+        // Finding that the left side is big means starting it twice, which only a local scan makes cheap.
+        let may_flow = matches!(inputs[0].operator, Operator::Scan(_))
+            && join.lateral.is_empty()
+            && !join.conditions.iter().any(Expr::waits);
+        let mut left = Buffer::new(self);
+        let mut keep = |row: &[Value]| {
+            left.push(row.to_vec()).map(|()| !may_flow || left.len() <= most_narrowed)
+        };
+        if !self.stream(frame, &inputs[0], &mut keep).await? {
+            drop(left);
+            return self.join_big(frame, join, inputs, sink).await;
+        }
         let (right, batch_rows) = match inputs.get(2) {
             _ if !join.lateral.is_empty() => (&inputs[1], 1),
             Some(narrowed) if left.len() <= most_narrowed => (narrowed, BATCH_ROWS),
@@ -43,67 +134,90 @@ impl Run {
                     frame.set(*slot, distinct_values(frame, key, batch)?);
                 }
             }
-            let right = self.collect(frame, right).await?;
-            if !self.match_rows(frame, join, batch, &right, widths, sink).await? {
+            let right = self.lookup(frame, join, right).await?;
+            if !self.pair_all(frame, Pairing::new(join, inputs, &right), batch, sink).await? {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    async fn match_rows(
+    async fn join_big(
         &self,
         frame: &Frame<'_>,
         join: &Join,
-        left: &[Row],
-        right: &[Row],
-        (left_width, right_width): (usize, usize),
+        inputs: &[Plan],
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let mut by_key = FxHashMap::<Key, SmallVec<[usize; 1]>>::default();
-        let mut charge = Charge::new(self);
-        charge.add(right.len() * 2 * size_of::<Key>())?;
-        for (position, row) in right.iter().enumerate() {
+        let right = self.lookup(frame, join, &inputs[1]).await?;
+        let mut pairing = Pairing::new(join, inputs, &right);
+        if right.most_matches > MOST_MATCHES_UNPAUSED {
+            return self
+                .pair_all(frame, pairing, &self.collect(frame, &inputs[0]).await?, sink)
+                .await;
+        }
+        let mut pair = |left: &[Value]| {
+            let candidates = pairing.start(frame, left)?;
+            // The scan below does the pausing.
+            self.is_tired(candidates.len());
+            for &position in candidates {
+                let Some(joined) = pairing.beside(position) else { break };
+                if frame.holds(&join.conditions, joined)? && !pairing.accept(position, sink)? {
+                    return Ok(false);
+                }
+            }
+            pairing.finish(sink)
+        };
+        Ok(self.stream(frame, &inputs[0], &mut pair).await?
+            && self.emit_unmatched(pairing, sink).await?)
+    }
+
+    async fn lookup(&self, frame: &Frame<'_>, join: &Join, input: &Plan) -> Flow<Lookup<'_>> {
+        let mut rows = self.collect(frame, input).await?;
+        rows.charge.add(rows.rows.len() * 2 * size_of::<Key>())?;
+        let (mut by_key, mut most_matches) = (FxHashMap::<Key, SmallVec<_>>::default(), 0);
+        for (position, row) in rows.iter().enumerate() {
             if let Some(key) = key_of(frame, join.keys.iter().map(|(_, key)| key), row)? {
-                by_key.entry(key).or_default().push(position);
+                let positions = by_key.entry(key).or_default();
+                positions.push(position);
+                most_matches = most_matches.max(positions.len());
             }
             breathe!(self, 2);
         }
-        let mut is_matched = vec![false; right.len()];
-        let mut joined = Row::new();
+        Ok(Lookup { rows, by_key, most_matches })
+    }
+
+    async fn pair_all(
+        &self,
+        frame: &Frame<'_>,
+        mut pairing: Pairing<'_>,
+        left: &[Row],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let conditions = &pairing.join.conditions;
         for row in left {
-            let key = key_of(frame, join.keys.iter().map(|(key, _)| key), row)?;
-            let mut has_match = false;
-            joined.clone_from(row);
-            for &position in key.and_then(|key| by_key.get(&key)).into_iter().flatten() {
+            for &position in pairing.start(frame, row)? {
+                let Some(joined) = pairing.beside(position) else { break };
+                if self.holds(frame, conditions, joined).await?
+                    && !pairing.accept(position, sink)?
+                {
+                    return Ok(false);
+                }
                 breathe!(self);
-                joined.truncate(left_width);
-                joined.extend_from_slice(&right[position]);
-                if self.holds(frame, &join.conditions, &joined).await? {
-                    (has_match, is_matched[position]) = (true, true);
-                    if matches!(join.kind, JoinKind::Semi | JoinKind::Anti) {
-                        break;
-                    } else if !sink(&joined)? {
-                        return Ok(false);
-                    }
-                }
             }
-            joined.truncate(left_width);
-            let wants_more = match (join.kind, has_match) {
-                (JoinKind::Semi, true) | (JoinKind::Anti, false) => sink(&joined)?,
-                (JoinKind::Left | JoinKind::Full, false) => {
-                    joined.resize(left_width + right_width, Value::Null);
-                    sink(&joined)?
-                }
-                _ => true,
-            };
-            if !wants_more {
+            if !pairing.finish(sink)? {
                 return Ok(false);
             }
             breathe!(self, 2);
         }
-        let unmatched = right.iter().zip(is_matched).filter(|(_, is_matched)| !is_matched);
-        for (row, _) in unmatched.take_while(|_| join.kind == JoinKind::Full) {
+        self.emit_unmatched(pairing, sink).await
+    }
+
+    /// The right rows that a full join has found no match for.
+    async fn emit_unmatched(&self, pairing: Pairing<'_>, sink: Sink<'_>) -> Flow<bool> {
+        let Pairing { join, right, left_width, mut joined, is_matched, .. } = pairing;
+        let rows = right.rows.iter().zip(is_matched).take_while(|_| join.kind == JoinKind::Full);
+        for (row, _) in rows.filter(|(_, is_matched)| !is_matched) {
             joined.clear();
             joined.resize(left_width, Value::Null);
             joined.extend_from_slice(row);

@@ -103,4 +103,4 @@ macro_rules! stories {
     )*};
 }
 
-stories!(deferring, plans, kestrel);
+stories!(deferring, joins, plans, kestrel);

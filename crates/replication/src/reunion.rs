@@ -54,9 +54,10 @@ pub fn judge(
     let named = || epochs().flat_map(Epoch::nodes);
     let is_lost = |node: &NodeId| !answers.contains_key(node) && state_of(*node).is_lost();
     let loss_accepted = named().any(|node| state_of(node) == MemberState::LostWithData);
-    let alone = epochs().any(|epoch| epoch.backup.is_none());
+    let alone = epochs().any(|epoch| epoch.nodes().filter(|node| !is_lost(node)).count() < 2);
 
     // A lone copy needs nobody's consent, so it may have gone on with any node and then forgotten.
+    // So may one whose only partner is lost.
     // After a loss, the lost cannot keep two reunions apart, and any node may have an older copy.
     let everyone = (alone || loss_accepted).then_some(members).into_iter().flatten();
     let needed = named().chain(everyone.filter(|&node| state_of(node).is_present()));

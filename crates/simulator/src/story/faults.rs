@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use futures::future::{join, join_all};
+use shardline_transaction::Node;
+
 use super::{Plan, Story, Theme};
 use crate::dice::{micros, millis, seconds};
 use crate::world::{Bait, Contents, Death, Effect, HostId, Obstacle};
@@ -34,10 +37,13 @@ pub enum Fault {
     ClockJump,
     EmptyDisk,
     OldDisk,
+    /// The victim and one other host go on alone for a moment. Then the victim loses its disk, the
+    /// other stays away, and the rest restart: only what they had synced says that they lack anything.
+    Ambush,
 }
 
 impl Fault {
-    pub const ALL: [Fault; 19] = {
+    pub const ALL: [Fault; 20] = {
         use Fault::*;
         [
             Kill,
@@ -59,13 +65,27 @@ impl Fault {
             ClockJump,
             EmptyDisk,
             OldDisk,
+            Ambush,
         ]
     };
 
     /// Those that end an epoch quickly, or hold up the next.
-    pub const SHARP: [Fault; 10] = {
+    pub const SHARP: [Fault; 12] = {
         use Fault::*;
-        [Kill, PowerLoss, Pause, Severed, Severed, Tangle, Tangle, StalledDisk, EmptyDisk, OldDisk]
+        [
+            Kill,
+            PowerLoss,
+            Pause,
+            Severed,
+            Severed,
+            Tangle,
+            Tangle,
+            StalledDisk,
+            EmptyDisk,
+            OldDisk,
+            Ambush,
+            Ambush,
+        ]
     };
 }
 
@@ -73,7 +93,9 @@ impl Story {
     pub(super) async fn sabotage(&self, plan: &Plan) {
         for _ in 0..plan.rounds {
             let fault = self.dice.pick(&plan.faults);
-            if matches!(fault, Fault::EmptyDisk | Fault::OldDisk) && !self.redundant.get() {
+            if matches!(fault, Fault::EmptyDisk | Fault::OldDisk | Fault::Ambush)
+                && !self.redundant.get()
+            {
                 let _ = self.until_whole(plan.fault_span).await;
             }
             self.copy_disks();
@@ -130,6 +152,7 @@ impl Story {
         match fault {
             Fault::Kill => return self.outage(victims, Death::Kill, span).await,
             Fault::PowerLoss => return self.outage(victims, Death::PowerLoss, span).await,
+            Fault::Ambush => return self.ambush(victims, others, span).await,
             Fault::Blackout => return self.blackout(span).await,
             Fault::EmptyDisk | Fault::OldDisk => {
                 self.spoil_disks(victims, fault);
@@ -212,13 +235,41 @@ impl Story {
         victims.iter().for_each(|&host| self.world().start(host));
     }
 
+    async fn ambush(&self, victims: &[HostId], mut others: Vec<HostId>, span: Duration) {
+        let placements = self.world().node(victims[0]).map(Node::placements).unwrap_or_default();
+        let pairs = placements.iter().map(|at| {
+            [Some(at.primary), at.backup].map(|node| node.map(|node| self.world().host_of(node)))
+        });
+        let partners: Vec<HostId> = pairs
+            .filter(|pair| pair.contains(&Some(victims[0])))
+            .flatten()
+            .flatten()
+            .filter(|host| others.contains(host))
+            .collect();
+        let Some(partner) = self.dice.pick_any(&partners) else { return };
+        others.retain(|&host| host != partner);
+        self.rush();
+        let alone = self.dice.span(millis(5), millis(200));
+
+        let pair = async {
+            self.sleep(alone).await;
+            self.spoil_disks(victims, self.dice.pick(&[Fault::EmptyDisk, Fault::OldDisk]));
+            join(
+                self.outage(victims, Death::PowerLoss, millis(1)),
+                self.outage(&[partner], Death::PowerLoss, span + millis(500)),
+            )
+            .await;
+        };
+        join(self.outage(&others, Death::PowerLoss, alone), pair).await;
+    }
+
     pub(super) async fn blackout(&self, span: Duration) {
         let hosts = self.world().present();
         let spread = self.dice.span(millis(1), span.max(millis(2)));
         let outages = hosts.chunks(1).map(|host| {
             self.outage(host, Death::PowerLoss, span / 4 + self.dice.span(spread / 100, spread))
         });
-        futures::future::join_all(outages).await;
+        join_all(outages).await;
     }
 
     /// Keeps copies of the disks, for a later `Fault::OldDisk`.

@@ -87,7 +87,7 @@ impl Shared {
     ) -> Option<Errand> {
         let state = &mut *self.state();
         let Request { number, try_number, canceled, age, moved, .. } = *request;
-        state.observe(age);
+        state.compare_ages(gateway.node, age);
         let tenure = state.replication.tenure(home).filter(|&(first, latest)| {
             let finishing = matches!(request.body, Body::Commit(_));
             (first..=latest).contains(&request.epoch)

@@ -25,6 +25,8 @@ pub(crate) enum Message<'a> {
     Re(Incarnation, u64, ToGateway),
 
     Saved(Vec<Receipt>),
+    /// The age that a transaction would get here and now, for a node whose own seem to lag.
+    LatestAge(Age),
     /// From a primary that keeps replies for this incarnation of a gateway.
     IsCurrent(PartitionId, Incarnation),
     WantCatalog {

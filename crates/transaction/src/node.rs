@@ -119,6 +119,7 @@ impl Node {
                     state.on_gateway_message(number, message);
                 }
             }
+            Message::LatestAge(age) => state.observe(age),
             Message::Saved(receipts) => {
                 receipts.into_iter().for_each(|receipt| state.on_saved(receipt));
             }

@@ -30,7 +30,9 @@ impl State {
     /// Queues work, and returns a number for its task if one must be started.
     pub fn on_work(&mut self, from: Peer, partition: PartitionId, work: Work) -> Option<u64> {
         let (attempt, now, task) = (work.attempt, self.now(), self.next_number());
-        self.observe(work.age);
+        if work.step == 0 {
+            self.compare_ages(from.node, work.age);
+        }
         if work.step == 0 && !self.replication.accepts_work(partition) {
             self.send(from.node, &Message::About(attempt, partition, ToRunner::Bounced(work)));
             return None;

@@ -19,6 +19,8 @@ use crate::ids::{Age, AttemptId};
 use crate::message::{Message, ToPrimary};
 use crate::primary::Primary;
 
+const AGE_LAG: Duration = Duration::from_millis(100);
+
 pub(crate) struct State {
     pub replication: Replication,
     pub engine: Rc<dyn Engine>,
@@ -78,6 +80,18 @@ impl State {
         self.last_age =
             self.now().0.saturating_add(self.age_offset).max(self.last_age.saturating_add(1));
         Age { micros: self.last_age, tie: self.replication.me().incarnation.0 as u32 }
+    }
+
+    /// A gateway that leads no partition sees no ages but its own. If its clock lags, its
+    /// transactions would win every conflict, so it is told.
+    pub fn compare_ages(&mut self, from: NodeId, age: Age) {
+        self.observe(age);
+        let latest = self.now().0.saturating_add(self.age_offset);
+        if latest.saturating_sub(age.micros) > AGE_LAG.as_micros() as u64
+            && from != self.replication.me().node
+        {
+            self.send(from, &Message::LatestAge(Age { micros: latest, ..age }));
+        }
     }
 
     pub fn observe(&mut self, age: Age) {

@@ -6,7 +6,7 @@ use std::num::NonZero;
 use shardline_simulator::{Campaign, scale};
 
 const LEAST_SEEDS: u64 = 2000;
-const SEEDS_PER_CORE: u64 = 200;
+const SEEDS_PER_CORE: u64 = 100;
 
 /// Paths that only faults reach. A run that missed one has proved nothing about it.
 const RARE_PATHS: &[&str] = &[

@@ -11,7 +11,8 @@ use crate::message::Topic;
 use crate::{NodeId, PartitionId, Stamp, Time};
 
 const AT_ONCE: usize = 2;
-const WINDOW_CHUNKS: usize = 4;
+/// Shared by the transfers under way. It sets their speed: this much for each round trip and sync.
+const WINDOW_CHUNKS: usize = 8;
 const RESEND: Duration = Duration::from_millis(200);
 const GIVE_UP: Duration = Duration::from_secs(2);
 
@@ -72,13 +73,13 @@ impl Transfers {
                 Transfer { partition, to, cutter, unsynced, sent_bytes: 0, progress_at, resend_at }
             }));
         }
-        let mut more = false;
+        let (mut more, window) = (false, WINDOW_CHUNKS / self.active.len().max(1));
         for transfer in &mut self.active {
             let mut first = transfer.unsynced.len();
             if cx.now >= transfer.resend_at {
                 (first, transfer.resend_at) = (0, cx.now + RESEND);
             }
-            if transfer.unsynced.len() < WINDOW_CHUNKS
+            if transfer.unsynced.len() < window
                 && let Some(chunk) = transfer.cutter.next(cx.config.chunk_bytes)
             {
                 transfer.sent_bytes += chunk.rows.len() as u64;

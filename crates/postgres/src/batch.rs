@@ -113,7 +113,7 @@ impl Connection<'_> {
         if let Some(sequences) = reply.sequences.take() {
             self.sequences = sequences;
         }
-        if then == Then::Commit && reply.error.is_none() {
+        if then == Then::Commit && reply.error.is_none() && self.transaction.block.is_some() {
             reply.error = self.commit_block().await.err();
         }
         // Without a COMMIT to fail, the last statement must: a client may take its tag for proof.
@@ -162,7 +162,7 @@ impl Connection<'_> {
             }
         } else {
             let block = self.transaction.open_block(client, &mut self.inherited_age);
-            let result = watch.over(block.step(script.encode())).await;
+            let result = watch.over(Box::pin(block.step(script.encode()))).await;
             if !matches!(result, Ok(Ok(_) | Err(Failure::Error(_)))) {
                 self.inherited_age = self.transaction.block.take().map(|block| block.age());
             }
@@ -177,7 +177,7 @@ impl Connection<'_> {
     async fn commit_block(&mut self) -> Result<(), SqlError> {
         let Some(block) = self.transaction.block.take() else { return Ok(()) };
         let age = block.age();
-        block.commit().await.map_err(|failure| {
+        Box::pin(block.commit()).await.map_err(|failure| {
             self.inherited_age = Some(age);
             refusal::failed(failure)
         })

@@ -167,7 +167,9 @@ impl<'a> Connection<'a> {
                     self.batch.changes_schema |= query.is_ddl();
                 }
                 Statement::Copy(copy) => self.copy(copy).await?,
-                Statement::Control(control) => self.control(control, Shape::SIMPLE).await?,
+                Statement::Control(control) => {
+                    Box::pin(self.control(control, Shape::SIMPLE)).await?
+                }
             }
         }
         self.sync().await

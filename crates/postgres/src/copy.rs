@@ -100,7 +100,7 @@ impl Connection<'_> {
         columns: &[Column],
         rows: impl ExactSizeIterator<Item = Vec<Value>>,
     ) -> Handled {
-        let (context, count) = (self.context(), rows.len());
+        let (context, count) = (self.display_context(), rows.len());
         let format = if options.is_some() { Format::Text } else { Format::Binary };
         self.link.output.copy_response(Direction::Out, format, columns.len());
         if let Some(options) = options.filter(|options| options.header) {

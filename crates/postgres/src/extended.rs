@@ -40,6 +40,8 @@ pub struct Statements {
 
 #[derive(Default)]
 pub struct Portals {
+    /// Nearly every statement goes through this one, so it is spared the map.
+    unnamed: Option<Portal>,
     by_name: HashMap<String, Portal>,
 }
 
@@ -112,7 +114,9 @@ impl Statements {
 
 impl Portals {
     fn get(&mut self, name: &str) -> Result<&mut Portal> {
-        self.by_name.get_mut(name).ok_or_else(|| {
+        let portal =
+            if name.is_empty() { self.unnamed.as_mut() } else { self.by_name.get_mut(name) };
+        portal.ok_or_else(|| {
             SqlError::new(
                 SqlState::INVALID_CURSOR_NAME,
                 format!("portal \"{name}\" does not exist"),
@@ -121,7 +125,11 @@ impl Portals {
     }
 
     fn add(&mut self, name: &str, portal: Portal) -> Result<()> {
-        if !name.is_empty() && self.by_name.contains_key(name) {
+        if name.is_empty() {
+            self.unnamed = Some(portal);
+            return Ok(());
+        }
+        if self.by_name.contains_key(name) {
             let message = format!("cursor \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message));
         }
@@ -130,7 +138,15 @@ impl Portals {
         Ok(())
     }
 
+    fn remove(&mut self, name: &str) {
+        match name {
+            "" => self.unnamed = None,
+            _ => _ = self.by_name.remove(name),
+        }
+    }
+
     pub fn clear(&mut self) {
+        self.unnamed = None;
         self.by_name.clear();
     }
 }
@@ -198,7 +214,8 @@ impl Connection<'_> {
             return Ok(prepared);
         }
         let limit = self.settings.current.statement_timeout;
-        let fresh = Watch::new(self.link, &self.listener, limit).over(client.fresh_catalog()).await;
+        let mut watch = Watch::new(self.link, &self.listener, limit);
+        let fresh = watch.over(Box::pin(client.fresh_catalog())).await;
         let catalog = fresh.map_err(refusal::interrupted)?.map_err(refusal::failed)?;
         Ok(engine.prepare(&catalog, query, declared)?)
     }
@@ -280,7 +297,7 @@ impl Connection<'_> {
             (PortalState::Bound(values), Statement::Query(_)) => self.call(&parsed, values, shape),
             (PortalState::Bound(_), Statement::Copy(copy)) => self.copy(copy).await?,
             (PortalState::Bound(_), Statement::Control(control)) => {
-                self.control(control, shape).await?;
+                Box::pin(self.control(control, shape)).await?;
             }
             (PortalState::Fetching(cursor), _) => {
                 self.run_batch(Then::Continue).await?;
@@ -305,7 +322,7 @@ impl Connection<'_> {
     pub fn close(&mut self, target: Target) {
         match target {
             Target::Statement(name) => self.statements.remove(name),
-            Target::Portal(name) => drop(self.portals.by_name.remove(name)),
+            Target::Portal(name) => self.portals.remove(name),
         }
         self.link.output.signal(Signal::CloseComplete);
     }
@@ -313,7 +330,7 @@ impl Connection<'_> {
     /// The simple protocol stands for a use of the unnamed statement and portal.
     pub fn forget_unnamed(&mut self) {
         self.statements.remove("");
-        self.portals.by_name.remove("");
+        self.portals.remove("");
     }
 }
 

@@ -7,6 +7,9 @@
 //!
 //! ReadyForQuery outside a block, with no error before it, means that the transaction committed.
 //! 08007 means that nobody here knows. Every other error means that it did not, and never will.
+//!
+//! The futures of the rarer paths are boxed. That keeps a connection's own small, and a node with
+//! thousands of them touches fewer cache lines for each payment.
 
 mod admission;
 mod batch;
@@ -97,7 +100,7 @@ pub async fn serve(stream: TcpStream, frontend: Rc<Frontend>) {
     frontend.metrics.borrow_mut().connections_accepted += 1;
     let Ok(peer) = stream.set_nodelay(true).and_then(|()| stream.peer_addr()) else { return };
     let mut link = Link::new(stream);
-    let closed = match startup::log_in(&frontend, &mut link, peer).await {
+    let closed = match Box::pin(startup::log_in(&frontend, &mut link, peer)).await {
         Ok(login) => Connection::new(&frontend, &mut link, login).serve().await,
         Err(closed) => closed,
     };

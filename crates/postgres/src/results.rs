@@ -81,7 +81,7 @@ impl Connection<'_> {
         let limit = shape.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit);
         let count = remainder.rows.len().min(limit);
         if let Some(columns) = shape.described.or(columns) {
-            let context = self.context();
+            let context = self.display_context();
             for row in remainder.rows.by_ref().take(limit) {
                 self.link.output.data_row(&row, &columns, &shape.formats, &context);
                 self.spill().await?;

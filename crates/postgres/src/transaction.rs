@@ -96,6 +96,13 @@ impl Connection<'_> {
         context
     }
 
+    /// All that writing a value needs, and cheaper than reading the clock.
+    pub fn display_context(&self) -> Context {
+        let mut context = Context::default();
+        context.time_zone = self.settings.current.time_zone.clone();
+        context
+    }
+
     pub fn is_read_only(&self) -> bool {
         self.transaction.read_only.unwrap_or(self.settings.current.default_read_only)
     }

@@ -89,7 +89,7 @@ impl Connection<'_> {
     fn session(&mut self) -> Session {
         Session {
             context: self.context(),
-            role: self.role.clone(),
+            role: self.settings.current.role.as_ref().unwrap_or(&self.role).clone(),
             read_only: self.is_read_only(),
             sequences: self.sequences.clone(),
             settings: self.settings.current.listing(),

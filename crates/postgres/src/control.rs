@@ -19,7 +19,9 @@ impl Connection<'_> {
         // What cannot be taken back must wait to see whether the statements before it succeed.
         if !matches!(
             control,
-            Control::Begin { modes: Modes { read_only: None, .. }, .. } | Control::Commit { .. }
+            Control::Begin { modes: Modes { read_only: None, .. }, .. }
+                | Control::Commit { .. }
+                | Control::Execute { .. }
         ) {
             self.run_batch(Then::Continue).await?;
         }
@@ -47,14 +49,14 @@ impl Connection<'_> {
             Control::SetSessionCharacteristics(modes) => {
                 self.set_defaults(modes).map(|()| "SET")?
             }
+            Control::Set { name, value: Some(role), local } if name == "role" && role != "none" => {
+                self.set_role(role, *local).await.map(|()| "SET")?
+            }
             Control::Set { name, value, local } => {
                 self.set(name, value.as_deref(), *local).map(|()| "SET")?
             }
             Control::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
-            Control::Reset(None) => {
-                *self.change_settings() = Scopes::new(self.initial_settings.clone());
-                "RESET"
-            }
+            Control::Reset(None) => self.reset_all().map(|()| "RESET")?,
             Control::Show(name) => return self.show(name, shape).await,
             Control::Prepare { name, types, query } => {
                 let parsed = self.analyze(Some(Statement::Query(query.clone())), types.clone());
@@ -133,6 +135,24 @@ impl Connection<'_> {
         })
     }
 
+    async fn set_role(&mut self, role: &str, local: bool) -> Result<()> {
+        self.frontend.engine.check_membership(&*self.current_catalog().await?, &self.role, role)?;
+        self.change_settings().change(local, |settings| {
+            settings.set_role(role);
+            Ok(())
+        })
+    }
+
+    /// As in PostgreSQL, the role stays.
+    fn reset_all(&mut self) -> Result<()> {
+        let initial = self.initial_settings.clone();
+        self.change_settings().change(false, |settings| {
+            let role = std::mem::replace(settings, Settings::clone(&initial)).role;
+            role.inspect(|role| settings.set_role(role));
+            Ok(())
+        })
+    }
+
     fn change_settings(&mut self) -> &mut Scopes {
         // A new default is for later transactions.
         self.transaction.read_only = Some(self.is_read_only());
@@ -164,28 +184,23 @@ impl Connection<'_> {
         let Some(prepared) = &parsed.prepared else {
             return Err(SqlError::unsupported("EXECUTE of a statement other than a query").into());
         };
-        let arguments = self.prepare(arguments, &[]).await?;
-        let given = arguments.columns().cloned().unwrap_or_default();
-        if given.len() != prepared.parameters().len() {
+        let arguments = self.evaluate(arguments).await?;
+        if arguments.len() != prepared.parameters().len() {
             let message = format!("wrong number of parameters for prepared statement \"{name}\"");
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
         }
-        let cursor = Cursor::default();
-        self.defer(Sink::Cursor(cursor.clone())).push_prepared(&arguments, Vec::new());
-        self.run_batch(Then::Continue).await?;
-
-        let row = cursor.take().and_then(|mut result| result.rows.next()).unwrap_or_default();
         let context = self.context();
-        let values = row.into_iter().zip(&*given).zip(prepared.parameters());
-        let values = values.map(|((value, column), &ty)| {
-            // A quoted literal has come back as text, and may stand for any type.
-            let from = if column.ty == Type::TEXT { Type::UNKNOWN } else { column.ty };
-            let cast = Cast::find(from, ty, Coercion::Assignment).ok_or_else(|| {
-                let message = format!("parameter of type {from} cannot be coerced to type {ty}");
-                SqlError::new(SqlState::DATATYPE_MISMATCH, message)
-            })?;
-            cast.apply(value, &context)
-        });
+        let values =
+            arguments.into_iter().zip(prepared.parameters()).map(|((value, from), &ty)| {
+                // A quoted literal has come back as text, and may stand for any type.
+                let from = if from == Type::TEXT { Type::UNKNOWN } else { from };
+                let cast = Cast::find(from, ty, Coercion::Assignment).ok_or_else(|| {
+                    let message =
+                        format!("parameter of type {from} cannot be coerced to type {ty}");
+                    SqlError::new(SqlState::DATATYPE_MISMATCH, message)
+                })?;
+                cast.apply(value, &context)
+            });
         let values = values.collect::<Result<Vec<Value>>>()?;
 
         let columns = prepared.columns().cloned();
@@ -199,6 +214,20 @@ impl Connection<'_> {
         }
         self.call(&parsed, values, Shape { described: columns, ..shape });
         Ok(())
+    }
+
+    /// The one row of a query. Constants need no step, so their transaction can still go whole.
+    async fn evaluate(&mut self, query: &Query) -> Handled<Vec<(Value, Type)>> {
+        let (catalog, context) = (self.frontend.client.catalog(), self.context());
+        if let Some(row) = self.frontend.engine.constant_row(&catalog, query, &context) {
+            return Ok(row);
+        }
+        let (prepared, cursor) = (self.prepare(query, &[]).await?, Cursor::default());
+        self.defer(Sink::Cursor(cursor.clone())).push_prepared(&prepared, Vec::new());
+        self.run_batch(Then::Continue).await?;
+        let row = cursor.take().and_then(|mut result| result.rows.next()).unwrap_or_default();
+        let types = prepared.columns().into_iter().flat_map(|all| all.iter().map(|it| it.ty));
+        Ok(row.into_iter().zip(types).collect())
     }
 
     fn discard_all(&mut self) -> Result<()> {

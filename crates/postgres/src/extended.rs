@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use hashbrown::HashMap;
 use shardline_sql::{Column, Control, Prepared, Query, Statement, Tag};
+use shardline_transaction::Catalog;
 use shardline_value::{Context, Result, SqlError, SqlState, Type, Value, utf8};
 
 use crate::batch::Then;
@@ -202,22 +203,26 @@ impl Connection<'_> {
             self.run_batch(Then::Continue).await?;
         }
         let Frontend { client, engine, .. } = self.frontend;
-        if let Some(catalog) = self.transaction.block.as_ref().and_then(|block| block.catalog()) {
-            return Ok(engine.prepare(&catalog, query, declared)?);
-        }
         // A statement that is about to run will have its types checked where it runs. So only an
         // error, or types that the client waits to be told, need a round trip to be sure of.
         if self.link.socket.next_tag() == Some(b'B')
-            && let Some(catalog) = client.settled_catalog()
+            && let Some(catalog) = self.transaction.catalog().or_else(|| client.settled_catalog())
             && let Ok(prepared) = engine.prepare(&catalog, query, declared)
         {
             return Ok(prepared);
         }
+        Ok(engine.prepare(&*self.current_catalog().await?, query, declared)?)
+    }
+
+    /// The catalog with every committed change, and with the transaction's own.
+    pub async fn current_catalog(&mut self) -> Result<Rc<Catalog>> {
+        if let Some(catalog) = self.transaction.catalog() {
+            return Ok(catalog);
+        }
         let limit = self.settings.current.statement_timeout;
-        let mut watch = Watch::new(self.link, &self.listener, limit);
-        let fresh = watch.over(Box::pin(client.fresh_catalog())).await;
-        let catalog = fresh.map_err(refusal::interrupted)?.map_err(refusal::failed)?;
-        Ok(engine.prepare(&catalog, query, declared)?)
+        let fresh = Box::pin(self.frontend.client.fresh_catalog());
+        let fresh = Watch::new(self.link, &self.listener, limit).over(fresh).await;
+        fresh.map_err(refusal::interrupted)?.map_err(refusal::failed)
     }
 
     pub fn bind(&mut self, bind: Bind) -> Result<()> {

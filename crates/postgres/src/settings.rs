@@ -14,6 +14,8 @@ use shardline_value::{Result, SqlError, SqlState, TimeZone};
 pub struct Settings {
     /// The values that differ from the defaults, under lower-case names.
     changed: BTreeMap<String, String>,
+    /// The role that SET ROLE has taken on.
+    pub role: Option<Rc<str>>,
     pub time_zone: TimeZone,
     pub statement_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
@@ -138,6 +140,7 @@ impl Settings {
     pub fn new(user: &str, superuser: bool) -> Settings {
         let mut settings = Settings {
             changed: BTreeMap::new(),
+            role: None,
             time_zone: TimeZone::default(),
             statement_timeout: None,
             idle_in_transaction_timeout: None,
@@ -194,6 +197,11 @@ impl Settings {
         self.set(name, initial.get(name).map_or("", |(_, value)| value))
     }
 
+    /// `set` takes no role but "none", so that every other has been checked by this one's caller.
+    pub fn set_role(&mut self, role: &str) {
+        self.store("role", role);
+    }
+
     fn store(&mut self, name: &str, value: &str) {
         self.changed.insert(name.to_ascii_lowercase(), value.to_owned());
         self.listing.take();
@@ -205,6 +213,7 @@ impl Settings {
             timeout("idle_in_transaction_session_timeout"),
             timeout("idle_session_timeout"),
         );
+        self.role = Some(self.value("role")).filter(|&role| role != "none").map(Rc::from);
         self.default_read_only = self.value("default_transaction_read_only") == "on";
     }
 

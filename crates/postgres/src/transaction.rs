@@ -4,10 +4,11 @@
 //! pipeline. It costs nothing until its statements run.
 
 use std::mem::take;
+use std::rc::Rc;
 use std::time::{Instant, SystemTime};
 
 use shardline_sql::{Control, Statement};
-use shardline_transaction::{Age, Block, Client};
+use shardline_transaction::{Age, Block, Catalog, Client};
 use shardline_value::{Context, Result, SqlError, SqlState};
 
 use crate::batch::Then;
@@ -47,6 +48,11 @@ struct Savepoint {
 impl Transaction {
     pub fn is_open(&self) -> bool {
         self.status != Status::Idle || self.block.is_some()
+    }
+
+    /// Once it has run a step, nobody else can change the catalog under it.
+    pub fn catalog(&self) -> Option<Rc<Catalog>> {
+        self.block.as_ref()?.catalog()
     }
 
     pub fn open_block(&mut self, client: &Client, age: &mut Option<Age>) -> &mut Block {

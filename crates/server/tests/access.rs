@@ -120,6 +120,22 @@ fn grants_take_effect_at_once_on_every_node() {
 }
 
 #[test]
+fn a_session_takes_on_only_roles_that_it_belongs_to() {
+    let (cluster, mut admin, mut gate) = with_gate();
+    assert_eq!(code(gate.batch_execute("SET ROLE shardline")), "42501");
+    let url = format!("postgresql://gate@{}/shardline", cluster.sql_address(0));
+    let mut sly: postgres::Config = url.parse().unwrap();
+    assert_eq!(code(sly.password(PASSWORD).options("-c role=shardline").connect(NoTls)), "0A000");
+
+    admin.batch_execute("SET ROLE gate; RESET ALL").unwrap();
+    let names = admin.query_one("SELECT current_user || ' ' || session_user", &[]).unwrap();
+    assert_eq!(names.get::<_, &str>(0), "gate shardline");
+    assert_eq!(code(admin.batch_execute("TABLE purses")), "42501");
+    assert_eq!(code(admin.batch_execute("TABLE shardline_dump")), "42501");
+    admin.batch_execute("RESET ROLE; TABLE purses").unwrap();
+}
+
+#[test]
 fn psql_logs_in_over_tls_and_checks_the_certificate() {
     let certs = tempfile::TempDir::new().unwrap();
     succeed(shardline().args(["certs", "--dir"]).arg(certs.path()));

@@ -2,7 +2,7 @@
 
 mod harness;
 
-use harness::Cluster;
+use harness::{Cluster, eventually};
 use postgres::Client;
 use postgres::error::SqlState;
 
@@ -61,10 +61,30 @@ fn a_block_that_arrives_whole_never_sees_a_conflict() {
     std::thread::scope(|scope| {
         for number in 0..6 {
             let mut client = cluster.connect(number % 3);
-            let bump = |id| format!("UPDATE t SET n = n * 1 + 1 WHERE id = {id}");
+            client
+                .batch_execute("PREPARE bump AS UPDATE t SET n = n * 1 + 1 WHERE id = $1")
+                .unwrap();
+            let bump = |id| format!("EXECUTE bump ({id})");
             let sql = format!("BEGIN; {}; {}; COMMIT", bump(1 + number % 2), bump(2 - number % 2));
             scope.spawn(move || (0..25).for_each(|_| client.batch_execute(&sql).unwrap()));
         }
     });
     assert_eq!(reader.query_one("SELECT sum(n) FROM t", &[]).unwrap().get::<_, i64>(0), 300);
+}
+
+#[test]
+fn a_wait_for_a_lock_shows_in_its_view() {
+    let cluster = Cluster::start(3);
+    let (mut watcher, mut older, mut younger) =
+        (counters(&cluster), cluster.connect(1), cluster.connect(1));
+    older.batch_execute("BEGIN; DELETE FROM t WHERE id = 1").unwrap();
+    younger.batch_execute("BEGIN; DELETE FROM t WHERE id = 2").unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| older.batch_execute("DELETE FROM t WHERE id = 2").unwrap());
+        let waits = "SELECT FROM shardline_lock_waits JOIN shardline_partitions USING (partition)
+                     JOIN shardline_nodes ON name = primary_node
+                     WHERE table_name = 't' AND key = 'id = 2' AND mode = 'exclusive'";
+        eventually("it shows", || watcher.query(waits, &[]).unwrap().len() == 1);
+        younger.batch_execute("ROLLBACK").unwrap();
+    });
 }

@@ -5,15 +5,16 @@ use std::rc::Rc;
 
 use shardline_store::Space;
 use shardline_transaction::{Catalog, CatalogVersion, Engine, Halt, PartitionId, Task, Txn};
-use shardline_value::{Result, Type, row};
+use shardline_value::{Context, Result, Type, Value, row};
 
 use crate::cache::Cache;
 use crate::catalog::{Database, Schema, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks};
 use crate::job::Header;
+use crate::plan::Expr;
 use crate::plan::Stake;
 use crate::script::Entry;
-use crate::{Prepared, Query, Role, Script, Sequences, Session, Statement, parse};
+use crate::{Prepared, Query, Role, Script, Sequences, Session, Statement, bail, parse};
 
 /// How many schemas keep their plans. Several are in use only around a change.
 const SCHEMAS_KEPT: usize = 4;
@@ -95,6 +96,33 @@ impl SqlEngine {
             }
         }
         best.map(|(_, partition)| partition)
+    }
+
+    /// The one row of a query that needs neither a table nor a transaction, if it is such a query.
+    pub fn constant_row(
+        &self,
+        catalog: &Catalog,
+        query: &Query,
+        context: &Context,
+    ) -> Option<Vec<(Value, Type)>> {
+        let planned = self.database(catalog).ok()?.plan(&query.source.key).ok()?;
+        let exprs = planned.plan.as_ref()?.as_row().filter(|row| !row.iter().any(Expr::waits))?;
+        let frame = Frame::new(context, Vec::new());
+        let row = exprs.iter().zip(planned.columns.as_deref()?);
+        row.map(|(expr, column)| Some((frame.eval(expr, &[]).ok()?, column.ty))).collect()
+    }
+
+    /// Whether a session that logged in as `user` may take on `role`.
+    pub fn check_membership(&self, catalog: &Catalog, user: &str, role: &str) -> Result<()> {
+        let access = &self.database(catalog)?.schema.access;
+        if !access.roles.contains_key(role) {
+            bail!(INVALID_PARAMETER_VALUE, "role \"{role}\" does not exist");
+        }
+        let is_superuser = access.roles.get(user).is_some_and(|user| user.superuser);
+        if !is_superuser && !access.groups_of(user).contains(role) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{role}\"");
+        }
+        Ok(())
     }
 
     pub fn role(&self, catalog: &Catalog, name: &str) -> Result<Option<Role>> {

@@ -27,17 +27,18 @@ pub struct Session {
 pub struct Settings {
     /// They are many, so they travel only with a statement whose own text asks for them.
     pub(crate) all: Vec<(String, String)>,
-    /// The application's own, which have a dot in their names, always do.
+    /// The application's own, which have a dot in their names, always do. After `SET ROLE`,
+    /// so does the name that the session logged in by.
     custom: Vec<(String, String)>,
 }
 
 impl FromIterator<(String, String)> for Settings {
     fn from_iter<I: IntoIterator<Item = (String, String)>>(settings: I) -> Settings {
         let all: Vec<_> = settings.into_iter().collect();
-        Settings {
-            custom: all.iter().filter(|(name, _)| name.contains('.')).cloned().collect(),
-            all,
-        }
+        let has_role = all.iter().any(|(name, value)| name == "role" && value != "none");
+        let travels =
+            |name: &str| name.contains('.') || (has_role && name == "session_authorization");
+        Settings { custom: all.iter().filter(|(name, _)| travels(name)).cloned().collect(), all }
     }
 }
 

@@ -105,7 +105,9 @@ impl Builtin {
                 (LOOKUPS[position].body)(&Call { database, role, arguments })?
             }
             Builtin::CurrentUser => (*run.current_role()).into(),
-            Builtin::SessionUser => (*run.session.role).into(),
+            Builtin::SessionUser => {
+                run.setting("session_authorization").unwrap_or(&run.session.role).into()
+            }
             Builtin::CurrentSetting => match run.setting(text(0)) {
                 None if flag(1) != Some(true) => {
                     bail!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{}\"", text(0))

@@ -12,7 +12,7 @@ were shared with compilers: the load average was 70 before it began. So times ar
 | Kestrel | its tables were still not there after 35 s | books right |
 
 There were also 525 takeovers, far more than the kill explains, 312 of them while the cluster was founded.
-The fixes below were made and measured on 400 nodes. **The run of 1,000 has not been repeated.**
+The fixes below were made and measured on 400 nodes.
 
 **The schema change swamped its own coordinator.** It locks all 16,000 partitions. Each that had not
 answered within 40 ms was probed and sought, and each that had prepared asked for the outcome every
@@ -43,5 +43,21 @@ Kestrel loaded and ran with nothing failed and the books right, though at only 3
 offered. A count of all wallets, begun right after a kill, took 0.58 s, and that kill's 80 takeovers were
 the only ones.
 
-**Still open.** The balancer's node hears 500 reports a second whatever the size, and that costs it 5 to
-7% of a core. Three nodes keep a connection from every other, for five minutes after the start.
+**The second run of 1,000** was whole in 10.1 s and idled at 0.50% and 21 MB. The tables were made, but the
+rows were not loaded after 45 s, and the load average went from 67 to 218. We had guessed that a fixed
+leeway was enough. It is not, when the machine is slower than the guess: once it is over, each participant
+pings the nodes that it waits for, and each coordinator all of its participants, which slows everything
+further. The same happened on 400 nodes held to ten busy cores. Three changes, made together:
+
+- A branch that holds nobody up waits twenty times as long before it asks.
+- A coordinator chases nobody while answers are still coming in.
+- The benchmark loads small tables first. A reference table's load had been colliding with all the others.
+
+| 400 nodes on ten cores | Loading 120,000 rows | Takeovers | Kestrel at 1,000 a second |
+|---|---|---|---|
+| Before | not done after 20 s | 2,700 | |
+| After | 10.7 s | 320 | none failed, books right |
+
+**Still open.** These last changes have not been tried on 1,000 nodes. A starved machine still causes
+takeovers. The balancer's node hears 500 reports a second whatever the size, and that costs it 5 to 7%
+of a core. Three nodes keep a connection from every other, for five minutes after the start.

@@ -28,12 +28,16 @@ Times are for 12 threads on a machine that was busy with much else.
 | `--kinds empty-disk,old-disk,loss,restart` | 31,603,771 | 304 |
 | `--writes 0 --strays 1 --faults 2 --kinds empty-disk` | 7,205,208 | 9 |
 | `--kinds loss --faults 2 --overlapping` | 4,016,936 | 10 |
+| `--writes 0 --faults 2 --kinds loss,old-disk,empty-disk` | 35,436,733 | 49 |
+| `--nodes 3 --roles 2 --few-machines --writes 0 --faults 2 --kinds loss,old-disk,empty-disk` | 2,108,689 | 5 |
 | `--proposals 3` | 86,239,361 | 300 |
 | `--proposals 3 --writes 0 --kinds empty-disk` | 58,268,258 | 220 |
 | `--nodes 3 --proposals 4 --writes 0` | 7,833,621 | 26 |
 | `--nodes 3 --roles 1 --few-machines --proposals 3 --writes 0 --kinds old-disk` | 17,576,829 | 67 |
 | `--nodes 3 --roles 2 --few-machines --proposals 3 --writes 0 --kinds empty-disk` | 2,182,597 | 3 |
 | `--nodes 3 --few-machines --proposals 3 --writes 0 --kinds loss --faults 2 --overlapping` | 2,121,335 | 5 |
+
+Three proposals with an old disk on 4 nodes did not finish in 25 minutes, and had found nothing.
 
 Random walks, which are not exhaustive, took 50 million steps with 6 proposals, 2 writes and 3 faults
 of every kind, and as many again on 5 nodes with `--few-machines`. `cargo test` checks smaller bounds,
@@ -70,6 +74,14 @@ Two holes were found by reading, and the model confirmed both them and their cur
   the second copy is complete.
 - **Two lost nodes can have gone on without the third.** With P and the arbiter both declared lost, B
   looked like a good copy and served old rows. Now it refuses until an operator accepts the loss.
+
+A third was found by a seed, because we had not yet run the bounds that show it: a loss and then an
+old disk, on two machines. B goes on with C after its only partner is lost, gets an old disk, and
+meets alone. The model finds that in 13 steps, and nothing once such a reunion hears every member too.
+The random walks had missed it.
+
+It also showed why `cluster wait` must wait for *every* directory after a loss. The lost node may have
+been the only one to consent to an epoch, and it will never learn that again.
 
 The model found one rule that was in the code but not in our heads. A node that has begun to follow
 epoch 4 has no note of it, and its disk still permits epoch 2. Only the route in its memory stops it

@@ -32,7 +32,7 @@ impl Bounds {
             Step::DropCopy(node) => state.write_disk(node, |disk| disk.copy = None),
             Step::Snapshot(node) => state.snapshot = Some((node, state.node(node).disk.clone())),
             Step::Strike(node, fault) => self.strike(&mut state, node, fault),
-            Step::Mended => state.unmended = None,
+            Step::Mended => mend(&mut state),
         }
         (0..state.terms.len()).for_each(|index| self.settle(&mut state, index));
         self.forget(&mut state);
@@ -172,6 +172,16 @@ impl Bounds {
                 let term = state.term_mut(index);
                 (term.stream, term.synced) = Default::default();
             }
+        }
+    }
+}
+
+/// A lost node cannot learn again what it had noted, so all the others must have.
+fn mend(state: &mut State) {
+    if state.unmended.take().is_some_and(|node| state.node(node).lost) {
+        let settled = state.serving().next().expect("the step is possible").epoch;
+        for node in state.nodes().collect::<Vec<_>>() {
+            state.write_disk(node, |disk| disk.learn(settled));
         }
     }
 }

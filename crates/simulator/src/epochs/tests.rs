@@ -53,6 +53,13 @@ fn nor_growing_from_one_machine_or_shrinking_to_it() {
 }
 
 #[test]
+fn nor_an_old_disk_from_before_a_lost_partner_was_replaced() {
+    holds_in_every_state(
+        "--nodes 3 --roles 2 --few-machines --writes 0 --faults 2 --kinds loss,old-disk",
+    );
+}
+
+#[test]
 fn after_two_losses_old_rows_are_never_served() {
     holds_in_every_state("--proposals 2 --writes 0 --kinds loss --faults 2 --overlapping");
 }

@@ -36,7 +36,7 @@ Three bugs were also planted in Shardline, at 7f58b75, and then removed:
 | Planted bug | Result |
 |---|---|
 | A home ignores its saved replies, and runs a resent request again | Caught in a 45 s run of kills and pauses, under all six headings. |
-| A promoted backup drops its prepared transactions | Caught after one kill: the tables could not be read at the end. |
+| A promoted backup drops its prepared transactions | Caught in a 20 s run of kills: the tables could not be read at the end. |
 | A read is not confirmed by the backup | Caught, but barely: one stale read in 7 cuts, and none in 6 pauses. |
 
 The first attempt at the third bug was not caught at all, and I blamed the number of probes, raising
@@ -98,6 +98,6 @@ error but the conflicts of `BEGIN … COMMIT`.
 The last two are misses: a node that was slow but not silent was never replaced.
 
 **b7b4529, 300 s, 117,425 acknowledged, beside Kestrel at 3,000 a second: every promise held.** There
-were 46 random faults, about 4 s apart: power cuts of one machine and of all, pauses, cuts and empty
+were 45 random faults, about 4 s apart: power cuts of one machine and of all, pauses, cuts and empty
 disks. Kestrel ran 869,375 transactions, none failed, and its books were right. The longest wait
 after a fault on one machine was 0.39-1.05 s, and three were over 1 s.

@@ -8,7 +8,7 @@ use shardline_store::{Image, Rows};
 use crate::Stamp;
 use crate::history::History;
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Deserialize, Serialize)]
 pub(crate) struct Chunk<'a> {
     /// Random, since two images of the same rows may be cut differently.
     pub image: u64,
@@ -17,6 +17,14 @@ pub(crate) struct Chunk<'a> {
     pub last: bool,
     #[serde(borrow, with = "serde_bytes")]
     pub rows: Cow<'a, [u8]>,
+}
+
+/// Rows may be secret, so a trace leaves them out.
+impl std::fmt::Debug for Chunk<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Chunk { image, stamp, index, last, .. } = self;
+        write!(f, "Chunk {{ image: {image}, stamp: {stamp:?}, index: {index}, last: {last} }}")
+    }
 }
 
 impl Chunk<'_> {

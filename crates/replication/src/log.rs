@@ -14,12 +14,20 @@ use crate::{
 };
 
 /// Consecutive records of one partition, as they go to the log and to a follower.
-#[derive(Debug, Deserialize, Serialize)]
+#[derive(Deserialize, Serialize)]
 pub(crate) struct Run<'a> {
     pub after: Stamp,
     pub floor: Position,
     #[serde(borrow)]
     pub records: Vec<(EpochNumber, &'a Bytes)>,
+}
+
+/// Records may be secret, so a trace only counts them.
+impl std::fmt::Debug for Run<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Run { after, floor, records } = self;
+        write!(f, "Run {{ after: {after:?}, floor: {floor:?}, records: {} }}", records.len())
+    }
 }
 
 impl<'a> Run<'a> {

@@ -23,7 +23,7 @@ fn code<T>(result: Result<T, Error>) -> String {
 
 /// A cluster, its superuser, and a role that has been granted nothing.
 fn with_gate() -> (Cluster, Client, Client) {
-    let cluster = Cluster::start(3);
+    let cluster = Cluster::start_with(3, &["--partitions", "16", "--", "--log-level", "trace"]);
     let mut admin = cluster.connect(0);
     admin.batch_execute(include_str!("../../../examples/clients/schema.sql")).unwrap();
     admin.batch_execute(&format!("CREATE USER gate PASSWORD '{PASSWORD}'")).unwrap();
@@ -46,7 +46,13 @@ fn a_login_needs_the_current_password() {
     assert_eq!(code(admin.batch_execute("CREATE USER gate PASSWORD 'battery staple'")), "42710");
     for node in 0..3 {
         let messages = cluster.messages(node);
-        assert!(!messages.contains("horse") && !messages.contains("staple"), "{messages}");
+        for secret in ["horse", "staple"] {
+            let as_bytes = format!("{:?}", secret.as_bytes()).replace(['[', ']'], "");
+            assert!(
+                !messages.contains(secret) && !messages.contains(&as_bytes),
+                "{secret} is logged"
+            );
+        }
     }
 }
 

@@ -121,6 +121,7 @@ fn mangled_sql() {
     let statements: Vec<Vec<&str>> = statements.lines().map(|s| s.split(' ').collect()).collect();
     let answers = ask(&mut wire, &format!("{schema}; SET statement_timeout = '200ms'"));
     assert!(!answers.iter().any(|answer| answer.starts_with("ERROR")), "{answers:?}");
+    let (mut tried, mut ran) = (0, 0);
     for mut rng in rounds(20_000) {
         let mut words = statements.choose(&mut rng).unwrap().clone();
         for _ in 0..rng.random_range(1..3) {
@@ -132,9 +133,13 @@ fn mangled_sql() {
             words.splice(at..words.len().min(at + usize::from(rng.random_ratio(3, 4))), graft);
         }
         let sql = format!("BEGIN; {}", words.join(" "));
-        assert!(!ask(&mut wire, &sql).contains(&"ERROR XX000".to_owned()), "internal error: {sql}");
+        let last = ask(&mut wire, &sql).pop().unwrap();
+        assert_ne!(last, "ERROR XX000", "internal error: {sql}");
+        (tried, ran) = (tried + 1, ran + u32::from(!last.starts_with("ERROR")));
         ask(&mut wire, "ROLLBACK");
     }
+    println!("{ran} of {tried} ran without an error");
+    assert!(ran > tried / 100, "the statements no longer get past the parser");
     assert_serves(&cluster);
 }
 

@@ -17,7 +17,7 @@ use shardline_store::{Batch, Change as BatchChange, Image, Rows, Space, changes}
 
 use crate::Abort;
 use crate::ids::{CATALOG, CATALOG_NAME, Key, Row};
-use crate::message::Message;
+use crate::message::{Bytes, Message};
 use crate::state::{Shared, State};
 use crate::writes::{Change, Writes};
 
@@ -168,7 +168,7 @@ impl State {
                 (CatalogVersion::default(), Image::new(catalog.rows.clone()).next_chunk(usize::MAX))
             }
         };
-        self.send(from, &Message::Catalog { version, base, changes });
+        self.send(from, &Message::Catalog { version, base, changes: Bytes(changes) });
     }
 
     pub fn on_catalog(&mut self, version: CatalogVersion, base: CatalogVersion, changes: Vec<u8>) {

@@ -36,8 +36,7 @@ pub(crate) enum Message<'a> {
     Catalog {
         version: CatalogVersion,
         base: CatalogVersion,
-        #[serde(with = "serde_bytes")]
-        changes: Vec<u8>,
+        changes: Bytes,
     },
 }
 
@@ -134,8 +133,15 @@ pub(crate) enum ToGateway {
     Bounced,
 }
 
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Default, Deserialize, Serialize)]
 pub(crate) struct Bytes(#[serde(with = "serde_bytes")] pub Vec<u8>);
+
+/// A job may hold a password, so a trace shows only how long it is.
+impl std::fmt::Debug for Bytes {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} bytes", self.0.len())
+    }
+}
 
 /// A participant has saved an attempt's commit.
 #[derive(Debug, Deserialize, Serialize)]

@@ -134,7 +134,9 @@ impl Node {
             Message::WantCatalog { version, have } => {
                 state.on_want_catalog(from.node, version, have)
             }
-            Message::Catalog { version, base, changes } => state.on_catalog(version, base, changes),
+            Message::Catalog { version, base, changes } => {
+                state.on_catalog(version, base, changes.0)
+            }
         }
         Ok(())
     }

@@ -30,6 +30,7 @@ test: build
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo test --workspace --locked --no-fail-fast
+	cargo build --release --locked --package shardline-checker
 	rm -rf target/tmp/checker
 	target/release/shardline-checker local --dir target/tmp/checker
 

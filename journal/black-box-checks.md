@@ -28,7 +28,7 @@ privileges that `make test` should not ask for.
 ## Does it catch anything?
 
 On PostgreSQL 15 it passes at `SERIALIZABLE`, also through four crashes (87,786 acknowledged
-transactions, checked in 0.65 s). `cargo test` shows that it fails at the weaker levels, on a lagging
+transactions, checked in 0.65 s). Its tests show that it fails at the weaker levels, on a lagging
 replica, and on single lies put into a good history.
 
 Three bugs were also planted in Shardline, at 7f58b75, and then removed:

@@ -40,7 +40,7 @@ Times are for 12 threads on a machine that was busy with much else.
 Three proposals with an old disk on 4 nodes did not finish in 25 minutes, and had found nothing.
 
 Random walks, which are not exhaustive, took 50 million steps with 6 proposals, 2 writes and 3 faults
-of every kind, and as many again on 5 nodes with `--few-machines`. `cargo test` checks smaller bounds,
+of every kind, and as many again on 5 nodes with `--few-machines`. `make test` checks smaller bounds,
 in two minutes of processor time.
 
 ## Each rule is needed

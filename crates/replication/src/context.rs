@@ -1,6 +1,8 @@
 //! What all of a node's replicas share: its name, clock, log, outbox and view of the cluster.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
 
 use crate::directory::{Directory, News};
 use crate::liveness::Liveness;
@@ -21,7 +23,7 @@ pub(crate) struct Context {
     /// For each partition, the latest epoch known to hold. The node acts in no other.
     pub routes: Vec<Epoch>,
     pub events: VecDeque<Event>,
-    pub counts: BTreeMap<&'static str, u64>,
+    pub counts: FxHashMap<&'static str, u64>,
     /// Messages that vouch for something in the log, each with the write that it waits for.
     gated: VecDeque<(WriteNumber, NodeId, Message<'static>)>,
 }
@@ -37,7 +39,7 @@ impl Context {
             log: Log::default(),
             liveness: Liveness::default(),
             events: VecDeque::new(),
-            counts: BTreeMap::new(),
+            counts: FxHashMap::default(),
             gated: VecDeque::new(),
             config,
             me,

@@ -76,7 +76,7 @@ pub(crate) struct Participant {
     /// Whether it has been told to prepare early, and whether that was its last step.
     pub prepared_early: bool,
     pub is_ready: bool,
-    bounced: Option<Work>,
+    bounced: Option<Box<Work>>,
     heard_at: Time,
     chase_at: Time,
     chases: Chases,
@@ -263,7 +263,7 @@ impl Attempt {
             }
             participant.chase_at = now + PROBE + leeway;
             match participant.bounced.take() {
-                Some(work) => participant.deliver(replication, partition, work),
+                Some(work) => participant.deliver(replication, partition, *work),
                 None if !asks => {}
                 None => {
                     let probe = ToPrimary::Probe { attempt: self.id, step: participant.answered };
@@ -285,7 +285,7 @@ impl Participant {
     }
 
     fn hold(&mut self, work: Work, now: Time) {
-        self.bounced = Some(work);
+        self.bounced = Some(Box::new(work));
         self.chase_at = now + ((now - self.heard_at) / 8).clamp(RESEND, PROBE);
     }
 }

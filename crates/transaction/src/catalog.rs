@@ -66,7 +66,7 @@ impl Catalog {
 /// Writes a new catalog's name into a partition, and into the system partition its changes.
 pub(crate) fn write(writes: &mut Writes, rows: &Rows, version: CatalogVersion, batch: &[u8]) {
     let name = Row::from_slice(&version.0.to_le_bytes());
-    writes.set(Key::new(CATALOG_NAME, &[]), Change::Put(name));
+    writes.set(Key::catalog_name(), Change::Put(name));
     let stored =
         |space: Space, key: &[u8]| Key::new(CATALOG, &[&space.0.to_be_bytes(), key].concat());
     for change in changes(batch) {

@@ -58,7 +58,7 @@ impl Txn {
             state.catalogs.latest = attempt.catalog;
         }
         let primary = state.primaries.get_mut(&home).expect("the branch was just seen");
-        let (mut batch, spans) = (Batch::new(), !prepared.is_empty());
+        let (mut batch, spans) = (Batch::with_capacity(250), !prepared.is_empty());
         record_reply(&mut batch);
         if spans {
             primary.decisions.record_into(&mut batch, self.attempt, prepared);

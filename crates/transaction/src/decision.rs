@@ -126,7 +126,8 @@ impl State {
         if !committed {
             primary.abort(replication, attempt);
         } else if primary.branches.get(&attempt).is_some_and(|branch| branch.prepared.is_some()) {
-            let ticket = primary.commit(replication, &*self.engine, attempt, Batch::new());
+            let ticket =
+                primary.commit(replication, &*self.engine, attempt, Batch::with_capacity(150));
             primary.after(ticket, Then::Receipt(attempt, home));
         } else if !primary.is_backed_up() {
             replication.count("outcome repeated");

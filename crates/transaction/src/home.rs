@@ -73,6 +73,7 @@ pub(crate) struct Errand {
     number: u64,
     age: Age,
     moved: bool,
+    is_first_try: bool,
 }
 
 type Ending = (Result<Vec<u8>, Failure>, Decided);
@@ -114,7 +115,16 @@ impl Shared {
         if let Some(attempt) = given_up.and_then(|running| running.attempt) {
             state.abort(attempt, Abort::Canceled);
         }
-        Some(Errand { shared: self.clone(), home, tenure, slot, number, age, moved })
+        Some(Errand {
+            shared: self.clone(),
+            home,
+            tenure,
+            slot,
+            number,
+            age,
+            moved,
+            is_first_try: try_number == 1,
+        })
     }
 }
 
@@ -218,7 +228,8 @@ impl Errand {
 
     fn recorded_reply(&self) -> Option<Option<Vec<u8>>> {
         self.with_home(|primary, replication| {
-            let row = primary.rows(replication).get(REPLIES, &self.slot.key())?;
+            let rows = (!self.is_first_try).then(|| primary.rows(replication))?;
+            let row = rows.get(REPLIES, &self.slot.key())?;
             let reply = row.strip_prefix(&self.number.to_le_bytes())?.to_vec();
             replication.count("reply found for a resent request");
             Some(reply)

@@ -58,10 +58,21 @@ pub struct Age {
 pub type Row = SmallVec<[u8; 64]>;
 
 /// A space and a key within it, packed so that keys order by space first.
-#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
-pub(crate) struct Key(SmallVec<[u8; 24]>);
+#[derive(Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub(crate) struct Key(#[serde(with = "as_bytes")] SmallVec<[u8; 24]>);
+
+/// The derived one copies a byte at a time.
+impl Clone for Key {
+    fn clone(&self) -> Key {
+        Key(SmallVec::from_slice(&self.0))
+    }
+}
 
 impl Key {
+    pub fn catalog_name() -> Key {
+        Key::new(CATALOG_NAME, &[])
+    }
+
     pub fn new(space: Space, key: &[u8]) -> Key {
         let mut bytes = SmallVec::with_capacity(4 + key.len());
         bytes.extend_from_slice(&space.0.to_be_bytes());
@@ -84,5 +95,21 @@ impl Key {
 
     pub fn bytes(&self) -> &[u8] {
         &self.0[4..]
+    }
+}
+
+/// Encodes a small vector of bytes in one piece.
+pub(crate) mod as_bytes {
+    use serde::{Deserialize, Deserializer, Serializer};
+    use smallvec::{Array, SmallVec};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(bytes)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>, A: Array<Item = u8>>(
+        from: D,
+    ) -> Result<SmallVec<A>, D::Error> {
+        <&[u8]>::deserialize(from).map(SmallVec::from_slice)
     }
 }

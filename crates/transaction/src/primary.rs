@@ -89,6 +89,7 @@ pub(crate) struct Branch {
     /// Attempts that gave way to this one, and wait to hear that it has unlocked.
     pub parked: Vec<(NodeId, AttemptId)>,
     pub waker: Option<Waker>,
+    /// When it began, or last began to wait for a lock.
     pub waiting_since: Time,
     /// When it last got work or prepared, and when it next asks why nothing has followed.
     pub since: Time,
@@ -158,12 +159,15 @@ impl Primary {
             let attempt = AttemptId::from_key(key);
             let Prepared::<Writes, Target> { home, age, writes, locks: held } =
                 postcard::from_bytes(row).expect("a prepared branch is as it was written");
+            let (owner, mut queued) = (Owner { attempt, age }, false);
             for (target, mode, claims) in held {
                 let key = target.start().clone();
-                let grant = locks.acquire(Owner { attempt, age }, target, mode);
-                assert_ne!(grant, Grant::Queued, "prepared branches never conflict");
+                queued |= locks.acquire(owner, target, mode) == Grant::Queued;
                 locks.restore_claims(attempt, &key, &claims);
             }
+            // Every branch shares the catalog, whether or not its record says so.
+            queued |= locks.acquire_catalog(owner, Mode::Shared) == Grant::Queued;
+            assert!(!queued, "prepared branches never conflict");
             branches
                 .insert(attempt, Branch { writes, prepared: Some(home), ..Branch::new(age, now) });
         }
@@ -254,7 +258,7 @@ impl Primary {
         let prepared =
             Prepared { home, age: branch.age, writes: &branch.writes, locks: locks.collect() };
         let row = postcard::to_extend(&prepared, Vec::with_capacity(250));
-        let mut batch = Batch::new();
+        let mut batch = Batch::with_capacity(250);
         batch.put(PREPARED, &attempt.key(), &row.expect("writing to memory cannot fail"));
         self.append(replication, batch, true)
     }

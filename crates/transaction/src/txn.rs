@@ -125,8 +125,12 @@ impl Txn {
             }
             let age = branch.age;
             let key = target.start().clone();
-            let grant = primary.locks.acquire(Owner { attempt: self.attempt, age }, target, mode);
-            if grant != Grant::Alone && key.space() != CATALOG_NAME {
+            let owner = Owner { attempt: self.attempt, age };
+            if key.space() == CATALOG_NAME {
+                return Ok(primary.locks.acquire_catalog(owner, mode) == Grant::Queued);
+            }
+            let grant = primary.locks.acquire(owner, target, mode);
+            if grant != Grant::Alone {
                 if grant == Grant::Queued && mode == Mode::Exclusive {
                     primary.crowds.count(&key, replication);
                 }
@@ -192,7 +196,7 @@ impl Txn {
 
     /// Locks the row that names this partition's catalog, and reads it.
     pub(crate) async fn lock_catalog(&self, mode: Mode) -> Result<CatalogVersion, Abort> {
-        let key = Key::new(CATALOG_NAME, &[]);
+        let key = Key::catalog_name();
         self.lock(Target::Key(key.clone()), mode).await?;
         self.with_primary(|primary, replication| {
             primary.note_read(self.attempt, Some(&key));

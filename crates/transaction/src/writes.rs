@@ -7,11 +7,11 @@ use shardline_store::{Batch, Rows, Space, Tree};
 use smallvec::SmallVec;
 
 use crate::Engine;
-use crate::ids::{Key, Row};
+use crate::ids::{Key, Row, as_bytes};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) enum Change {
-    Put(Row),
+    Put(#[serde(with = "as_bytes")] Row),
     Delete,
     /// Deltas to counters, which are added to the row as it is at commit.
     Add(SmallVec<[(u16, i128); 1]>),
@@ -20,7 +20,7 @@ pub(crate) enum Change {
 impl Change {
     fn applied_to(&self, row: Option<&[u8]>, engine: &dyn Engine) -> Option<Row> {
         match self {
-            Change::Put(row) => Some(row.clone()),
+            Change::Put(row) => Some(Row::from_slice(row)),
             Change::Delete => None,
             Change::Add(deltas) => Some(add(row.expect("a claimed row stays"), deltas, engine)),
         }
@@ -34,14 +34,27 @@ fn add(row: &[u8], deltas: &[(u16, i128)], engine: &dyn Engine) -> Row {
     deltas.iter().fold(Row::from_slice(row), add_one)
 }
 
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+/// Up to this many changes are searched one by one.
+const FEW: usize = 16;
+
+#[derive(Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Writes {
-    changes: BTreeMap<Key, Change>,
+    /// In the order made, so that rolling back is cutting the end off. A key's last one counts.
+    changes: Vec<Written>,
     /// Emptied at commit, after the changes.
     pub dropped: Vec<Space>,
-    /// What each write replaced, for rolling back to a savepoint.
+    /// Where each key's last change is, once there are more than a few.
     #[serde(skip)]
-    journal: Vec<(Key, Option<Box<Change>>)>,
+    index: BTreeMap<Key, usize>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+struct Written {
+    key: Key,
+    change: Change,
+    /// The same key's change before this one.
+    replaces: Option<usize>,
+    is_replaced: bool,
 }
 
 impl Writes {
@@ -56,36 +69,56 @@ impl Writes {
         self.changes.len() > 256
     }
 
+    fn position(&self, key: &Key) -> Option<usize> {
+        match self.index.is_empty() {
+            true => self.changes.iter().rposition(|written| written.key == *key),
+            false => self.index.get(key).copied(),
+        }
+    }
+
     pub fn get(&self, key: &Key) -> Option<&Change> {
-        self.changes.get(key)
+        self.position(key).map(|at| &self.changes[at].change)
+    }
+
+    fn latest(&self) -> impl Iterator<Item = &Written> {
+        self.changes.iter().filter(|written| !written.is_replaced)
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
-        self.changes.keys()
+        self.latest().map(|written| &written.key)
     }
 
     pub fn set(&mut self, key: Key, change: Change) {
-        let replaced = self.changes.insert(key.clone(), change);
-        self.journal.push((key, replaced.map(Box::new)));
+        if self.changes.len() >= FEW && self.index.is_empty() {
+            self.index = self.changes.iter().map(|written| written.key.clone()).zip(0..).collect();
+        }
+        let replaces = self.position(&key).inspect(|&at| self.changes[at].is_replaced = true);
+        if !self.index.is_empty() {
+            self.index.insert(key.clone(), self.changes.len());
+        }
+        self.changes.push(Written { key, change, replaces, is_replaced: false });
     }
 
     pub fn mark(&self) -> usize {
-        self.journal.len()
+        self.changes.len()
     }
 
     pub fn roll_back(&mut self, mark: usize) {
-        for (key, replaced) in self.journal.drain(mark.min(self.journal.len())..).rev() {
-            match replaced {
-                Some(change) => self.changes.insert(key, *change),
-                None => self.changes.remove(&key),
-            };
+        while self.changes.len() > mark {
+            let Written { key, replaces, .. } = self.changes.pop().expect("it is not empty");
+            if let Some(at) = replaces {
+                self.changes[at].is_replaced = false;
+                self.index.entry(key).and_modify(|last| *last = at);
+            } else {
+                self.index.remove(&key);
+            }
         }
     }
 
     /// A row as this transaction sees it.
     pub fn read(&self, rows: &Rows, key: &Key, engine: &dyn Engine) -> Option<Row> {
         let committed = || rows.get(key.space(), key.bytes());
-        match self.changes.get(key) {
+        match self.get(key) {
             None => committed().map(Row::from_slice),
             Some(change @ Change::Add(_)) => change.applied_to(committed(), engine),
             Some(change) => change.applied_to(None, engine),
@@ -95,7 +128,10 @@ impl Writes {
     /// A space's rows as this transaction sees them within a range.
     pub fn view(&self, rows: &Rows, from: &Key, to: &Key, engine: &dyn Engine) -> Tree {
         let mut tree = rows.tree(from.space()).clone();
-        for key in self.changes.range(from..to).map(|(key, _)| key) {
+        let unindexed = self.changes.iter().take_while(|_| self.index.is_empty());
+        let unindexed =
+            unindexed.map(|written| &written.key).filter(|key| (from..to).contains(key));
+        for key in self.index.range(from..to).map(|(key, _)| key).chain(unindexed) {
             match self.read(rows, key, engine) {
                 Some(row) => tree.put(key.bytes(), &row),
                 None => tree.remove(key.bytes()),
@@ -106,12 +142,13 @@ impl Writes {
 
     /// Adds the writes to a commit record.
     pub fn commit_into(&self, batch: &mut Batch, rows: &Rows, engine: &dyn Engine) {
-        for (key, change) in &self.changes {
+        for Written { key, change, .. } in self.latest() {
             match change {
                 Change::Put(row) => batch.put(key.space(), key.bytes(), row),
                 Change::Delete => batch.delete(key.space(), key.bytes()),
                 Change::Add(_) => {
-                    let row = self.read(rows, key, engine).expect("a claimed row stays");
+                    let row = change.applied_to(rows.get(key.space(), key.bytes()), engine);
+                    let row = row.expect("a claimed row stays");
                     batch.put(key.space(), key.bytes(), &row);
                 }
             }

@@ -12,8 +12,8 @@ mod escrow;
 #[cfg(test)]
 mod tests;
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -57,14 +57,17 @@ struct RangeLock {
 
 #[derive(Default)]
 struct Holdings {
-    held: Vec<Target>,
-    wanted: Option<(Target, Request)>,
+    held: SmallVec<[Target; 3]>,
+    /// Its age, if it shares the catalog's lock without being in that key's queue.
+    shares_catalog: Option<Age>,
+    wanted: Option<Box<(Target, Request)>>,
 }
 
 #[derive(Default)]
 pub(crate) struct LockTable {
-    keys: BTreeMap<Key, Queue>,
-    /// Few, and so searched in full: most transactions name their keys.
+    /// Most transactions name their keys, so a request for a range just looks through them all,
+    /// and every request through all the ranges.
+    keys: FxHashMap<Key, Queue>,
     ranges: Vec<RangeLock>,
     owners: FxHashMap<AttemptId, Holdings>,
     arrivals: u64,
@@ -161,10 +164,31 @@ impl LockTable {
                 self.ranges.push(RangeLock { target: target.clone(), request, granted: false });
             }
         }
-        let earlier =
-            self.owners.entry(owner.attempt).or_default().wanted.replace((target, request));
+        let earlier = self
+            .owners
+            .entry(owner.attempt)
+            .or_default()
+            .wanted
+            .replace(Box::new((target, request)));
         assert!(earlier.is_none(), "an owner waits for one lock at a time");
         Grant::Queued
+    }
+
+    /// Locks the catalog's name. Every branch shares this lock, so sharers are entered in its queue
+    /// only when somebody wants it exclusively.
+    pub fn acquire_catalog(&mut self, owner: Owner, mode: Mode) -> Grant {
+        let key = Key::catalog_name();
+        if mode == Mode::Shared && !self.keys.contains_key(&key) {
+            self.owners.entry(owner.attempt).or_default().shares_catalog = Some(owner.age);
+            return Grant::Alone;
+        }
+        let sharers = self.owners.iter_mut().filter_map(|(&attempt, holdings)| {
+            Some(Owner { attempt, age: holdings.shares_catalog.take()? })
+        });
+        for owner in sharers.collect::<Vec<_>>() {
+            self.grant(Target::Key(key.clone()), Request { owner, mode: Mode::Shared, arrival: 0 });
+        }
+        self.acquire(owner, Target::Key(key), mode)
     }
 
     fn has_range_over(&self, attempt: AttemptId, target: &Target, mode: Mode) -> bool {
@@ -195,12 +219,14 @@ impl LockTable {
     fn queues<'a>(&'a self, target: &'a Target) -> impl Iterator<Item = (&'a Key, &'a Queue)> {
         let (one, many) = match target {
             Target::Key(key) => (self.keys.get_key_value(key), None),
-            Target::Range(range) => (None, Some(self.keys.range(&range.0..&range.1))),
+            Target::Range(_) => {
+                (None, Some(self.keys.iter().filter(|(key, _)| target.contains(key))))
+            }
         };
         one.into_iter().chain(many.into_iter().flatten())
     }
 
-    /// Those whom a request must wait for: conflicting holders, then conflicting earlier waiters.
+    /// Those whom a request must wait for: conflicting holders, and conflicting earlier waiters.
     /// It passes the waiters for anything that its owner holds, since they may be waiting for it.
     fn blockers<'a>(
         &'a self,
@@ -212,17 +238,17 @@ impl LockTable {
         let earlier = |other: &&Request| other.arrival < request.arrival;
         let on_keys = self.queues(target).flat_map(move |(key, queue)| {
             let passes = !queue.waiters.is_empty() && held().any(|mine| mine.contains(key));
-            queue
-                .holders
-                .iter()
-                .chain(queue.waiters.iter().take_while(move |w| !passes && earlier(w)))
+            // The holders all have one mode, and a hot row has hundreds.
+            let holders =
+                queue.holders.iter().take_while(|held| held.mode.conflicts_with(request.mode));
+            holders.chain(queue.waiters.iter().take_while(move |w| !passes && earlier(w)))
         });
         let on_ranges = self.ranges.iter().filter(move |range| {
             let passes = || held().any(|mine| mine.overlaps(&range.target));
             range.target.overlaps(target)
                 && (range.granted || earlier(&&range.request) && !passes())
         });
-        (on_keys.chain(on_ranges.map(|range| &range.request)))
+        (on_ranges.map(|range| &range.request).chain(on_keys))
             .filter(move |other| {
                 other.owner.attempt != me && other.mode.conflicts_with(request.mode)
             })
@@ -235,13 +261,13 @@ impl LockTable {
 
     /// The lock that an owner is queued for.
     pub fn wanted_by(&self, attempt: AttemptId) -> Option<(&Target, Mode)> {
-        let (target, request) = self.owners.get(&attempt)?.wanted.as_ref()?;
+        let (target, request) = self.owners.get(&attempt)?.wanted.as_deref()?;
         Some((target, request.mode))
     }
 
     /// An owner that this waiter is behind and that is no younger. Every deadlock has such a waiter.
     pub fn elder_ahead_of(&self, attempt: AttemptId) -> Option<AttemptId> {
-        let (target, request) = self.owners.get(&attempt)?.wanted.as_ref()?;
+        let (target, request) = self.owners.get(&attempt)?.wanted.as_deref()?;
         let elder = self.blockers(target, request).find(|other| other.age <= request.owner.age);
         elder.map(|owner| owner.attempt)
     }
@@ -283,23 +309,36 @@ impl LockTable {
 
     /// Frees an owner's locks and its place in any queue. Returns the owners granted a lock by that.
     pub fn release(&mut self, attempt: AttemptId) -> Vec<AttemptId> {
-        let Some(Holdings { held, wanted }) = self.owners.remove(&attempt) else {
+        let Some(Holdings { held, wanted, .. }) = self.owners.remove(&attempt) else {
             return Vec::new();
         };
+        let waited = wanted.is_some();
         self.ranges.retain(|range| range.request.owner.attempt != attempt);
         let range_waiters = self.ranges.iter().filter(|range| !range.granted);
         let mut waiters: Vec<Request> = range_waiters.map(|range| range.request).collect();
-        for target in held.into_iter().chain(wanted.map(|(target, _)| target)) {
+        for target in held.into_iter().chain(wanted.map(|wanted| wanted.0)) {
             let Target::Key(key) = target else {
                 waiters.extend(self.queues(&target).flat_map(|(_, queue)| &queue.waiters));
                 continue;
             };
             let Entry::Occupied(mut entry) = self.keys.entry(key) else { continue };
             let queue = entry.get_mut();
-            queue.holders.retain(|held| held.owner.attempt != attempt);
-            queue.waiters.retain(|waiter| waiter.owner.attempt != attempt);
-            queue.claims.retain(|(owner, _)| *owner != attempt);
-            waiters.extend(&queue.waiters);
+            let is_mine = |request: &Request| request.owner.attempt == attempt;
+            if let Some(index) = queue.holders.iter().position(is_mine) {
+                queue.holders.swap_remove(index);
+                queue.claims.retain(|(owner, _)| *owner != attempt);
+            }
+            let left = waited
+                && queue
+                    .waiters
+                    .iter()
+                    .position(is_mine)
+                    .and_then(|i| queue.waiters.remove(i))
+                    .is_some();
+            // While two holders are left, whoever waited for the holders still does.
+            if left || queue.holders.len() < 2 {
+                waiters.extend(&queue.waiters);
+            }
             if queue.holders.is_empty() && queue.waiters.is_empty() {
                 entry.remove();
             }
@@ -310,16 +349,17 @@ impl LockTable {
     }
 
     fn grant_if_free(&mut self, attempt: AttemptId) -> bool {
-        let wanted = self.owners.get(&attempt).and_then(|holdings| holdings.wanted.as_ref());
+        let wanted = self.owners.get(&attempt).and_then(|holdings| holdings.wanted.as_deref());
         if wanted.is_none_or(|(target, request)| self.blockers(target, request).next().is_some()) {
             return false;
         }
         let holdings = self.owners.get_mut(&attempt).expect("just seen");
-        let (target, request) = holdings.wanted.take().expect("just seen");
+        let (target, request) = *holdings.wanted.take().expect("just seen");
         match &target {
             Target::Key(key) => {
                 let queue = self.keys.get_mut(key).expect("a waiter is in its key's queue");
-                queue.waiters.retain(|waiter| waiter.arrival != request.arrival);
+                let place = queue.waiters.iter().position(|w| w.arrival == request.arrival);
+                queue.waiters.remove(place.expect("a waiter is in its key's queue"));
             }
             Target::Range(_) => {
                 self.ranges.retain(|range| range.request.arrival != request.arrival)

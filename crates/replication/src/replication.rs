@@ -275,6 +275,8 @@ impl Replication {
 
     /// Sends and logs what this turn has appended, runs the timers, and returns when to call again.
     pub fn turn(&mut self) -> Time {
+        self.dirty.sort_unstable();
+        self.dirty.dedup();
         for partition in self.dirty.drain(..) {
             if let Some(replica) = self.replicas.get_mut(&partition) {
                 replica.flush(&mut self.cx);
@@ -424,6 +426,12 @@ impl Replication {
         replica.end_closing(cx);
     }
 
+    /// Keeps the role here for a while longer.
+    pub fn put_off_closing(&mut self, partition: PartitionId) {
+        let (replica, cx) = self.replica(partition);
+        replica.put_off_closing(cx);
+    }
+
     /// The incarnation under which the directory lists a node.
     pub fn incarnation_of(&self, node: NodeId) -> Option<Incarnation> {
         self.cx.directory.members().get(&node).map(|member| member.incarnation)
@@ -438,7 +446,7 @@ impl Replication {
     }
 
     pub fn counts(&self) -> BTreeMap<&'static str, u64> {
-        self.cx.counts.clone()
+        self.cx.counts.iter().map(|(&what, &count)| (what, count)).collect()
     }
 
     pub fn placements(&self) -> Vec<Placement> {

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::task::Waker;
 use std::time::Duration;
@@ -26,6 +27,9 @@ const TIDY: Duration = Duration::from_millis(100);
 const SWEEP: Duration = Duration::from_secs(10);
 /// A longer gap between turns means that this node was paused.
 const ABSENCE: Duration = Duration::from_secs(1);
+/// A move would end a long read. One that has only just begun can start again, and one that has run
+/// for this long may never end.
+const WORTH_WAITING_FOR: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3600);
 
 /// A node reading its log, before it starts.
 pub struct Recovery(replication::Recovery);
@@ -400,6 +404,12 @@ impl State {
     fn end_closings(&mut self) {
         self.closing.retain(|&partition| {
             let Some(primary) = self.primaries.get(&partition) else { return false };
+            let now = self.replication.now();
+            let mut long_reads = primary.branches.values().filter(|branch| branch.frozen);
+            if long_reads.any(|branch| WORTH_WAITING_FOR.contains(&(now - branch.waiting_since))) {
+                self.replication.put_off_closing(partition);
+                return false;
+            }
             let quiet = primary.branches.values().all(|b| b.prepared.is_some() && b.task.is_none());
             if quiet {
                 self.replication.end_closing(partition);

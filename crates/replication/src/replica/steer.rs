@@ -17,6 +17,7 @@ const TARGET_LIFE: Duration = Duration::from_secs(3);
 const CLOSING: Duration = Duration::from_millis(25);
 /// Writes stand still while the log drains. If that takes this long, the step is put off.
 const DRAINING: Duration = Duration::from_millis(300);
+const REST: Duration = Duration::from_millis(1200);
 
 /// A primary's progress towards another placement.
 #[derive(Default)]
@@ -141,6 +142,16 @@ impl Replica {
         }
     }
 
+    /// The layer above has a transaction that is worth waiting for.
+    pub fn put_off_closing(&mut self, cx: &mut Context) {
+        if let Some(course) = self.leader.as_mut().and_then(|leader| leader.course.as_mut())
+            && let Some((_, Phase::Closing { .. })) = course.step
+        {
+            cx.count("handover put off for a long read");
+            (course.step, course.rest_until) = (None, cx.now + REST);
+        }
+    }
+
     pub(super) fn steer(&mut self, cx: &mut Context) {
         let lost_arbiter = cx.route(self.partition).arbiter.filter(|&peer| self.is_gone(cx, peer));
         let Some(leader) = self.leader.as_mut().filter(|leader| leader.has_begun()) else { return };
@@ -197,7 +208,7 @@ impl Replica {
             self.propose(cx, primary, backup, arbiter);
         } else if cx.now > until {
             cx.count("handover put off");
-            (course.step, course.rest_until) = (None, cx.now + 4 * DRAINING);
+            (course.step, course.rest_until) = (None, cx.now + REST);
             self.flush(cx);
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::path::Path;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +54,7 @@ impl Log {
         extents.truncate(last_used + 1);
 
         let mut keeper = Keeper::new(directory, manifest)?;
-        let current = ready.pop_front().map_or_else(|| keeper.prepare(), Ok)?;
+        let current = ready.pop_front().map_or_else(|| keeper.prepare(Duration::ZERO), Ok)?;
         if extents.is_empty() {
             extents.push(Extent::empty(current.number, next_position));
         }

@@ -13,8 +13,9 @@ use crate::log::Entry;
 use crate::replication::Replicas;
 use crate::{CheckpointMark, PartitionId, Time};
 
-/// A chunk is written this often, and besides whenever half as much other log has been written.
-const PACE: Duration = Duration::from_millis(2);
+/// A piece is written whenever as much other log has been, so a checkpoint keeps up with any load
+/// and never more than doubles what the disk is given. On a quiet node, one is written this often.
+const PACE: Duration = Duration::from_millis(10);
 /// Nothing is added to a log that has fallen this far behind.
 const STALL: Duration = Duration::from_millis(20);
 
@@ -35,6 +36,10 @@ struct Round {
     rows: Option<(PartitionId, Cutter)>,
     wrote_at: Time,
     wrote_at_bytes: u64,
+}
+
+fn piece_bytes(cx: &Context) -> usize {
+    cx.config.chunk_bytes / 4
 }
 
 impl Checkpointer {
@@ -58,14 +63,15 @@ impl Checkpointer {
     /// Writes a chunk if one is due, and returns when the next will be.
     pub fn turn(&mut self, cx: &mut Context, replicas: &Replicas) -> Time {
         let Some(round) = &mut self.round else { return Time::NEVER };
-        let (start, chunk_bytes) = (cx.log.total_bytes(), cx.config.chunk_bytes);
-        if cx.now < round.wrote_at + PACE && start - round.wrote_at_bytes < chunk_bytes as u64 / 2 {
+        let (start, piece) = (cx.log.total_bytes(), piece_bytes(cx));
+        if cx.now < round.wrote_at + PACE && start - round.wrote_at_bytes < piece as u64 {
             return round.wrote_at + PACE;
         }
+        let due = (start - round.wrote_at_bytes).max(piece as u64 / 2);
         if cx.log.stall(cx.now) < STALL || cx.now - round.wrote_at > STALL {
-            while cx.log.total_bytes() - start < chunk_bytes as u64 / 2 && round.step(cx, replicas)
-            {
-            }
+            while cx.log.total_bytes() - start < due.min(cx.config.chunk_bytes as u64)
+                && round.step(cx, replicas)
+            {}
             (round.wrote_at, round.wrote_at_bytes) = (cx.now, cx.log.total_bytes());
         }
         let finished = round.rows.is_none() && round.partitions.is_empty();
@@ -91,7 +97,7 @@ impl Round {
             self.rows = replica.restate(cx).map(|cutter| (partition, cutter));
         }
         if let Some((partition, cutter)) = &mut self.rows {
-            let chunk = cutter.next(cx.config.chunk_bytes).expect("the last chunk ends the image");
+            let chunk = cutter.next(piece_bytes(cx)).expect("the last chunk ends the image");
             let (partition, last) = (*partition, chunk.last);
             cx.log.append(&Entry::Chunk(partition, chunk));
             self.rows.take_if(|_| last);

@@ -158,15 +158,29 @@ impl Txn {
         }
     }
 
+    pub(crate) fn tries(&self, rival: &str) -> bool {
+        self.shared.state().replication.config().rivals.contains(rival)
+    }
+
     async fn wait_for_lock(&self) -> Result<(), Abort> {
         let me = self.attempt;
+        let [no_wait, wounds, progress] =
+            ["no-wait", "wound", "progress"].map(|rival| self.tries(rival));
+        let usual = match (self.tries("at-once"), self.tries("grace-2"), self.tries("grace-20")) {
+            (true, ..) => Duration::ZERO,
+            (_, _, true) => Duration::from_millis(20),
+            (_, true, _) => Duration::from_millis(2),
+            _ => GRACE,
+        };
+        let mut ahead =
+            self.with_primary(|primary, _| primary.locks.ahead_of(me).first().map(|o| o.attempt))?;
         let mut grace = self.with_primary(|primary, replication| {
             replication.count("lock wait");
             let branch = self.branch(primary);
             branch.waiting_since = replication.now();
             let age = branch.age;
             let doomed = primary.locks.rival_upgrader(me).is_some_and(|rival| rival.age <= age);
-            if doomed { Duration::ZERO } else { GRACE }
+            if doomed || no_wait { Duration::ZERO } else { usual }
         })?;
         loop {
             let granted = self.shared.within(grace, |state, waker| {
@@ -182,7 +196,29 @@ impl Txn {
             // It waits outside the queue for the next try: even a waiter that holds nothing can
             // close a cycle, by standing between two others.
             self.with_primary(|primary, replication| {
-                let Some(elder) = primary.locks.elder_ahead_of(me) else { return Ok(()) };
+                let all = if no_wait || wounds || progress {
+                    primary.locks.ahead_of(me)
+                } else {
+                    Vec::new()
+                };
+                let first = all.first().map(|other| other.attempt);
+                if progress && std::mem::replace(&mut ahead, first) != first {
+                    return Ok(());
+                }
+                if wounds {
+                    let age = self.branch(primary).age;
+                    for other in all.iter().filter(|other| other.age > age) {
+                        let runner =
+                            primary.branches[&other.attempt].runner.unwrap_or(replication.me());
+                        let wound = crate::message::ToRunner::Wound;
+                        let wound =
+                            crate::message::Message::About(other.attempt, primary.partition, wound);
+                        replication.send(runner.node, &wound);
+                    }
+                    return Ok(());
+                }
+                let elder = if no_wait { first } else { primary.locks.elder_ahead_of(me) };
+                let Some(elder) = elder else { return Ok(()) };
                 let runner = self.branch(primary).runner.unwrap_or(replication.me());
                 primary
                     .branches
@@ -190,7 +226,7 @@ impl Txn {
                     .and_modify(|elder| elder.parked.push((runner.node, me)));
                 Err(Abort::Conflict)
             })??;
-            grace = GRACE;
+            grace = if usual.is_zero() { GRACE } else { usual };
         }
     }
 
@@ -208,6 +244,8 @@ impl Txn {
     /// Under `Mode::Escrow` the counters in the row may be changing: rely on one only by a claim.
     pub async fn get(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
         self.catch_up().await?;
+        let mode =
+            if mode == Mode::Escrow && self.tries("no-escrow") { Mode::Exclusive } else { mode };
         let key = Key::new(space, key);
         if mode != Mode::Escrow && self.with_primary(|p, node| p.crowds.visit(&key, node))? {
             Box::pin(self.approach_crowd()).await?;

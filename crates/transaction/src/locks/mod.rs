@@ -272,6 +272,13 @@ impl LockTable {
         elder.map(|owner| owner.attempt)
     }
 
+    pub fn ahead_of(&self, attempt: AttemptId) -> Vec<Owner> {
+        let wanted = self.owners.get(&attempt).and_then(|holdings| holdings.wanted.as_deref());
+        wanted
+            .map(|(target, request)| self.blockers(target, request).take(32).collect())
+            .unwrap_or_default()
+    }
+
     /// Another holder of the key that this waiter wants, if both are waiting to strengthen their
     /// locks on it. That is a deadlock for certain.
     pub fn rival_upgrader(&self, attempt: AttemptId) -> Option<Owner> {

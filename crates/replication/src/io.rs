@@ -13,8 +13,6 @@ pub struct Config {
     pub chunk_bytes: usize,
     /// How many transactions must queue for a row in a tenth of a second for it to count as crowded.
     pub crowd: u32,
-    /// Names the rival designs to use, while they are being compared.
-    pub rivals: String,
 }
 
 impl Config {
@@ -25,7 +23,6 @@ impl Config {
             checkpoint_bytes: 64 << 20,
             chunk_bytes: 64 << 10,
             crowd: 30,
-            rivals: String::new(),
         }
     }
 }

@@ -329,10 +329,6 @@ impl State {
             return;
         };
         match (message, attempt.participants.get_mut(&partition)) {
-            (ToRunner::Wound, _) => {
-                attempt.woken = true;
-                self.abort(id, Abort::Conflict);
-            }
             (ToRunner::Wake, _) => {
                 attempt.woken = true;
                 attempt.wake();

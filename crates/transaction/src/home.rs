@@ -290,7 +290,7 @@ impl Errand {
         opened.flatten().ok_or(Abort::Lost(self.home))?;
         let mut attempt = Attempt::new(id, self.age, Some(self.home), txn.catalog.clone());
         (attempt.tries, attempt.timeouts) = (retries.count, retries.timeouts);
-        attempt.may_defer = !retries.misjudged && !txn.tries("no-defer");
+        attempt.may_defer = !retries.misjudged;
         attempt.movable = !self.moved;
         self.shared.state().attempts.insert(id, attempt);
 

@@ -114,8 +114,6 @@ pub(crate) enum ToRunner {
     Stale(CatalogVersion),
     /// The lock that it gave way on has been freed.
     Wake,
-    /// An elder wants its locks.
-    Wound,
     /// From a branch that has heard nothing for a while.
     IsRunning,
 }

@@ -16,7 +16,7 @@ use crate::state::{Shared, State};
 use crate::writes::Change;
 use crate::{Abort, Activity, Claim, Halt, Mode, Task};
 
-/// Wait-die, with a grace: a waiter gives way if after this long it is still behind an elder.
+/// Wait-die, with a grace: a waiter gives way if it has stood still for this long behind an elder.
 /// Most locks are held for less, so most conflicts cost a short wait and no work is lost.
 const GRACE: Duration = Duration::from_millis(5);
 /// A branch that has locked this many ranges locks whole spaces instead.
@@ -158,30 +158,17 @@ impl Txn {
         }
     }
 
-    pub(crate) fn tries(&self, rival: &str) -> bool {
-        self.shared.state().replication.config().rivals.contains(rival)
-    }
-
     async fn wait_for_lock(&self) -> Result<(), Abort> {
         let me = self.attempt;
-        let [no_wait, wounds, progress] =
-            ["no-wait", "wound", "progress"].map(|rival| self.tries(rival));
-        let usual = match (self.tries("at-once"), self.tries("grace-2"), self.tries("grace-20")) {
-            (true, ..) => Duration::ZERO,
-            (_, _, true) => Duration::from_millis(20),
-            (_, true, _) => Duration::from_millis(2),
-            _ => GRACE,
-        };
-        let mut ahead =
-            self.with_primary(|primary, _| primary.locks.ahead_of(me).first().map(|o| o.attempt))?;
         let mut grace = self.with_primary(|primary, replication| {
             replication.count("lock wait");
             let branch = self.branch(primary);
             branch.waiting_since = replication.now();
             let age = branch.age;
             let doomed = primary.locks.rival_upgrader(me).is_some_and(|rival| rival.age <= age);
-            if doomed || no_wait { Duration::ZERO } else { usual }
+            if doomed { Duration::ZERO } else { GRACE }
         })?;
+        let mut ahead = self.with_primary(|primary, _| primary.locks.first_ahead_of(me))?;
         loop {
             let granted = self.shared.within(grace, |state, waker| {
                 let waiting = self.in_state(state, |primary, _| {
@@ -193,32 +180,15 @@ impl Txn {
             if let Some(granted) = granted.await {
                 return granted.map(|_| ());
             }
-            // It waits outside the queue for the next try: even a waiter that holds nothing can
-            // close a cycle, by standing between two others.
             self.with_primary(|primary, replication| {
-                let all = if no_wait || wounds || progress {
-                    primary.locks.ahead_of(me)
-                } else {
-                    Vec::new()
-                };
-                let first = all.first().map(|other| other.attempt);
-                if progress && std::mem::replace(&mut ahead, first) != first {
+                // A queue that moves is no deadlock, however long it is.
+                let first = primary.locks.first_ahead_of(me);
+                if std::mem::replace(&mut ahead, first) != first && !grace.is_zero() {
                     return Ok(());
                 }
-                if wounds {
-                    let age = self.branch(primary).age;
-                    for other in all.iter().filter(|other| other.age > age) {
-                        let runner =
-                            primary.branches[&other.attempt].runner.unwrap_or(replication.me());
-                        let wound = crate::message::ToRunner::Wound;
-                        let wound =
-                            crate::message::Message::About(other.attempt, primary.partition, wound);
-                        replication.send(runner.node, &wound);
-                    }
-                    return Ok(());
-                }
-                let elder = if no_wait { first } else { primary.locks.elder_ahead_of(me) };
-                let Some(elder) = elder else { return Ok(()) };
+                // It waits outside the queue for the next try: even a waiter that holds nothing can
+                // close a cycle, by standing between two others.
+                let Some(elder) = primary.locks.elder_ahead_of(me) else { return Ok(()) };
                 let runner = self.branch(primary).runner.unwrap_or(replication.me());
                 primary
                     .branches
@@ -226,7 +196,7 @@ impl Txn {
                     .and_modify(|elder| elder.parked.push((runner.node, me)));
                 Err(Abort::Conflict)
             })??;
-            grace = if usual.is_zero() { GRACE } else { usual };
+            grace = GRACE;
         }
     }
 
@@ -244,8 +214,6 @@ impl Txn {
     /// Under `Mode::Escrow` the counters in the row may be changing: rely on one only by a claim.
     pub async fn get(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
         self.catch_up().await?;
-        let mode =
-            if mode == Mode::Escrow && self.tries("no-escrow") { Mode::Exclusive } else { mode };
         let key = Key::new(space, key);
         if mode != Mode::Escrow && self.with_primary(|p, node| p.crowds.visit(&key, node))? {
             Box::pin(self.approach_crowd()).await?;

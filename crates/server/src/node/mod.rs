@@ -89,10 +89,6 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     directory.set_name(&profile.name)?;
 
     let mut config = Config::new(profile.clone(), Incarnation(getrandom::u64()?));
-    config.rivals = std::env::var("SHARDLINE_RIVALS").unwrap_or_default();
-    if config.rivals.contains("no-move") {
-        config.crowd = u32::MAX;
-    }
     if let Some(bytes) = args.checkpoint_bytes {
         config.checkpoint_bytes = bytes.as_u64();
     }

@@ -265,18 +265,17 @@ impl LockTable {
         Some((target, request.mode))
     }
 
+    /// One owner that this waiter is behind. It stays the same while the queue stands still.
+    pub fn first_ahead_of(&self, attempt: AttemptId) -> Option<AttemptId> {
+        let (target, request) = self.owners.get(&attempt)?.wanted.as_deref()?;
+        self.blockers(target, request).next().map(|owner| owner.attempt)
+    }
+
     /// An owner that this waiter is behind and that is no younger. Every deadlock has such a waiter.
     pub fn elder_ahead_of(&self, attempt: AttemptId) -> Option<AttemptId> {
         let (target, request) = self.owners.get(&attempt)?.wanted.as_deref()?;
         let elder = self.blockers(target, request).find(|other| other.age <= request.owner.age);
         elder.map(|owner| owner.attempt)
-    }
-
-    pub fn ahead_of(&self, attempt: AttemptId) -> Vec<Owner> {
-        let wanted = self.owners.get(&attempt).and_then(|holdings| holdings.wanted.as_deref());
-        wanted
-            .map(|(target, request)| self.blockers(target, request).take(32).collect())
-            .unwrap_or_default()
     }
 
     /// Another holder of the key that this waiter wants, if both are waiting to strengthen their
@@ -332,7 +331,7 @@ impl LockTable {
             let queue = entry.get_mut();
             let is_mine = |request: &Request| request.owner.attempt == attempt;
             if let Some(index) = queue.holders.iter().position(is_mine) {
-                queue.holders.swap_remove(index);
+                queue.holders.remove(index);
                 queue.claims.retain(|(owner, _)| *owner != attempt);
             }
             let left = waited

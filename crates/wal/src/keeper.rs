@@ -9,7 +9,6 @@ use std::collections::VecDeque;
 use std::fs;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
 
 use crate::Position;
 use crate::directory::Directory;
@@ -20,7 +19,6 @@ use crate::segment::Segment;
 /// Small, so that a thousand idle nodes start quickly on one disk. Each next one is twice as long.
 pub const FIRST_LENGTH: u64 = 256 << 10;
 const FULL_LENGTH: u64 = 16 << 20;
-const SLOWEST_ZEROING: Duration = Duration::from_secs(1);
 const MAX_SPARES: usize = 64;
 
 pub struct Keeper {
@@ -57,8 +55,7 @@ impl Keeper {
         Ok(keeper)
     }
 
-    /// Zeroing is spread over about `within`.
-    pub fn prepare(&mut self, within: Duration) -> Result<Segment> {
+    pub fn prepare(&mut self) -> Result<Segment> {
         let number = self.manifest.segments().end;
         let path = self.directory.segment(number);
         if let Some(spare) = self.spares.pop_front() {
@@ -68,7 +65,7 @@ impl Keeper {
         let mut segment = Segment::open(path, number, self.manifest.salt(number))?;
         if segment.length == 0 {
             let length = self.manifest.lengths.last().map_or(FIRST_LENGTH, |last| last * 2);
-            segment.zero_slowly(length.min(FULL_LENGTH), within)?;
+            segment.zero(0, length.min(FULL_LENGTH))?;
         }
         self.directory.sync()?;
         self.manifest.lengths.push(segment.length);
@@ -86,16 +83,12 @@ impl Keeper {
     }
 
     fn serve(mut self, inbox: Receiver<Request>, outbox: Sender<Result<Segment>>) {
-        let (mut has_failed, mut asked_at) = (false, None);
+        let mut has_failed = false;
         // After a failure it does nothing more, but holds the lock for as long as the log is open.
         for request in inbox {
             let reply = match request {
                 _ if has_failed => None,
-                Request::Prepare => {
-                    // The last segment's life is the best guess at when this one will be needed.
-                    let life = asked_at.replace(Instant::now()).map(|at| at.elapsed());
-                    Some(self.prepare((life.unwrap_or_default() / 2).min(SLOWEST_ZEROING)))
-                }
+                Request::Prepare => Some(self.prepare()),
                 Request::StartAt { segment, position } => {
                     self.start_at(segment, position).err().map(Err)
                 }

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::path::Path;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +53,7 @@ impl Log {
         extents.truncate(last_used + 1);
 
         let mut keeper = Keeper::new(directory, manifest)?;
-        let current = ready.pop_front().map_or_else(|| keeper.prepare(Duration::ZERO), Ok)?;
+        let current = ready.pop_front().map_or_else(|| keeper.prepare(), Ok)?;
         if extents.is_empty() {
             extents.push(Extent::empty(current.number, next_position));
         }

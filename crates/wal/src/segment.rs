@@ -6,8 +6,6 @@ use std::fs::File;
 use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
-use std::thread::sleep;
-use std::time::{Duration, Instant};
 
 use crate::error::{Context, Result};
 use crate::frame::{self, BLOCK, Header, Salt};
@@ -15,7 +13,7 @@ use crate::frame::{self, BLOCK, Header, Salt};
 /// A longer frame takes several writes, and still one sync.
 const MAX_WRITE: usize = 4 << 20;
 /// Zeroing goes in short writes, so that a commit never waits long behind one.
-const ZEROING_WRITE: usize = 64 << 10;
+const ZEROING_WRITE: usize = 256 << 10;
 
 pub struct Segment {
     pub number: u64,
@@ -85,21 +83,6 @@ impl Segment {
             self.write(offset, zeros.aligned((end - offset).min(ZEROING_WRITE as u64) as usize))?;
         }
         self.length = self.length.max(end);
-        self.sync()
-    }
-
-    /// Zeroes a new file, evenly over a span of time. Every sync flushes all that the disk has been
-    /// given, so a burst of zeros would hold up the commits of every log on it.
-    pub fn zero_slowly(&mut self, length: u64, span: Duration) -> Result<()> {
-        let (began, mut zeros) = (Instant::now(), Buffer::default());
-        for offset in (0..length).step_by(ZEROING_WRITE) {
-            sleep(span.mul_f64(offset as f64 / length as f64).saturating_sub(began.elapsed()));
-            self.write(
-                offset,
-                zeros.aligned((length - offset).min(ZEROING_WRITE as u64) as usize),
-            )?;
-        }
-        self.length = length;
         self.sync()
     }
 

@@ -8,6 +8,7 @@ mod args;
 mod directory;
 mod disk;
 mod driver;
+mod interrupts;
 mod memory;
 
 use std::io::IsTerminal;
@@ -119,6 +120,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
         memory: MemoryWatch::new(args.memory_limit.map(|limit| limit.as_u64())),
         driver,
     });
+    interrupts::keep_away_from(&args.dir);
     args.join.into_iter().for_each(|address| server.peers.join(address));
     spawn_local(accept_clients(sql_listener, server.frontend.clone()));
     http::start(http_listener, Handle::start(server.clone()), credentials, args.certs.as_deref())?;

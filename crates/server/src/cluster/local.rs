@@ -195,6 +195,9 @@ impl Local {
             Some(certs) => command.arg("--certs").arg(certs),
             None => command.env_remove("SHARDLINE_CERTS"),
         };
+        if !self.layout.node_flags.iter().any(|flag| flag.starts_with("--nodes-on-disk")) {
+            command.args(["--nodes-on-disk", &self.layout.nodes.len().to_string()]);
+        }
         command.args(&self.layout.node_flags);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         command.spawn().with_context(|| format!("could not start {}", name(index)))

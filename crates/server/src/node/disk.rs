@@ -1,12 +1,14 @@
 //! The log's side of a node: reading it at the start, and the thread that writes it from then on.
 //!
 //! The thread syncs whatever was queued while it synced the last group, so groups grow with the
-//! load and nothing ever waits on a timer.
+//! load. On a disk of its own nothing waits on a timer. Nodes that share one would between them sync
+//! as fast as it can go, which buys no time and costs much, so there each keeps to its share.
 
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::task::Waker;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use shardline_replication::{CheckpointMark, Config, LogWrite, WriteNumber};
@@ -77,13 +79,14 @@ pub struct Progress {
 
 impl Disk {
     /// `waker` is woken after each sync.
-    pub fn start(log: Log, waker: Waker) -> Result<Disk> {
+    pub fn start(log: Log, sharers: u32, waker: Waker) -> Result<Disk> {
         let (queue, queued) = mpsc::channel();
         let disk = Disk { queue, progress: Arc::default() };
         let progress = disk.progress.clone();
         std::thread::Builder::new().name("disk".into()).spawn(move || {
             // After a failed sync the kernel may have dropped the pages, so trying again proves nothing.
-            if let Err(error) = write_groups(log, &queued, &progress, &waker) {
+            if let Err(error) = write_groups(log, Share::among(sharers), &queued, &progress, &waker)
+            {
                 tracing::error!(%error, "the log cannot be written, so this node stops");
                 std::process::exit(1);
             }
@@ -104,8 +107,36 @@ impl Disk {
     }
 }
 
+/// A node's share of the syncs of a disk.
+struct Share {
+    interval: Duration,
+    next: Instant,
+}
+
+impl Share {
+    /// Each other node on the disk lengthens the average time between syncs by this much.
+    const EACH: Duration = Duration::from_micros(130);
+    const LONGEST: Duration = Duration::from_millis(2);
+    /// Unused turns are saved up for this long, so that a light load never waits.
+    const SAVED: Duration = Duration::from_millis(20);
+
+    fn among(sharers: u32) -> Share {
+        let interval = (Share::EACH * sharers.saturating_sub(1)).min(Share::LONGEST);
+        Share { interval, next: Instant::now() }
+    }
+
+    fn wait_for_turn(&mut self) {
+        let now = Instant::now();
+        if self.next > now {
+            std::thread::sleep(self.next - now);
+        }
+        self.next = self.next.max(now.checked_sub(Share::SAVED).unwrap_or(now)) + self.interval;
+    }
+}
+
 fn write_groups(
     mut log: Log,
+    mut share: Share,
     queued: &mpsc::Receiver<Vec<LogWrite>>,
     progress: &Progress,
     waker: &Waker,
@@ -113,10 +144,11 @@ fn write_groups(
     let mut checkpoint_began = None;
     progress.log_bytes.store(log.bytes(), Ordering::Relaxed);
     while let Ok(mut group) = queued.recv() {
+        share.wait_for_turn();
         group.extend(queued.try_iter().flatten());
         let Some(last) = group.last() else { continue };
         let batches: Vec<&[u8]> = group.iter().map(|write| &write.bytes[..]).collect();
-        let began = std::time::Instant::now();
+        let began = Instant::now();
         let position = log.append(&batches)?;
         progress.synced.store(last.number.0, Ordering::Release);
         waker.wake_by_ref();

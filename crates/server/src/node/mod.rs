@@ -116,7 +116,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
         peers: Peers::start(driver.clone(), peer_listener, credentials.clone()),
         frontend: Rc::new(Frontend::new(driver.node.client(), engine.clone(), options)),
         engine,
-        disk: Disk::start(log, driver.waker())?,
+        disk: Disk::start(log, args.nodes_on_disk, driver.waker())?,
         memory: MemoryWatch::new(args.memory_limit.map(|limit| limit.as_u64())),
         driver,
     });

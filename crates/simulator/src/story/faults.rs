@@ -9,7 +9,7 @@ use super::{Plan, Story, Theme};
 use crate::dice::{micros, millis, seconds};
 use crate::world::{Bait, Contents, Death, Effect, HostId, Obstacle};
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::VariantArray)]
 pub enum Fault {
     Kill,
     PowerLoss,
@@ -43,32 +43,6 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 20] = {
-        use Fault::*;
-        [
-            Kill,
-            PowerLoss,
-            Blackout,
-            Pause,
-            Isolate,
-            OneWayCut,
-            PartialCut,
-            Severed,
-            Tangle,
-            Split,
-            LossyNetwork,
-            SlowNetwork,
-            Resets,
-            FalseHints,
-            SlowDisk,
-            StalledDisk,
-            ClockJump,
-            EmptyDisk,
-            OldDisk,
-            Ambush,
-        ]
-    };
-
     /// Those that end an epoch quickly, or hold up the next.
     pub const SHARP: [Fault; 12] = {
         use Fault::*;

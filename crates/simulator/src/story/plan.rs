@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use strum::VariantArray;
+
 use super::faults::Fault;
 use crate::dice::{Dice, micros, millis};
 use crate::workload::{Motif, Repertoire, Workload};
@@ -59,7 +61,7 @@ impl Plan {
             faults: if churning {
                 [dice.taste(&Fault::SHARP), Fault::SHARP.to_vec()].concat()
             } else {
-                dice.taste(&Fault::ALL)
+                dice.taste(Fault::VARIANTS)
             },
             saboteurs: dice.pick(if churning { &[2, 3, 4] } else { &[1, 2, 2, 3] }),
             rounds: dice.within(if churning { 8..=25 } else { 2..=8 }),
@@ -89,7 +91,7 @@ impl Plan {
         let repertoire = Repertoire {
             partitions: dice.pick(if churning { &[1, 2, 2] } else { &[1, 2, 2, 3, 3, 4, 6, 8] }),
             slots: dice.pick(&[1, 2, 4, 8]),
-            motifs: dice.taste(&Motif::ALL),
+            motifs: dice.taste(Motif::VARIANTS),
             length: dice.within(1..=3),
             blocks: dice.pick(&[0.0, 0.1, 0.5]),
             frozen: dice.pick(&[0.0, 0.03, 0.2]),

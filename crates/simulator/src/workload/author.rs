@@ -8,7 +8,7 @@ use super::program::{Slot, Step, Table, Write};
 use crate::dice::Dice;
 
 /// What a part of a program does.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::VariantArray)]
 pub enum Motif {
     Transfer,
     /// A transfer to or from the one account that everyone uses.
@@ -27,27 +27,6 @@ pub enum Motif {
     Raise,
     Alter,
     Reserve,
-}
-
-impl Motif {
-    pub const ALL: [Motif; 13] = {
-        use Motif::*;
-        [
-            Transfer,
-            HotTransfer,
-            Sweep,
-            ReadBalances,
-            EditLists,
-            ReadThenWrite,
-            ReadLists,
-            Purge,
-            Survey,
-            Try,
-            Raise,
-            Alter,
-            Reserve,
-        ]
-    };
 }
 
 /// The kinds of transaction that one run has.

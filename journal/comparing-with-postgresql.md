@@ -62,5 +62,9 @@ sessions do; every interleaving of two sessions is run, and 60 of three, and wha
 be explained by running just those transactions in some order. That needs no expected output, and it
 can be pointed at PostgreSQL under READ COMMITTED, where each of the 17 subtle cases must fail.
 
+Each case runs twice. On a calm cluster of 13 partitions the sessions keep close to their schedule. For
+a while that was the only run, and it had lost something: first statements that race the end of a
+write to 256 partitions and to a reference table. The second run has those.
+
 That check earned its place twice. With 24 sampled interleavings, read skew slipped through, so now all
 are tried. And a case that summed both sides of a transfer could never fail, so it was replaced.

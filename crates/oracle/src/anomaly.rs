@@ -29,6 +29,9 @@ pub struct Anomaly<'a> {
     pub sessions: &'a [&'a [&'a str]],
     /// Reads the final contents.
     pub contents: &'a str,
+    /// Whether every node finishes with the reset first. If so the sessions keep closer to their
+    /// schedule, and if not their first statements race the reset's commit.
+    pub settles: bool,
 }
 
 /// What one session was told.
@@ -67,8 +70,9 @@ impl Anomaly<'_> {
         clients: &mut [Client],
     ) -> Result<(Vec<Transcript>, Answer)> {
         clients[0].batch_execute(self.reset)?;
-        // Lets every node finish with the reset, which would otherwise delay the first statements.
-        clients.iter_mut().try_for_each(|client| client.batch_execute(self.contents))?;
+        if self.settles {
+            clients.iter_mut().try_for_each(|client| client.batch_execute(self.contents))?;
+        }
         let transcripts: Vec<_> = std::thread::scope(|scope| {
             let mut threads = Vec::new();
             for (steps, client) in self.sessions.iter().zip(clients.iter_mut()) {

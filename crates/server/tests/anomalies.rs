@@ -18,10 +18,32 @@ const SCHEMA: &str = "
     CREATE TABLE entry (owner int, id int, PRIMARY KEY (owner, id));
     INSERT INTO setting VALUES (1, 0);";
 
-const RESET: &str = "
-    DELETE FROM child; DELETE FROM t; DELETE FROM entry;
-    INSERT INTO t VALUES (1, 10, 'a', 1), (2, 20, 'b', 1);
-    UPDATE setting SET n = 0 WHERE n <> 0;";
+/// The state of the cluster as each interleaving begins.
+struct Start {
+    node_flags: &'static [&'static str],
+    reset: &'static str,
+    settles: bool,
+}
+
+/// Statements are quick, so the sessions keep to their schedule.
+const CALM: Start = Start {
+    node_flags: &["--partitions", "13"],
+    reset: "
+        DELETE FROM child; DELETE FROM t; DELETE FROM entry;
+        INSERT INTO t VALUES (1, 10, 'a', 1), (2, 20, 'b', 1);
+        UPDATE setting SET n = 0 WHERE n <> 0;",
+    settles: true,
+};
+
+/// Hundreds of partitions are still hearing of the reset, and of a new reference table.
+const STIRRED: Start = Start {
+    node_flags: &[],
+    reset: "
+        DELETE FROM child; DELETE FROM t; DELETE FROM setting; DELETE FROM entry;
+        INSERT INTO t VALUES (1, 10, 'a', 1), (2, 20, 'b', 1);
+        INSERT INTO setting VALUES (1, 0);",
+    settles: false,
+};
 
 const CONTENTS: &str = "
     SELECT concat_ws(' ', id, n, tag) FROM t UNION ALL SELECT 'child' || id FROM child
@@ -107,29 +129,41 @@ const GROSS: &[Case] = &[
     ]),
 ];
 
-fn find(sessions: &[&[&str]], clients: &mut [Client]) -> Option<String> {
-    Anomaly { reset: RESET, sessions, contents: CONTENTS }.find(clients).unwrap()
+fn find(start: &Start, sessions: &[&[&str]], clients: &mut [Client]) -> Option<String> {
+    let anomaly =
+        Anomaly { reset: start.reset, sessions, contents: CONTENTS, settles: start.settles };
+    anomaly.find(clients).unwrap()
 }
 
-fn assert_prevented(cases: &[Case]) {
-    // Few partitions keep the thousands of scans quick.
-    let cluster = Cluster::start_with(3, &["--partitions", "13"]);
+fn assert_prevented(start: &Start, cases: &[Case]) {
+    let cluster = Cluster::start_with(3, start.node_flags);
     let mut clients = [0, 1, 2].map(|node| cluster.connect(node));
     clients[0].batch_execute(SCHEMA).unwrap();
     clients[0].batch_execute("SELECT create_reference_table('setting')").unwrap();
     for (name, sessions) in cases {
-        assert_eq!(find(sessions, &mut clients), None, "{name}");
+        println!("{name}");
+        assert_eq!(find(start, sessions, &mut clients), None, "{name}");
     }
 }
 
 #[test]
 fn subtle_anomalies_are_prevented() {
-    assert_prevented(SUBTLE);
+    assert_prevented(&CALM, SUBTLE);
 }
 
 #[test]
 fn gross_anomalies_are_prevented() {
-    assert_prevented(GROSS);
+    assert_prevented(&CALM, GROSS);
+}
+
+#[test]
+fn subtle_anomalies_are_prevented_straight_after_a_wide_write() {
+    assert_prevented(&STIRRED, SUBTLE);
+}
+
+#[test]
+fn gross_anomalies_are_prevented_straight_after_a_wide_write() {
+    assert_prevented(&STIRRED, GROSS);
 }
 
 #[test]
@@ -139,6 +173,6 @@ fn subtle_anomalies_are_caught_at_read_committed() {
     clients[0].batch_execute(SCHEMA).unwrap();
     for (name, sessions) in SUBTLE {
         // Only a schedule that keeps to time shows an anomaly, and a busy machine may not.
-        harness::eventually(name, || find(sessions, &mut clients).is_some());
+        harness::eventually(name, || find(&CALM, sessions, &mut clients).is_some());
     }
 }

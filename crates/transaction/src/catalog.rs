@@ -208,7 +208,17 @@ impl Shared {
         version: CatalogVersion,
         hint: Option<NodeId>,
     ) -> Result<Rc<Catalog>, Abort> {
-        for ask in 0..ASKS {
+        self.fetch_catalog_within(ASKS, version, hint).await
+    }
+
+    /// For a version that no lock keeps current: it may since have been replaced and forgotten.
+    pub async fn fetch_catalog_within(
+        &self,
+        asks: u32,
+        version: CatalogVersion,
+        hint: Option<NodeId>,
+    ) -> Result<Rc<Catalog>, Abort> {
+        for ask in 0..asks.min(ASKS) {
             if let Some(catalog) = self.state().find_catalog(version) {
                 return Ok(catalog);
             }

@@ -75,7 +75,8 @@ impl Shared {
         retries.stale += u32::from(why == Abort::StaleCatalog);
         retries.misjudged |= why == Abort::Misjudged;
         if let Some((version, node)) = named
-            && let Ok(catalog) = self.fetch_catalog(version, Some(node)).await
+            && let Ok(catalog) =
+                self.fetch_catalog_within(3 * retries.stale, version, Some(node)).await
         {
             self.state().catalogs.latest = catalog;
         }

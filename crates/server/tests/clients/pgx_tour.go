@@ -12,10 +12,14 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-func must[T any](value T, err error) T {
+func check(err error) {
 	if err != nil {
 		log.Panic(err)
 	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
 	return value
 }
 
@@ -35,7 +39,7 @@ type trip struct {
 func main() {
 	ctx, noon := context.Background(), time.Date(2030, 1, 2, 12, 0, 0, 0, time.UTC)
 	db := must(pgx.Connect(ctx, "postgres://shardline@"+os.Args[1]+"/shardline"))
-	expect(db.Ping(ctx), nil)
+	check(db.Ping(ctx))
 	must(db.Exec(ctx, "CREATE TABLE trips (id bigint PRIMARY KEY, fare numeric(8, 2), note text, at timestamptz)"))
 
 	// This is COPY in the binary format.
@@ -59,9 +63,9 @@ func main() {
 	var refusal *pgconn.PgError
 	expect(errors.As(db.SendBatch(ctx, batch).Close(), &refusal) && refusal.Code == "23505", true)
 
-	expect(pgx.BeginTxFunc(ctx, db, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) error {
+	check(pgx.BeginTxFunc(ctx, db, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) error {
 		expect(must(tx.Exec(ctx, "UPDATE trips SET fare = fare + $1 WHERE id < $2", 1, 3)).RowsAffected(), 3)
 		return nil
-	}), nil)
+	}))
 	must(db.Exec(ctx, "DROP TABLE trips"))
 }

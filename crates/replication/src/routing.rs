@@ -87,7 +87,8 @@ impl Replication {
     /// late answer most likely means a busy node, and asking after it would only make that worse.
     pub fn is_shaky(&self, partition: PartitionId) -> bool {
         let primary = self.route(partition).primary.node;
-        self.routing.shaken_at.contains_key(&primary) || !self.routing.detours.is_empty()
+        self.routing.shaken_at.contains_key(&primary)
+            || !self.routing.detours.is_empty()
             || self.cx.liveness.is_quiet(primary, self.cx.now)
     }
 
@@ -137,8 +138,10 @@ impl Replication {
     ) {
         let (route, now) = (self.cx.route(partition), self.cx.now);
         // Cuts come together, so a node that needs one detour does not wait to prove that it needs more.
-let unproven = !self.routing.detours.is_empty() && self.cx.liveness.live(route.primary.node, now).is_none();
-if route.number == epoch && (unproven || self.cx.liveness.is_quiet(route.primary.node, now)) {
+        let unproven = !self.routing.detours.is_empty()
+            && self.cx.liveness.live(route.primary.node, now).is_none();
+        if route.number == epoch && (unproven || self.cx.liveness.is_quiet(route.primary.node, now))
+        {
             self.routing.detours.insert(route.primary.node, (via, now + DETOUR));
         }
     }

@@ -67,7 +67,27 @@ while the first sent something big, found what they could not:
 | `COPY` of 500,000 rows | 40001 in three runs of seven | a block's commit had a first try's patience, and cannot retry |
 | `pgbench -i -s 20` on 4 nodes | failed 8 times of 8, by a false failover | passed 5 times of 6: each partition's share commits in its own turn |
 
-Still open: 50,000 `OR`s silence a node for 3 s, and one regular expression did for over 14 s.
+A second probe timed whole statements, in a debug build on a busy machine, and gave up after 6 s:
+
+| Statement | Before | After |
+|---|---|---|
+| 50,000 `OR`s | 3.8 s | 1.1 s, and so now refused |
+| `(id, v) IN` 10,000 pairs | 1.9 s | 0.27 s |
+| `CASE` of 20,000 branches | 1.4 s | 0.34 s |
+| 900 `EXISTS` | 3.5 s | 0.04 s: each one that became a join had planned all the earlier ones again |
+| `WITH` of 20,000 queries | over 6 s | refused |
+| `~ '(a{1,100}){1,100}b'` on 1 MB; counting `a*b\|a` in 200 kB | over 6 s | refused in 0.04 s |
+| `LIKE` with a pattern of 100 kB; `log` to a base of 1 + 1e-16000 | over 6 s | refused in 0.06 s |
+| `ltrim`, `translate` and `&&` with big sets | over 6 s | 0.05 s |
+| `factorial(32177)` | 1.5 s | 0.03 s |
+
+We guessed that the `OR`s were quadratic in the planner. A profile showed decoding instead: the cache
+kept nothing above 64 KiB, so every partition decoded the same piece of the plan again. We had also
+believed that a regular expression engine without backtracking could not stall, but it is linear only
+for a given pattern and a single match.
+
+Still open: nothing bounds the sum of many calls, and one linear call on a string near the limit is slow
+enough to matter (`replace` on 60 MB took 1.0 s).
 
 ## Rights
 

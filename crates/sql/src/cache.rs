@@ -2,6 +2,9 @@
 //!
 //! It has two generations. New and used entries go to the young one; when that is full it becomes
 //! the old one, and whatever was not used in a whole generation is dropped.
+//!
+//! An entry that would crowd a generation is kept apart, until the next such. It must be kept, since
+//! each partition is sent the same piece of a plan, and would otherwise decode it again.
 
 use std::cell::RefCell;
 
@@ -10,6 +13,8 @@ use rustc_hash::FxHashMap;
 /// What a generation may weigh. An entry's value is taken to grow with its key.
 const GENERATION_BYTES: usize = 1 << 20;
 const ENTRY_BYTES: usize = 128;
+const BIG_KEY_BYTES: usize = GENERATION_BYTES / 16;
+const LARGEST_KEY_BYTES: usize = 8 << 20;
 
 pub struct Cache<T>(RefCell<Generations<T>>);
 
@@ -17,25 +22,40 @@ struct Generations<T> {
     young: FxHashMap<Box<[u8]>, T>,
     old: FxHashMap<Box<[u8]>, T>,
     young_bytes: usize,
+    latest_big: Option<(Box<[u8]>, T)>,
 }
 
 impl<T> Default for Cache<T> {
     fn default() -> Self {
         let (young, old) = Default::default();
-        Cache(RefCell::new(Generations { young, old, young_bytes: 0 }))
+        Cache(RefCell::new(Generations { young, old, young_bytes: 0, latest_big: None }))
     }
 }
 
 impl<T: Clone> Cache<T> {
     /// Failures are not kept. `make` may use the cache.
     pub fn get_or_make<E>(&self, key: &[u8], make: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+        if key.len() >= BIG_KEY_BYTES {
+            return self.get_or_make_big(key, make);
+        }
         if let Some(value) = self.0.borrow().young.get(key) {
             return Ok(value.clone());
         }
         let old = self.0.borrow_mut().old.remove(key);
         let value = old.map_or_else(make, Ok)?;
-        if key.len() < GENERATION_BYTES / 16 {
-            self.0.borrow_mut().insert(key, value.clone());
+        self.0.borrow_mut().insert(key, value.clone());
+        Ok(value)
+    }
+
+    fn get_or_make_big<E>(&self, key: &[u8], make: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+        if let Some((known, value)) = &self.0.borrow().latest_big
+            && **known == *key
+        {
+            return Ok(value.clone());
+        }
+        let value = make()?;
+        if key.len() <= LARGEST_KEY_BYTES {
+            self.0.borrow_mut().latest_big = Some((key.into(), value.clone()));
         }
         Ok(value)
     }
@@ -49,5 +69,19 @@ impl<T> Generations<T> {
         }
         self.young_bytes += key.len() + ENTRY_BYTES;
         self.young.insert(key.into(), value);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_latest_big_entry_is_kept_and_crowds_out_no_small_one() {
+        let cache = Cache::default();
+        let get = |key: &[u8], value| cache.get_or_make(key, || Ok::<u32, ()>(value)).unwrap();
+        let (one, other) = (vec![1; GENERATION_BYTES], vec![2; GENERATION_BYTES]);
+        assert_eq!([get(b"small", 1), get(&one, 2), get(&one, 3)], [1, 2, 2]);
+        assert_eq!([get(&other, 4), get(&one, 5), get(b"small", 6)], [4, 5, 1]);
     }
 }

@@ -26,6 +26,7 @@ mod time;
 mod types;
 mod value;
 mod wire;
+mod work;
 
 pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
 pub use cast::{Cast, Coercion};

@@ -13,7 +13,10 @@ use super::{Binder, Typed};
 use crate::parse::tree;
 use crate::plan::{Expr, Op, Slot};
 use crate::system::Builtin;
-use crate::{bail, refuse};
+use crate::{bail, error, refuse};
+
+/// Planning cannot pause, and more would hold up a node for long enough to seem dead.
+const MOST_CONDITIONS: usize = 20_000;
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, node: Node) -> Result<Typed> {
@@ -126,6 +129,12 @@ impl Binder<'_> {
             BoolExprType::OR_EXPR => ("OR", Op::Or),
             _ => ("NOT", Op::Not),
         };
+        if logic.args().len() > MOST_CONDITIONS {
+            let error = error!(STATEMENT_TOO_COMPLEX, "{name} has too many operands");
+            return Err(error
+                .with_detail(format!("The limit is {MOST_CONDITIONS}."))
+                .with_hint("Use IN, or join with a list of values."));
+        }
         let operands = self.expressions(logic.args())?.into_iter();
         let operands = operands.map(|operand| self.require(operand, Type::BOOL, name));
         Ok(Typed::boolean(Expr::apply(op, operands.collect::<Result<_>>()?)))

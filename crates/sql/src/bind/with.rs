@@ -32,6 +32,7 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Self) -> Result<Rows>,
     ) -> Result<Rows> {
         let outer = self.common_tables.len();
+        self.check_depth(clause.map_or(0, |clause| clause.ctes().len()))?;
         let ((rows, is_reused), level) = self.in_level(|binder| {
             let mut written = Vec::new();
             let tables =

@@ -68,9 +68,8 @@ impl Run {
             let call = self.send_write(partition, &job, &gather.finality)?;
             return self.receive(call, input.width, sink).await;
         }
-        if partitions.len() > 1 && job::encode(&job).len() * partitions.len() > MOST_SCATTERED_BYTES
-        {
-            bail!(PROGRAM_LIMIT_EXCEEDED, "statement is too big to send to every partition");
+        if partitions.len() > 1 {
+            check_scatter(job::encode(&job).len(), partitions.len())?;
         }
         let remote = partitions.iter().filter(|&&partition| Some(partition) != self.here);
         let calls =
@@ -93,6 +92,7 @@ impl Run {
         }
         let includes_here = self.here.is_some_and(|here| shares.remove(&here).is_some());
         let parcel = gather.parcel(&self.database().schema, input);
+        check_scatter(parcel.bytes.len(), shares.len())?;
         let calls = shares.into_iter().map(|(partition, mut share)| {
             share.sort_unstable();
             let value_of = |&slot| match Some(slot) == parcel.share {
@@ -331,6 +331,13 @@ impl Run {
         let (context, role) = (Cow::Owned(self.session.context.fork()), self.current_role());
         job::encode(&(Header { context, role: &role, read_only: self.session.read_only }, job))
     }
+}
+
+fn check_scatter(bytes: usize, partitions: usize) -> Result<()> {
+    if bytes * partitions > MOST_SCATTERED_BYTES {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "statement is too big to send to every partition");
+    }
+    Ok(())
 }
 
 fn stop(halt: Halt) -> Stop {

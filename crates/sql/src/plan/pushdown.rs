@@ -9,6 +9,8 @@ use crate::catalog::Database;
 
 /// A side of a join is planned twice, so bigger ones are left alone lest planning take for ever.
 const LARGEST_REPLANNED: usize = 16;
+/// Each `EXISTS` that becomes a join plans its left side again. Beyond this size it stays a subquery.
+const LARGEST_SEMI_JOINED: usize = 256;
 
 pub fn push_down(database: &Database, slots: &mut Slots, plan: Plan) -> Plan {
     Pusher { database, slots }.push(plan, Vec::new())
@@ -66,7 +68,9 @@ impl Pusher<'_> {
     fn filter(&mut self, input: Plan, movable: Vec<Expr>, mut fixed: Vec<Expr>) -> Plan {
         let mut plan = self.push(input, movable);
         for condition in std::mem::take(&mut fixed) {
-            match as_semi_join(&condition, plan.width) {
+            match as_semi_join(&condition, plan.width)
+                .filter(|_| plan.size() <= LARGEST_SEMI_JOINED)
+            {
                 Some((join, right)) => plan = self.join(join, plan, right, Vec::new()),
                 None => fixed.push(condition),
             }

@@ -40,6 +40,37 @@ fn deep_nesting_is_refused() {
 }
 
 #[test]
+fn long_lists_are_answered_or_refused() {
+    let test = || {
+        let node = TestNode::start(64);
+        let list = |item: &str, between, count| {
+            let items: Vec<_> = (0..count).map(|n| item.replace('#', &n.to_string())).collect();
+            items.join(between)
+        };
+        let setup =
+            "CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE u (id int PRIMARY KEY);
+                     INSERT INTO u VALUES (0), (9700), (9701); INSERT INTO t VALUES";
+        assert_eq!(code_of(&node, &format!("{setup} {}", list("(#, #)", ",", 10_000))), None);
+        for (condition, count) in [
+            (list("id = #", " OR ", 20_000), 3),
+            (format!("id IN ({})", list("#", ",", 10_000)), 3),
+            (list("EXISTS (SELECT FROM t WHERE t.id = u.id + #)", " AND ", 300), 2),
+        ] {
+            let reply = node.run(&format!("SELECT id FROM u WHERE {condition}"));
+            assert_eq!(reply.error.map(|error| error.code), None);
+            assert_eq!(reply.outcomes[0].rows.len(), count);
+        }
+        for text in [
+            format!("WITH {} SELECT 1", list("c# AS (SELECT 1)", ",", 20_000)),
+            format!("SELECT id FROM u WHERE {}", list("id = #", " OR ", 50_000)),
+        ] {
+            assert_eq!(code_of(&node, &text), Some(SqlState::STATEMENT_TOO_COMPLEX));
+        }
+    };
+    std::thread::Builder::new().stack_size(STACK_BYTES).spawn(test).unwrap().join().unwrap();
+}
+
+#[test]
 fn a_node_short_of_memory_refuses_new_rows_and_big_queries() {
     let node = TestNode::start(4);
     assert_eq!(

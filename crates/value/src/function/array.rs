@@ -14,9 +14,9 @@ pub(super) fn define(table: &mut Table) {
         lenient "||" | "array_prepend"(x: anyelement, a: Option<anyarray>) -> anyarray =
             concatenate(Some(std::slice::from_ref(x)), a)?;
 
-        "@>"(a: anyarray, b: anyarray) -> boolean = b.iter().all(|x| contains(a, x));
-        "<@"(a: anyarray, b: anyarray) -> boolean = a.iter().all(|x| contains(b, x));
-        "&&"(a: anyarray, b: anyarray) -> boolean = a.iter().any(|x| contains(b, x));
+        "@>"(a: anyarray, b: anyarray) -> boolean = b.iter().all(is_among(a));
+        "<@"(a: anyarray, b: anyarray) -> boolean = a.iter().all(is_among(b));
+        "&&"(a: anyarray, b: anyarray) -> boolean = a.iter().any(is_among(b));
 
         "cardinality"(a: anyarray) -> int4 = a.len() as i64;
         "array_ndims"(a: anyarray) -> int4 = has_dimension(a, 1).then_some(1);
@@ -37,9 +37,10 @@ pub(super) fn define(table: &mut Table) {
                 .map(|(a, between)| join(&replace(a, &Value::Null, &null.into()), between, context))
                 .transpose()?;
         lenient "string_to_array"(s: Option<text>, delimiter: Option<text>) -> text_array =
-            s.map(|s| split(s, delimiter));
+            s.map(|s| split(s, delimiter)).transpose()?;
         lenient "string_to_array"(s: Option<text>, delimiter: Option<text>, null: Option<text>)
-            -> text_array = s.map(|s| replace(&split(s, delimiter), &null.into(), &Value::Null));
+            -> text_array = (s.map(|s| split(s, delimiter)).transpose()?)
+                .map(|pieces| replace(&pieces, &null.into(), &Value::Null));
     }
 }
 
@@ -49,8 +50,10 @@ fn concatenate(a: Option<&[Value]>, b: Option<&[Value]>) -> Result<Vec<Value>> {
     Ok([a, b].concat())
 }
 
-fn contains(elements: &[Value], wanted: &Value) -> bool {
-    !wanted.is_null() && elements.contains(wanted)
+fn is_among(elements: &[Value]) -> impl Fn(&Value) -> bool {
+    let mut sorted: Vec<&Value> = elements.iter().collect();
+    sorted.sort_unstable();
+    move |wanted| !wanted.is_null() && sorted.binary_search(&wanted).is_ok()
 }
 
 fn has_dimension(elements: &[Value], dimension: i64) -> bool {
@@ -61,11 +64,18 @@ fn replace(elements: &[Value], old: &Value, new: &Value) -> Vec<Value> {
     elements.iter().map(|element| if element == old { new } else { element }).cloned().collect()
 }
 
-fn split(text: &str, delimiter: Option<&str>) -> Vec<Value> {
+fn split(text: &str, delimiter: Option<&str>) -> Result<Vec<Value>> {
+    fn collect<'a>(pieces: impl Iterator<Item = &'a str>) -> Result<Vec<Value>> {
+        let checked = |(count, piece): (usize, &str)| {
+            check_length(count * size_of::<Value>()).map(|()| piece.into())
+        };
+        pieces.enumerate().map(checked).collect()
+    }
+
     match delimiter {
-        _ if text.is_empty() => Vec::new(),
-        None => text.split_inclusive(|_| true).map(Value::from).collect(),
-        Some("") => vec![text.into()],
-        Some(delimiter) => text.split(delimiter).map(Value::from).collect(),
+        _ if text.is_empty() => Ok(Vec::new()),
+        None => collect(text.split_inclusive(|_| true)),
+        Some("") => Ok(vec![text.into()]),
+        Some(delimiter) => collect(text.split(delimiter)),
     }
 }

@@ -1,6 +1,7 @@
 //! `LIKE` and `ILIKE`.
 
 use super::define::{SqlType, Table, sql};
+use crate::work::{MOST_STEPS, too_much_work};
 use crate::{Result, SqlError, SqlState};
 
 pub(super) fn define(table: &mut Table) {
@@ -24,14 +25,14 @@ fn define_like<Subject: for<'a> SqlType<Rust<'a> = &'a str>>(table: &mut Table) 
 }
 
 /// On a mismatch only the latest `%` need take one more character, so this never takes longer than
-/// the product of the two lengths.
+/// the product of the two lengths. Even that can be too long, so what is read again is counted.
 fn like(text: &str, pattern: &str, same: impl Fn(&u8, &u8) -> bool) -> Result<bool> {
     fn without_first_character(text: &[u8]) -> &[u8] {
         text.get((text[0].leading_ones() as usize).max(1)..).unwrap_or_default()
     }
 
     let (mut text, mut pattern) = (text.as_bytes(), pattern.as_bytes());
-    let mut latest_wildcard = None;
+    let (mut latest_wildcard, mut read_again) = (None, 0);
     loop {
         (text, pattern) = match (text, pattern) {
             (_, [b'%']) | ([], []) => return Ok(true),
@@ -47,8 +48,12 @@ fn like(text: &str, pattern: &str, same: impl Fn(&u8, &u8) -> bool) -> Result<bo
                 (text, rest)
             }
             _ => match latest_wildcard {
-                Some((text, rest)) => {
-                    *latest_wildcard.insert((without_first_character(text), rest))
+                Some((tried, rest)) => {
+                    read_again += tried.len() - text.len();
+                    if read_again > MOST_STEPS {
+                        return Err(too_much_work("LIKE"));
+                    }
+                    *latest_wildcard.insert((without_first_character(tried), rest))
                 }
                 None => return Ok(false),
             },

@@ -13,6 +13,7 @@ mod datetime;
 mod datetime_template;
 mod json;
 mod like;
+mod matcher;
 mod number;
 mod number_template;
 mod quoting;

@@ -10,6 +10,8 @@ use crate::numeric::{Rounding, check_logarithm, check_power, negative_root};
 use crate::overload::Parameter;
 use crate::{Numeric, Result, SqlError, SqlState, Type, Value};
 
+const FIRST_OVERFLOWING_FACTORIAL: i64 = 32_178;
+
 pub(super) fn define(table: &mut Table) {
     define_integers::<sql::int2>(table);
     define_integers::<sql::int4>(table);
@@ -194,11 +196,20 @@ fn define_numerics(table: &mut Table) {
         "^" | "power" | "pow"(base: numeric, exponent: numeric) -> numeric = base.power(exponent)?;
         "factorial"(n: int8) -> numeric = match n {
             ..0 => Err(SqlError::out_of_range("factorial of a negative number is undefined"))?,
-            _ => (2..=n).try_fold(Numeric::ONE, |product, factor| product.multiply(&factor.into()))?,
+            _ => product(1, n.clamp(1, FIRST_OVERFLOWING_FACTORIAL))?,
         };
         "width_bucket"(x: numeric, low: numeric, high: numeric, count: int4) -> int4 =
             width_bucket(x, low, high, count)?;
     }
+}
+
+/// Multiplies the integers from `low` to `high` by halves, so that few of the products are big.
+fn product(low: i64, high: i64) -> Result<Numeric> {
+    if low == high {
+        return Ok(low.into());
+    }
+    let middle = low.midpoint(high);
+    product(low, middle)?.multiply(&product(middle + 1, high)?)
 }
 
 fn round(number: &Numeric, scale: i64, rounding: Rounding) -> Result<Numeric> {

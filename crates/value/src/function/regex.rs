@@ -1,20 +1,21 @@
 //! Regular expressions, and `SIMILAR TO`, which is rewritten into one.
 //!
-//! PostgreSQL's dialect is translated for an engine that runs in linear time, so no pattern can
-//! stall a node. The price is that back-references and lookaround are refused.
+//! PostgreSQL's dialect is translated for an engine that never backtracks, so that its work can be
+//! bounded. The price is that back-references and lookaround are refused.
 
 use std::cell::RefCell;
-use std::ops::Range;
 use std::rc::Rc;
-
-use regex_automata::meta::{Config, Regex};
-use regex_automata::util::captures::Captures;
-use regex_automata::{Anchored, Input, MatchKind};
 
 use super::define::{SqlType, Table, sql};
 use super::like::escape_character;
+use super::matcher::{Matcher, invalid, too_complex, whole};
 use super::string::check_length;
-use crate::{Result, SqlError, SqlState, Value};
+use crate::work::MOST_STEPS;
+use crate::{Result, SqlError, Value};
+
+/// These bound the time that compiling takes.
+const LONGEST_PATTERN: usize = 32 << 10;
+const MOST_FOLDED_RANGES: usize = 64;
 
 pub(super) fn define(table: &mut Table) {
     define_operators::<sql::text>(table);
@@ -22,23 +23,24 @@ pub(super) fn define(table: &mut Table) {
     define_operators::<sql::bpchar>(table);
     functions! {
         table, _, _;
-        "regexp_like"(s: text, re: text) -> boolean = compile(re, "")?.is_match(s);
+        "regexp_like"(s: text, re: text) -> boolean = compile(re, "")?.matcher.is_match(s)?;
         "regexp_like"(s: text, re: text, flags: text) -> boolean =
-            compile(re, once(flags, "regexp_like")?)?.is_match(s);
-        "regexp_count"(s: text, re: text) -> int4 = compile(re, "")?.matches(s).count() as i64;
-        "regexp_match"(s: text, re: text) -> text_array = compile(re, "")?.groups(s);
+            compile(re, once(flags, "regexp_like")?)?.matcher.is_match(s)?;
+        "regexp_count"(s: text, re: text) -> int4 =
+            compile(re, "")?.matcher.matches(s).try_fold(0i64, |n, found| found.map(|_| n + 1))?;
+        "regexp_match"(s: text, re: text) -> text_array = compile(re, "")?.groups(s)?;
         "regexp_match"(s: text, re: text, flags: text) -> text_array =
-            compile(re, once(flags, "regexp_match")?)?.groups(s);
+            compile(re, once(flags, "regexp_match")?)?.groups(s)?;
         "substring"(s: text, re: text) -> text =
-            compile(re, "")?.groups(s).and_then(|groups| groups.into_iter().next());
+            compile(re, "")?.groups(s)?.and_then(|groups| groups.into_iter().next());
         "regexp_substr"(s: text, re: text) -> text =
-            compile(re, "")?.matches(s).next().map(|found| &s[whole(&found)]);
+            compile(re, "")?.matcher.matches(s).next().transpose()?.map(|found| &s[whole(&found)]);
         "regexp_replace"(s: text, re: text, with: text) -> text = replace(s, re, with, "")?;
         "regexp_replace"(s: text, re: text, with: text, flags: text) -> text =
             replace(s, re, with, flags)?;
-        "regexp_split_to_array"(s: text, re: text) -> text_array = compile(re, "")?.split(s);
+        "regexp_split_to_array"(s: text, re: text) -> text_array = compile(re, "")?.split(s)?;
         "regexp_split_to_array"(s: text, re: text, flags: text) -> text_array =
-            compile(re, once(flags, "regexp_split_to_array")?)?.split(s);
+            compile(re, once(flags, "regexp_split_to_array")?)?.split(s)?;
         "similar_to_escape"(pattern: text) -> text = from_similar(pattern, Some('\\'));
         "similar_to_escape"(pattern: text, escape: text) -> text =
             from_similar(pattern, escape_character(escape)?);
@@ -48,20 +50,17 @@ pub(super) fn define(table: &mut Table) {
 fn define_operators<Subject: for<'a> SqlType<Rust<'a> = &'a str>>(table: &mut Table) {
     functions! {
         table, _, _;
-        "~"(s: Subject, re: text) -> boolean = compile(re, "")?.is_match(s);
-        "!~"(s: Subject, re: text) -> boolean = !compile(re, "")?.is_match(s);
-        "~*"(s: Subject, re: text) -> boolean = compile(re, "i")?.is_match(s);
-        "!~*"(s: Subject, re: text) -> boolean = !compile(re, "i")?.is_match(s);
+        "~"(s: Subject, re: text) -> boolean = compile(re, "")?.matcher.is_match(s)?;
+        "!~"(s: Subject, re: text) -> boolean = !compile(re, "")?.matcher.is_match(s)?;
+        "~*"(s: Subject, re: text) -> boolean = compile(re, "i")?.matcher.is_match(s)?;
+        "!~*"(s: Subject, re: text) -> boolean = !compile(re, "i")?.matcher.is_match(s)?;
     }
 }
 
 struct Pattern {
     source: String,
     flags: String,
-    /// Prefers the first alternative that matches, as Perl does.
-    first: Regex,
-    /// POSIX prefers the longest. These find where that ends, and then its groups.
-    longest: Option<(Regex, Regex)>,
+    matcher: Matcher,
 }
 
 /// A filter asks for the same pattern on every row, so the latest few are kept.
@@ -81,6 +80,9 @@ fn compile(source: &str, flags: &str) -> Result<Rc<Pattern>> {
 
 impl Pattern {
     fn new(source: &str, flags: &str) -> Result<Self> {
+        if source.len() > LONGEST_PATTERN {
+            return Err(too_complex());
+        }
         let (mut case, mut lines) = ("", "s");
         for flag in flags.chars() {
             match flag {
@@ -99,72 +101,43 @@ impl Pattern {
             }
         }
         let translated = format!("(?{case}{lines}:{})", translate(source)?);
-        let build = |pattern: &str, kind| {
-            let config = Config::new().match_kind(kind);
-            Regex::builder().configure(config).build(pattern).map_err(|error| {
-                let text = error.syntax_error().map(ToString::to_string).unwrap_or_default();
-                invalid(text.rsplit_once("error: ").map_or("too complex", |(_, reason)| reason))
-            })
-        };
-        let first = build(&translated, MatchKind::LeftmostFirst)?;
-        let mut longest = None;
-        if !["*?", "+?", "??", "}?"].iter().any(|lazy| source.contains(lazy)) {
-            let to_end = build(&format!("{translated}\\z"), MatchKind::LeftmostFirst)?;
-            longest = Some((build(&translated, MatchKind::All)?, to_end));
+        if folded_ranges(&translated) > MOST_FOLDED_RANGES {
+            return Err(too_complex());
         }
-        Ok(Self { source: source.into(), flags: flags.into(), first, longest })
-    }
-
-    fn is_match(&self, text: &str) -> bool {
-        self.first.is_match(text)
-    }
-
-    fn matches(&self, text: &str) -> impl Iterator<Item = Captures> {
-        let mut from = 0;
-        std::iter::from_fn(move || {
-            let found = self.find(text, (from <= text.len()).then_some(from)?)?;
-            from = whole(&found).end + usize::from(whole(&found).is_empty());
-            Some(found)
-        })
-    }
-
-    fn find(&self, text: &str, from: usize) -> Option<Captures> {
-        let mut found = self.first.create_captures();
-        self.first.search_captures(&Input::new(text).range(from..), &mut found);
-        let span = found.get_match()?;
-        let anchored = |end| Input::new(&text[..end]).range(span.start()..).anchored(Anchored::Yes);
-        if let Some((longest, to_end)) = &self.longest
-            && let Some(end) = longest.search_half(&anchored(text.len()))
-            && end.offset() > span.end()
-        {
-            found = to_end.create_captures();
-            to_end.search_captures(&anchored(end.offset()), &mut found);
-        }
-        found.is_match().then_some(found)
+        let is_lazy = ["*?", "+?", "??", "}?"].iter().any(|lazy| source.contains(lazy));
+        let matcher = Matcher::new(translated, !is_lazy)?;
+        Ok(Self { source: source.into(), flags: flags.into(), matcher })
     }
 
     /// The first match's groups, or the match itself if there are none.
-    fn groups(&self, text: &str) -> Option<Vec<Value>> {
-        let found = self.find(text, 0)?;
-        let groups = found.iter().skip(usize::from(found.group_len() > 1));
-        Some(groups.map(|group| group.map(|span| &text[span]).into()).collect())
+    fn groups(&self, text: &str) -> Result<Option<Vec<Value>>> {
+        Ok(self.matcher.matches(text).next().transpose()?.map(|found| {
+            let groups = found.iter().skip(usize::from(found.group_len() > 1));
+            groups.map(|group| group.map(|span| &text[span]).into()).collect()
+        }))
     }
 
-    fn split(&self, text: &str) -> Vec<Value> {
+    fn split(&self, text: &str) -> Result<Vec<Value>> {
         let (mut pieces, mut start) = (Vec::new(), 0);
-        for span in self.matches(text).map(|found| whole(&found)) {
+        for found in self.matcher.matches(text) {
+            let span = whole(&found?);
             if span.start < text.len() && span.end > start {
                 pieces.push(text[start..span.start].into());
                 start = span.end;
             }
         }
         pieces.push(text[start..].into());
-        pieces
+        Ok(pieces)
     }
 }
 
-fn whole(found: &Captures) -> Range<usize> {
-    found.get_match().map_or(0..0, |span| span.range())
+/// At most how many ranges beyond ASCII must have their case folded, which goes letter by letter.
+fn folded_ranges(pattern: &str) -> usize {
+    let after = |prefix| pattern.split(prefix).skip(1);
+    let ignores_case = after("(?")
+        .any(|rest| rest.chars().take_while(char::is_ascii_alphabetic).any(|c| c == 'i'));
+    let is_wide = |end: &&str| end.starts_with(|c: char| c == '\\' || !c.is_ascii());
+    if ignores_case { after("[:^").count() + after("-").filter(is_wide).count() } else { 0 }
 }
 
 fn once<'a>(flags: &'a str, function: &str) -> Result<&'a str> {
@@ -174,8 +147,9 @@ fn once<'a>(flags: &'a str, function: &str) -> Result<&'a str> {
 
 fn replace(text: &str, source: &str, replacement: &str, flags: &str) -> Result<String> {
     let most = if flags.contains('g') { usize::MAX } else { 1 };
-    let (mut out, mut copied) = (String::new(), 0);
-    for found in compile(source, flags)?.matches(text).take(most) {
+    let (mut out, mut copied, mut expansions) = (String::new(), 0, 0);
+    for found in compile(source, flags)?.matcher.matches(text).take(most) {
+        let found = found?;
         out.push_str(&text[copied..whole(&found).start]);
         copied = whole(&found).end;
         let group = |index| found.get_group(index).map_or("", |span| &text[span]);
@@ -188,17 +162,16 @@ fn replace(text: &str, source: &str, replacement: &str, flags: &str) -> Result<S
             };
             out.extend([literal, expansion]);
             check_length(out.len())?;
+            expansions += 1;
+            if expansions > MOST_STEPS / 4 {
+                return Err(too_complex());
+            }
             rest = &after[length..];
         }
         out.push_str(rest);
         check_length(out.len())?;
     }
     Ok(out + &text[copied..])
-}
-
-fn invalid(reason: &str) -> SqlError {
-    let message = format!("invalid regular expression: {reason}");
-    SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, message)
 }
 
 /// Rewrites what the two dialects spell differently.

@@ -1,14 +1,16 @@
 //! Functions on text. Positions count characters from 1, and only ASCII letters have case.
 
 use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::define::Table;
 use crate::cast::narrow;
 use crate::value::unpadded;
 use crate::{Context, Result, SqlError, SqlState, Text, Type, Value};
 
-/// No function builds a longer string, so that one call cannot use up a node's memory.
-const MAX_LENGTH: usize = 256 << 20;
+/// No function builds a longer string, so that one call cannot use up a node's memory or
+/// hold it up for long. It is also the size of the largest message.
+const MAX_LENGTH: usize = 64 << 20;
 
 pub(super) fn define(table: &mut Table) {
     functions! {
@@ -33,9 +35,9 @@ pub(super) fn define(table: &mut Table) {
         "btrim"(s: text) -> text = s.trim_matches(' ');
         "ltrim"(s: text) -> text = s.trim_start_matches(' ');
         "rtrim"(s: text) -> text = s.trim_end_matches(' ');
-        "btrim"(s: text, set: text) -> text = s.trim_matches(|c| set.contains(c));
-        "ltrim"(s: text, set: text) -> text = s.trim_start_matches(|c| set.contains(c));
-        "rtrim"(s: text, set: text) -> text = s.trim_end_matches(|c| set.contains(c));
+        "btrim"(s: text, set: text) -> text = s.trim_matches(is_among(set));
+        "ltrim"(s: text, set: text) -> text = s.trim_start_matches(is_among(set));
+        "rtrim"(s: text, set: text) -> text = s.trim_end_matches(is_among(set));
         "lpad"(s: text, width: int4) -> text = padding(s, width, " ")? + first(s, width);
         "lpad"(s: text, width: int4, fill: text) -> text = padding(s, width, fill)? + first(s, width);
         "rpad"(s: text, width: int4) -> text = [first(s, width), &padding(s, width, " ")?].concat();
@@ -58,9 +60,7 @@ pub(super) fn define(table: &mut Table) {
             check_length(s.matches(from).count().saturating_mul(to.len()))?;
             s.replace(from, to)
         };
-        "translate"(s: text, from: text, to: text) -> text = (s.chars())
-            .filter_map(|c| from.chars().position(|f| f == c).map_or(Some(c), |i| to.chars().nth(i)))
-            .collect::<Text>();
+        "translate"(s: text, from: text, to: text) -> text = translate(s, from, to);
         "repeat"(s: text, times: int4) -> text = {
             check_length(s.len().saturating_mul(times.max(0) as usize))?;
             s.repeat(times.max(0) as usize)
@@ -142,6 +142,20 @@ fn padding(text: &str, width: i64, fill: &str) -> Result<String> {
     let missing = (width - length(text)).max(0) as usize;
     check_length(missing.saturating_mul(4))?;
     Ok(fill.chars().cycle().take(missing).collect())
+}
+
+fn is_among(set: &str) -> impl Fn(char) -> bool {
+    let mut members = BTreeSet::new();
+    members.extend(set.chars());
+    move |c| members.contains(&c)
+}
+
+fn translate(text: &str, from: &str, to: &str) -> Text {
+    let (mut replacements, mut to) = (BTreeMap::new(), to.chars());
+    for c in from.chars() {
+        replacements.entry(c).or_insert(to.next());
+    }
+    text.chars().filter_map(|c| replacements.get(&c).copied().unwrap_or(Some(c))).collect()
 }
 
 fn capitalize(text: &str) -> Text {

@@ -13,9 +13,14 @@ use super::{
     MAX_INEXACT_SCALE, MAX_WHOLE_DIGITS, MIN_SIGNIFICANT_DIGITS, Numeric, big_power_of_ten,
     overflow,
 };
+use crate::work::too_much_work;
 use crate::{Result, SqlError, SqlState};
 
 const GUARD_DIGITS: i32 = 24;
+
+/// Working to more digits than these would hold up a node.
+const MOST_LOG_DIGITS: i32 = 4000;
+const MOST_POWER_DIGITS: i32 = 50_000;
 
 /// Beyond this, `exp` overflows or vanishes.
 const MAX_EXPONENT: f64 = 6000.0;
@@ -69,6 +74,9 @@ impl Numeric {
         let weight = self.ln_weight()? - base_weight;
         let scale = result_scale(weight, self.scale().max(base.scale()));
         let working = scale + weight.max(0) + (-base_weight).max(0) + GUARD_DIGITS;
+        if working > MOST_LOG_DIGITS {
+            return Err(too_much_work("log"));
+        }
         let divisor = base.fixed_ln(working);
         if divisor.is_zero() {
             return Err(SqlError::division_by_zero());
@@ -109,6 +117,9 @@ impl Numeric {
         }
         // By repeated squaring, with enough digits for the small numbers on the way to an inverse.
         let working = scale + 2 * weight.abs() as i32 + GUARD_DIGITS;
+        if working > MOST_POWER_DIGITS {
+            return Err(too_much_work("power"));
+        }
         let one = big_power_of_ten(working);
         let (base, mut result) = (self.fixed(working), one.clone());
         for bit in (0..u32::BITS - count.leading_zeros()).rev() {

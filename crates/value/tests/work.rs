@@ -37,8 +37,8 @@ fn a_long_text_matches_as_its_lines_do() {
         let expected = replaced(line).to_text(&Context::default()).repeat(10_000);
         assert!(replaced(&text) == expected.as_str().into(), "{pattern}");
     }
-    let bounded = call("regexp_substr", &[&text[..960], "^.{0,255}.{0,255}.{0,255}.{0,255}$"]);
-    assert_eq!(bounded.unwrap(), text[..960].into());
+    let bounded = call("regexp_substr", &[&text[..950], "^.{0,255}.{0,255}.{0,255}.{0,255}$"]);
+    assert_eq!(bounded.unwrap(), text[..950].into());
     let around_each = call("regexp_replace", &[&"é".repeat(50_000), "x*", "-", "g"]).unwrap();
     assert!(around_each == ("-é".repeat(50_000) + "-").as_str().into());
     let text = text.repeat(20);
@@ -64,7 +64,9 @@ fn big_sets_of_characters_are_not_searched_again_for_each_one() {
 #[test]
 fn numerics_are_not_worked_out_to_endless_digits() {
     let near_one = format!("1.{}1", "0".repeat(16_000));
-    for (function, arguments) in [("power", ["9.9", "131000.0"]), ("log", [&near_one, "2.0"])] {
+    for (function, arguments) in
+        [("power", ["1.0001", "2000000000.0"]), ("log", [&near_one, "2.0"])]
+    {
         let arguments = arguments.map(|digits| Value::number_literal(digits).unwrap().0);
         let error = call_as(Type::NUMERIC, function, &arguments).unwrap_err();
         assert_eq!(error.code, SqlState::STATEMENT_TOO_COMPLEX);

@@ -21,6 +21,7 @@ const GUARD_DIGITS: i32 = 24;
 /// Working to more digits than these would hold up a node.
 const MOST_LOG_DIGITS: i32 = 4000;
 const MOST_POWER_DIGITS: i32 = 50_000;
+const MOST_EXACT_POWER_BITS: u64 = 1 << 20;
 
 /// Beyond this, `exp` overflows or vanishes.
 const MAX_EXPONENT: f64 = 6000.0;
@@ -118,7 +119,12 @@ impl Numeric {
         // By repeated squaring, with enough digits for the small numbers on the way to an inverse.
         let working = scale + 2 * weight.abs() as i32 + GUARD_DIGITS;
         if working > MOST_POWER_DIGITS {
-            return Err(too_much_work("power"));
+            // The exact power needs only one division, so it can afford more digits.
+            if exponent < 0 || self.big().bits() * u64::from(count) > MOST_EXACT_POWER_BITS {
+                return Err(too_much_work("power"));
+            }
+            let exact = self.big().pow(count) * big_power_of_ten(scale);
+            return Self::from_fixed(exact, self.scale() * exponent + scale, scale);
         }
         let one = big_power_of_ten(working);
         let (base, mut result) = (self.fixed(working), one.clone());

@@ -86,7 +86,10 @@ impl Txn {
     /// Like `call`, for a job that writes and is probably the last to be sent anywhere. The prepares
     /// go with it, which saves a round trip; if more work follows after all, they are made again.
     pub fn call_last(&self, partition: PartitionId, job: Vec<u8>) -> Call {
-        let Some(home) = self.here().filter(|&home| home != partition && self.may_defer()) else {
+        // A long read's branches hold no locks, and so have nothing to prepare.
+        let may_prepare = self.with_attempt(|attempt, _| attempt.may_defer && !attempt.frozen);
+        let Some(home) = self.here().filter(|&home| home != partition && may_prepare == Ok(true))
+        else {
             return self.call(partition, job);
         };
         let prepare = Finish::Prepare { home, early: true };

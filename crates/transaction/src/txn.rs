@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use shardline_replication::{PartitionId, Placement, Replication, Status, Ticket};
 use shardline_store::{Space, Tree};
+use smallvec::SmallVec;
 
 use crate::catalog::{Catalog, CatalogVersion};
 use crate::ids::{AttemptId, CATALOG_NAME, Key, Row};
@@ -288,13 +289,19 @@ impl Txn {
             let committed = primary.rows(replication).get(space, key.bytes());
             let writes = &mut primary.branches.get_mut(&self.attempt)?.writes;
             let (row, mut deltas) = match writes.get(&key) {
-                None => (committed?, Default::default()),
+                None => (committed?, SmallVec::new()),
                 Some(Change::Add(deltas)) => (committed?, deltas.clone()),
                 Some(Change::Put(_) | Change::Delete) => return None,
             };
             let value_of = |column| engine.counter(row, column);
             primary.locks.claim(self.attempt, &key, claims, value_of).then_some(())?;
-            deltas.extend(claims.iter().filter(|c| c.delta != 0).map(|c| (c.column, c.delta)));
+            // One sum a column: every change is kept and prepared, so a list would grow quadratically.
+            for claim in claims.iter().filter(|claim| claim.delta != 0) {
+                match deltas.iter_mut().find(|(column, _)| *column == claim.column) {
+                    Some((_, sum)) => *sum += claim.delta,
+                    None => deltas.push((claim.column, claim.delta)),
+                }
+            }
             if !deltas.is_empty() {
                 writes.set(key, Change::Add(deltas));
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::message::{Message, Topic};
-use crate::{Epoch, Host, NodeId, PartitionId, Placement, Shard, Time, plan};
+use crate::{Epoch, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan};
 
 /// A node that is back within this time gets its own partitions again, and catches up by the log.
 const ABSENCE: Duration = Duration::from_secs(20);
@@ -24,12 +24,19 @@ pub(crate) struct Steward {
     /// The hosts that `wanted` was planned for, and when.
     hosts: BTreeSet<NodeId>,
     planned_at: Option<Time>,
+    /// Active members that are not hosts, and since when that has been so of this incarnation.
+    left_out: BTreeMap<Peer, Time>,
     /// Moves under way: the epoch whose primary was last told, and when.
     moving: BTreeMap<PartitionId, (Epoch, Time)>,
 }
 
 fn nodes(placement: &Placement) -> impl Iterator<Item = NodeId> + use<> {
     [placement.primary].into_iter().chain(placement.backup).chain(placement.arbiter)
+}
+
+fn active_peers(cx: &Context) -> impl Iterator<Item = Peer> {
+    let active = cx.directory.members().iter().filter(|(_, member)| member.is_active());
+    active.map(|(&node, member)| Peer { node, incarnation: member.incarnation })
 }
 
 /// How often each node reports: less often in a large cluster, so that the steward's load is flat.
@@ -47,6 +54,7 @@ impl Steward {
             wanted: cx.routes.iter().map(Epoch::placement).collect(),
             hosts: BTreeSet::new(),
             planned_at: None,
+            left_out: BTreeMap::new(),
             moving: BTreeMap::new(),
         }
     }
@@ -83,14 +91,21 @@ impl Steward {
     }
 
     pub fn moves_wanted(&self, cx: &Context) -> Option<u32> {
-        let active = cx.directory.members().iter().filter(|(_, member)| member.is_active());
-        let current = self.planned_at.is_some() && active.map(|(node, _)| node).eq(&self.hosts);
+        // A node that has only just started is about to report, and the plan will then change.
+        let is_away = |peer: &Peer| {
+            self.left_out.get(peer).is_some_and(|&since| cx.now - since > 4 * report_interval(cx))
+        };
+        let expected = active_peers(cx).filter(|peer| !is_away(peer)).map(|peer| peer.node);
+        let current = self.planned_at.is_some() && expected.eq(self.hosts.iter().copied());
         current.then(|| self.misplaced(cx).count() as u32)
     }
 
     /// Returns whether moves are under way.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         let hosts = self.current_hosts(cx);
+        let left_out = active_peers(cx).filter(|peer| !hosts.contains(&peer.node));
+        let since = |peer| (peer, self.left_out.get(&peer).copied().unwrap_or(cx.now));
+        self.left_out = left_out.map(since).collect();
         let due = self.planned_at.is_none_or(|at| cx.now - at >= 4 * report_interval(cx));
         if due || hosts != self.hosts {
             self.replan(cx, hosts);

@@ -268,7 +268,11 @@ impl LockTable {
     /// One owner that this waiter is behind. It stays the same while the queue stands still.
     pub fn first_ahead_of(&self, attempt: AttemptId) -> Option<AttemptId> {
         let (target, request) = self.owners.get(&attempt)?.wanted.as_deref()?;
-        self.blockers(target, request).next().map(|owner| owner.attempt)
+        // Behind a reader that waits for a hot row's holders, it is they who show the movement.
+        let queue = self.keys.get(target.start()).filter(|_| matches!(target, Target::Key(_)));
+        let holder = queue.into_iter().flat_map(|queue| &queue.holders);
+        let holder = holder.map(|held| held.owner).find(|owner| owner.attempt != attempt);
+        holder.or_else(|| self.blockers(target, request).next()).map(|owner| owner.attempt)
     }
 
     /// An owner that this waiter is behind and that is no younger. Every deadlock has such a waiter.

@@ -15,7 +15,7 @@ another node sends it, and after any crash must be able to tell an intact disk f
 **Why the third.** The disk's whole interface becomes "append, sync, trim, replay", which the
 simulator can model exactly. A copy from another node and a checkpoint are the same entries and share
 their code (`image.rs`). Damage is one checksum chain to check. Pacing needs no I/O scheduler: a
-64 KB chunk rides in an ordinary group commit.
+small chunk rides in an ordinary group commit.
 
 **The price.** The log holds up to about three times the rows, and a restart reads all of it. A round
 that a crash interrupts starts again.

@@ -1,0 +1,41 @@
+# Breaking deadlocks
+
+**The problem.** Opposite transfers form lock cycles across partitions, where no node can see them.
+Every rule that prevents cycles also aborts some transactions that were in none.
+
+All of these are in `cc3c7e8`, and were removed in `93c8f3e`. In each, a loser is parked outside the queue
+until the lock is free, except under wound-wait, where it starts again at once.
+
+- **No-wait:** give way on any conflict.
+- **Wait-die:** give way if behind an elder.
+- **Wound-wait:** abort any younger transaction that is in the way.
+- With a **grace**, the rule applies only after waiting that long.
+
+Sixteen nodes, flat out for 2 s each. Kestrel had 512 clients and 300,000 riders. In `opposite-order`, 256
+clients lock 2 to 5 rows in opposite orders, upgrade, and think. The first round ran while the host was
+taking a sixth of our processor time, unevenly, so its Kestrel rates say little. The second round was
+quiet, but ended at no-wait, which stopped making progress and used up the time allowed.
+
+| | Kestrel tx/s | p99 ms | Aborts | `opposite-order` tx/s | p99 ms |
+|---|---|---|---|---|---|
+| No-wait | 79,940; 6,945 | 21; 532 | 0.80% | 2,992, and 8 gave up | 467 |
+| Wait-die | 67,542; 85,178 | 27; 24 | 1.65%; 1.57% | 4,810; 5,236 | 229; 194 |
+| Wait-die, 2 ms grace | 68,558 | 27 | 1.51% | 2,823 | 371 |
+| Wait-die, 5 ms grace | 49,929; 102,585 | 31; 13 | 1.26%; 0.30% | 3,069; 4,429 | 432; 313 |
+| **The same, renewed while the queue moves** | 61,527 | 26 | 1.19% | 3,764 | 399 |
+| Wait-die, 20 ms grace | 64,514 | 29 | 0.04% | 1,901, and 20 gave up | 1,196 |
+| Wound-wait | 71,645 | 30 | 0.12% | 5,129 | 162 |
+| Wound-wait, 5 ms grace | 69,995 | 28 | 0.19% | 3,517 | 328 |
+
+**We kept wait-die with a renewed grace.** In the quiet round the grace halved Kestrel's p99, which is the
+number that matters, and cut aborts fivefold. Renewing it matters for one long queue: a counter that is
+held across the network did 961 and 894 tx/s, against 426 and 344, because its waiters no longer all
+leave and come back.
+
+**A wrong guess:** that a grace helps everywhere. Where most conflicts *are* deadlocks, each costs the whole
+grace, and plain wait-die is 18 to 57% faster.
+
+**Wound-wait did best** on `opposite-order`, and may be as good on Kestrel; these runs cannot tell. We
+held back for a reason that they do not show. Under it the young wait without limit, in the queue. A reader
+behind one payment that is in doubt would then hold up every credit to the settlement row for the whole
+failover, where under wait-die it steps out. Wound-wait with such a way out is the next thing to try.

@@ -1,0 +1,70 @@
+# Where the slowest 1% came from
+
+**The problem.** On 16 nodes the baseline held 80,000 tx/s with a cross-shard median of 6 ms and a p99
+of 50 to 100. With the logs on a RAM disk, p99 at 100,000 tx/s was 15 and 23 ms. So it was the disk, and
+it took five wrong guesses to find out how. Each figure below is one run of 4 to 22 s, on a virtual
+machine whose host was at times busy; only the large differences mean anything.
+
+| Guess | Tried | Cross-shard p99 at 80,000 tx/s, ms |
+|---|---|---|
+| Bursts of zeroing new segments | As it was | 77, 75 |
+| | Zeroing spread over a second (`0813180`, undone in `57120b8`) | 52, 107 |
+| Zeroing or checkpoints at all | Logs zeroed beforehand, no checkpoints | 82 |
+| The disk itself stalls | 16 bare writers for 3 s, no database | 23,000 syncs a second; p99 1.3, worst 2.3 to 18 |
+| Huge pages being faulted in | Huge pages off | 99 against 105 and 83 (all payments) |
+| Sleeping and waking | Spinning 100 µs, or waiting 200 µs between turns | no better, at 50,000 and 100,000 |
+
+The clue was a run meant as a control: with no zeroing at all, so that every sync was *slower*, p99
+fell to 32. Logging slow steps then showed that syncs were almost never slow. Turns were, on one node
+after another.
+
+**The cause, as far as we can tell.** This disk has one queue, and all its interrupts go to one
+processor. Sixteen logs that each sync as fast as they can make 22,000 syncs a second, each of three
+requests (data, inode, flush) with a thread to wake. That processor had no idle time left, and spent up
+to 40% in soft interrupts. A node that is scheduled there runs at a fraction of its speed. And the extra
+syncs bought nothing: at 7,600 a second a bare sync takes 0.3 ms, and at 23,000 it takes 0.65.
+
+| All payments, 80,000 tx/s | p50 | p99 | Flat out, 256 clients |
+|---|---|---|---|
+| As it was | 4.1, 4.5, 5.3 | 83, 105, 42 | 66,662; 69,320; 68,831 |
+| Nodes kept off that processor | 4.3 | 36 | 64,096 |
+| At most one sync in 1.2 ms | 5.4, 5.1 | 68, 146 | 57,657; 65,138 |
+| At most one in 2 ms | 4.0, 4.8 | 10, 16 | 64,781; 50,902 |
+| **Both** | 4.2 | 15 | 54,964 |
+
+Three more runs, while the host took a fifth to a third of our processor time, gave 113 to 1,876 ms
+whatever was set.
+
+**What we do.** Both. `cluster start` tells each node how many share its disk, and each keeps to a share
+of the syncs, with unused turns saved up so that a light load never waits. A node with a disk of its own
+never waits at all. Keeping off the processor is the less proven half. **The price** is the median at
+moderate load: 4.7 ms at 10,000 tx/s, where the disk could do better.
+
+## Three smaller causes, found by reading and counting
+
+Their gains were not measured apart.
+
+- **Releasing a hot row was cubic.** While the settlement reader waited, each of *n* releases looked at
+  every waiter, and for each at every holder. On six machines, 17,600 hot payments a second with the
+  reads had reached only 11,400; with `41c5c2b` and `93c8f3e` the rate held.
+- **Asking after late answers fed the overload.** Every 40 ms each late request, branch and decision
+  asked again and looked for a new primary. One overloaded node heard 9,009 outcomes twice. Now they ask
+  every third time, unless a connection has broken or the primary has changed.
+- **Checkpoints ran at 32 MB/s a node**, all at once. Now they write as much as the rest of the log does.
+
+## What limits throughput
+
+The 16 node threads, all busy. At 165,000 tx/s a payment costs about 65 µs in our code and 40 in the
+kernel, spread thinly: in the baseline's profile the kernel had 33% of a node's time, transactions 13%,
+SQL 7%, the allocator 7%, the trees 6% and replication 5%, and no function of ours had 2%. The same `tap`
+takes 10 µs in a warm loop, so we take most of it to be cache misses; the machine has no counters to show
+it. Whole-program optimisation in one unit gave 9% (160,710 against 141,609; 157,004 against 149,557) for
+a build of 4.5 minutes. We took only one unit a crate, and did not time that by itself.
+
+Near the limit, waits are turns: a node writes to 15 peers each turn, a turn takes most of a millisecond,
+and a cross-shard payment needs about eleven in series.
+
+**Next:** send each payment straight to its home, which saves two packets of about five; submit a turn's
+writes in one system call; move sending to a second thread; and compile with a profile. We decided against
+Unix sockets or shared memory between local nodes, since it would flatter this benchmark and do nothing
+for 200 machines.

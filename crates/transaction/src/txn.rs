@@ -20,6 +20,8 @@ use crate::{Abort, Activity, Claim, Halt, Mode, Task};
 /// Wait-die, with a grace: a waiter gives way if it has stood still for this long behind an elder.
 /// Most locks are held for less, so most conflicts cost a short wait and no work is lost.
 const GRACE: Duration = Duration::from_millis(5);
+/// Those who may pass a waiting range can come and go for ever, and make a deadlock seem to move.
+const LONGEST_GRACE: Duration = Duration::from_secs(1);
 /// A branch that has locked this many ranges locks whole spaces instead.
 const MANY_RANGES: usize = 64;
 
@@ -184,7 +186,9 @@ impl Txn {
             self.with_primary(|primary, replication| {
                 // A queue that moves is no deadlock, however long it is.
                 let first = primary.locks.first_ahead_of(me);
-                if std::mem::replace(&mut ahead, first) != first && !grace.is_zero() {
+                let waited = replication.now() - self.branch(primary).waiting_since;
+                let moves = std::mem::replace(&mut ahead, first) != first;
+                if moves && !grace.is_zero() && waited < LONGEST_GRACE {
                     return Ok(());
                 }
                 // It waits outside the queue for the next try: even a waiter that holds nothing can

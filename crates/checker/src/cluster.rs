@@ -76,6 +76,15 @@ impl Cluster {
         self.command_while(&["remove", "--node", &node.to_string()], meanwhile)
     }
 
+    pub fn drain(&self, node: usize) -> Result<()> {
+        self.command(&["drain", "--node", &node.to_string()])
+    }
+
+    pub fn forget(&mut self, node: usize) -> Result<()> {
+        self.members.retain(|&member| member != node);
+        self.command(&["forget", "--node", &node.to_string()])
+    }
+
     pub fn signal(&self, node: usize, signal: Signal) -> Result<()> {
         let pid = self.running(node).with_context(|| format!("node {node} has died by itself"))?;
         Ok(kill_process(pid, signal)?)

@@ -145,7 +145,7 @@ impl Recorder {
             if !connection.as_ref().is_some_and(Connection::is_open) {
                 connection = Connection::open(&self.nodes[node], PATIENCE).ok();
                 if connection.is_none() {
-                    sleep(Duration::from_millis(20));
+                    sleep(Duration::from_millis(if is_probe { 300 } else { 20 }));
                     continue;
                 }
             }

@@ -58,6 +58,12 @@ pub enum Fault {
     Remove,
     /// Kills a node while another is drained.
     RemoveAndKill,
+    /// One step of a rolling restart.
+    DrainAndRestart,
+    /// A node dies for good. A new one is added, and it is removed.
+    Replace,
+    /// All nodes are killed and one never returns. It is forgotten, and a new one is added.
+    Forget,
     /// Kills, pauses and cuts that overlap at random, with one disk lost in their midst.
     Storm,
 }
@@ -187,7 +193,11 @@ impl Saboteur {
                 self.copy_disk(node)?;
                 self.crash("kill all, one old disk", &all, |this| this.roll_back(node))
             }
-            Fault::Add | Fault::AddAndKill if self.cluster.numbered == self.most_nodes => Ok(()),
+            Fault::Add | Fault::AddAndKill | Fault::Replace | Fault::Forget
+                if self.cluster.numbered == self.most_nodes =>
+            {
+                Ok(())
+            }
             Fault::Add => {
                 self.note("add a node", &[])?;
                 self.cluster.add_while(|_| Ok(()))
@@ -206,6 +216,23 @@ impl Saboteur {
                 self.note("remove one, kill another", &[node, other])?;
                 let delay = Duration::from_millis(self.rng.u64(50..500));
                 self.cluster.remove_while(node, |cluster| interrupt(cluster, other, delay))
+            }
+            Fault::DrainAndRestart => {
+                self.note("drain and restart", &[node])?;
+                self.cluster.drain(node)?;
+                self.cluster.kill(&[node])?;
+                self.cluster.restart(node)
+            }
+            Fault::Replace => {
+                self.kill("kill and replace", &[node])?;
+                self.cluster.add_while(|_| Ok(()))?;
+                self.cluster.remove_while(node, |_| Ok(()))
+            }
+            Fault::Forget => {
+                self.kill("kill all, forget one", &all)?;
+                self.restart(&all[1..])?;
+                self.cluster.forget(node)?;
+                self.cluster.add_while(|_| Ok(()))
             }
             Fault::Storm => self.storm(&all),
         }

@@ -21,7 +21,7 @@ use crate::saboteur::{Fault, Saboteur};
 use crate::waits;
 
 /// Clients stand ready for this many nodes to be added.
-const SPARE_NODES: u16 = 3;
+const SPARE_NODES: u16 = 4;
 
 #[derive(clap::Args)]
 pub struct Trial {

@@ -203,9 +203,9 @@ impl Connection<'_> {
             self.run_batch(Then::Continue).await?;
         }
         let Frontend { client, engine, .. } = self.frontend;
-        // A statement that is about to run will have its types checked where it runs. So only an
-        // error, or types that the client waits to be told, need a round trip to be sure of.
-        if self.link.socket.next_tag() == Some(b'B')
+        // A statement has its types checked where it runs. So only an error, or types that the client
+        // waits to be told, need a round trip to be sure of. Some clients block a thread meanwhile.
+        if matches!(self.link.socket.next_tag(), Some(b'B' | b'S'))
             && let Some(catalog) = self.transaction.catalog().or_else(|| client.settled_catalog())
             && let Ok(prepared) = engine.prepare(&catalog, query, declared)
         {

@@ -64,14 +64,27 @@ choose the moment, is the better guard against them.
 
 ## Runs on one machine
 
-The machine had 32 cores and a load average of 45 to 90 from other work.
+The machine had 32 cores and a load average of 13 to 150 from other work.
 
 | Commit | Nodes | Faults | Acknowledged | Verdict |
 |---|---|---|---|---|
 | 4abcff2 | 5, 4, 3 | all 20 kinds of the time, 100 s each | 234,716 | held (see the first mistake above) |
 | ced1706 | 5, 4 | all kinds; then mostly disks and flapping cuts; 200 s each | 413,802 | held |
 | 2046d88 | 6 | single kills, pauses and cuts, 240 s | 342,648 | held, and no wait reached 1 s |
-| 1619683 | 3, 4, 5 | storms, and kills during moves, 200 s each | 268,289 | held |
+| 7365514 | 3, 4, 5 | storms, and kills during moves, 200 s each | 268,289 | held |
+| 4668eff | 4, 3 | all kinds; then storms and moves; 240 s each | 342,175 | held; four waits of 1.0-1.9 s, at a load average of 150 |
+| 7903172 | 5, 4 | the same | 380,619 | held |
+| 97a4e4e | 3, 5 | the operator's procedures | - | **`cluster add` hung**, see below |
+| b8441f1 | 6, 3 | all kinds but `replace`; then storms and `forget`; 270 s each | 395,771 | held; one wait of 1.2 s after a one-way cut |
+| cbee73c | 5, 3 | all 25 kinds; then `replace` and storms | 353,009 | held |
+| 93acd21 | 5, 6 | all 25 kinds, 130 s and 300 s | 478,137 | held, and no wait after a single fault reached 1 s |
+
+**The one bug found.** With a member dead, `cluster add` never returned, although the new node had its
+share of the partitions. That is the documented way to replace a machine under a new name. No data
+was at risk. It was fixed in 84dbe40, and the `replace` fault, unchanged, has passed since.
+
+Backups were checked by hand at 97a4e4e. Five were taken under Kestrel's load, with a node killed just
+after each began. All five restored into a smaller cluster with the books right.
 
 ## Runs on separate machines
 
@@ -97,7 +110,26 @@ error but the conflicts of `BEGIN … COMMIT`.
 
 The last two are misses: a node that was slow but not silent was never replaced.
 
-**b7b4529, 300 s, 117,425 acknowledged, beside Kestrel at 3,000 a second: every promise held.** There
+**7edbcd4, 300 s, 117,425 acknowledged, beside Kestrel at 3,000 a second: every promise held.** There
 were 45 random faults, about 4 s apart: power cuts of one machine and of all, pauses, cuts and empty
 disks. Kestrel ran 869,375 transactions, none failed, and its books were right. The longest wait
 after a fault on one machine was 0.39-1.05 s, and three were over 1 s.
+
+**93acd21, the repeat after the last change to the protocols: 195 s, 123,080 acknowledged, beside
+Kestrel at 3,000 a second. Every promise held.** Kestrel ran 568,870 transactions, none failed, and
+its books were right.
+
+| What the README and `docs/` promise | Faults | Result |
+|---|---|---|
+| The eight promises of `promises.md` | all of those below | held |
+| A dead machine costs about a second | power cut of one (3 times); pause; full, one-way and partial cuts | longest waits 0.49-1.00; 0.83; 0.73, 0.72, 0.77 s (0.25 s with no fault); no errors |
+| After an outage, starting the nodes is enough | power cut of all: plain, during a cut, and with an emptied node returning first; a split into halves | held |
+| A node with a bad disk catches up | empty disk; old disk | 0.35; 0.24 s |
+| Nodes on one machine never share a partition | power cut of a machine with two nodes | failed over in 0.87 s |
+| Nodes join and leave while it serves | a join; a drain and restart | no errors |
+| No answer depends on a clock | an hour forward, then back | held, 0.25 s |
+| A slow node is not replaced (a stated limit) | 10% loss; a disk at 10 operations a second | still so: waits of 6.1 and 4.8 s, and a fifth of the throughput |
+
+Promised, but not checked here: that transactions which do not need the dead machine feel nothing
+(this load is too entangled to tell), a full or failing disk, TLS, sequences, savepoints, and schema
+changes under faults.

@@ -32,6 +32,9 @@ number that matters, and cut aborts fivefold. Renewing it matters for one long q
 held across the network did 961 and 894 tx/s, against 426 and 344, because its waiters no longer all
 leave and come back.
 
+Review then showed that renewal could hide a real deadlock for as long as other traffic kept the queue's
+head changing, so it now ends after a second.
+
 **A wrong guess:** that a grace helps everywhere. Where most conflicts *are* deadlocks, each costs the whole
 grace, and plain wait-die is 18 to 57% faster.
 

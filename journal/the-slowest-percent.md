@@ -52,6 +52,14 @@ Their gains were not measured apart.
   every third time, unless a connection has broken or the primary has changed.
 - **Checkpoints ran at 32 MB/s a node**, all at once. Now they write as much as the rest of the log does.
 
+## The first second
+
+Short pgbench runs had a p99 of 45 ms where a long one had 11. pgbench prepares each script on each
+connection when it first needs it, and blocks the whole thread meanwhile. We made a round trip to a backup
+for every such `Parse`, to be sure of the schema. But a client that does not ask for the types is told
+nothing, and the statement is checked again where it runs. Without that trip, p99 of 6 s at 50,000 tx/s went
+from 89, 59 and 104 ms to 22, 29 and 14, in alternating runs on a busy host.
+
 ## What limits throughput
 
 The 16 node threads, all busy. At 165,000 tx/s a payment costs about 65 µs in our code and 40 in the

@@ -164,6 +164,8 @@ impl Replica {
     /// Replaces any copy by one that has no rows yet.
     fn open_copy(&mut self, cx: &mut Context, base: Stamp) {
         self.history = Some(History::new(base, None));
+        // Or a node that starts a lost partition again would retire the copy before it could lead.
+        self.needed_at = cx.now;
         self.assembly = Assembly::default();
         cx.log.append(&Entry::Open(self.partition, base));
     }

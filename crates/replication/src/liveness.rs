@@ -12,10 +12,10 @@ use crate::{Incarnation, NodeId, Peer, Time};
 pub(crate) const PING_INTERVAL: Duration = Duration::from_millis(100);
 const WATCH: Duration = Duration::from_secs(2);
 /// Long enough for a busy machine's hiccups, short enough to fail over within a second.
-const SILENCE: Duration = Duration::from_millis(480);
+const SILENCE: Duration = Duration::from_millis(600);
 /// A peer is picked for a role only if it has echoed this lately.
 const FRESH: Duration = Duration::from_millis(350);
-const DISK_STALL: Duration = Duration::from_millis(500);
+const DISK_STALL: Duration = Duration::from_millis(650);
 /// After a connection breaks, the time that a new one gets: if it breaks too, and if it does not.
 const REDIAL_REFUSED: Duration = Duration::from_millis(30);
 const REDIAL_SILENT: Duration = Duration::from_millis(250);

@@ -70,6 +70,9 @@ Someone who had not made these changes reviewed them.
   versions, had five, none and three, between 1.004 and 1.31 s. At least one cause remains: a dozen clients with long transactions on a few
   rows commit about 40 a second, and an unlucky one keeps losing. A node that is partly cut off also
   takes about 0.4 s to find its first detour. Expect such a seed now and then after a change.
+  Suspecting a node after 480 ms instead of 600 (`1ce658d`) left one such wait in 100,000 seeds, of 1.21 s. That
+  is no cure and brings false failovers nearer, so it was undone. The same run found one stall, mended in
+  `be7411c`: a survivor retired the empty copy from which an operator had told it to start again.
 - **Nine mutants survive**; docs/testing.md lists them. Three are caught by no check at all.
 - A node that was the whole cluster when its disk was copied has nobody to correct it, so the story
   never restores such a copy.

@@ -78,6 +78,7 @@ The machine had 32 cores and a load average of 13 to 150 from other work.
 | b8441f1 | 6, 3 | all kinds but `replace`; then storms and `forget`; 270 s each | 395,771 | held; one wait of 1.2 s after a one-way cut |
 | cbee73c | 5, 3 | all 25 kinds; then `replace` and storms | 353,009 | held |
 | 93acd21 | 5, 6 | all 25 kinds, 130 s and 300 s | 478,137 | held, and no wait after a single fault reached 1 s |
+| 5b2b48d | 5 | all 25 kinds, as in `make test` | 155,566 | held |
 
 **The one bug found.** With a member dead, `cluster add` never returned, although the new node had its
 share of the partitions. That is the documented way to replace a machine under a new name. No data

@@ -5,18 +5,20 @@
 //! or a duplicate key then means that the transaction has committed exactly once.
 
 use std::fmt::Write;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use bytes::BytesMut;
-use futures_util::future::try_join_all;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use shardline_client::{Cluster, Connection, Failure};
 use tokio_postgres::Row;
 use tokio_postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
 
 use crate::expression::Expression;
+use crate::link::Link;
+use crate::router::Router;
 use crate::script::{Role, Statement, Step};
 use crate::workload::{Script, Workload};
 
@@ -51,11 +53,14 @@ pub struct Report {
     pub outcome: Outcome,
     pub retries: u32,
     pub reconnects: u32,
+    /// Whether it had no need of the node that `--apart-from` names.
+    pub apart: bool,
 }
 
 pub struct Client {
     cluster: Arc<Cluster>,
     workload: Arc<Workload>,
+    router: Option<Rc<Router>>,
     limits: Limits,
     id: usize,
     node: usize,
@@ -63,16 +68,14 @@ pub struct Client {
     pub rng: SmallRng,
 }
 
-/// A connection with every statement prepared, by script and step.
-struct Link {
-    connection: Connection,
-    prepared: Vec<Vec<Option<tokio_postgres::Statement>>>,
-}
-
 /// One try at a script.
 struct Try {
     values: Vec<i64>,
     rng: SmallRng,
+    next_step: usize,
+    /// Whether it went on a borrowed connection, and not on the client's own.
+    borrowed: bool,
+    apart: bool,
     in_block: bool,
     asked_to_commit: bool,
 }
@@ -81,11 +84,13 @@ impl Client {
     pub async fn connect(
         cluster: Arc<Cluster>,
         workload: Arc<Workload>,
+        router: Option<Rc<Router>>,
         limits: Limits,
         id: usize,
     ) -> Result<Self> {
         let link = Some(Link::new(cluster.connect(id).await?, &workload).await?);
-        Ok(Self { cluster, workload, limits, id, node: id, link, rng: SmallRng::from_os_rng() })
+        let rng = SmallRng::from_os_rng();
+        Ok(Self { cluster, workload, router, limits, id, node: id, link, rng })
     }
 
     pub async fn transact(&mut self, script: usize) -> Report {
@@ -93,14 +98,17 @@ impl Client {
         let seed = self.rng.random();
         let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let (mut retries, mut reconnects, mut in_doubt) = (0, 0, false);
+        let mut apart = true;
         let outcome = loop {
             let mut values = vec![0; self.workload.scripts[script].slot_count];
             values[..2].copy_from_slice(&[self.id as i64, clock as i64]);
-            let rng = SmallRng::seed_from_u64(seed);
-            let mut this = Try { values, rng, in_block: false, asked_to_commit: false };
+            let mut this = Try::new(values, SmallRng::seed_from_u64(seed));
 
             let timeout = Duration::from_millis(self.limits.timeout_ms);
-            let failure = match tokio::time::timeout(timeout, self.send(script, &mut this)).await {
+            let ended =
+                tokio::time::timeout(timeout, self.send(script, &mut this, !in_doubt)).await;
+            apart &= this.apart;
+            let failure = match ended {
                 Ok(Ok(outcome)) => break outcome,
                 Ok(Err(Failure::Duplicate(_))) if in_doubt => break Outcome::Resolved,
                 Ok(Err(failure)) => failure,
@@ -108,9 +116,7 @@ impl Client {
             };
             if let Failure::Lost(_) = failure {
                 in_doubt |= this.asked_to_commit;
-                reconnects += u32::from(self.link.take().is_some());
-                // A random node, or all the clients of a dead one would crowd its neighbour.
-                self.node += self.rng.random_range(1..self.cluster.node_count().max(2));
+                reconnects += u32::from(this.borrowed || self.leave_node());
             }
             let give_up = Duration::from_millis(self.limits.give_up_ms);
             if failure.is_final() || began.elapsed() > give_up {
@@ -122,10 +128,40 @@ impl Client {
                 tokio::time::sleep(Duration::from_millis(pause.into())).await;
             }
         };
-        Report { outcome, retries, reconnects }
+        Report { outcome, retries, reconnects, apart }
     }
 
-    async fn send(&mut self, script: usize, this: &mut Try) -> Result<Outcome, Failure> {
+    /// Returns whether there was a connection to close.
+    fn leave_node(&mut self) -> bool {
+        // A random node, or all the clients of a dead one would crowd its neighbour.
+        self.node += self.rng.random_range(1..self.cluster.node_count().max(2));
+        self.link.take().is_some()
+    }
+
+    /// A home that has just lost a reply is not tried again: another node will find its successor.
+    async fn send(
+        &mut self,
+        index: usize,
+        this: &mut Try,
+        may_borrow: bool,
+    ) -> Result<Outcome, Failure> {
+        let script = &self.workload.scripts[index];
+        if let Some(router) = &self.router {
+            this.reach_statement(script).await?;
+            let keys = script.keys.iter().map(|key| this.evaluate(key));
+            let keys = keys.collect::<Result<Vec<_>, _>>()?;
+            let loan = keys.first().filter(|_| may_borrow).and_then(|&key| router.borrow(key));
+            if let Some(loan) = loan {
+                this.borrowed = true;
+                this.apart = router.is_apart(loan.link.connection.address(), &keys);
+                let ended = this.run(script, &loan.link, index).await;
+                if !matches!(ended, Err(Failure::Lost(_))) {
+                    loan.give_back();
+                }
+                return ended;
+            }
+            this.apart = router.is_apart(self.cluster.address(self.node), &keys);
+        }
         let link = match &self.link {
             Some(link) => link,
             // Boxed, so that the rare path does not swell the future of every transaction.
@@ -134,41 +170,53 @@ impl Client {
                 self.link.insert(Box::pin(Link::new(connection, &self.workload)).await?)
             }
         };
-        let ended = this.run(&self.workload.scripts[script], link, script).await;
-        if this.in_block && !matches!(ended, Err(Failure::Lost(_))) {
-            link.connection.batch_execute("ROLLBACK").await?;
-        }
-        ended
-    }
-}
-
-impl Link {
-    async fn new(connection: Connection, workload: &Workload) -> Result<Self, Failure> {
-        let prepare = async |step: &Step| match step {
-            Step::Send(Statement { sql, .. }) => match connection.prepare(sql).await {
-                Ok(prepared) => Ok(Some(prepared)),
-                Err(error) => Err(Failure::from(error).during(sql)),
-            },
-            _ => Ok(None),
-        };
-        let scripts = workload.scripts.iter();
-        let prepared = try_join_all(scripts.map(|s| try_join_all(s.steps.iter().map(prepare))));
-        let prepared = prepared.await?;
-        Ok(Self { connection, prepared })
+        this.run(script, link, index).await
     }
 }
 
 impl Try {
+    fn new(values: Vec<i64>, rng: SmallRng) -> Self {
+        let (next_step, borrowed, apart, in_block, asked_to_commit) = Default::default();
+        Self { values, rng, next_step, borrowed, apart, in_block, asked_to_commit }
+    }
+
+    /// Unless the connection is lost, it is left outside any transaction.
     async fn run(
         &mut self,
         script: &Script,
         link: &Link,
         index: usize,
     ) -> Result<Outcome, Failure> {
-        let mut next = 0;
-        while let Some(step) = script.steps.get(next) {
-            let prepared = link.prepared[index][next].as_ref();
-            next += 1;
+        let ended = self.run_to_end(script, link, index).await;
+        if self.in_block && !matches!(ended, Err(Failure::Lost(_))) {
+            link.connection.batch_execute("ROLLBACK").await?;
+        }
+        ended
+    }
+
+    async fn run_to_end(
+        &mut self,
+        script: &Script,
+        link: &Link,
+        index: usize,
+    ) -> Result<Outcome, Failure> {
+        while let Some(statement) = self.reach_statement(script).await? {
+            let prepared = link.prepared[index][self.next_step].as_ref();
+            let prepared = prepared.expect("every statement is prepared");
+            self.execute(statement, prepared, &link.connection).await?;
+            self.next_step += 1;
+        }
+        let wrong = (self.evaluate(&script.expect)? == 0)
+            .then(|| format!("{} read an impossible answer: {:?}", script.name, &self.values[2..]));
+        Ok(Outcome::Acknowledged { summand: self.evaluate(&script.summand)?, wrong })
+    }
+
+    /// Takes the steps that need no server, and stops before the first that does.
+    async fn reach_statement<'a>(
+        &mut self,
+        script: &'a Script,
+    ) -> Result<Option<&'a Statement>, Failure> {
+        while let Some(step) = script.steps.get(self.next_step) {
             match step {
                 Step::Set(slot, value) => self.values[slot.0] = self.evaluate(value)?,
                 Step::Sleep(count, unit) => {
@@ -179,18 +227,15 @@ impl Try {
                 }
                 Step::JumpUnless(condition, target) => {
                     if self.evaluate(condition)? == 0 {
-                        next = *target;
+                        self.next_step = *target;
+                        continue;
                     }
                 }
-                Step::Send(statement) => {
-                    let prepared = prepared.expect("every statement is prepared");
-                    self.execute(statement, prepared, &link.connection).await?;
-                }
+                Step::Send(statement) => return Ok(Some(statement)),
             }
+            self.next_step += 1;
         }
-        let wrong = (self.evaluate(&script.expect)? == 0)
-            .then(|| format!("{} read an impossible answer: {:?}", script.name, &self.values[2..]));
-        Ok(Outcome::Acknowledged { summand: self.evaluate(&script.summand)?, wrong })
+        Ok(None)
     }
 
     async fn execute(

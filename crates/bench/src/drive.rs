@@ -17,6 +17,7 @@ use tokio::task::{JoinSet, LocalSet};
 
 use crate::client::{Client, Limits, Outcome, Report};
 use crate::record::Record;
+use crate::router::{Router, Routing};
 use crate::schedule::Schedule;
 use crate::tally::{Tally, Waits, note};
 use crate::workload::Workload;
@@ -54,6 +55,8 @@ pub struct Load {
     interval_ms: u32,
     #[command(flatten)]
     limits: Limits,
+    #[command(flatten)]
+    routing: Routing,
 }
 
 /// One thread's share of the run.
@@ -185,12 +188,8 @@ impl Driver {
     ) -> Result<()> {
         let scripts = self.workload.scripts.iter().enumerate().filter(|_| self.runs_extras);
         let extras: Vec<_> = scripts.filter_map(|(i, s)| Some((i, s.traits.rate?))).collect();
-        let connect =
-            |id| Client::connect(self.cluster.clone(), self.workload.clone(), self.load.limits, id);
-        let ids = (0..extras.len()).chain(self.client_ids.clone());
-        let clients = stream::iter(ids).map(connect).buffered(CONNECTING_AT_ONCE).try_collect();
         // A closed channel means that another thread has failed, and its error is the one told.
-        let clients: Vec<_> = match clients.await {
+        let clients = match self.connect(extras.len()).await {
             Ok(clients) => clients,
             Err(error) => return connected.send(Err(error)).or(Ok(())),
         };
@@ -215,6 +214,19 @@ impl Driver {
         let unsent = mix.unsent().await;
         driver.tally.lock().expect("not poisoned").unsent += unsent;
         Ok(())
+    }
+
+    /// The clients for the scripts with a rate of their own come first.
+    async fn connect(&self, extras: usize) -> Result<Vec<Client>> {
+        let Self { cluster, workload, load, client_ids, .. } = self;
+        let router =
+            Router::start(cluster, workload, &load.routing, client_ids.len(), client_ids.start);
+        let router = router.await?;
+        let connect = |id| {
+            Client::connect(cluster.clone(), workload.clone(), router.clone(), load.limits, id)
+        };
+        let ids = (0..extras).chain(client_ids.clone());
+        stream::iter(ids).map(connect).buffered(CONNECTING_AT_ONCE).try_collect().await
     }
 
     async fn serve(
@@ -261,6 +273,12 @@ impl Driver {
         outcomes.acknowledged += 1;
         if ended.as_secs() >= self.load.warmup.into() {
             outcomes.waits.record(wait);
+            if report.apart {
+                tally.apart.record(wait);
+            }
+        }
+        if report.apart {
+            interval.apart.record(wait);
         }
         interval.groups.resize_with(self.workload.groups.len(), Waits::default);
         script.groups.iter().for_each(|&group| interval.groups[group].record(wait));

@@ -73,7 +73,7 @@ pub fn finish(
         "rate": record.rate,
         "tps": (groups[0].count() as f64 / record.seconds).round() as u64,
     });
-    add_groups(&mut result, workload, &groups);
+    add_groups(&mut result, workload, &groups, &tally.apart);
     let more = [
         ("client_retries", tally.total(|o| o.retries)),
         ("reconnects", tally.reconnects),
@@ -116,8 +116,9 @@ fn percentiles(waits: &Waits) -> Value {
     })
 }
 
-fn add_groups(object: &mut Value, workload: &Workload, groups: &[Waits]) {
-    for (name, waits) in workload.groups.iter().zip(groups).filter(|(_, w)| w.count() > 0) {
+fn add_groups(object: &mut Value, workload: &Workload, groups: &[Waits], apart: &Waits) {
+    let groups = workload.groups.iter().map(String::as_str).zip(groups).chain([("apart", apart)]);
+    for (name, waits) in groups.filter(|(_, waits)| waits.count() > 0) {
         object[format!("{name}_ms")] = percentiles(waits);
     }
 }
@@ -134,7 +135,7 @@ fn timeline(workload: &Workload, record: &Record) -> Value {
             "tps": (interval.groups.first().map_or(0, Waits::count) as f64 / step).round() as u64,
             "failed": interval.failed,
         });
-        add_groups(&mut point, workload, &interval.groups);
+        add_groups(&mut point, workload, &interval.groups, &interval.apart);
         point
     });
     points.collect()

@@ -86,6 +86,8 @@ pub struct Outcomes {
 pub struct Interval {
     /// For each of the workload's groups.
     pub groups: Vec<Waits>,
+    /// Of those that had no need of the node that `--apart-from` names.
+    pub apart: Waits,
     pub failed: u64,
 }
 
@@ -93,6 +95,7 @@ impl Interval {
     pub fn add(&mut self, other: &Self) {
         self.groups.resize_with(self.groups.len().max(other.groups.len()), Waits::default);
         self.groups.iter_mut().zip(&other.groups).for_each(|(ours, theirs)| ours.add(theirs));
+        self.apart.add(&other.apart);
         self.failed += other.failed;
     }
 }
@@ -100,6 +103,8 @@ impl Interval {
 #[derive(Deserialize, Serialize)]
 pub struct Tally {
     pub scripts: Vec<Outcomes>,
+    /// As in an `Interval`, but for the whole run after its warm-up.
+    pub apart: Waits,
     pub timeline: BTreeMap<u64, Interval>,
     /// Transactions that fell due but were never sent, because the run ended far behind.
     pub unsent: u64,
@@ -114,6 +119,7 @@ impl Tally {
     pub fn new(workload: &Workload) -> Self {
         Self {
             scripts: vec![Outcomes::default(); workload.scripts.len()],
+            apart: Waits::default(),
             timeline: BTreeMap::new(),
             unsent: 0,
             reconnects: 0,
@@ -135,6 +141,7 @@ impl Tally {
         for (index, interval) in &other.timeline {
             self.timeline.entry(*index).or_default().add(interval);
         }
+        self.apart.add(&other.apart);
         self.unsent += other.unsent;
         self.reconnects += other.reconnects;
         other.errors.into_iter().for_each(|error| note(&mut self.errors, error));

@@ -46,6 +46,8 @@ struct Manifest {
     #[serde(default)]
     load: IndexMap<String, TableEntry>,
     scripts: IndexMap<String, Traits>,
+    #[serde(default)]
+    keys: IndexMap<String, Vec<String>>,
 }
 
 #[derive(Deserialize)]
@@ -76,6 +78,8 @@ pub struct Script {
     pub traits: Traits,
     pub steps: Vec<Step>,
     pub slot_count: usize,
+    /// The distribution keys of the rows that it touches, its home's first. They are optional.
+    pub keys: Vec<Expression>,
     /// What must be true of the answers that a committed run has read.
     pub expect: Expression,
     /// What a committed run adds to the sum that `traits.sums` names.
@@ -117,7 +121,8 @@ impl Workload {
             let mut inherited = Files(vec![base.into()]).manifest()?;
             inherited.variables.extend(manifest.variables);
             files.0.push(base.into());
-            manifest = Manifest { about: manifest.about, scripts: manifest.scripts, ..inherited };
+            let Manifest { about, scripts, keys, .. } = manifest;
+            manifest = Manifest { about, scripts, keys, ..inherited };
         }
         let constants = constants(manifest.variables, choice)?;
 
@@ -125,9 +130,11 @@ impl Workload {
         let mut scripts = Vec::new();
         for (name, traits) in manifest.scripts {
             let text = files.read(&format!("scripts/{name}.sql"))?;
-            let script = Script::new(&name, traits, &text, &constants, &mut groups);
+            let keys = manifest.keys.shift_remove(&name).unwrap_or_default();
+            let script = Script::new(&name, traits, &text, &keys, &constants, &mut groups);
             scripts.push(script.with_context(|| format!("in the script {name}"))?);
         }
+        ensure!(manifest.keys.is_empty(), "[keys] names a script that [scripts] does not");
         ensure!(scripts.iter().any(|script| script.traits.share > 0), "no script has a share");
 
         let tables = manifest.load.into_iter().map(|(name, entry)| {
@@ -160,6 +167,7 @@ impl Script {
         name: &str,
         traits: Traits,
         text: &str,
+        keys: &[String],
         constants: &Constants,
         known_groups: &mut Vec<String>,
     ) -> Result<Self> {
@@ -180,6 +188,7 @@ impl Script {
             name: name.to_owned(),
             steps,
             slot_count: scope.slot_count(),
+            keys: keys.iter().map(|key| Expression::parse(key, &scope)).collect::<Result<_>>()?,
             expect: Expression::parse(traits.expect.as_deref().unwrap_or("1"), &scope)?,
             summand: match &traits.sums {
                 Some(name) => scope.resolve(name)?,

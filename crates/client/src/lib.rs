@@ -60,20 +60,21 @@ impl FromStr for Endpoints {
 /// The nodes of a cluster, and all that is needed to log in to them.
 #[derive(Clone)]
 pub struct Cluster {
-    nodes: Vec<(String, Config)>,
+    addresses: Vec<String>,
+    login: Config,
     tls: MakeRustlsConnect,
 }
 
 impl Cluster {
     pub fn new(target: &Target) -> Result<Self> {
-        let mut common = Config::new();
-        common.user(&target.user).dbname(&target.database).ssl_mode(SslMode::Disable);
+        let mut login = Config::new();
+        login.user(&target.user).dbname(&target.database).ssl_mode(SslMode::Disable);
         if let Ok(password) = std::env::var("PGPASSWORD") {
-            common.password(password);
+            login.password(password);
         }
         let mut roots = rustls::RootCertStore::empty();
         if let Some(path) = &target.ca {
-            common.ssl_mode(SslMode::Require);
+            login.ssl_mode(SslMode::Require);
             let certificates = CertificateDer::pem_file_iter(path)
                 .with_context(|| format!("could not read {}", path.display()))?;
             for certificate in certificates {
@@ -87,33 +88,45 @@ impl Cluster {
             .with_root_certificates(roots)
             .with_no_client_auth();
 
-        let mut nodes = Vec::new();
-        for Endpoints { host, ports } in &target.endpoints {
-            for port in ports.clone() {
-                let mut config = common.clone();
-                config.host(host).port(port);
-                nodes.push((format!("{host}:{port}"), config));
-            }
-        }
-        Ok(Self { nodes, tls: MakeRustlsConnect::new(tls) })
+        let addresses = target.endpoints.iter().flat_map(|Endpoints { host, ports }| {
+            ports.clone().map(move |port| match host.contains(':') {
+                true => format!("[{host}]:{port}"),
+                false => format!("{host}:{port}"),
+            })
+        });
+        Ok(Self { addresses: addresses.collect(), login, tls: MakeRustlsConnect::new(tls) })
     }
 
     pub fn node_count(&self) -> usize {
-        self.nodes.len()
+        self.addresses.len()
     }
 
-    /// Connects to one node. Numbers wrap around, so counting up visits them all in turn.
+    /// Numbers wrap around, so counting up visits all the nodes in turn.
+    pub fn address(&self, node: usize) -> &str {
+        &self.addresses[node % self.addresses.len()]
+    }
+
     pub async fn connect_to(&self, node: usize) -> Result<Connection, Failure> {
-        let (name, config) = &self.nodes[node % self.nodes.len()];
+        self.connect_at(self.address(node)).await
+    }
+
+    /// Connects to any node of the cluster, whether or not the command line named it.
+    pub async fn connect_at(&self, address: &str) -> Result<Connection, Failure> {
+        let Ok(Endpoints { host, ports }) = address.parse() else {
+            return Err(Failure::Rejected(format!("{address} is not HOST:PORT")));
+        };
+        let mut config = self.login.clone();
+        config.host(host).port(*ports.start());
         let connecting = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(self.tls.clone()));
         match connecting.await {
             Ok(Ok((client, driver))) => {
-                Ok(Connection { client, driver: tokio::spawn(driver).abort_handle() })
+                let driver = tokio::spawn(driver).abort_handle();
+                Ok(Connection { client, driver, address: address.to_owned() })
             }
             Ok(Err(error)) => {
-                Err(Failure::from(error).during(&format!("could not connect to {name}")))
+                Err(Failure::from(error).during(&format!("could not connect to {address}")))
             }
-            Err(_) => Err(Failure::Lost(format!("could not connect to {name} in time"))),
+            Err(_) => Err(Failure::Lost(format!("could not connect to {address} in time"))),
         }
     }
 
@@ -123,7 +136,7 @@ impl Cluster {
         loop {
             match self.connect_to(node).await {
                 Ok(connection) => return Ok(connection),
-                Err(failure) if failure.is_final() || node + 1 == first + self.nodes.len() => {
+                Err(failure) if failure.is_final() || node + 1 == first + self.addresses.len() => {
                     bail!(failure)
                 }
                 Err(_) => node += 1,
@@ -137,6 +150,13 @@ impl Cluster {
 pub struct Connection {
     client: Client,
     driver: AbortHandle,
+    address: String,
+}
+
+impl Connection {
+    pub fn address(&self) -> &str {
+        &self.address
+    }
 }
 
 impl std::ops::Deref for Connection {

@@ -43,9 +43,19 @@ fn every_workload_gets_right_answers() {
 
 #[test]
 fn clients_of_a_killed_node_settle_their_payments_elsewhere() {
+    kill_a_node_under("");
+}
+
+#[test]
+fn so_do_clients_that_go_straight_to_the_home() {
+    kill_a_node_under("--direct");
+}
+
+fn kill_a_node_under(flags: &str) {
     let cluster = Cluster::start(NODES);
     succeed(&mut bench(&cluster, "--riders 20000 --seconds 0"));
     let mut run = bench(&cluster, "--riders 20000 --skip-load --seconds 5 --clients 32");
+    run.args(flags.split_whitespace()).args(["--apart-from", &cluster.sql_address(2)]);
     let run = run.stdout(Stdio::piped()).spawn().unwrap();
     let mut observer = cluster.connect(0);
     eventually("payments flow", || {
@@ -54,6 +64,26 @@ fn clients_of_a_killed_node_settle_their_payments_elsewhere() {
     cluster.kill(2);
     let result = right(&String::from_utf8(run.wait_with_output().unwrap().stdout).unwrap());
     assert_ne!(result["reconnects"], 0);
+    assert!(result["apart_ms"].is_object(), "{result}");
+}
+
+/// Applications are told this rule in `docs/clients.md`, so it must not change.
+#[test]
+fn a_client_can_work_out_a_keys_partition() {
+    let cluster = Cluster::start(1);
+    let (mut holder, mut waiter) = (cluster.connect(0), cluster.connect(0));
+    holder.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    // The elder waits, where the younger would give way.
+    waiter.batch_execute("BEGIN; INSERT INTO t VALUES (1)").unwrap();
+    holder.batch_execute("BEGIN; INSERT INTO t VALUES (42)").unwrap();
+    let waiting = std::thread::spawn(move || waiter.batch_execute("INSERT INTO t VALUES (42)"));
+
+    let partition = xxhash_rust::xxh3::xxh3_64(&42_i64.to_le_bytes()) % 256;
+    let waits = format!("SELECT FROM shardline_lock_waits WHERE partition = {partition}");
+    let mut observer = cluster.connect(0);
+    eventually("the wait is seen there", || !observer.query(&waits, &[]).unwrap().is_empty());
+    holder.batch_execute("ROLLBACK").unwrap();
+    waiting.join().unwrap().unwrap();
 }
 
 #[test]

@@ -49,6 +49,8 @@ pub enum Event {
     Closing(PartitionId),
     /// The partition has another primary.
     Rerouted(PartitionId),
+    /// On an operator's word, a partition is about to go on with rows that may be old or empty.
+    LossAccepted,
 }
 
 pub struct Replication {

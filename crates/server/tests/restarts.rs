@@ -3,8 +3,9 @@
 mod harness;
 
 use std::fs;
+use std::process::Command;
 
-use harness::{Cluster, Payments, Record, fail};
+use harness::{Cluster, Payments, Record, eventually, fail, succeed};
 use rustix::process::Signal;
 
 /// A cluster with some payments made, and none in flight.
@@ -70,6 +71,53 @@ fn a_cluster_starts_again_with_one_disk_emptied() {
     cluster.run(&["start"]);
     record.check(&cluster, 0);
     cluster.wait();
+}
+
+#[test]
+fn a_disk_from_before_the_cluster_grew_is_not_served() {
+    let cluster = Cluster::start(1);
+    Payments::create_tables(&cluster);
+    cluster.run(&["stop"]);
+    let old = cluster.dir().join("old");
+    succeed(Command::new("cp").arg("-r").arg(cluster.node_dir(0)).arg(&old));
+    cluster.run(&["start"]);
+    cluster.run(&["add", "--count", "2"]);
+    let record = Payments::start(&cluster, &[0]).finish();
+    cluster.wait();
+    cluster.run(&["stop"]);
+
+    fs::remove_dir_all(cluster.node_dir(0)).unwrap();
+    fs::rename(old, cluster.node_dir(0)).unwrap();
+    cluster.restart(0);
+    assert!(cluster.messages(0).contains("may be an old copy"));
+    let refusal = cluster.connect(0).simple_query("SELECT count(*) FROM accounts").unwrap_err();
+    assert_eq!(refusal.code().map(|code| code.code()), Some("40001"));
+
+    cluster.run(&["start"]);
+    record.check(&cluster, 0);
+}
+
+#[test]
+fn a_partition_that_an_operator_gave_up_gets_the_schema_back_by_itself() {
+    let (cluster, _) = cluster_with_payments(4);
+    cluster.wait();
+    let copies = "SELECT primary_node, backup_node FROM shardline_partitions WHERE partition = 0";
+    let copies = cluster.connect(0).query_one(copies, &[]).unwrap();
+    let has_schema =
+        |node: &u16| (0..2).any(|i| copies.get::<_, &str>(i) == format!("node-{node}"));
+    let (kept, lost): (Vec<u16>, Vec<u16>) = (0..4).partition(has_schema);
+    cluster.run(&["stop"]);
+    kept.iter().for_each(|&node| cluster.restart(node));
+    for node in lost {
+        cluster.run(&["forget", "--node", &node.to_string(), "--accept-data-loss"]);
+    }
+    cluster.wait();
+    // Each of these stays in one partition, so none of them can notice that the others disagree.
+    let mut client = cluster.connect(kept[0]);
+    for id in 0..2000 {
+        let query = format!("SELECT 1 FROM accounts WHERE id = {id}");
+        eventually("the table is known", || client.simple_query(&query).is_ok());
+    }
 }
 
 #[test]

@@ -91,6 +91,8 @@ pub(crate) fn write(writes: &mut Writes, rows: &Rows, version: CatalogVersion, b
 pub(crate) struct Catalogs {
     /// The one that a partition named most lately.
     pub latest: Rc<Catalog>,
+    /// Whether a partition has lost rows, and with them perhaps the catalog's name.
+    pub may_disagree: bool,
     in_use: FxHashMap<CatalogVersion, Weak<Catalog>>,
     recent: VecDeque<Rc<Catalog>>,
     /// Versions being fetched: when they were last asked for, and who waits.

@@ -11,8 +11,19 @@ use shardline_replication::PartitionId;
 use shardline_store::{Batch, Image};
 
 use crate::catalog::{Catalog, CatalogVersion};
-use crate::message::Op;
+use crate::message::{Body, Op};
+use crate::state::Shared;
 use crate::{Abort, Halt, Mode, Txn};
+
+impl Shared {
+    /// A transaction that stays within the damaged partition would never notice, and would go by
+    /// the old catalog. So the node that leads that partition asks, until it has been done.
+    pub(crate) async fn ask_for_mending(self) {
+        if self.request(PartitionId::SYSTEM, Body::MendCatalog).await.is_err() {
+            self.state().catalogs.may_disagree = true;
+        }
+    }
+}
 
 impl Txn {
     pub(crate) async fn mend_catalog(&self) -> Result<Vec<u8>, Halt> {

@@ -285,6 +285,9 @@ impl Node {
         }
         if due(&self.tidied_at, TIDY) {
             state.prefetch_catalog();
+            if std::mem::take(&mut state.catalogs.may_disagree) {
+                self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_mending()));
+            }
             state.primaries.values_mut().for_each(|p| p.repeat_outcomes(&mut state.replication));
         }
         if due(&self.swept_at, SWEEP) {
@@ -355,6 +358,7 @@ impl State {
                 Event::Deposed(partition) => self.on_deposed(partition),
                 Event::Advanced(partition) => self.on_advanced(partition),
                 Event::Closing(partition) => self.closing.push(partition),
+                Event::LossAccepted => self.catalogs.may_disagree = true,
                 Event::Rerouted(partition) => {
                     self.chase_requests(Some(partition));
                     self.chase_attempts(Some(partition));

@@ -9,7 +9,7 @@ use super::{RETRY, Replica};
 use crate::context::Context;
 use crate::history::History;
 use crate::message::Topic;
-use crate::{Answer, Epoch, EpochNumber, NodeId, Peer, Stamp, Time, Verdict, judge};
+use crate::{Answer, Epoch, EpochNumber, Event, NodeId, Peer, Stamp, Time, Verdict, judge};
 
 /// How long answers are trusted to be current, and how long a reunion waits to be accepted.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -27,6 +27,8 @@ pub(super) struct Reunion {
     repeat_at: Time,
     /// It goes on until then even if this node sees no trouble itself.
     urged_until: Time,
+    /// Whether its proposal goes on with rows that may be old or empty.
+    accepts_loss: bool,
     /// Since when this node has been the leader, and short of rows.
     fetching_since: Option<Time>,
 }
@@ -144,12 +146,13 @@ impl Replica {
                 }
                 reunion.missing = nodes;
             }
-            _ if needless => {}
+            _ if needless || cx.now < cx.doubts_solitude_until => {}
             Verdict::NoGoodCopy => cx.count("no good copy"),
             Verdict::Lead { leader, .. } if leader != cx.me.node => {
                 cx.tell(leader, self.partition, Topic::Urge);
             }
             Verdict::Lead { number, loss_accepted, .. } => {
+                reunion.accepts_loss = loss_accepted;
                 if self.gather_rows(cx, loss_accepted) {
                     self.convene(cx, number);
                 }
@@ -247,6 +250,9 @@ impl Replica {
             reunion.start_over(cx.now);
         } else if awaited.remove(&from.node) && awaited.is_empty() {
             tracing::info!(partition = %self.partition, epoch = %proposal.number, "reunited");
+            if reunion.accepts_loss {
+                cx.events.push_back(Event::LossAccepted);
+            }
             self.declare(cx, &cx.route(self.partition), proposal);
         }
     }

@@ -90,6 +90,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     directory.set_name(&profile.name)?;
 
     let mut config = Config::new(profile.clone(), Incarnation(getrandom::u64()?));
+    config.expects_company = args.join.iter().any(|address| *address != profile.peer_address);
     if let Some(bytes) = args.checkpoint_bytes {
         config.checkpoint_bytes = bytes.as_u64();
     }
@@ -97,8 +98,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     let engine = SqlEngine::new();
     let start =
         |recovery: Recovery| recovery.finish(Rc::new(engine.clone()), clock.time(Instant::now()));
-    let has_nodes_to_join = args.join.iter().any(|address| *address != profile.peer_address);
-    let (node, log) = disk::recover(&directory.log(), &config, has_nodes_to_join, start)?;
+    let (node, log) = disk::recover(&directory.log(), &config, start)?;
     info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "read the log");
 
     // Only now, because a refused connection tells peers and clients more than a silent one.
@@ -136,6 +136,11 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     }
     if server.driver.node.greeting().cluster.is_none() {
         info!("in no cluster yet; waiting to join one, or for `shardline cluster init`");
+    } else if config.expects_company && !disk::has_company(&server.driver.node) {
+        warn!(
+            "by its disk this node is the whole cluster, but --join names others, so the disk may be \
+             an old copy; waiting for them. If it is indeed alone, start it without --join"
+        );
     }
     // As a task, so that it queues behind the input and does not run ahead of it.
     let turns = async move { server.driver.run(&server.peers, &server.disk, &server.memory).await };

@@ -248,12 +248,9 @@ impl Story {
 
     /// Keeps copies of the disks, for a later `Fault::OldDisk`.
     pub(super) fn copy_disks(&self) {
-        // A node that was the whole cluster when its disk was copied has nobody to correct it.
-        if self.redundant.get() || !self.old_disks.borrow().is_empty() {
-            let (world, mut old_disks) = (self.world(), self.old_disks.borrow_mut());
-            for host in world.present() {
-                old_disks.entry(host).or_default().push(world.hosts[host.0].disk.contents.clone());
-            }
+        let (world, mut old_disks) = (self.world(), self.old_disks.borrow_mut());
+        for host in world.present() {
+            old_disks.entry(host).or_default().push(world.hosts[host.0].disk.contents.clone());
         }
     }
 

@@ -105,6 +105,7 @@ impl Process {
 impl World {
     /// Starts a host's node from whatever its disk holds, unless it is running or gone for good.
     pub fn start(&mut self, id: HostId) {
+        let has_company = self.hosts.iter().filter(|host| !host.gone).count() > 1;
         let host = &mut self.hosts[id.0];
         if host.process.is_some() || host.gone {
             return;
@@ -113,6 +114,7 @@ impl World {
         let _span = tracing::error_span!("node", "{id}").entered();
         tracing::info!("starts as {} in incarnation {incarnation}", host.id);
         let mut config = Config::new(host.profile.clone(), incarnation);
+        config.expects_company = has_company;
         config.checkpoint_bytes = self.climate.checkpoint_bytes;
         config.chunk_bytes = self.climate.chunk_bytes;
         config.crowd = self.climate.crowd;

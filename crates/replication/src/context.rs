@@ -108,16 +108,12 @@ impl Context {
     }
 
     pub fn merge_news(&mut self, news: News) -> News {
-        let digest = self.directory.digest();
         let new = self.directory.merge(news);
         if !new.members.is_empty() && self.directory.has_company(self.me.node) {
             self.doubts_solitude_until = Time::default();
         }
         if !new.is_empty() {
             self.log.append(&Entry::Directory(new.clone()));
-            if self.routes.first().is_some_and(|system| system.primary == self.me) {
-                self.directory.remember(digest, new.clone());
-            }
         }
         new
     }

@@ -5,7 +5,7 @@
 //! Each node keeps the whole of it on its disk. That makes it the tombstone of every partition that
 //! the node ever served, and one that an empty or old disk learns again without knowing which.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
@@ -22,8 +22,8 @@ pub(crate) struct Directory {
     members: BTreeMap<NodeId, Member>,
     settled: Vec<Epoch>,
     digest: u64,
-    /// The latest changes, each with the digest before it. Only the steward keeps any.
-    recent: VecDeque<(u64, News)>,
+    /// The latest changes, each with the digest before it. Only a node that is reported to has any.
+    recent: Option<VecDeque<(u64, Change)>>,
 }
 
 /// Part of a directory, or the whole.
@@ -39,6 +39,19 @@ impl News {
     pub fn is_empty(&self) -> bool {
         self.members.is_empty() && self.settled.is_empty()
     }
+
+    fn brief(&self) -> Change {
+        Change {
+            members: self.members.iter().map(|member| member.profile.id()).collect(),
+            partitions: self.settled.iter().map(|&(partition, _)| partition).collect(),
+        }
+    }
+}
+
+/// Which items some news was about.
+struct Change {
+    members: Vec<NodeId>,
+    partitions: Vec<PartitionId>,
 }
 
 /// How far each item has come: enough for another node to tell what is news.
@@ -91,6 +104,7 @@ impl Directory {
 
     /// Takes in news, and returns the part that was new. Only a whole directory fills an empty one.
     pub fn merge(&mut self, mut news: News) -> News {
+        let digest_before = self.digest;
         if self.cluster.is_some() {
             news.cluster = None;
             news.settled.retain(|&(partition, epoch)| self.settle(partition, epoch));
@@ -106,25 +120,30 @@ impl Directory {
             return News::default();
         }
         news.members.retain(|member| self.update(member));
+        if let Some(recent) = self.recent.as_mut().filter(|_| !news.is_empty()) {
+            recent.push_front((digest_before, news.brief()));
+            recent.truncate(CHANGES_REMEMBERED);
+        }
         news
     }
 
-    pub fn remember(&mut self, digest_before: u64, change: News) {
-        self.recent.push_front((digest_before, change));
-        self.recent.truncate(CHANGES_REMEMBERED);
+    pub fn set_remembering(&mut self, remembering: bool) {
+        self.recent = remembering.then(|| self.recent.take().unwrap_or_default());
     }
 
     /// What has changed since this directory had that digest, if it remembers. That spares a node
     /// which is a little behind from sending its summary, whose size grows with the cluster's.
     pub fn news_since(&self, digest: u64) -> Option<News> {
-        let count = self.recent.iter().position(|(before, _)| *before == digest)? + 1;
-        let changes = || self.recent.iter().take(count).map(|(_, change)| change);
-        let members = changes().flat_map(|change| change.members.iter().cloned()).collect();
-        let settled: BTreeMap<_, _> = changes()
-            .flat_map(|change| &change.settled)
-            .map(|&(partition, _)| (partition, self.settled[partition.index()]))
-            .collect();
-        Some(News { cluster: None, members, settled: settled.into_iter().collect() })
+        let recent = self.recent.as_ref()?;
+        let changes = recent.range(..=recent.iter().position(|(before, _)| *before == digest)?);
+        let members: BTreeSet<_> =
+            changes.clone().flat_map(|(_, change)| &change.members).collect();
+        let partitions: BTreeSet<_> = changes.flat_map(|(_, change)| &change.partitions).collect();
+        Some(News {
+            cluster: None,
+            members: members.into_iter().map(|node| self.members[node].clone()).collect(),
+            settled: partitions.into_iter().map(|&id| (id, self.settled[id.index()])).collect(),
+        })
     }
 
     fn settle(&mut self, partition: PartitionId, epoch: Epoch) -> bool {

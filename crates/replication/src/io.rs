@@ -15,6 +15,8 @@ pub struct Config {
     pub chunk_bytes: usize,
     /// How many transactions must queue for a row in a tenth of a second for it to count as crowded.
     pub crowd: u32,
+    /// With more nodes than this, they report to the balancer through deputies.
+    pub most_reporters: usize,
 }
 
 impl Config {
@@ -26,6 +28,7 @@ impl Config {
             checkpoint_bytes: 64 << 20,
             chunk_bytes: 64 << 10,
             crowd: 30,
+            most_reporters: 20,
         }
     }
 }

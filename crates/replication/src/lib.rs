@@ -35,6 +35,7 @@ mod placement;
 mod recovery;
 mod replica;
 mod replication;
+mod reports;
 mod reunion;
 mod routing;
 mod status;

@@ -1,14 +1,13 @@
 //! Founding a cluster, joining one, and keeping the directory the same on every node.
 //!
-//! Each node compares digests with the steward, and on a difference they trade what is news. When
-//! the steward does not answer, any member will do.
+//! Each node compares digests with the one that it reports to, and on a difference they trade what
+//! is news.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::directory::{News, Summary};
 use crate::message::Message;
-use crate::steward::report_interval;
 use crate::{
     ClusterId, Epoch, EpochNumber, Greeting, Host, Member, MemberState, NodeId, PartitionId, Peer,
     Position, Refusal, Replication, Stamp, Time, WriteNumber, first_placements,
@@ -26,8 +25,6 @@ pub(crate) struct Membership {
     /// Members that this node could join through, most recently heard last.
     sponsors: Vec<NodeId>,
     asked_at: Option<Time>,
-    reported_at: Time,
-    steward_heard_at: Time,
     items_sent: usize,
     /// The write that holds the directory's latest change.
     pub changed_in: WriteNumber,
@@ -179,9 +176,7 @@ impl Replication {
     }
 
     pub(crate) fn on_digest(&mut self, from: NodeId, digest: u64) {
-        if from == self.cx.route(PartitionId::SYSTEM).primary.node {
-            self.membership.steward_heard_at = self.cx.now;
-        }
+        self.note_answer(from);
         if digest != self.cx.directory.digest() {
             let summary = self.cx.directory.summary();
             self.cx.send(from, &Message::Summary { summary, wants_summary: true });
@@ -208,25 +203,9 @@ impl Replication {
         if self.cx.directory.cluster().is_none() {
             return self.ask_to_join();
         }
-        let (cx, membership) = (&mut self.cx, &mut self.membership);
-        let elapsed = cx.now - membership.reported_at;
-        if elapsed < report_interval(cx) {
-            return;
+        self.spread_news();
+        if self.report_if_due() {
+            self.adopt_orphans();
         }
-        membership.reported_at = cx.now;
-        let leaders =
-            self.replicas.iter_mut().filter_map(|(&id, r)| Some((id, r.leader.as_mut()?)));
-        let loads = leaders.map(|(id, leader)| (id, leader.load.sample(elapsed))).collect();
-        let steward = cx.route(PartitionId::SYSTEM).primary.node;
-        cx.send(steward, &Message::Report { loads, digest: cx.directory.digest() });
-
-        if cx.now - membership.steward_heard_at > 2 * report_interval(cx) {
-            let present = cx.directory.members().iter().filter(|(_, member)| member.is_present());
-            let others: Vec<NodeId> = present.map(|(&node, _)| node).collect();
-            if let Some(node) = cx.rng.choice(others) {
-                cx.send(node, &Message::Digest(cx.directory.digest()));
-            }
-        }
-        self.adopt_orphans();
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::directory::{News, Summary};
 use crate::image::Chunk;
 use crate::log::Run;
+use crate::reports::Report;
 use crate::{Answer, Epoch, EpochNumber, Incarnation, PartitionId, Placement, Stamp, Time};
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -26,11 +27,10 @@ pub(crate) enum Message<'a> {
     },
     About(PartitionId, #[serde(borrow)] Topic<'a>),
 
-    /// To the steward, which answers with its digest: this node is up, and this is its load.
-    Report {
-        loads: Vec<(PartitionId, u32)>,
-        digest: u64,
-    },
+    /// To the steward or a deputy, which answers with its digest.
+    Report(Report),
+    /// From the steward, to a node that it has not heard of lately.
+    WantReport,
     Digest(u64),
     /// Asks for whatever the receiver's directory has beyond this.
     Summary {

@@ -17,6 +17,7 @@ use crate::message::{Message, Topic};
 use crate::network::{Frame, Kind};
 use crate::recovery::Recovered;
 use crate::replica::{Leader, Replica};
+use crate::reports::Reports;
 use crate::routing::Routing;
 use crate::steward::Steward;
 use crate::transfer::Transfers;
@@ -58,7 +59,8 @@ pub struct Replication {
     pub(crate) replicas: Replicas,
     pub(crate) membership: Membership,
     pub(crate) routing: Routing,
-    steward: Option<Steward>,
+    pub(crate) reports: Reports,
+    pub(crate) steward: Option<Steward>,
     transfers: Transfers,
     checkpointer: Checkpointer,
     /// Partitions with records or reads from this turn.
@@ -81,6 +83,7 @@ impl Replication {
             replicas: Replicas::default(),
             membership: Membership::default(),
             routing: Routing::default(),
+            reports: Reports::default(),
             steward: None,
             transfers: Transfers::default(),
             checkpointer: Checkpointer::default(),
@@ -203,23 +206,13 @@ impl Replication {
                 self.on_summary(from.node, &summary, wants_summary);
             }
             Message::Digest(digest) if fellow => self.on_digest(from.node, digest),
-            Message::Report { loads, digest } if fellow => {
-                if let Some(steward) = &mut self.steward {
-                    steward.on_report(cx, from.node, &loads);
-                    if digest != cx.directory.digest()
-                        && let Some(news) = cx.directory.news_since(digest)
-                    {
-                        cx.send(from.node, &Message::News(news));
-                    }
-                } else {
-                    cx.redirect(from.node, PartitionId::SYSTEM);
-                }
-                cx.send(from.node, &Message::Digest(cx.directory.digest()));
-            }
+            Message::Report(report) if fellow => self.on_report(from.node, report),
+            Message::WantReport if fellow => self.report_to(from.node),
             Message::About(partition, topic) if fellow => self.on_topic(from, partition, topic)?,
             Message::Summary { .. }
             | Message::Digest(_)
-            | Message::Report { .. }
+            | Message::Report(_)
+            | Message::WantReport
             | Message::About(..) => {}
         }
         Ok(None)

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::message::{Message, Topic};
+use crate::reports::{Loads, report_interval};
 use crate::{Epoch, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan};
 
 /// A node that is back within this time gets its own partitions again, and catches up by the log.
@@ -15,15 +16,24 @@ const ABSENCE: Duration = Duration::from_secs(20);
 const REPEAT: Duration = Duration::from_millis(250);
 /// How many moves a node takes part in at once.
 const MOVES_AT_ONCE: usize = 4;
+/// After so many intervals without word of a node, it is asked to report, and it counts as down.
+/// Word that comes through a deputy can take two.
+const OVERDUE: u32 = 3;
+const DOWN: u32 = 5;
 
 pub(crate) struct Steward {
     started_at: Time,
-    heard_at: BTreeMap<NodeId, Time>,
-    loads: Vec<u32>,
+    called_at: Time,
+    heard: BTreeMap<NodeId, (Time, Loads)>,
+    /// When it last looked at every node and partition, and the directory's digest then. None if it
+    /// has since heard of a node that was down.
+    surveyed: Option<(Time, u64)>,
     wanted: Vec<Placement>,
     /// The hosts that `wanted` was planned for, and when.
     hosts: BTreeSet<NodeId>,
     planned_at: Option<Time>,
+    /// The loads that it was planned for, and the directory's digest then.
+    planned_from: (Loads, u64),
     /// Active members that are not hosts, and since when that has been so of this incarnation.
     left_out: BTreeMap<Peer, Time>,
     /// Moves under way: the epoch whose primary was last told, and when.
@@ -39,41 +49,36 @@ fn active_peers(cx: &Context) -> impl Iterator<Item = Peer> {
     active.map(|(&node, member)| Peer { node, incarnation: member.incarnation })
 }
 
-/// How often each node reports: less often in a large cluster, so that the steward's load is flat.
-pub(crate) fn report_interval(cx: &Context) -> Duration {
-    Duration::from_millis(2 * cx.directory.members().len() as u64).max(REPEAT)
-}
-
 impl Steward {
     pub fn new(cx: &Context) -> Steward {
         Steward {
             started_at: cx.now,
-            heard_at: BTreeMap::new(),
-            loads: vec![0; cx.routes.len()],
+            called_at: cx.now,
+            heard: BTreeMap::new(),
+            surveyed: None,
             // Not from the directory, which does not yet show the move that brought the steward here.
             wanted: cx.routes.iter().map(Epoch::placement).collect(),
             hosts: BTreeSet::new(),
             planned_at: None,
+            planned_from: Default::default(),
             left_out: BTreeMap::new(),
             moving: BTreeMap::new(),
         }
     }
 
-    pub fn on_report(&mut self, cx: &Context, from: NodeId, loads: &[(PartitionId, u32)]) {
-        self.heard_at.insert(from, cx.now);
-        for &(partition, load) in loads {
-            if let Some(known) = self.loads.get_mut(partition.index()) {
-                *known = load;
-            }
+    pub fn hear_of(&mut self, cx: &Context, node: NodeId, loads: Loads) {
+        if !self.is_up(cx, node) {
+            self.surveyed = None;
         }
+        self.heard.insert(node, (cx.now, loads));
     }
 
     fn silence(&self, cx: &Context, node: NodeId) -> Duration {
-        cx.now - *self.heard_at.get(&node).unwrap_or(&self.started_at)
+        cx.now - self.heard.get(&node).map_or(self.started_at, |&(at, _)| at)
     }
 
     fn is_up(&self, cx: &Context, node: NodeId) -> bool {
-        self.heard_at.contains_key(&node) && self.silence(cx, node) < 3 * report_interval(cx)
+        self.heard.contains_key(&node) && self.silence(cx, node) < DOWN * report_interval(cx)
     }
 
     fn current_hosts(&self, cx: &Context) -> BTreeSet<NodeId> {
@@ -102,15 +107,13 @@ impl Steward {
 
     /// Returns whether moves are under way.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
-        let hosts = self.current_hosts(cx);
-        let left_out = active_peers(cx).filter(|peer| !hosts.contains(&peer.node));
-        let since = |peer| (peer, self.left_out.get(&peer).copied().unwrap_or(cx.now));
-        self.left_out = left_out.map(since).collect();
-        let due = self.planned_at.is_none_or(|at| cx.now - at >= 4 * report_interval(cx));
-        if due || hosts != self.hosts {
-            self.replan(cx, hosts);
+        // A survey takes time in proportion to the cluster, so one at rest is surveyed seldom.
+        let is_fresh =
+            |(at, digest)| digest == cx.directory.digest() && cx.now - at < report_interval(cx);
+        if !self.surveyed.is_some_and(is_fresh) {
+            self.surveyed = Some((cx.now, cx.directory.digest()));
+            self.survey(cx);
         }
-        self.start_moves(cx);
         for (&partition, (told, told_at)) in &mut self.moving {
             let epoch = cx.route(partition);
             if epoch != *told || cx.now - *told_at >= REPEAT {
@@ -121,26 +124,62 @@ impl Steward {
         !self.moving.is_empty()
     }
 
-    fn replan(&mut self, cx: &mut Context, hosts: BTreeSet<NodeId>) {
-        // A node that has lost its disk, or missed a failover, does not know where to report.
-        let expected = cx.directory.members().iter().filter(|(_, member)| member.is_present());
-        let silent: Vec<NodeId> = expected.map(|m| *m.0).filter(|&n| !self.is_up(cx, n)).collect();
-        for node in silent {
-            cx.send(node, &Message::Digest(cx.directory.digest()));
+    fn survey(&mut self, cx: &mut Context) {
+        if cx.now - self.called_at >= report_interval(cx) {
+            self.call_the_roll(cx);
         }
+        let hosts = self.current_hosts(cx);
+        let left_out = active_peers(cx).filter(|peer| !hosts.contains(&peer.node));
+        let since = |peer| (peer, self.left_out.get(&peer).copied().unwrap_or(cx.now));
+        self.left_out = left_out.map(since).collect();
+        let due = self.planned_at.is_none_or(|at| cx.now - at >= 4 * report_interval(cx));
+        if due || hosts != self.hosts {
+            self.replan(cx, hosts);
+        }
+        self.start_moves(cx);
+    }
 
+    /// A node may have lost its disk, missed a failover, or have a deputy that is out of reach.
+    fn call_the_roll(&mut self, cx: &mut Context) {
+        self.called_at = cx.now;
+        let expected = cx.directory.members().iter().filter(|(_, member)| member.is_present());
+        let is_overdue = |&node: &NodeId| self.silence(cx, node) >= OVERDUE * report_interval(cx);
+        for node in expected.map(|(&node, _)| node).filter(is_overdue).collect::<Vec<_>>() {
+            cx.send(node, &Message::WantReport);
+        }
+    }
+
+    /// The oldest reports come first, so that after a move the new primary's word counts.
+    fn loads(&self, cx: &Context) -> Loads {
+        let busy = self.heard.iter().filter(|(_, (_, loads))| !loads.is_empty());
+        let mut reports: Vec<_> = busy.filter(|r| self.is_up(cx, *r.0)).map(|r| r.1).collect();
+        reports.sort_by_key(|(at, _)| at);
+        reports.into_iter().flat_map(|(_, loads)| loads.iter().copied()).collect()
+    }
+
+    fn replan(&mut self, cx: &Context, hosts: BTreeSet<NodeId>) {
+        let from = (self.loads(cx), cx.directory.digest());
+        self.planned_at = Some(cx.now);
+        if hosts == self.hosts && from == self.planned_from {
+            return;
+        }
         let members = cx.directory.members();
         let host = |&id: &NodeId| Host { id, machine: &members[&id].profile.machine };
         let listed: Vec<Host> = hosts.iter().map(host).collect();
-        let known = self.wanted.iter().zip(&cx.routes).zip(&self.loads);
-        let shards = known.map(|((wanted, actual), &load)| {
+        let shards = self.wanted.iter().zip(&cx.routes).map(|(wanted, actual)| {
             let possible = nodes(wanted).all(|node| hosts.contains(&node));
-            Shard { placement: if possible { *wanted } else { actual.placement() }, load }
+            Shard { placement: if possible { *wanted } else { actual.placement() }, load: 0 }
         });
-        if !listed.is_empty() {
-            self.wanted = plan(&listed, &shards.collect::<Vec<_>>());
+        let mut shards: Vec<Shard> = shards.collect();
+        for &(partition, load) in &from.0 {
+            if let Some(shard) = shards.get_mut(partition.index()) {
+                shard.load = load;
+            }
         }
-        (self.hosts, self.planned_at) = (hosts, Some(cx.now));
+        if !listed.is_empty() {
+            self.wanted = plan(&listed, &shards);
+        }
+        (self.hosts, self.planned_from) = (hosts, from);
     }
 
     fn start_moves(&mut self, cx: &Context) {

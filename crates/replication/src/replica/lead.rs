@@ -66,11 +66,10 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    pub fn sample(&mut self, over: Duration) -> u32 {
+    pub fn sample(&mut self, over: Duration) {
         let latest = f64::from(std::mem::take(&mut self.count)) / over.as_secs_f64().max(0.001);
         let weight = (over.as_secs_f64() / 3.0).min(1.0);
         self.rate = (latest * weight + f64::from(self.rate) * (1.0 - weight)) as u32;
-        self.rate
     }
 }
 

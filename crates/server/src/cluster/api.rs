@@ -16,6 +16,7 @@ use crate::http::admin::{self, Order};
 /// A node that takes longer is counted as down, this time.
 const TIMEOUT: Duration = Duration::from_secs(3);
 const CALLS_AT_ONCE: usize = 32;
+const BUFFER_BYTES: usize = 16 << 10;
 
 pub struct Api {
     agent: Agent,
@@ -32,6 +33,8 @@ impl Api {
             .timeout_global(Some(timeout))
             .http_status_as_error(false)
             .max_redirects(0)
+            .input_buffer_size(BUFFER_BYTES)
+            .output_buffer_size(BUFFER_BYTES)
             .proxy(None);
         let credentials = certs.map(OperatorCredentials::load).transpose()?;
         if let Some(OperatorCredentials { authority, .. }) = &credentials {

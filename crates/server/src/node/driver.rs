@@ -100,7 +100,7 @@ impl Driver {
             if instant >= next_chores {
                 next_chores = instant + peers::TEND_EVERY;
                 peers.tend(instant);
-                memory.check(node);
+                memory.check(node, synced);
             }
 
             let pause: Duration = (next_turn - now).min(next_chores - instant);

@@ -9,19 +9,26 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use rustix::thread::disable_transparent_huge_pages;
+use shardline_replication::WriteNumber;
 use shardline_transaction::Node;
 use tracing::{info, warn};
 
 /// Huge pages and a stock of free memory make a big node faster, but would double a small one.
 const SMALL: u64 = 48 << 20;
-/// A small node gives back free memory once its size has stood still for this many checks.
+/// A node gives back free memory once its size and its log have stood still for this many checks,
+/// unless it is so large that finding it would take long and gain little.
 const CALM_CHECKS: u32 = 5;
+const LARGE: u64 = 512 << 20;
 
 /// Call it before starting threads, each of which would take a huge page or two at once. Child
 /// processes inherit it.
 pub fn start_small() {
+    allow_huge_pages(false);
+}
+
+pub fn allow_huge_pages(allow: bool) {
     // Where the kernel has no such switch, its own choice stands.
-    let _ = disable_transparent_huge_pages(true);
+    let _ = disable_transparent_huge_pages(!allow);
 }
 
 pub struct MemoryWatch {
@@ -31,8 +38,15 @@ pub struct MemoryWatch {
     rows_at_limit: Cell<Option<u64>>,
     short: Cell<bool>,
     has_grown: Cell<bool>,
-    /// The last size seen, and for how many checks it has not grown.
-    calm: Cell<(u64, u32)>,
+    last: Cell<Sighting>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sighting {
+    resident: u64,
+    written: WriteNumber,
+    /// For how many checks neither has grown.
+    calm: u32,
 }
 
 impl MemoryWatch {
@@ -43,15 +57,13 @@ impl MemoryWatch {
             rows_at_limit: Cell::new(None),
             short: Cell::new(false),
             has_grown: Cell::new(false),
-            calm: Cell::default(),
+            last: Cell::default(),
         }
     }
 
-    pub fn check(&self, node: &Node) {
+    pub fn check(&self, node: &Node, written: WriteNumber) {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
-        if !self.has_grown.get() {
-            self.stay_small(resident);
-        }
+        self.stay_small(resident, written);
         let short = if resident > limit {
             let rows: u64 = node.status().copies.iter().map(|copy| copy.bytes).sum();
             let rows_at_limit = self.rows_at_limit.get().unwrap_or(rows);
@@ -71,14 +83,18 @@ impl MemoryWatch {
         }
     }
 
-    fn stay_small(&self, resident: u64) {
-        let (before, checks) = self.calm.get();
-        let checks = if resident > before { 0 } else { checks.saturating_add(1) };
-        self.calm.set((resident, checks));
-        if resident > SMALL {
-            self.has_grown.set(true);
-            let _ = disable_transparent_huge_pages(false);
-        } else if checks == CALM_CHECKS {
+    /// Only writing makes a node big. What an operator's questions take is soon free again.
+    fn stay_small(&self, resident: u64, written: WriteNumber) {
+        let last = self.last.get();
+        let is_writing = written > last.written;
+        let is_calm = !is_writing && resident <= last.resident;
+        let calm = if is_calm { last.calm.saturating_add(1) } else { 0 };
+        self.last.set(Sighting { resident, written, calm });
+        if resident > SMALL && is_writing && !self.has_grown.replace(true) {
+            allow_huge_pages(true);
+        } else if calm == CALM_CHECKS && resident < LARGE {
+            self.has_grown.set(false);
+            allow_huge_pages(false);
             mimalloc::collect(true);
         }
     }

@@ -23,8 +23,9 @@ const DEAD_AFTER: Duration = Duration::from_secs(10);
 /// The most that may wait for a peer that does not answer, and for one that does.
 pub const SILENT_BACKLOG_BYTES: usize = 64 << 20;
 const BACKLOG_BYTES: usize = frame::MAX_PACKET_BYTES + SILENT_BACKLOG_BYTES;
-/// The most memory that a link keeps for an empty outbox.
+/// The most memory that a link keeps for an empty outbox, and for how long.
 const KEPT_BYTES: usize = 128 << 10;
+const KEPT_FOR: Duration = Duration::from_secs(1);
 
 pub struct Link {
     pub peer: Peer,
@@ -120,6 +121,8 @@ impl Link {
             self.close(io::ErrorKind::TimedOut.into());
         } else if lasted(&self.owing_answer_since, now, ANSWER_AFTER) {
             self.send(now, Kind::Heard, &[]);
+        } else if self.idle_for(now) > KEPT_FOR {
+            self.socket.borrow_mut().outbox.shrink_to_fit();
         }
     }
 

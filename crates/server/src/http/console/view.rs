@@ -91,7 +91,7 @@ pub struct Sample {
 #[derive(Default)]
 pub struct Watch {
     last_at: u64,
-    /// Each node's latest pulse, even if it has been silent since.
+    /// Each node's latest counts, even if it has been silent since.
     pulses: BTreeMap<NodeId, Pulse>,
     changes: events::Changes,
     history: VecDeque<Sample>,
@@ -146,7 +146,7 @@ impl Watch {
         for (member, pulse) in round.nodes {
             if let Some(mut pulse) = pulse {
                 hot_rows.append(&mut pulse.hot_rows);
-                self.pulses.insert(member.profile.id(), pulse);
+                self.pulses.insert(member.profile.id(), Pulse { copies: Vec::new(), ..pulse });
             }
         }
         hot_rows.sort_by_key(|row| Reverse(row.rate));

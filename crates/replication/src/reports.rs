@@ -1,0 +1,155 @@
+//! How the steward hears from every node, and every node hears the directory's news, without any
+//! one of them talking to all.
+//!
+//! In a small cluster each node reports to the steward. In a large one it reports to one of √N
+//! *deputies*, which pass the reports up and the news down. Who is a deputy follows from the
+//! directory, and nodes need not agree on it: any node passes on what it is told, and the steward
+//! asks those whom it has not heard of to report to it in person.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::message::Message;
+use crate::{NodeId, PartitionId, Replication, Time};
+
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(250);
+/// Keeps what a deputy or the steward hears in a second the same at any size.
+const INTERVAL_A_REPORTER: Duration = Duration::from_millis(60);
+
+/// Pieces of work a second, for each partition of a node that has any.
+pub(crate) type Loads = Vec<(PartitionId, u32)>;
+
+/// Says that its sender is up, and so are the nodes that have reported to it since its last.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Report {
+    digest: u64,
+    loads: Loads,
+    passed_on: BTreeMap<NodeId, Loads>,
+}
+
+#[derive(Default)]
+pub(crate) struct Reports {
+    sent_at: Time,
+    /// When the node that this one reports to, or the steward, last answered.
+    answered_at: Time,
+    superior: Option<NodeId>,
+    to_pass_on: BTreeMap<NodeId, Loads>,
+    /// Those who have reported here lately: when, and the digest that each should have by now.
+    reporters: BTreeMap<NodeId, (Time, u64)>,
+    spread_at: Time,
+}
+
+pub(crate) fn report_interval(cx: &Context) -> Duration {
+    (INTERVAL_A_REPORTER * cx.directory.members().len().isqrt() as u32).max(SHORTEST_INTERVAL)
+}
+
+fn steward(cx: &Context) -> NodeId {
+    cx.route(PartitionId::SYSTEM).primary.node
+}
+
+fn present(cx: &Context) -> impl Iterator<Item = NodeId> {
+    cx.directory.members().iter().filter(|(_, member)| member.is_present()).map(|(&node, _)| node)
+}
+
+/// The node that this one reports to.
+fn superior(cx: &Context) -> NodeId {
+    let others: Vec<NodeId> = present(cx).filter(|&node| node != steward(cx)).collect();
+    let deputies = others.len().isqrt();
+    match others.binary_search(&cx.me.node) {
+        Ok(rank) if others.len() > cx.config.most_reporters && rank >= deputies => {
+            others[rank % deputies]
+        }
+        _ => steward(cx),
+    }
+}
+
+impl Replication {
+    /// Reports if it is time to, and returns whether it was.
+    pub(crate) fn report_if_due(&mut self) -> bool {
+        let (now, interval) = (self.cx.now, report_interval(&self.cx));
+        let elapsed = now - self.reports.sent_at;
+        if elapsed < interval {
+            return false;
+        }
+        for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
+            leader.load.sample(elapsed);
+        }
+        let superior = superior(&self.cx);
+        (self.reports.sent_at, self.reports.superior) = (now, Some(superior));
+        self.report_to(superior);
+
+        let (cx, reports) = (&mut self.cx, &mut self.reports);
+        reports.reporters.retain(|_, (at, _)| now - *at < 2 * interval);
+        cx.directory.set_remembering(!reports.reporters.is_empty());
+        // Any member will do to keep the directory fresh.
+        if now - reports.answered_at > 2 * interval {
+            let others: Vec<NodeId> = present(cx).collect();
+            if let Some(node) = cx.rng.choice(others) {
+                cx.send(node, &Message::Digest(cx.directory.digest()));
+            }
+        }
+        true
+    }
+
+    pub(crate) fn report_to(&mut self, node: NodeId) {
+        let loads = self.replicas.iter().filter_map(|(&partition, replica)| {
+            Some((partition, replica.leader.as_ref()?.load.rate)).filter(|&(_, rate)| rate > 0)
+        });
+        let report = Report {
+            digest: self.cx.directory.digest(),
+            loads: loads.collect(),
+            passed_on: std::mem::take(&mut self.reports.to_pass_on),
+        };
+        self.cx.send(node, &Message::Report(report));
+    }
+
+    pub(crate) fn on_report(&mut self, from: NodeId, Report { digest, loads, passed_on }: Report) {
+        let (cx, reports) = (&mut self.cx, &mut self.reports);
+        if let Some(steward) = &mut self.steward {
+            for (node, loads) in passed_on.into_iter().chain([(from, loads)]) {
+                steward.hear_of(cx, node, loads);
+            }
+        } else {
+            // Only one step, or nodes that took each other for the steward would keep a dead one alive.
+            reports.to_pass_on.insert(from, loads);
+            cx.redirect(from, PartitionId::SYSTEM);
+        }
+        reports.reporters.insert(from, (cx.now, cx.directory.digest()));
+        cx.directory.set_remembering(true);
+        bring_up_to_date(cx, from, digest);
+    }
+
+    pub(crate) fn note_answer(&mut self, from: NodeId) {
+        if self.reports.superior == Some(from) {
+            self.reports.answered_at = self.cx.now;
+        }
+    }
+
+    /// Where reports are far apart, news does not wait for them.
+    pub(crate) fn spread_news(&mut self) {
+        let (cx, reports) = (&mut self.cx, &mut self.reports);
+        if report_interval(cx) < 2 * SHORTEST_INTERVAL
+            || cx.now - reports.spread_at < 2 * SHORTEST_INTERVAL
+        {
+            return;
+        }
+        let ours = cx.directory.digest();
+        for (&node, (_, digest)) in reports.reporters.iter_mut().filter(|(_, r)| r.1 != ours) {
+            reports.spread_at = cx.now;
+            bring_up_to_date(cx, node, std::mem::replace(digest, ours));
+        }
+    }
+}
+
+/// If the digests still differ after the news, the other node asks for the rest.
+fn bring_up_to_date(cx: &mut Context, node: NodeId, digest: u64) {
+    if digest != cx.directory.digest()
+        && let Some(news) = cx.directory.news_since(digest)
+    {
+        cx.send(node, &Message::News(news));
+    }
+    cx.send(node, &Message::Digest(cx.directory.digest()));
+}

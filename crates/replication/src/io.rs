@@ -15,6 +15,9 @@ pub struct Config {
     pub chunk_bytes: usize,
     /// How many transactions must queue for a row in a tenth of a second for it to count as crowded.
     pub crowd: u32,
+    /// How many messages a second swamp a node, and through how many hubs it then takes them.
+    pub swamping: u32,
+    pub hubs: usize,
     /// With more nodes than this, they report to the balancer through deputies.
     pub most_reporters: usize,
 }
@@ -28,6 +31,8 @@ impl Config {
             checkpoint_bytes: 64 << 20,
             chunk_bytes: 64 << 10,
             crowd: 30,
+            swamping: 14_000,
+            hubs: 8,
             most_reporters: 20,
         }
     }

@@ -21,6 +21,7 @@ mod checkpoint;
 mod context;
 mod directory;
 mod epoch;
+mod funnel;
 mod history;
 mod ids;
 mod image;

@@ -8,7 +8,7 @@ use crate::directory::{News, Summary};
 use crate::image::Chunk;
 use crate::log::Run;
 use crate::reports::Report;
-use crate::{Answer, Epoch, EpochNumber, Incarnation, PartitionId, Placement, Stamp, Time};
+use crate::{Answer, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Placement, Stamp, Time};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) enum Message<'a> {
@@ -24,6 +24,11 @@ pub(crate) enum Message<'a> {
     /// idle would not find out until a transaction had begun to wait for it.
     TryDisk {
         stall: Duration,
+    },
+    /// The sender gets this many messages a second, and would rather have them through a hub.
+    Invitation {
+        hub: NodeId,
+        rate: u32,
     },
     About(PartitionId, #[serde(borrow)] Topic<'a>),
 

@@ -15,6 +15,8 @@ pub(crate) enum Kind {
     Upper,
     /// An `Envelope`, then an upper message, on its way through a third node.
     Relayed,
+    /// A `Label`, then an upper message, on its way through a hub.
+    Funneled,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -39,7 +41,8 @@ pub fn frames(packet: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malformed
     let next = move |bytes| {
         let (&[kind, a, b, c, d], bytes) = <[u8]>::split_first_chunk(bytes)?;
         let (body, bytes) = bytes.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)?;
-        let kind = *[Kind::Replication, Kind::Upper, Kind::Relayed].get(usize::from(kind))?;
+        let kind = *[Kind::Replication, Kind::Upper, Kind::Relayed, Kind::Funneled]
+            .get(usize::from(kind))?;
         Some((Frame { cluster, kind, body }, bytes))
     };
     std::iter::from_fn(move || {

@@ -10,6 +10,7 @@ use shardline_store::{Batch, Rows};
 use crate::checkpoint::Checkpointer;
 use crate::context::Context;
 use crate::directory::Directory;
+use crate::funnel::Funnels;
 use crate::history::History;
 use crate::liveness::PING_INTERVAL;
 use crate::membership::Membership;
@@ -60,6 +61,7 @@ pub struct Replication {
     pub(crate) membership: Membership,
     pub(crate) routing: Routing,
     pub(crate) reports: Reports,
+    pub(crate) funnels: Funnels,
     pub(crate) steward: Option<Steward>,
     transfers: Transfers,
     checkpointer: Checkpointer,
@@ -84,6 +86,7 @@ impl Replication {
             membership: Membership::default(),
             routing: Routing::default(),
             reports: Reports::default(),
+            funnels: Funnels::default(),
             steward: None,
             transfers: Transfers::default(),
             checkpointer: Checkpointer::default(),
@@ -175,10 +178,14 @@ impl Replication {
         let ours = self.cx.directory.cluster();
         let fellow = ours.is_some() && frame.cluster == ours;
         match frame.kind {
-            Kind::Upper => return Ok(fellow.then_some((from, frame.body))),
-            Kind::Relayed if fellow => return self.on_relayed(from, frame.body),
-            Kind::Relayed => return Ok(None),
             Kind::Replication => {}
+            _ if !fellow => return Ok(None),
+            Kind::Upper => {
+                self.funnels.on_straight(from.node);
+                return Ok(Some((from, frame.body)));
+            }
+            Kind::Relayed => return self.on_relayed(from, frame.body),
+            Kind::Funneled => return self.funnels.on_funneled(&mut self.cx, from.node, frame.body),
         }
         let (cx, stall) = (&mut self.cx, |cx: &Context| cx.log.stall(cx.now));
         match postcard::from_bytes(frame.body).map_err(|_| Malformed)? {
@@ -208,11 +215,15 @@ impl Replication {
             Message::Digest(digest) if fellow => self.on_digest(from.node, digest),
             Message::Report(report) if fellow => self.on_report(from.node, report),
             Message::WantReport if fellow => self.report_to(from.node),
+            Message::Invitation { hub, rate } if fellow => {
+                self.funnels.on_invitation(cx, from.node, hub, rate);
+            }
             Message::About(partition, topic) if fellow => self.on_topic(from, partition, topic)?,
             Message::Summary { .. }
             | Message::Digest(_)
             | Message::Report(_)
             | Message::WantReport
+            | Message::Invitation { .. }
             | Message::About(..) => {}
         }
         Ok(None)
@@ -255,6 +266,7 @@ impl Replication {
 
     pub fn link_broken(&mut self, node: NodeId) {
         self.cx.liveness.on_broken(node, self.cx.now);
+        self.funnels.on_broken(node);
         self.routing.shaken_at.insert(node, self.cx.now);
         self.tick_soon();
     }
@@ -283,7 +295,8 @@ impl Replication {
         let history_of = |partition| self.replicas.get(&partition)?.history.as_ref();
         let more_rows = self.transfers.turn(&mut self.cx, history_of);
         let chunk_at = self.checkpointer.turn(&mut self.cx, &self.replicas);
-        if more_rows { self.cx.now } else { self.tick_at.min(chunk_at) }
+        let gathered_at = self.funnels.turn(&mut self.cx);
+        if more_rows { self.cx.now } else { self.tick_at.min(chunk_at).min(gathered_at) }
     }
 
     fn tick(&mut self) {
@@ -301,6 +314,7 @@ impl Replication {
         self.gossip();
         self.warn_of_stall();
         self.routing.expire(now);
+        self.funnels.tick(&mut self.cx);
         if self.cx.directory.cluster().is_some() {
             self.checkpointer.consider(&mut self.cx, &self.replicas);
         }

@@ -46,6 +46,7 @@ impl Replication {
     /// Sends a message of the layer above, at most once.
     pub fn send(&mut self, to: NodeId, message: &impl Serialize) {
         match self.routing.detours.get(&to) {
+            None if self.funnels.send(&mut self.cx, to, message) => {}
             None => self.cx.outbox.push(to, Kind::Upper, |bytes| encode(message, bytes)),
             Some(&(via, _)) => self.cx.outbox.push(via, Kind::Relayed, |bytes| {
                 encode(&(Envelope { from: self.cx.me, to }, message), bytes);
@@ -96,6 +97,7 @@ impl Replication {
     pub fn seek(&mut self, partition: PartitionId) {
         let (epoch, now) = (self.cx.route(partition), self.cx.now);
         self.cx.live(epoch.primary.node);
+        self.funnels.hub_for(epoch.primary.node).inspect(|&hub| _ = self.cx.live(hub));
         let asked_at = *self.routing.asked_at.entry(partition).or_insert(now);
         if now - asked_at < if self.is_shaky(partition) { ASK_AGAIN } else { ASK_ANYWAY } {
             return;

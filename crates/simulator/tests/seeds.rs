@@ -38,6 +38,7 @@ const RARE_PATHS: &[&str] = &[
     "locks lost",
     "long read",
     "message relayed",
+    "message funneled",
     "moved to a crowded row",
     "no good copy",
     "node added",

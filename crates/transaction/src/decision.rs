@@ -125,7 +125,9 @@ impl State {
         let replication = &mut self.replication;
         if !committed {
             primary.abort(replication, attempt);
-        } else if primary.branches.get(&attempt).is_some_and(|branch| branch.prepared.is_some()) {
+        } else if let Some(branch) = primary.branches.get(&attempt).filter(|b| b.prepared.is_some())
+        {
+            self.grace.learn(replication.now() - branch.since);
             let ticket =
                 primary.commit(replication, &*self.engine, attempt, Batch::with_capacity(150));
             primary.after(ticket, Then::Receipt(attempt, home));

@@ -21,6 +21,7 @@ mod crowds;
 mod decision;
 mod engine;
 mod gateway;
+mod grace;
 mod home;
 mod ids;
 mod locks;

@@ -17,9 +17,6 @@ use crate::state::{Shared, State};
 use crate::writes::Change;
 use crate::{Abort, Activity, Claim, Halt, Mode, Task};
 
-/// Wait-die, with a grace: a waiter gives way if it has stood still for this long behind an elder.
-/// Most locks are held for less, so most conflicts cost a short wait and no work is lost.
-const GRACE: Duration = Duration::from_millis(5);
 /// Those who may pass a waiting range can come and go for ever, and make a deadlock seem to move.
 const LONGEST_GRACE: Duration = Duration::from_secs(1);
 /// A branch that has locked this many ranges locks whole spaces instead.
@@ -161,15 +158,16 @@ impl Txn {
         }
     }
 
+    /// Wait-die, with a grace: a waiter gives way if it has stood still for that long behind an elder.
     async fn wait_for_lock(&self) -> Result<(), Abort> {
-        let me = self.attempt;
+        let (me, whole_grace) = (self.attempt, self.shared.state().grace.span());
         let mut grace = self.with_primary(|primary, replication| {
             replication.count("lock wait");
             let branch = self.branch(primary);
             branch.waiting_since = replication.now();
             let age = branch.age;
             let doomed = primary.locks.rival_upgrader(me).is_some_and(|rival| rival.age <= age);
-            if doomed { Duration::ZERO } else { GRACE }
+            if doomed { Duration::ZERO } else { whole_grace }
         })?;
         let mut ahead = self.with_primary(|primary, _| primary.locks.first_ahead_of(me))?;
         loop {
@@ -201,7 +199,7 @@ impl Txn {
                     .and_modify(|elder| elder.parked.push((runner.node, me)));
                 Err(Abort::Conflict)
             })??;
-            grace = GRACE;
+            grace = whole_grace;
         }
     }
 

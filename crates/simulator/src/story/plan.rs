@@ -87,6 +87,7 @@ impl Plan {
             checkpoint_bytes: dice.pick(&[500, 4000, 4000, 30_000]),
             chunk_bytes: dice.pick(&[40, 200, 200, 2000]),
             crowd: dice.pick(&[1, 2, 30]),
+            swamping: dice.pick(&[10, 14_000]),
         };
         let repertoire = Repertoire {
             partitions: dice.pick(if churning { &[1, 2, 2] } else { &[1, 2, 2, 3, 3, 4, 6, 8] }),

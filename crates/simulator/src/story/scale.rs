@@ -41,6 +41,7 @@ pub fn scale(nodes: usize, seed: u64) -> Result<ScaleReport, Violation> {
         checkpoint_bytes: 64 << 20,
         chunk_bytes: 64 << 10,
         crowd: 30,
+        swamping: 14_000,
     };
     let repertoire = Repertoire {
         partitions: nodes as u32 * PARTITIONS_PER_NODE,

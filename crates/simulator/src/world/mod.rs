@@ -59,6 +59,7 @@ pub struct Climate {
     pub checkpoint_bytes: u64,
     pub chunk_bytes: usize,
     pub crowd: u32,
+    pub swamping: u32,
 }
 
 pub struct Host {

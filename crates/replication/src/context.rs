@@ -1,7 +1,6 @@
 //! What all of a node's replicas share: its name, clock, log, outbox and view of the cluster.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -10,11 +9,8 @@ use crate::liveness::Liveness;
 use crate::log::{Entry, Log};
 use crate::message::{Message, Topic};
 use crate::network::{Kind, Outbox, encode};
+use crate::solitude::Solitude;
 use crate::{Config, Epoch, Event, MemberState, NodeId, PartitionId, Peer, Time, WriteNumber};
-
-/// A disk from before the cluster grew names no other node that could correct it. But any that are
-/// running keep dialling this one, and get through within this long.
-const TIME_TO_BE_FOUND: Duration = Duration::from_millis(600);
 
 pub(crate) struct Context {
     pub config: Config,
@@ -27,8 +23,7 @@ pub(crate) struct Context {
     pub directory: Directory,
     /// For each partition, the latest epoch known to hold. The node acts in no other.
     pub routes: Vec<Epoch>,
-    /// Until when this node doubts a disk which says that it is the whole cluster.
-    pub doubts_solitude_until: Time,
+    pub solitude: Solitude,
     pub events: VecDeque<Event>,
     pub counts: FxHashMap<&'static str, u64>,
     /// Messages that vouch for something in the log, each with the write that it waits for.
@@ -40,13 +35,8 @@ impl Context {
         let me = Peer { node: config.profile.id(), incarnation: config.incarnation };
         let mut outbox = Outbox::new(me.node);
         outbox.cluster = directory.cluster();
-        let doubts_solitude_until = match directory.has_company(me.node) {
-            true => Time::default(),
-            false if config.expects_company => Time::NEVER,
-            false => now + TIME_TO_BE_FOUND,
-        };
         Context {
-            doubts_solitude_until,
+            solitude: Solitude::new(&config, &directory, now),
             rng: fastrand::Rng::with_seed(config.incarnation.0),
             routes: directory.settled().to_vec(),
             log: Log::default(),
@@ -109,8 +99,8 @@ impl Context {
 
     pub fn merge_news(&mut self, news: News) -> News {
         let new = self.directory.merge(news);
-        if !new.members.is_empty() && self.directory.has_company(self.me.node) {
-            self.doubts_solitude_until = Time::default();
+        if !new.members.is_empty() {
+            self.solitude.review(&self.directory);
         }
         if !new.is_empty() {
             self.log.append(&Entry::Directory(new.clone()));

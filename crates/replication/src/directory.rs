@@ -83,11 +83,6 @@ impl Directory {
         &self.members
     }
 
-    /// Whether any node but this one is expected to be running.
-    pub fn has_company(&self, me: NodeId) -> bool {
-        self.members().iter().any(|(&node, member)| node != me && member.is_present())
-    }
-
     pub fn state_of(&self, node: NodeId) -> MemberState {
         self.members.get(&node).map_or(MemberState::Active, |member| member.state)
     }

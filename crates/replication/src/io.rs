@@ -7,8 +7,8 @@ pub struct Config {
     pub profile: Profile,
     /// Freshly random at each start. It also seeds all the node's other random choices.
     pub incarnation: Incarnation,
-    /// Whether the operator has named other nodes to join. Unlike the disk, that is never an old copy.
-    pub expects_company: bool,
+    /// The addresses that the operator has told it to join.
+    pub seeds: Vec<String>,
     /// The log grows by at least this much between checkpoints.
     pub checkpoint_bytes: u64,
     /// The size of the pieces in which rows go to the log and to other nodes.
@@ -27,7 +27,7 @@ impl Config {
         Config {
             profile,
             incarnation,
-            expects_company: false,
+            seeds: Vec::new(),
             checkpoint_bytes: 64 << 20,
             chunk_bytes: 64 << 10,
             crowd: 30,

@@ -39,6 +39,7 @@ mod replication;
 mod reports;
 mod reunion;
 mod routing;
+mod solitude;
 mod status;
 mod steward;
 mod transfer;

@@ -10,7 +10,7 @@ use crate::directory::{News, Summary};
 use crate::message::Message;
 use crate::{
     ClusterId, Epoch, EpochNumber, Greeting, Host, Member, MemberState, NodeId, PartitionId, Peer,
-    Position, Refusal, Replication, Stamp, Time, WriteNumber, first_placements,
+    Position, Profile, Refusal, Replication, Stamp, Time, WriteNumber, first_placements,
 };
 
 const ASK_TO_JOIN: Duration = Duration::from_millis(300);
@@ -51,6 +51,17 @@ impl Replication {
             self.membership.greeted.insert(node, greeting);
         }
         Ok(())
+    }
+
+    /// Takes note of who answered at an address to join.
+    pub fn identify_seed(&mut self, address: &str, profile: &Profile) {
+        self.cx.solitude.rename(address, &profile.peer_address);
+        self.cx.solitude.review(&self.cx.directory);
+    }
+
+    /// The addresses that this node waits to hear from, before it believes its disk.
+    pub fn awaited_seeds(&self) -> Vec<String> {
+        self.cx.solitude.strangers().to_vec()
     }
 
     pub fn address_of(&self, node: NodeId) -> Option<String> {

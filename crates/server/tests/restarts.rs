@@ -89,7 +89,7 @@ fn a_disk_from_before_the_cluster_grew_is_not_served() {
     fs::remove_dir_all(cluster.node_dir(0)).unwrap();
     fs::rename(old, cluster.node_dir(0)).unwrap();
     cluster.restart(0);
-    assert!(cluster.messages(0).contains("may be an old copy"));
+    assert!(cluster.messages(0).contains("be an old copy"));
     let refusal = cluster.connect(0).simple_query("SELECT count(*) FROM accounts").unwrap_err();
     assert_eq!(refusal.code().map(|code| code.code()), Some("40001"));
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shardline_replication::{
     self as replication, Config, Event, Greeting, LogWrite, Malformed, MemberState, NodeId, Packet,
-    PartitionId, Peer, Placement, Refusal, Status, Time, WriteNumber, frames,
+    PartitionId, Peer, Placement, Profile, Refusal, Status, Time, WriteNumber, frames,
 };
 
 use crate::ids::AttemptId;
@@ -85,6 +85,16 @@ impl Node {
     /// Takes the greeting of a new connection, in either direction. On error, close it.
     pub fn greet(&self, greeting: Greeting) -> Result<(), Refusal> {
         self.shared.state().replication.greet(greeting)
+    }
+
+    /// Takes note of who answered at one of the config's seeds.
+    pub fn identify_seed(&self, address: &str, profile: &Profile) {
+        self.shared.state().replication.identify_seed(address, profile);
+    }
+
+    /// The seeds that this node waits to hear from, since its disk may be from before they joined.
+    pub fn awaited_seeds(&self) -> Vec<String> {
+        self.shared.state().replication.awaited_seeds()
     }
 
     /// Where to dial for a packet's destination.

@@ -146,7 +146,7 @@ impl Replica {
                 }
                 reunion.missing = nodes;
             }
-            _ if needless || cx.now < cx.doubts_solitude_until => {}
+            _ if needless || cx.solitude.is_in_doubt(cx.now) => {}
             Verdict::NoGoodCopy => cx.count("no good copy"),
             Verdict::Lead { leader, .. } if leader != cx.me.node => {
                 cx.tell(leader, self.partition, Topic::Urge);

@@ -43,7 +43,10 @@ pub fn recover(
         Err(error) => return Err(error.into()),
     };
 
-    if !config.expects_company && !has_company(&start(recovery)) {
+    let members = start(recovery).status().members;
+    let has_company =
+        members.iter().any(|m| m.is_present() && m.profile.id() != config.profile.id());
+    if !has_company && config.seeds.is_empty() {
         bail!(
             "{damage}. This node knows of no other to catch up from, so it has changed nothing. If \
              it belongs to a cluster, start it with --join; otherwise restore a backup"
@@ -55,12 +58,6 @@ pub fn recover(
         "the log is damaged; starting empty, to catch up from the other copies"
     );
     Ok((start(Recovery::new(config.clone())), Log::open(directory, |_| {})?))
-}
-
-/// Whether the node knows of another that should be running.
-pub fn has_company(node: &Node) -> bool {
-    let status = node.status();
-    status.members.iter().any(|m| m.is_present() && m.profile.id() != status.profile.id())
 }
 
 /// The node's end of the disk thread. The queue has no limit of its own: a transaction waits for its

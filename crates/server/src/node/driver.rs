@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
-use shardline_replication::{Greeting, Malformed, NodeId, Peer, Refusal, Time, WriteNumber};
+use shardline_replication::{
+    Greeting, Malformed, NodeId, Peer, Profile, Refusal, Time, WriteNumber,
+};
 use shardline_transaction::Node;
 use tokio::sync::Notify;
 use tokio::time::sleep_until;
@@ -131,6 +133,10 @@ impl Endpoint for Driver {
     fn greet(&self, greeting: Greeting) -> Result<(), Refusal> {
         self.ring();
         self.node.greet(greeting)
+    }
+
+    fn identify_seed(&self, address: &str, profile: &Profile) {
+        self.node.identify_seed(address, profile);
     }
 
     fn address_of(&self, node: NodeId) -> Option<String> {

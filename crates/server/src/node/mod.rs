@@ -90,7 +90,8 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     directory.set_name(&profile.name)?;
 
     let mut config = Config::new(profile.clone(), Incarnation(getrandom::u64()?));
-    config.expects_company = args.join.iter().any(|address| *address != profile.peer_address);
+    config.seeds =
+        args.join.iter().filter(|&seed| *seed != profile.peer_address).cloned().collect();
     if let Some(bytes) = args.checkpoint_bytes {
         config.checkpoint_bytes = bytes.as_u64();
     }
@@ -136,10 +137,11 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     }
     if server.driver.node.greeting().cluster.is_none() {
         info!("in no cluster yet; waiting to join one, or for `shardline cluster init`");
-    } else if config.expects_company && !disk::has_company(&server.driver.node) {
+    } else if let awaited @ [_, ..] = &server.driver.node.awaited_seeds()[..] {
         warn!(
-            "by its disk this node is the whole cluster, but --join names others, so the disk may be \
-             an old copy; waiting for them. If it is indeed alone, start it without --join"
+            ?awaited,
+            "by this disk the whole cluster is on one machine, but --join names others, so it may \
+             be an old copy; waiting for them. If they are gone for good, leave them out"
         );
     }
     // As a task, so that it queues behind the input and does not run ahead of it.

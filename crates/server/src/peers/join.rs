@@ -44,6 +44,7 @@ impl Peers {
     async fn greet_until_member(self: &Rc<Self>, address: &str) -> io::Result<()> {
         let opened = handshake::dial(address, &self.tls).await?;
         let peer = opened.greeting.peer();
+        self.endpoint.identify_seed(address, &opened.greeting.profile);
         // All nodes may be given the same list.
         if peer == self.endpoint.greeting().peer() {
             return Ok(());

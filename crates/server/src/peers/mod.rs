@@ -24,7 +24,9 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{ClusterId, Greeting, Malformed, NodeId, Packet, Peer, Refusal};
+use shardline_replication::{
+    ClusterId, Greeting, Malformed, NodeId, Packet, Peer, Profile, Refusal,
+};
 use tokio::io::ReadBuf;
 use tokio::net::TcpListener;
 use tokio::task::spawn_local;
@@ -51,6 +53,7 @@ const READ_BYTES: usize = 256 << 10;
 pub trait Endpoint {
     fn greeting(&self) -> Greeting;
     fn greet(&self, greeting: Greeting) -> Result<(), Refusal>;
+    fn identify_seed(&self, address: &str, profile: &Profile);
     fn address_of(&self, node: NodeId) -> Option<String>;
     fn receive(&self, now: Instant, from: Peer, packet: &[u8]) -> Result<(), Malformed>;
     fn link_broken(&self, node: NodeId);

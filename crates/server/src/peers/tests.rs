@@ -26,6 +26,8 @@ impl Endpoint for Recorder {
     fn greet(&self, _: Greeting) -> Result<(), Refusal> {
         Ok(())
     }
+    fn identify_seed(&self, _: &str, _: &Profile) {}
+
     fn address_of(&self, _: NodeId) -> Option<String> {
         Some(self.other_address.borrow().clone())
     }

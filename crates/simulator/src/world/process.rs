@@ -105,7 +105,8 @@ impl Process {
 impl World {
     /// Starts a host's node from whatever its disk holds, unless it is running or gone for good.
     pub fn start(&mut self, id: HostId) {
-        let has_company = self.hosts.iter().filter(|host| !host.gone).count() > 1;
+        let members = self.hosts.iter().filter(|host| !host.gone);
+        let seeds = members.map(|host| host.profile.peer_address.clone()).collect();
         let host = &mut self.hosts[id.0];
         if host.process.is_some() || host.gone {
             return;
@@ -114,7 +115,7 @@ impl World {
         let _span = tracing::error_span!("node", "{id}").entered();
         tracing::info!("starts as {} in incarnation {incarnation}", host.id);
         let mut config = Config::new(host.profile.clone(), incarnation);
-        config.expects_company = has_company;
+        config.seeds = seeds;
         config.checkpoint_bytes = self.climate.checkpoint_bytes;
         config.chunk_bytes = self.climate.chunk_bytes;
         config.crowd = self.climate.crowd;

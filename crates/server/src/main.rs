@@ -1,5 +1,6 @@
 //! The `shardline` command: a node, and the tools that run a cluster of them.
 
+mod allocator;
 mod certs;
 mod cluster;
 mod http;
@@ -12,7 +13,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A sharded in-memory SQL database that speaks the PostgreSQL protocol.
 #[derive(Parser)]

@@ -2,9 +2,11 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpStream;
 
@@ -29,9 +31,19 @@ pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
             bound => break bound.with_context(|| format!("could not listen on {address}"))?,
         }
     };
+    // Connections that it accepts inherit this.
+    send_without_pacing(&listener);
     rustix::net::listen(&listener, BACKLOG)?;
     listener.set_nonblocking(true)?;
     Ok(listener)
+}
+
+/// Where BBR is the default it spaces small packets out, and every ten seconds lets only four be in
+/// flight. That suits a download, and not a commit. Reno is the one that any user may always choose.
+pub fn send_without_pacing(socket: impl AsFd) {
+    if tcp_congestion(&socket).is_ok_and(|name| name.starts_with("bbr")) {
+        _ = set_tcp_congestion(&socket, "cubic").or_else(|_| set_tcp_congestion(&socket, "reno"));
+    }
 }
 
 /// The next connection. Failures pass: the usual one is a shortage of file descriptors.

@@ -95,7 +95,7 @@ impl MemoryWatch {
         } else if calm == CALM_CHECKS && resident < LARGE {
             self.has_grown.set(false);
             allow_huge_pages(false);
-            mimalloc::collect(true);
+            crate::allocator::give_back();
         }
     }
 

@@ -83,6 +83,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     if args.detach {
         rustix::process::setsid()?;
     }
+    crate::allocator::reuse_on_this_thread();
     let sockets = args.sockets()?;
     let credentials = args.certs.as_deref().map(NodeCredentials::load).transpose()?.map(Arc::new);
     let directory = Directory::claim(&args.dir)?;

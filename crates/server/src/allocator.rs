@@ -1,0 +1,154 @@
+//! mimalloc, behind a stack of each size's most lately freed blocks.
+//!
+//! A payment makes a few hundred allocations, and frees most of them within microseconds. mimalloc
+//! hands out all the other free blocks of a page before it reuses one of those, so the node's thread
+//! marches through megabytes, and pushes its own code and rows out of the processor's cache. Handing
+//! back the block that was freed last keeps that churn within a few kilobytes.
+#![allow(unsafe_code)]
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+use std::ptr;
+
+use mimalloc::MiMalloc;
+
+const STEP: usize = 16;
+const LARGEST: usize = 4096;
+const DEPTH: u32 = 96;
+
+/// Freed blocks of one size, each holding the address of the next.
+struct Stack {
+    top: Cell<*mut u8>,
+    room: Cell<u32>,
+}
+
+thread_local! {
+    static STACKS: [Stack; LARGEST / STEP] =
+        const { [const { Stack { top: Cell::new(ptr::null_mut()), room: Cell::new(0) } }; _] };
+}
+
+pub struct Allocator;
+
+/// Gives the calling thread stacks. It must live as long as the process, or their blocks are lost.
+pub fn reuse_on_this_thread() {
+    STACKS.with(|stacks| stacks.iter().for_each(|stack| stack.room.set(DEPTH)));
+}
+
+/// Returns the calling thread's spare memory to the system.
+pub fn give_back() {
+    for size in (STEP..=LARGEST).step_by(STEP) {
+        while let Some(block) = pop(size) {
+            // SAFETY: mimalloc made the block with this layout, and nothing else has it.
+            unsafe { MiMalloc.dealloc(block, block_layout(size)) };
+        }
+    }
+    mimalloc::collect(true);
+}
+
+/// The size of the block that serves a layout, if it is one that the stacks keep. Every thread
+/// rounds alike, so any may free what another made.
+fn block_size(layout: Layout) -> Option<usize> {
+    (layout.size() <= LARGEST && layout.align() <= STEP)
+        .then(|| layout.size().next_multiple_of(STEP))
+}
+
+fn block_layout(size: usize) -> Layout {
+    // SAFETY: the alignment is a power of two, and the size is small.
+    unsafe { Layout::from_size_align_unchecked(size, STEP) }
+}
+
+#[inline]
+fn pop(size: usize) -> Option<*mut u8> {
+    STACKS.with(|stacks| {
+        let Stack { top, room } = &stacks[size / STEP - 1];
+        let block = Some(top.get()).filter(|block| !block.is_null())?;
+        // SAFETY: `push` wrote an address there, and the block has been the stack's since.
+        top.set(unsafe { block.cast::<*mut u8>().read() });
+        room.set(room.get() + 1);
+        Some(block)
+    })
+}
+
+/// # Safety
+/// The block must have `block_layout(size)`, and be the caller's to give up.
+#[inline]
+unsafe fn push(block: *mut u8, size: usize) {
+    STACKS.with(|stacks| {
+        let Stack { top, room } = &stacks[size / STEP - 1];
+        // SAFETY: every block is large enough for an address, and aligned for one.
+        unsafe {
+            match room.get().checked_sub(1) {
+                Some(left) => {
+                    room.set(left);
+                    block.cast::<*mut u8>().write(top.replace(block));
+                }
+                None => MiMalloc.dealloc(block, block_layout(size)),
+            }
+        }
+    });
+}
+
+// SAFETY: every block comes from mimalloc, is at least as large and as aligned as was asked, and is
+// at any time either in use or on one stack.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        match block_size(layout) {
+            Some(size) => {
+                pop(size).unwrap_or_else(|| unsafe { MiMalloc.alloc(block_layout(size)) })
+            }
+            None => unsafe { MiMalloc.alloc(layout) },
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        match block_size(layout) {
+            Some(size) => unsafe { push(block, size) },
+            None => unsafe { MiMalloc.dealloc(block, layout) },
+        }
+    }
+
+    /// Fresh pages are zero already, so a large block is not touched.
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { MiMalloc.alloc_zeroed(block_size(layout).map_or(layout, block_layout)) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
+        unsafe {
+            let new = Layout::from_size_align_unchecked(size, old.align());
+            match (block_size(old), block_size(new)) {
+                (None, None) => MiMalloc.realloc(block, old, size),
+                (from, to) if from == to => block,
+                _ => {
+                    let moved = self.alloc(new);
+                    if !moved.is_null() {
+                        ptr::copy_nonoverlapping(block, moved, size.min(old.size()));
+                        self.dealloc(block, old);
+                    }
+                    moved
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_block_freed_last_is_used_next_and_contents_survive_every_move() {
+        reuse_on_this_thread();
+        let first = Vec::<u8>::with_capacity(100).as_ptr();
+        assert_eq!(Vec::<u8>::with_capacity(112).as_ptr(), first);
+
+        let mut bytes = Vec::new();
+        for length in (0..2 * LARGEST).chain((0..2 * LARGEST).rev()) {
+            bytes.resize(length, length as u8);
+            bytes.shrink_to_fit();
+            assert!(bytes.iter().zip(1_usize..).all(|(&byte, at)| byte == at as u8));
+        }
+        give_back();
+    }
+}

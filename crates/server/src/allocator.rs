@@ -140,8 +140,8 @@ mod tests {
     #[test]
     fn the_block_freed_last_is_used_next_and_contents_survive_every_move() {
         reuse_on_this_thread();
-        let first = Vec::<u8>::with_capacity(100).as_ptr();
-        assert_eq!(Vec::<u8>::with_capacity(112).as_ptr(), first);
+        let address_for = |size| Vec::<u8>::with_capacity(size).as_ptr().addr();
+        assert_eq!(address_for(100), address_for(112));
 
         let mut bytes = Vec::new();
         for length in (0..2 * LARGEST).chain((0..2 * LARGEST).rev()) {

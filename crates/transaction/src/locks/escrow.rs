@@ -4,10 +4,24 @@
 //! end up between its value plus all the negative deltas and its value plus all the positive ones.
 //! A claim is admitted if, at both extremes, its own bounds hold and so do those of every other.
 //! Commits and aborts only narrow the extremes, so what was admitted stays true.
+//!
+//! All that matters of a counter's claims fits in an `Envelope`. A busy counter keeps one, which
+//! takes in each new claim and lets none go. It is therefore too wide, and whatever it admits is
+//! safe. Only when it refuses are the pending claims gone through, to draw it afresh.
 
-use super::LockTable;
+use super::{LockTable, Queue};
 use crate::Claim;
 use crate::ids::{AttemptId, Key};
+
+/// Some claims on one column, among them all that are pending.
+pub(super) struct Envelope {
+    column: u16,
+    /// The sum of the negative deltas, and that of the positive. None if either overflows.
+    reach: Option<(i128, i128)>,
+    /// What the two extremes must stay between.
+    floor: i128,
+    ceiling: i128,
+}
 
 impl LockTable {
     /// Admits all the claims or none, on a key that the owner has locked. `value_of` gives a
@@ -19,44 +33,70 @@ impl LockTable {
         claims: &[Claim],
         value_of: impl Fn(u16) -> Option<i128>,
     ) -> bool {
-        let queue = self.keys.get_mut(key).filter(|queue| queue.mode_of(attempt).is_some());
-        let Some(pending) = queue.map(|queue| &mut queue.claims) else { return false };
-        let before = pending.len();
-        pending.extend(claims.iter().map(|&claim| (attempt, claim)));
-        let admitted = claims.iter().all(|new| {
-            let on_column =
-                pending.iter().map(|(_, claim)| claim).filter(|c| c.column == new.column);
-            value_of(new.column).and_then(|value| hold_in_any_order(value, on_column)) == Some(true)
+        let Some(queue) = self.keys.get_mut(key) else { return false };
+        let Some(before) = queue.add_claims(attempt, claims) else { return false };
+        let admitted = claims.iter().all(|&Claim { column, .. }| {
+            value_of(column).is_some_and(|value| queue.claims_hold(column, value))
         });
         if !admitted {
-            pending.truncate(before);
+            queue.holders.get_mut(attempt).expect("just seen").claims.truncate(before);
         }
         admitted
     }
 
     pub fn claims_of(&self, attempt: AttemptId, key: &Key) -> impl Iterator<Item = Claim> {
-        let pending = self.keys.get(key).into_iter().flat_map(|queue| &queue.claims);
-        pending.filter(move |(owner, _)| *owner == attempt).map(|&(_, claim)| claim)
+        let holder = self.keys.get(key).and_then(|queue| queue.holders.get(attempt));
+        holder.into_iter().flat_map(|holder| holder.claims.iter().copied())
     }
 
-    /// Puts back claims that an earlier primary admitted.
+    /// Puts back claims that an earlier primary admitted, once their lock is back.
     pub fn restore_claims(&mut self, attempt: AttemptId, key: &Key, claims: &[Claim]) {
         if let Some(queue) = self.keys.get_mut(key) {
-            queue.claims.extend(claims.iter().map(|&claim| (attempt, claim)));
+            queue.add_claims(attempt, claims);
         }
     }
 }
 
-/// None if the sums overflow.
-fn hold_in_any_order<'a>(
-    value: i128,
-    mut claims: impl Iterator<Item = &'a Claim> + Clone,
-) -> Option<bool> {
-    let (lowest, highest) = claims.clone().try_fold((value, value), |(low, high), claim| {
-        Some((low.checked_add(claim.delta.min(0))?, high.checked_add(claim.delta.max(0))?))
-    })?;
-    // Each extreme has a claim's own delta in it only if the sign suits, so add it where it lacks.
-    Some(claims.all(|claim| {
-        claim.min <= lowest + claim.delta.max(0) && highest + claim.delta.min(0) <= claim.max
-    }))
+impl Queue {
+    /// Returns how many the owner had before, or None if it does not hold the key.
+    fn add_claims(&mut self, attempt: AttemptId, claims: &[Claim]) -> Option<usize> {
+        let own = &mut self.holders.get_mut(attempt)?.claims;
+        own.extend_from_slice(claims);
+        self.envelopes.iter_mut().for_each(|envelope| envelope.widen(claims));
+        Some(own.len() - claims.len())
+    }
+
+    fn claims_hold(&mut self, column: u16, value: i128) -> bool {
+        if self.envelopes.iter().any(|kept| kept.column == column && kept.holds(value)) {
+            return true;
+        }
+        let mut exact =
+            Envelope { column, reach: Some((0, 0)), floor: i128::MIN, ceiling: i128::MAX };
+        self.holders.iter().for_each(|holder| exact.widen(&holder.claims));
+        let holds = exact.holds(value);
+        self.envelopes.retain(|kept| kept.column != column);
+        self.envelopes.extend(Some(exact).filter(|_| self.holders.count() > 1));
+        holds
+    }
+}
+
+impl Envelope {
+    fn widen(&mut self, claims: &[Claim]) {
+        for claim in claims.iter().filter(|claim| claim.column == self.column) {
+            let (fall, rise) = (claim.delta.min(0), claim.delta.max(0));
+            self.reach = (self.reach)
+                .and_then(|(low, high)| Some((low.checked_add(fall)?, high.checked_add(rise)?)));
+            // An extreme has a claim's own delta in it only if the sign suits, so allow for that.
+            self.floor = self.floor.max(claim.min.saturating_sub(rise));
+            self.ceiling = self.ceiling.min(claim.max.saturating_sub(fall));
+        }
+    }
+
+    /// Whether every claim's bounds hold, in whichever order they commit or abort.
+    fn holds(&self, value: i128) -> bool {
+        self.reach.is_some_and(|(low, high)| {
+            value.checked_add(low).is_some_and(|lowest| self.floor <= lowest)
+                && value.checked_add(high).is_some_and(|highest| highest <= self.ceiling)
+        })
+    }
 }

@@ -9,6 +9,7 @@
 //! by asking whom a waiter is behind.
 
 mod escrow;
+mod holders;
 #[cfg(test)]
 mod tests;
 
@@ -19,8 +20,10 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::Mode;
 use crate::ids::{Age, AttemptId, Key};
-use crate::{Claim, Mode};
+use escrow::Envelope;
+use holders::Holders;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) struct Owner {
@@ -44,9 +47,10 @@ struct Request {
 
 #[derive(Default)]
 struct Queue {
-    holders: SmallVec<[Request; 1]>,
+    holders: Holders,
     waiters: VecDeque<Request>,
-    claims: Vec<(AttemptId, Claim)>,
+    /// For some of the columns on which the holders have claims.
+    envelopes: Vec<Envelope>,
 }
 
 struct RangeLock {
@@ -124,7 +128,7 @@ impl Target {
 
 impl Queue {
     fn mode_of(&self, attempt: AttemptId) -> Option<Mode> {
-        self.holders.iter().find(|held| held.owner.attempt == attempt).map(|held| held.mode)
+        self.holders.get(attempt).map(|holder| holder.request.mode)
     }
 }
 
@@ -204,8 +208,8 @@ impl LockTable {
         match &target {
             Target::Key(key) => {
                 let holders = &mut self.keys.entry(key.clone()).or_default().holders;
-                if let Some(held) = holders.iter_mut().find(|held| held.owner == request.owner) {
-                    return held.mode = request.mode;
+                if let Some(held) = holders.get_mut(request.owner.attempt) {
+                    return held.request.mode = request.mode;
                 }
                 holders.push(request);
             }
@@ -240,7 +244,7 @@ impl LockTable {
             let passes = !queue.waiters.is_empty() && held().any(|mine| mine.contains(key));
             // The holders all have one mode, and a hot row has hundreds.
             let holders =
-                queue.holders.iter().take_while(|held| held.mode.conflicts_with(request.mode));
+                queue.holders.requests().take_while(|held| held.mode.conflicts_with(request.mode));
             holders.chain(queue.waiters.iter().take_while(move |w| !passes && earlier(w)))
         });
         let on_ranges = self.ranges.iter().filter(move |range| {
@@ -270,7 +274,7 @@ impl LockTable {
         let (target, request) = self.owners.get(&attempt)?.wanted.as_deref()?;
         // Behind a reader that waits for a hot row's holders, it is they who show the movement.
         let queue = self.keys.get(target.start()).filter(|_| matches!(target, Target::Key(_)));
-        let holder = queue.into_iter().flat_map(|queue| &queue.holders);
+        let holder = queue.into_iter().flat_map(|queue| queue.holders.requests());
         let holder = holder.map(|held| held.owner).find(|owner| owner.attempt != attempt);
         holder.or_else(|| self.blockers(target, request).next()).map(|owner| owner.attempt)
     }
@@ -308,7 +312,7 @@ impl LockTable {
     }
 
     pub fn is_being_written(&self, key: &Key) -> bool {
-        let holder = self.keys.get(key).and_then(|queue| queue.holders.first());
+        let holder = self.keys.get(key).and_then(|queue| queue.holders.requests().next());
         holder.is_some_and(|holder| holder.mode == Mode::Exclusive)
     }
 
@@ -333,11 +337,8 @@ impl LockTable {
             };
             let Entry::Occupied(mut entry) = self.keys.entry(key) else { continue };
             let queue = entry.get_mut();
+            queue.holders.remove(attempt);
             let is_mine = |request: &Request| request.owner.attempt == attempt;
-            if let Some(index) = queue.holders.iter().position(is_mine) {
-                queue.holders.remove(index);
-                queue.claims.retain(|(owner, _)| *owner != attempt);
-            }
             let left = waited
                 && queue
                     .waiters
@@ -346,10 +347,10 @@ impl LockTable {
                     .and_then(|i| queue.waiters.remove(i))
                     .is_some();
             // While two holders are left, whoever waited for the holders still does.
-            if left || queue.holders.len() < 2 {
+            if left || queue.holders.count() < 2 {
                 waiters.extend(&queue.waiters);
             }
-            if queue.holders.is_empty() && queue.waiters.is_empty() {
+            if queue.holders.count() == 0 && queue.waiters.is_empty() {
                 entry.remove();
             }
         }

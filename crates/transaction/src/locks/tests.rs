@@ -11,6 +11,7 @@ use shardline_replication::Incarnation;
 use shardline_store::Space;
 
 use super::*;
+use crate::Claim;
 
 fn owner(name: &str) -> Owner {
     let number = name[1..].parse().unwrap();

@@ -1,15 +1,13 @@
 //! Runs one seed, or many on many cores.
 
 use std::cell::RefCell;
-use std::ops::Range;
 use std::panic::{self, AssertUnwindSafe};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, Once};
 use std::time::Duration;
 
 use crate::dice::Dice;
 use crate::story::{Plan, Story};
-use crate::{Counts, Violation};
+use crate::{Counts, Violation, Waits};
 
 /// One seed in this many is run twice, to prove that it replays.
 const REPLAY_ONE_IN: u64 = 20;
@@ -19,6 +17,8 @@ pub struct Run {
     pub counts: Counts,
     pub simulated: Duration,
     pub fingerprint: u64,
+    /// The longest wait in each piece of trouble that was timed.
+    pub waits: Vec<(String, Duration)>,
 }
 
 thread_local! {
@@ -26,21 +26,27 @@ thread_local! {
     static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
+/// Whether a seed holds clients' waits to a limit.
+pub fn is_timed(seed: u64) -> bool {
+    Plan::draw(Dice::new(seed)).0.is_timed()
+}
+
 pub fn run(seed: u64) -> Run {
     let (plan, world) = Plan::draw(Dice::new(seed));
     let story = Story::new(world);
     let verdict = catch_panic(|| story.play(story.tell(&plan)));
     let (simulated, fingerprint) = (crate::simulated_time(), story.world().fingerprint());
+    let waits = story.waits.take();
     match verdict {
         Ok(verdict) => {
             story.world().trace_statuses();
             let counts = story.world().all_counts();
-            Run { verdict, counts, simulated, fingerprint }
+            Run { verdict, counts, simulated, fingerprint, waits }
         }
         Err(panic) => {
             // A node that broke half-way through a step might panic again if it were dropped.
             std::mem::forget(story);
-            Run { verdict: Err(panic), counts: Counts::default(), simulated, fingerprint }
+            Run { verdict: Err(panic), counts: Counts::default(), simulated, fingerprint, waits }
         }
     }
 }
@@ -68,23 +74,21 @@ pub struct Campaign {
     pub seeds: u64,
     pub failures: Vec<(u64, Violation)>,
     pub counts: Counts,
+    pub waits: Waits,
     pub simulated: Duration,
 }
 
 impl Campaign {
     /// Starts no more seeds once it has seen `enough`.
     pub fn run(
-        seeds: Range<u64>,
+        seeds: impl Iterator<Item = u64> + Send,
         threads: usize,
         enough: impl Fn(&Campaign) -> bool + Sync,
     ) -> Campaign {
-        let (next, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Campaign::default()));
+        let (seeds, campaign) = (Mutex::new(seeds), Mutex::new(Campaign::default()));
         let work = || {
             loop {
-                let seed = next.fetch_add(1, Ordering::Relaxed);
-                if seed >= seeds.end {
-                    return;
-                }
+                let Some(seed) = seeds.lock().expect("drawing never panics").next() else { return };
                 let run = run_and_replay(seed);
                 let mut campaign = campaign.lock().expect("panics are caught");
                 campaign.add(seed, run);
@@ -103,6 +107,7 @@ impl Campaign {
         self.seeds += 1;
         self.simulated += run.simulated;
         self.counts.add_all(run.counts.0);
+        run.waits.into_iter().for_each(|(trouble, wait)| self.waits.add(trouble, wait, seed));
         self.failures.extend(run.verdict.err().map(|violation| (seed, violation)));
     }
 }

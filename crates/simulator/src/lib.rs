@@ -17,14 +17,16 @@ mod check;
 mod dice;
 pub mod epochs;
 mod story;
+mod waits;
 mod workload;
 mod world;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use campaign::{Campaign, Run, run};
+pub use campaign::{Campaign, Run, is_timed, run};
 pub use story::{ScaleReport, scale};
+pub use waits::Waits;
 
 /// Says, for a person, which promise was broken and how.
 #[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd, thiserror::Error)]

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use shardline_simulator::epochs::Bounds;
-use shardline_simulator::{Campaign, Violation, run, scale, simulated_time};
+use shardline_simulator::{Campaign, Violation, is_timed, run, scale, simulated_time};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -29,7 +29,10 @@ enum Command {
         /// Stop at the first wrong answer or panic instead, however many seeds get stuck.
         #[arg(long)]
         until_wrong: bool,
-        /// Also print how often each path ran.
+        /// Skip the seeds that put no limit on waits.
+        #[arg(long)]
+        timed: bool,
+        /// Also print how often each path ran, and how long clients waited.
         #[arg(long)]
         counts: bool,
     },
@@ -65,12 +68,13 @@ enum Command {
 
 fn main() -> ExitCode {
     let verdict = match Command::parse() {
-        Command::Run { seeds, first, threads, max_failures, until_wrong, counts } => {
+        Command::Run { seeds, first, threads, max_failures, until_wrong, timed, counts } => {
             let (began, seeds) = (Instant::now(), first..first.saturating_add(seeds));
             let enough = |campaign: &Campaign| match until_wrong {
                 true => campaign.failures.iter().any(|(_, it)| !matches!(it, Violation::Stuck(_))),
                 false => campaign.failures.len() >= max_failures,
             };
+            let seeds = seeds.filter(|&seed| !timed || is_timed(seed));
             let campaign = Campaign::run(seeds, cores(threads), enough);
             summarize(&campaign, counts, began)
         }
@@ -114,6 +118,7 @@ fn trace(filter: &str) {
 fn summarize(campaign: &Campaign, counts: bool, began: Instant) -> Result<(), String> {
     if counts {
         campaign.counts.0.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
+        print!("{}", campaign.waits);
     }
     for (seed, violation) in &campaign.failures {
         println!("seed {seed}: {}", violation.to_string().lines().next().unwrap_or_default());

@@ -300,6 +300,7 @@ impl State {
         let Some(attempt) = self.attempts.get_mut(&id).filter(|a| a.aborted.is_none()) else {
             return;
         };
+        tracing::debug!(?id, age = attempt.age.micros, attempt.tries, ?why, "aborted");
         attempt.aborted = Some(why);
         attempt.wake();
         attempt.abandon(&mut self.replication);

@@ -51,6 +51,8 @@ pub struct Story {
     old_disks: RefCell<BTreeMap<HostId, Vec<Contents>>>,
     /// What an operator has said of the nodes that are lost for good.
     declared: RefCell<BTreeMap<HostId, MemberState>>,
+    /// The longest wait in each piece of trouble that was timed.
+    pub waits: RefCell<Vec<(String, Duration)>>,
 }
 
 impl Story {
@@ -63,6 +65,7 @@ impl Story {
             draining_to_one: Cell::new(false),
             old_disks: RefCell::default(),
             declared: RefCell::default(),
+            waits: RefCell::default(),
         }
     }
 

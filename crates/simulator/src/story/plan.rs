@@ -38,6 +38,10 @@ pub struct Plan {
 }
 
 impl Plan {
+    pub fn is_timed(&self) -> bool {
+        matches!(self.theme, Theme::Calm | Theme::OneFault)
+    }
+
     pub fn draw(dice: Dice) -> (Plan, World) {
         let theme = match dice.below(10) {
             0 => Theme::Calm,

@@ -13,27 +13,24 @@ use crate::world::HostId;
 
 /// No client of a surviving node waits longer than this for one fault, whatever the load.
 const PROMISED_LIMIT: Duration = seconds(1);
-/// Nor longer than this for a kill or a move, on a cluster that keeps up with its load.
+/// Nor longer than this for a kill or a move.
 const TARGET: Duration = millis(500);
-/// Clients that never wait longer than this without a fault are not queueing.
-const UNHURRIED: Duration = millis(100);
 
 impl Story {
     pub(super) async fn calm(&self, plan: &Plan) -> Result<(), Violation> {
-        let overloaded = self.is_overloaded().await;
+        self.warm_up().await;
         for _ in 0..plan.membership_changes {
             self.change_member(plan.theme).await?;
             self.rush();
             self.until_whole(PATIENCE).await?;
         }
         self.check_no_takeover()?;
-        let limit = if overloaded { PROMISED_LIMIT } else { TARGET };
-        self.check_service(Duration::ZERO, &[], limit)
+        self.check_service("Moves", Duration::ZERO, &[], TARGET)
     }
 
     pub(super) async fn single_faults(&self) -> Result<(), Violation> {
         use Fault::*;
-        let overloaded = self.is_overloaded().await;
+        self.warm_up().await;
         self.sleep_between(millis(100), seconds(2)).await;
         self.check_no_takeover()?;
         for _ in 0..2 {
@@ -59,22 +56,17 @@ impl Story {
             self.inflict(fault, &victims, self.dice.span(millis(50), seconds(3))).await;
             self.rush();
             self.until_whole(PATIENCE).await?;
-            let limit = if fault == Kill && !overloaded { TARGET } else { PROMISED_LIMIT };
+            let limit = if fault == Kill { TARGET } else { PROMISED_LIMIT };
             self.sleep(limit).await;
-            self.check_service(since, &victims, limit)?;
+            self.check_service(&format!("{fault:?}"), since, &victims, limit)?;
             self.until_whole(PATIENCE).await?;
         }
         Ok(())
     }
 
-    /// Some workloads put a dozen clients on two rows, and they queue for long with no fault at all.
-    async fn is_overloaded(&self) -> bool {
+    async fn warm_up(&self) {
         self.world().rush(60);
         self.sleep(seconds(1)).await;
-        let history = self.workload.history.borrow();
-        let overloaded = history.entries.iter().any(|entry| entry.took(self.now()) > UNHURRIED);
-        self.count(if overloaded { "timed while overloaded" } else { "timed while keeping up" });
-        overloaded
     }
 
     fn check_no_takeover(&self) -> Result<(), Violation> {
@@ -87,6 +79,7 @@ impl Story {
     /// Whole transactions sent to other hosts than these must have met nothing worse than a delay.
     fn check_service(
         &self,
+        trouble: &str,
         since: Duration,
         except: &[HostId],
         limit: Duration,
@@ -95,19 +88,21 @@ impl Story {
         let promised = |entry: &&Entry| {
             entry.kind == Kind::Whole && entry.began.0 >= since && !except.contains(&entry.gateway)
         };
-        for entry in history.entries.iter().filter(promised) {
-            let took = entry.took(now);
-            match entry.outcome {
-                Outcome::Abandoned => {}
-                Outcome::Unknown | Outcome::Refused(Failure::Unavailable { .. }) => {
-                    return Err(Stuck(format!("a client saw more than a delay: {entry}")));
-                }
-                _ if took > limit => {
-                    return Err(Stuck(format!("a client waited {took:?}: {entry}")));
-                }
-                _ => {}
-            }
+        let entries = || history.entries.iter().filter(promised);
+        let failed = |entry: &&Entry| {
+            matches!(entry.outcome, Outcome::Unknown | Outcome::Refused(Failure::Unavailable { .. }))
+        };
+        if let Some(entry) = entries().find(failed) {
+            return Err(Stuck(format!("a client saw more than a delay: {entry}")));
         }
-        Ok(())
+        let awaited = entries().filter(|entry| !matches!(entry.outcome, Outcome::Abandoned));
+        let Some(slowest) = awaited.max_by_key(|entry| entry.took(now)) else { return Ok(()) };
+        let took = slowest.took(now);
+        tracing::info!("the longest wait was {took:?}: {slowest}");
+        self.waits.borrow_mut().push((trouble.into(), took));
+        match took > limit {
+            true => Err(Stuck(format!("a client waited {took:?} for {trouble}: {slowest}"))),
+            false => Ok(()),
+        }
     }
 }

@@ -15,6 +15,8 @@ const WATCH: Duration = Duration::from_secs(2);
 const SILENCE: Duration = Duration::from_millis(600);
 /// A peer is picked for a role only if it has echoed this lately.
 const FRESH: Duration = Duration::from_millis(350);
+/// A ping is late after this long, and a few times what echoes have been taking.
+const LATE: Duration = Duration::from_millis(30);
 const DISK_STALL: Duration = Duration::from_millis(650);
 /// After a connection breaks, the time that a new one gets: if it breaks too, and if it does not.
 const REDIAL_REFUSED: Duration = Duration::from_millis(30);
@@ -23,6 +25,8 @@ const REDIAL_SILENT: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(crate) struct Liveness {
     links: FxHashMap<NodeId, Link>,
+    /// How long echoes have lately taken, from all peers.
+    usual_echo: Duration,
 }
 
 #[derive(Default)]
@@ -30,6 +34,9 @@ struct Link {
     watched_since: Time,
     watched_until: Time,
     ping_at: Time,
+    pinged_at: Time,
+    /// When the first ping since the last echo was sent.
+    awaited_since: Option<Time>,
     /// Who answered the latest ping to be answered, and when that ping was sent.
     echo: Option<(Incarnation, Time)>,
     disk_stalled: bool,
@@ -43,6 +50,10 @@ impl Liveness {
     pub fn watch(&mut self, node: NodeId, now: Time) {
         let link = self.links.entry(node).or_insert(Link { watched_since: now, ..Link::default() });
         link.watched_until = now + WATCH;
+    }
+
+    pub fn is_watched(&self, node: NodeId) -> bool {
+        self.links.contains_key(&node)
     }
 
     /// Pings a node at the next tick.
@@ -60,6 +71,8 @@ impl Liveness {
         due.map(|(&node, link)| {
             let redialling = link.broken.is_some_and(|(since, _)| now - since < REDIAL_SILENT);
             link.ping_at = if redialling { now } else { Time((now.0 / beat + 1) * beat) };
+            link.pinged_at = now;
+            link.awaited_since.get_or_insert(now);
             node
         })
         .collect()
@@ -72,10 +85,12 @@ impl Liveness {
         }
     }
 
-    pub fn on_pong(&mut self, from: Peer, sent: Time, their_stall: Duration, own_stall: Duration) {
+    pub fn on_pong(&mut self, from: Peer, sent: Time, their_stall: Duration, own_stall: Duration, now: Time) {
         let Some(link) = self.links.get_mut(&from.node) else { return };
         if link.echo.is_none_or(|(_, latest)| latest <= sent) {
             link.echo = Some((from.incarnation, sent));
+            link.awaited_since = (sent < link.pinged_at).then_some(link.pinged_at);
+            self.usual_echo = (self.usual_echo * 15 + (now - sent).min(FRESH)) / 16;
             link.broken.take_if(|(since, _)| *since <= sent);
             // When both disks are slow, a failover would only add to their work.
             link.disk_stalled = their_stall > DISK_STALL && own_stall < their_stall / 2;
@@ -119,6 +134,18 @@ impl Liveness {
     /// Whether a watched node has left recent pings unanswered.
     pub fn is_quiet(&self, node: NodeId, now: Time) -> bool {
         self.links.get(&node).is_some_and(|link| link.broken.is_some() || link.silence(now) > FRESH)
+    }
+
+    /// For how long a node has owed an echo, if that is unusual. Too little to fail over on, but
+    /// enough to ask others about it.
+    pub fn overdue(&self, node: NodeId, now: Time) -> Option<Duration> {
+        let owed = now - self.links.get(&node)?.awaited_since?;
+        (owed > FRESH.min(LATE + 4 * self.usual_echo)).then_some(owed)
+    }
+
+    /// How long ago a node is last known to have been running.
+    pub fn silence(&self, node: NodeId, now: Time) -> Duration {
+        self.links.get(&node).map_or(Duration::MAX, |link| link.silence(now))
     }
 
     /// The incarnation that answered a ping sent at or after `since`, if it seems fit.

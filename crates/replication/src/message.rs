@@ -103,9 +103,10 @@ pub(crate) enum Topic<'a> {
     Where {
         known: EpochNumber,
     },
-    /// In reply: the sender is in touch with that primary, and will relay.
+    /// In reply: the sender was in touch with that primary this long ago, and will relay.
     WillRelay {
         epoch: EpochNumber,
+        silence: Duration,
     },
     /// From the steward to the primary.
     Move(Placement),

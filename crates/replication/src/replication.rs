@@ -197,7 +197,7 @@ impl Replication {
                 }
             }
             Message::Pong { sent, disk_stall } => {
-                cx.liveness.on_pong(from, sent.min(cx.now), disk_stall, stall(cx));
+                cx.liveness.on_pong(from, sent.min(cx.now), disk_stall, stall(cx), cx.now);
                 self.routing.on_direct_echo(from.node);
                 if self.cx.liveness.is_disk_in_doubt(from.node) {
                     self.tick_soon();
@@ -248,7 +248,7 @@ impl Replication {
         match topic {
             Topic::Holds(_) => {}
             Topic::Where { known } => self.on_where(from.node, partition, known),
-            Topic::WillRelay { epoch } => self.on_will_relay(from.node, partition, epoch),
+            Topic::WillRelay { epoch, silence } => self.on_will_relay(from.node, partition, epoch, silence),
             Topic::WantRows { base } => self.transfers.on_want(partition, from.node, base),
             Topic::ChunkSynced { image, index } => {
                 self.transfers.on_synced(image, index, self.cx.now)

@@ -91,11 +91,15 @@ impl Replication {
         self.routing.shaken_at.contains_key(&primary)
             || !self.routing.detours.is_empty()
             || self.cx.liveness.is_quiet(primary, self.cx.now)
+            || self.cx.liveness.overdue(primary, self.cx.now).is_some()
     }
 
     /// Called while an answer from a partition is overdue: looks for a new primary, or a detour.
     pub fn seek(&mut self, partition: PartitionId) {
         let (epoch, now) = (self.cx.route(partition), self.cx.now);
+        if !self.cx.liveness.is_watched(epoch.primary.node) {
+            self.tick_soon();
+        }
         self.cx.live(epoch.primary.node);
         self.funnels.hub_for(epoch.primary.node).inspect(|&hub| _ = self.cx.live(hub));
         let asked_at = *self.routing.asked_at.entry(partition).or_insert(now);
@@ -128,7 +132,8 @@ impl Replication {
         } else if epoch.primary != self.cx.me
             && self.cx.live(epoch.primary.node) == Some(epoch.primary)
         {
-            self.cx.tell(from, partition, Topic::WillRelay { epoch: epoch.number });
+            let silence = self.cx.liveness.silence(epoch.primary.node, self.cx.now);
+            self.cx.tell(from, partition, Topic::WillRelay { epoch: epoch.number, silence });
         }
     }
 
@@ -137,13 +142,15 @@ impl Replication {
         via: NodeId,
         partition: PartitionId,
         epoch: EpochNumber,
+        silence: Duration,
     ) {
         let (route, now) = (self.cx.route(partition), self.cx.now);
         // Cuts come together, so a node that needs one detour does not wait to prove that it needs more.
         let unproven = !self.routing.detours.is_empty()
             && self.cx.liveness.live(route.primary.node, now).is_none();
-        if route.number == epoch && (unproven || self.cx.liveness.is_quiet(route.primary.node, now))
-        {
+        // If it has answered another since it stopped answering here, only the way there is cut.
+        let overdue = self.cx.liveness.overdue(route.primary.node, now);
+        if route.number == epoch && (unproven || overdue.is_some_and(|owed| silence < owed)) {
             self.routing.detours.insert(route.primary.node, (via, now + DETOUR));
         }
     }

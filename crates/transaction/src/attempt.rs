@@ -193,7 +193,7 @@ impl Attempt {
     ) -> u32 {
         let (attempt, age, catalog, movable) =
             (self.id, self.age, self.versions(), self.movable && self.tries == 0);
-        let breadth = self.participants.len();
+        let (breadth, retried) = (self.participants.len(), (1..u32::MAX).contains(&self.tries));
         let participant = self.participants.entry(partition).or_default();
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         let alone = self.unanswered == (step - participant.answered) as usize;
@@ -208,7 +208,17 @@ impl Attempt {
             participant.deliver(
                 replication,
                 partition,
-                Work { attempt, age, step, catalog, movable, breadth: breadth as u32, ops, finish },
+                Work {
+                    attempt,
+                    age,
+                    step,
+                    catalog,
+                    movable,
+                    retried,
+                    breadth: breadth as u32,
+                    ops,
+                    finish,
+                },
             );
         }
         step

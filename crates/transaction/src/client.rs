@@ -208,6 +208,8 @@ impl Txn {
     async fn step(&self, job: Option<Vec<u8>>) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
         self.with_attempt(|attempt, _| attempt.last_alone = None)?;
         let engine = self.shared.state().engine.clone();
+        // With no job it only reads the catalog, and need not hold that lock across the network.
+        let finish = if job.is_some() { Finish::Confirm } else { Finish::Release };
         let result = match job {
             Some(job) => engine.run(self.clone(), job).await,
             None => Ok(Vec::new()),
@@ -228,7 +230,7 @@ impl Txn {
         }
         if !frozen {
             self.with_attempt(|attempt, replication| {
-                attempt.send_to(replication, Finish::Confirm, |id, _| Some(id) != confirmed);
+                attempt.send_to(replication, finish, |id, _| Some(id) != confirmed);
             })?;
         }
         self.all_answered().await?;

@@ -283,7 +283,8 @@ impl Errand {
     ) -> Result<Ending, Abort> {
         let mut txn = Txn::new(&self.shared, id, Some(self.home), true);
         let opened = self.with_home(|primary, replication| {
-            let branch = Branch::new(self.age, replication.now());
+            let branch =
+                Branch { retried: retries.count > 0, ..Branch::new(self.age, replication.now()) };
             (retries.count == 0 || replication.accepts_work(self.home))
                 .then(|| primary.branches.insert(id, branch))
         });

@@ -201,6 +201,8 @@ pub(crate) struct Work {
     pub step: u32,
     pub catalog: Versions,
     pub movable: bool,
+    /// See `Branch::retried`.
+    pub retried: bool,
     /// How many participants the attempt has, for `leeway`.
     pub breadth: u32,
     pub ops: Vec<Op>,

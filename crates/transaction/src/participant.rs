@@ -53,7 +53,7 @@ impl State {
         branch.leeway = leeway(work.breadth as usize);
         branch.ask_at = now + ASK_RUNNER;
         branch.steps += 1;
-        branch.movable = work.movable;
+        (branch.movable, branch.retried) = (work.movable, work.retried);
         branch.queue.push_back(work);
         (*branch.task.get_or_insert(task) == task).then_some(task)
     }

@@ -70,6 +70,8 @@ pub(crate) struct Branch {
     pub runner: Option<Peer>,
     /// Whether its transaction would start again here, rather than queue for a crowded row.
     pub movable: bool,
+    /// Whether its transaction has been aborted before, and can be tried again unseen.
+    pub retried: bool,
     pub writes: Writes,
     /// The last record that it may have read.
     pub seen: Position,
@@ -105,6 +107,7 @@ impl Branch {
             age,
             runner: None,
             movable: false,
+            retried: false,
             writes: Writes::default(),
             seen: Position::default(),
             prepared: None,

@@ -192,9 +192,10 @@ impl Txn {
             return result;
         }
         self.shared.state().replication.count("locks everywhere given up");
-        self.with_attempt(|attempt, _| attempt.timeouts += 1)?;
+        // It has given way to nobody, so nobody will wake it.
+        self.with_attempt(|attempt, _| (attempt.timeouts, attempt.woken) = (timeouts + 1, true))?;
         self.shared.state().abort(self.attempt, Abort::Conflict);
-        self.shared.sleep(extension).await;
+        self.shared.sleep(LONG_READ_PATIENCE + extension).await;
         Err(Abort::Conflict)
     }
 

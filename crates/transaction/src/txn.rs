@@ -167,7 +167,10 @@ impl Txn {
             branch.waiting_since = replication.now();
             let age = branch.age;
             let doomed = primary.locks.rival_upgrader(me).is_some_and(|rival| rival.age <= age);
-            if doomed { Duration::ZERO } else { whole_grace }
+            // Where two retries meet, conflicts are mostly deadlocks, and each would cost the whole grace.
+            let is_retry = |attempt| primary.branches[&attempt].retried;
+            let thrashing = is_retry(me) && primary.locks.elder_ahead_of(me).is_some_and(is_retry);
+            if doomed || thrashing { Duration::ZERO } else { whole_grace }
         })?;
         let mut ahead = self.with_primary(|primary, _| primary.locks.first_ahead_of(me))?;
         loop {

@@ -1,6 +1,7 @@
 //! What all of a node's replicas share: its name, clock, log, outbox and view of the cluster.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -9,6 +10,7 @@ use crate::liveness::Liveness;
 use crate::log::{Entry, Log};
 use crate::message::{Message, Topic};
 use crate::network::{Kind, Outbox, encode};
+use crate::pace::{Pace, Pacer};
 use crate::solitude::Solitude;
 use crate::{Config, Epoch, Event, MemberState, NodeId, PartitionId, Peer, Time, WriteNumber};
 
@@ -20,6 +22,7 @@ pub(crate) struct Context {
     pub log: Log,
     pub outbox: Outbox,
     pub liveness: Liveness,
+    pub pacer: Pacer,
     pub directory: Directory,
     /// For each partition, the latest epoch known to hold. The node acts in no other.
     pub routes: Vec<Epoch>,
@@ -41,6 +44,7 @@ impl Context {
             routes: directory.settled().to_vec(),
             log: Log::default(),
             liveness: Liveness::default(),
+            pacer: Pacer::default(),
             events: VecDeque::new(),
             counts: FxHashMap::default(),
             gated: VecDeque::new(),
@@ -117,6 +121,16 @@ impl Context {
         self.liveness.live(node, self.now)
     }
 
+    /// Whether this node is quick and a watched node is not.
+    pub fn outpaces(&self, node: NodeId) -> bool {
+        self.pacer.pace() == Pace::Quick && self.liveness.pace(node) > Some(Pace::Quick)
+    }
+
+    /// Whether a watched node is so much slower than this one that it is better done without.
+    pub fn shuns(&self, node: NodeId) -> bool {
+        self.outpaces(node) && self.liveness.pace(node) == Some(Pace::Slow)
+    }
+
     /// Whether it falls to this node to call a reunion, because an epoch's copies are lost for good.
     pub fn is_heir(&self, epoch: &Epoch) -> bool {
         let is_lost = |peer: &Peer| self.directory.state_of(peer.node).is_lost();
@@ -136,16 +150,32 @@ impl Context {
     /// A live node on none of these nodes' machines. If none is known, it starts looking for one.
     pub fn spare(&mut self, beside: &[NodeId]) -> Option<Peer> {
         let known = self.liveness.all_live(self.now).filter(|peer| self.suits(peer.node, beside));
-        let known: Vec<Peer> = known.collect();
-        if known.is_empty() {
-            let members = self.directory.members().keys().copied();
-            let candidates: Vec<NodeId> = members.filter(|&n| self.suits(n, beside)).collect();
-            // The same few for every partition, or a large cluster would all be watched at once.
-            let start = (self.me.node.0 ^ self.now.0 >> 20) as usize % candidates.len().max(1);
-            for &node in candidates.iter().cycle().skip(start).take(candidates.len().min(3)) {
-                self.liveness.watch(node, self.now);
-            }
+        let (slow, others): (Vec<Peer>, Vec<Peer>) = known.partition(|peer| self.shuns(peer.node));
+        if others.is_empty() {
+            self.watch_some(beside);
         }
-        self.rng.choice(known)
+        self.rng.choice(if others.is_empty() { slow } else { others })
+    }
+
+    /// Watches a few nodes on none of these nodes' machines.
+    pub fn watch_some(&mut self, beside: &[NodeId]) {
+        let members = self.directory.members().keys().copied();
+        let candidates: Vec<NodeId> = members.filter(|&n| self.suits(n, beside)).collect();
+        // The same few for every partition, or a large cluster would all be watched at once.
+        let start = (self.me.node.0 ^ self.now.0 >> 20) as usize % candidates.len().max(1);
+        for &node in candidates.iter().cycle().skip(start).take(candidates.len().min(3)) {
+            self.liveness.watch(node, self.now);
+        }
+    }
+
+    /// Keeps this node's pace up to date, at a tick that came this late.
+    pub fn check_pace(&mut self, late: Duration) {
+        self.pacer.tick(late, self.log.stall(self.now), self.now);
+        if self.pacer.is_convalescent(self.now) {
+            self.watch_some(&[self.me.node]);
+        }
+        if self.pacer.wants_sync(self.liveness.is_any_slow(), self.now) {
+            self.log.try_disk();
+        }
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use crate::pace::Pace;
 use crate::{Incarnation, NodeId, Peer, Time};
 
 pub(crate) const PING_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,6 +40,7 @@ struct Link {
     awaited_since: Option<Time>,
     /// Who answered the latest ping to be answered, and when that ping was sent.
     echo: Option<(Incarnation, Time)>,
+    pace: Option<Pace>,
     disk_stalled: bool,
     /// Whether its disk is about to count as stalled, or has only just begun to.
     disk_in_doubt: bool,
@@ -85,7 +87,14 @@ impl Liveness {
         }
     }
 
-    pub fn on_pong(&mut self, from: Peer, sent: Time, their_stall: Duration, own_stall: Duration, now: Time) {
+    pub fn on_pong(
+        &mut self,
+        from: Peer,
+        sent: Time,
+        their_stall: Duration,
+        own_stall: Duration,
+        now: Time,
+    ) {
         let Some(link) = self.links.get_mut(&from.node) else { return };
         if link.echo.is_none_or(|(_, latest)| latest <= sent) {
             link.echo = Some((from.incarnation, sent));
@@ -93,13 +102,26 @@ impl Liveness {
             self.usual_echo = (self.usual_echo * 15 + (now - sent).min(FRESH)) / 16;
             link.broken.take_if(|(since, _)| *since <= sent);
             // When both disks are slow, a failover would only add to their work.
-            link.disk_stalled = their_stall > DISK_STALL && own_stall < their_stall / 2;
+            link.disk_stalled = their_stall > DISK_STALL && own_stall < their_stall / 4;
             link.disk_in_doubt =
                 (DISK_STALL - PING_INTERVAL..DISK_STALL + PING_INTERVAL).contains(&their_stall);
             if link.disk_in_doubt && !link.disk_stalled {
                 link.ping_at = link.ping_at.min(sent + PING_INTERVAL / 5);
             }
         }
+    }
+
+    pub fn set_pace(&mut self, node: NodeId, pace: Pace) {
+        self.links.entry(node).and_modify(|link| link.pace = Some(pace));
+    }
+
+    /// What a watched node last said of itself.
+    pub fn pace(&self, node: NodeId) -> Option<Pace> {
+        self.links.get(&node)?.pace
+    }
+
+    pub fn is_any_slow(&self) -> bool {
+        self.links.values().any(|link| link.pace == Some(Pace::Slow))
     }
 
     pub fn on_broken(&mut self, node: NodeId, now: Time) {

@@ -63,8 +63,10 @@ pub(crate) enum Entry<'a> {
 pub(crate) struct Log {
     buffer: Vec<u8>,
     mark: Option<CheckpointMark>,
-    /// Set when a write is wanted only to try the disk: since when it is thought to have stalled.
-    trial: Option<Time>,
+    /// Whether a write is wanted only to try the disk.
+    trial: bool,
+    /// Since when another node of the machine has waited for it, if no sync has ended since that news.
+    suspected_at: Option<Time>,
     issued: WriteNumber,
     /// When each write that is not yet synced was issued, oldest first.
     unsynced: VecDeque<Time>,
@@ -103,26 +105,38 @@ impl Log {
 
     pub fn set_synced(&mut self, write: WriteNumber) {
         assert!(write <= self.issued, "the disk synced a write that was never issued");
-        self.syncs += 1;
+        (self.syncs, self.suspected_at) = (self.syncs + 1, None);
         self.unsynced.drain(..write.0.saturating_sub(self.synced().0) as usize);
     }
 
     /// How long the oldest write has waited for the disk.
-    pub fn stall(&self, now: Time) -> Duration {
+    pub fn wait(&self, now: Time) -> Duration {
         self.unsynced.front().map_or(Duration::ZERO, |&issued| now - issued)
     }
 
-    /// Makes sure that a write is under way, and counts it as waiting since an earlier time.
-    pub fn try_disk(&mut self, since: Time) {
-        self.trial = self.unsynced.is_empty().then_some(since);
+    /// How long the disk seems to have done nothing.
+    pub fn stall(&self, now: Time) -> Duration {
+        self.wait(now).max(self.suspected_at.map_or(Duration::ZERO, |since| now - since))
+    }
+
+    /// Makes sure that a write is under way.
+    pub fn try_disk(&mut self) {
+        self.trial = self.unsynced.is_empty();
+    }
+
+    /// Counts the disk as stalled since an earlier time, until a sync shows otherwise.
+    pub fn suspect_disk(&mut self, since: Time) {
+        self.suspected_at.get_or_insert(since);
+        self.try_disk();
     }
 
     pub fn poll_write(&mut self, now: Time) -> Option<LogWrite> {
-        if self.buffer.is_empty() && self.mark.is_none() && self.trial.is_none() {
+        if self.buffer.is_empty() && self.mark.is_none() && !self.trial {
             return None;
         }
         self.issued.0 += 1;
-        self.unsynced.push_back(self.trial.take().unwrap_or(now));
+        self.trial = false;
+        self.unsynced.push_back(now);
         let bytes = std::mem::replace(&mut self.buffer, Vec::with_capacity(1000));
         Some(LogWrite { number: self.issued, bytes, mark: self.mark.take() })
     }

@@ -7,8 +7,11 @@ use serde::{Deserialize, Serialize};
 use crate::directory::{News, Summary};
 use crate::image::Chunk;
 use crate::log::Run;
+use crate::pace::Pace;
 use crate::reports::Report;
-use crate::{Answer, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Placement, Stamp, Time};
+use crate::{
+    Answer, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer, Placement, Stamp, Time,
+};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) enum Message<'a> {
@@ -19,6 +22,7 @@ pub(crate) enum Message<'a> {
     Pong {
         sent: Time,
         disk_stall: Duration,
+        pace: Pace,
     },
     /// To the other nodes of a machine, which likely share the sender's stalled disk. One that is
     /// idle would not find out until a transaction had begun to wait for it.
@@ -102,6 +106,7 @@ pub(crate) enum Topic<'a> {
     /// From a node that cannot get an answer out of the primary of this epoch.
     Where {
         known: EpochNumber,
+        primary: Peer,
     },
     /// In reply: the sender was in touch with that primary this long ago, and will relay.
     WillRelay {

@@ -191,13 +191,27 @@ impl Replication {
         match postcard::from_bytes(frame.body).map_err(|_| Malformed)? {
             _ if ours.zip(frame.cluster).is_some_and(|(ours, theirs)| ours != theirs) => {}
             Message::Ping { sent } => {
-                cx.send(from.node, &Message::Pong { sent, disk_stall: stall(cx) });
+                cx.send(
+                    from.node,
+                    &Message::Pong { sent, disk_stall: stall(cx), pace: cx.pacer.pace() },
+                );
                 if ours.is_none() && frame.cluster.is_some() {
                     self.sponsor(from.node);
                 }
             }
-            Message::Pong { sent, disk_stall } => {
-                cx.liveness.on_pong(from, sent.min(cx.now), disk_stall, stall(cx), cx.now);
+            Message::Pong { sent, disk_stall, pace } => {
+                if let Some(member) = cx.directory.members().get(&from.node)
+                    && member.profile.machine != cx.config.profile.machine
+                {
+                    cx.pacer.on_echo(&member.profile.machine, cx.now - sent, cx.now);
+                }
+                cx.liveness.set_pace(from.node, pace);
+                if disk_stall > *SUSPICIOUS_STALL.start() {
+                    // It may be this node's disk too, under another machine's name.
+                    cx.log.try_disk();
+                }
+                let own_stall = stall(cx).max(cx.pacer.worst_sync());
+                cx.liveness.on_pong(from, sent.min(cx.now), disk_stall, own_stall, cx.now);
                 self.routing.on_direct_echo(from.node);
                 if self.cx.liveness.is_disk_in_doubt(from.node) {
                     self.tick_soon();
@@ -205,7 +219,7 @@ impl Replication {
             }
             Message::TryDisk { stall } => {
                 let stall = stall.min(*SUSPICIOUS_STALL.end()).as_micros() as u64;
-                cx.log.try_disk(Time(cx.now.0.saturating_sub(stall)));
+                cx.log.suspect_disk(Time(cx.now.0.saturating_sub(stall)));
             }
             Message::News(news) => self.on_news(news),
             _ if ours.is_none() && frame.cluster.is_some() => self.sponsor(from.node),
@@ -247,8 +261,10 @@ impl Replication {
         }
         match topic {
             Topic::Holds(_) => {}
-            Topic::Where { known } => self.on_where(from.node, partition, known),
-            Topic::WillRelay { epoch, silence } => self.on_will_relay(from.node, partition, epoch, silence),
+            Topic::Where { known, primary } => self.on_where(from.node, partition, known, primary),
+            Topic::WillRelay { epoch, silence } => {
+                self.on_will_relay(from.node, partition, epoch, silence)
+            }
             Topic::WantRows { base } => self.transfers.on_want(partition, from.node, base),
             Topic::ChunkSynced { image, index } => {
                 self.transfers.on_synced(image, index, self.cx.now)
@@ -272,12 +288,13 @@ impl Replication {
     }
 
     pub fn synced(&mut self, write: WriteNumber) {
+        self.cx.pacer.on_sync(self.cx.log.wait(self.cx.now), self.cx.now);
         self.cx.log.set_synced(write);
         self.cx.release_gated();
     }
 
     pub(crate) fn tick_soon(&mut self) {
-        self.tick_at = self.tick_at.min(self.ticked_at + BUSY_TICK);
+        self.tick_at = self.tick_at.min(self.cx.now.max(self.ticked_at + BUSY_TICK));
     }
 
     /// Sends and logs what this turn has appended, runs the timers, and returns when to call again.
@@ -301,6 +318,7 @@ impl Replication {
 
     fn tick(&mut self) {
         let now = self.cx.now;
+        self.cx.check_pace(now - self.tick_at);
         let mut busy = false;
         self.replicas.retain(|_, replica| {
             busy |= replica.tick(&mut self.cx);
@@ -329,7 +347,7 @@ impl Replication {
 
     fn warn_of_stall(&mut self) {
         let (me, cx) = (self.me().node, &mut self.cx);
-        let stall = cx.log.stall(cx.now);
+        let stall = cx.log.wait(cx.now);
         if SUSPICIOUS_STALL.contains(&stall) && cx.now - self.warned_at > PING_INTERVAL {
             self.warned_at = cx.now;
             let others = cx.directory.members().iter().filter(|&(&node, member)| {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::message::Message;
+use crate::pace::Pace;
 use crate::{NodeId, PartitionId, Replication, Time};
 
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(250);
@@ -22,12 +23,18 @@ const INTERVAL_A_REPORTER: Duration = Duration::from_millis(60);
 /// Pieces of work a second, for each partition of a node that has any.
 pub(crate) type Loads = Vec<(PartitionId, u32)>;
 
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Vitals {
+    pub loads: Loads,
+    pub pace: Pace,
+}
+
 /// Says that its sender is up, and so are the nodes that have reported to it since its last.
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) struct Report {
     digest: u64,
-    loads: Loads,
-    passed_on: BTreeMap<NodeId, Loads>,
+    vitals: Vitals,
+    passed_on: BTreeMap<NodeId, Vitals>,
 }
 
 #[derive(Default)]
@@ -36,7 +43,7 @@ pub(crate) struct Reports {
     /// When the node that this one reports to, or the steward, last answered.
     answered_at: Time,
     superior: Option<NodeId>,
-    to_pass_on: BTreeMap<NodeId, Loads>,
+    to_pass_on: BTreeMap<NodeId, Vitals>,
     /// Those who have reported here lately: when, and the digest that each should have by now.
     reporters: BTreeMap<NodeId, (Time, u64)>,
     spread_at: Time,
@@ -100,21 +107,21 @@ impl Replication {
         });
         let report = Report {
             digest: self.cx.directory.digest(),
-            loads: loads.collect(),
+            vitals: Vitals { loads: loads.collect(), pace: self.cx.pacer.pace() },
             passed_on: std::mem::take(&mut self.reports.to_pass_on),
         };
         self.cx.send(node, &Message::Report(report));
     }
 
-    pub(crate) fn on_report(&mut self, from: NodeId, Report { digest, loads, passed_on }: Report) {
+    pub(crate) fn on_report(&mut self, from: NodeId, Report { digest, vitals, passed_on }: Report) {
         let (cx, reports) = (&mut self.cx, &mut self.reports);
         if let Some(steward) = &mut self.steward {
-            for (node, loads) in passed_on.into_iter().chain([(from, loads)]) {
-                steward.hear_of(cx, node, loads);
+            for (node, vitals) in passed_on.into_iter().chain([(from, vitals)]) {
+                steward.hear_of(cx, node, vitals);
             }
         } else {
             // Only one step, or nodes that took each other for the steward would keep a dead one alive.
-            reports.to_pass_on.insert(from, loads);
+            reports.to_pass_on.insert(from, vitals);
             cx.redirect(from, PartitionId::SYSTEM);
         }
         reports.reporters.insert(from, (cx.now, cx.directory.digest()));

@@ -1,6 +1,7 @@
 //! Gets the messages of the layer above to a partition's primary: by the cached route, by asking
 //! its other nodes when it does not answer, and through one of them when only the way there is cut.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -97,10 +98,7 @@ impl Replication {
     /// Called while an answer from a partition is overdue: looks for a new primary, or a detour.
     pub fn seek(&mut self, partition: PartitionId) {
         let (epoch, now) = (self.cx.route(partition), self.cx.now);
-        if !self.cx.liveness.is_watched(epoch.primary.node) {
-            self.tick_soon();
-        }
-        self.cx.live(epoch.primary.node);
+        self.look_for(epoch.primary.node);
         self.funnels.hub_for(epoch.primary.node).inspect(|&hub| _ = self.cx.live(hub));
         let asked_at = *self.routing.asked_at.entry(partition).or_insert(now);
         if now - asked_at < if self.is_shaky(partition) { ASK_AGAIN } else { ASK_ANYWAY } {
@@ -112,29 +110,40 @@ impl Replication {
         let steward = cx.route(PartitionId::SYSTEM).primary.node;
         let me = cx.me.node;
         let others = epoch.nodes().filter(|&node| node != me).count();
-        let silent = epoch.nodes().filter(|&node| cx.live(node).is_none()).count();
-        for node in epoch.nodes() {
-            cx.tell(node, partition, Topic::Where { known: epoch.number });
-        }
-        if silent >= others.min(2) {
+        let is_silent =
+            |&node: &NodeId| cx.live(node).is_none() || cx.liveness.overdue(node, now).is_some();
+        let mut asked: BTreeSet<NodeId> = epoch.nodes().collect();
+        if epoch.nodes().filter(is_silent).count() >= others.min(2) {
             // Two nodes can go on without the third, which may be cut off from them as this one is.
-            let neighbour = cx.spare(&[cx.me.node]).map(|peer| peer.node);
-            for node in neighbour.into_iter().chain([steward]) {
-                cx.tell(node, partition, Topic::Where { known: epoch.number });
-            }
+            asked.extend(cx.spare(&[me]).map(|neighbour| neighbour.node));
+            asked.extend(self.routing.detours.values().map(|&(via, _)| via).chain([steward]));
+        }
+        for node in asked {
+            cx.tell(node, partition, Topic::Where { known: epoch.number, primary: epoch.primary });
         }
     }
 
-    pub(crate) fn on_where(&mut self, from: NodeId, partition: PartitionId, known: EpochNumber) {
-        let epoch = self.cx.route(partition);
-        if epoch.number > known {
+    pub(crate) fn on_where(
+        &mut self,
+        from: NodeId,
+        partition: PartitionId,
+        known: EpochNumber,
+        primary: Peer,
+    ) {
+        if self.cx.route(partition).number > known {
             self.cx.redirect(from, partition);
-        } else if epoch.primary != self.cx.me
-            && self.cx.live(epoch.primary.node) == Some(epoch.primary)
-        {
-            let silence = self.cx.liveness.silence(epoch.primary.node, self.cx.now);
-            self.cx.tell(from, partition, Topic::WillRelay { epoch: epoch.number, silence });
+        } else if primary != self.cx.me && self.look_for(primary.node) == Some(primary) {
+            let silence = self.cx.liveness.silence(primary.node, self.cx.now);
+            self.cx.tell(from, partition, Topic::WillRelay { epoch: known, silence });
         }
+    }
+
+    /// As `Context::live`, but if it starts a watch, the first ping does not wait for the beat.
+    fn look_for(&mut self, node: NodeId) -> Option<Peer> {
+        if node != self.cx.me.node && !self.cx.liveness.is_watched(node) {
+            self.tick_soon();
+        }
+        self.cx.live(node)
     }
 
     pub(crate) fn on_will_relay(

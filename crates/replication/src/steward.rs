@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::message::{Message, Topic};
-use crate::reports::{Loads, report_interval};
+use crate::probation::Probation;
+use crate::reports::{Loads, Vitals, report_interval};
 use crate::{Epoch, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan};
 
 /// A node that is back within this time gets its own partitions again, and catches up by the log.
@@ -25,6 +26,7 @@ pub(crate) struct Steward {
     started_at: Time,
     called_at: Time,
     heard: BTreeMap<NodeId, (Time, Loads)>,
+    probation: Probation,
     /// When it last looked at every node and partition, and the directory's digest then. None if it
     /// has since heard of a node that was down.
     surveyed: Option<(Time, u64)>,
@@ -55,6 +57,7 @@ impl Steward {
             started_at: cx.now,
             called_at: cx.now,
             heard: BTreeMap::new(),
+            probation: Probation::default(),
             surveyed: None,
             // Not from the directory, which does not yet show the move that brought the steward here.
             wanted: cx.routes.iter().map(Epoch::placement).collect(),
@@ -66,7 +69,12 @@ impl Steward {
         }
     }
 
-    pub fn hear_of(&mut self, cx: &Context, node: NodeId, loads: Loads) {
+    pub fn hear_of(&mut self, cx: &Context, node: NodeId, Vitals { loads, pace }: Vitals) {
+        // A node on probation is planned for like one that has stopped.
+        self.probation.on_report(node, pace, &cx.directory, cx.now);
+        if self.probation.holds(node, cx.now) {
+            return;
+        }
         if !self.is_up(cx, node) {
             self.surveyed = None;
         }
@@ -78,7 +86,9 @@ impl Steward {
     }
 
     fn is_up(&self, cx: &Context, node: NodeId) -> bool {
-        self.heard.contains_key(&node) && self.silence(cx, node) < DOWN * report_interval(cx)
+        self.heard.contains_key(&node)
+            && self.silence(cx, node) < DOWN * report_interval(cx)
+            && !self.probation.holds(node, cx.now)
     }
 
     fn current_hosts(&self, cx: &Context) -> BTreeSet<NodeId> {

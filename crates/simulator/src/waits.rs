@@ -17,7 +17,10 @@ impl Waits {
 
 impl fmt::Display for Waits {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "| Trouble | Cases | Longest wait in ms: median | p99 | p99.9 | Worst (seed) |")?;
+        writeln!(
+            f,
+            "| Trouble | Cases | Longest wait in ms: median | p99 | p99.9 | Worst (seed) |"
+        )?;
         writeln!(f, "|---|---:|---:|---:|---:|---|")?;
         for (trouble, waits) in &self.0 {
             let mut waits = waits.clone();

@@ -55,6 +55,7 @@ const RARE_PATHS: &[&str] = &[
     "reunion fetched rows",
     "reunion refused",
     "rows copied",
+    "slow node relieved",
     "stream repaired",
     "takeover",
 ];

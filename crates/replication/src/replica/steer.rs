@@ -69,7 +69,8 @@ impl Leader {
         let Epoch { primary: me, backup, arbiter, .. } = self.epoch;
         let now = self.epoch.placement();
         let target = target.filter(|_| self.is_settled()).unwrap_or(now);
-        let swap = backup.map(|backup| Roles { primary: backup, backup: Some(me), arbiter });
+        let fit = backup.filter(|backup| !cx.shuns(backup.node));
+        let swap = fit.map(|backup| Roles { primary: backup, backup: Some(me), arbiter });
 
         let wanted = || [target.primary].into_iter().chain(target.backup);
         let newcomers = wanted().filter(|&node| !self.epoch.has_copy_on(node));
@@ -99,9 +100,13 @@ impl Leader {
             self.learner = None;
             return swap;
         }
-        let Some(peer) = cx.live(newcomer) else {
+        // A node that has just been taken over from may be on its way to being found slow.
+        let shunned = cx.shuns(newcomer) || cx.now < self.retain_until && cx.outpaces(newcomer);
+        let Some(peer) = cx.live(newcomer).filter(|_| !shunned) else {
             self.learner.take_if(|learner| {
-                learner.peer.node != newcomer || cx.liveness.is_gone(learner.peer, Time(0), cx.now)
+                learner.peer.node != newcomer
+                    || shunned
+                    || cx.liveness.is_gone(learner.peer, Time(0), cx.now)
             });
             return None;
         };

@@ -5,10 +5,13 @@ use std::time::Duration;
 use super::{RETRY, Replica};
 use crate::context::Context;
 use crate::message::Topic;
+use crate::pace::Pace;
 use crate::{Epoch, EpochNumber, Peer, Time};
 
 /// After this long without consent, a proposer no longer holds up a reunion.
 const PROPOSAL_PATIENCE: Duration = Duration::from_millis(1500);
+/// How much longer a slow node waits before it takes over.
+const DEFERENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Proposal {
     parent: Epoch,
@@ -49,6 +52,17 @@ impl Replica {
         cx.route(self.partition).copies().find(|&peer| peer != cx.me && self.is_gone(cx, peer))
     }
 
+    /// A partner that is worth a takeover though it answers. It is a matter of choice, so it waits
+    /// until there are two complete copies, and is not made if the arbiter would be no better.
+    fn slow_partner(&self, cx: &Context) -> Option<Peer> {
+        let epoch = cx.route(self.partition);
+        let partner = epoch.copies().find(|&peer| peer != cx.me && cx.shuns(peer.node))?;
+        let worthwhile = cx.pacer.is_proven_quick(cx.now)
+            && cx.liveness.pace(epoch.arbiter?.node) == Some(Pace::Quick)
+            && cx.settled(self.partition).number == epoch.number;
+        worthwhile.then_some(partner)
+    }
+
     /// The epoch in which this node serves, or soon will, without the help of a reunion.
     pub(super) fn expects_to_serve(&self, cx: &Context) -> Option<EpochNumber> {
         if let Some(proposal) = &self.proposal {
@@ -65,7 +79,8 @@ impl Replica {
 
     pub(super) fn consider_takeover(&mut self, cx: &mut Context) {
         let epoch = cx.route(self.partition);
-        let lost = self.lost_partner(cx).filter(|_| self.may_propose(cx));
+        let lost = self.lost_partner(cx).or_else(|| self.slow_partner(cx));
+        let lost = lost.filter(|_| self.may_propose(cx));
         let Some((partner, arbiter)) = lost.zip(epoch.arbiter) else {
             return self.doubted_at = None;
         };
@@ -76,8 +91,15 @@ impl Replica {
             cx.now
         });
         let fresh = cx.liveness.answered_since(arbiter.node, doubted_at) == Some(arbiter);
-        if fresh && cx.live(arbiter.node).is_some() {
+        // A slow node's partner may only seem silent, and would make the better primary.
+        let defers = cx.pacer.pace() == Pace::Slow
+            && cx.liveness.pace(arbiter.node) == Some(Pace::Quick)
+            && cx.now - doubted_at < DEFERENCE;
+        if fresh && !defers && cx.live(arbiter.node).is_some() {
             cx.count("takeover");
+            if cx.shuns(partner.node) {
+                cx.count("slow node relieved");
+            }
             tracing::warn!(partition = %self.partition, lost = %partner.node, "taking over");
             let third = cx.spare(&[cx.me.node, arbiter.node]).unwrap_or(partner);
             self.propose(cx, cx.me, Some(arbiter), Some(third));

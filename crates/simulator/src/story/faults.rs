@@ -301,13 +301,19 @@ impl Story {
         self.dice.pick(&[Effect::Loses(1.0), Effect::Holds])
     }
 
-    fn obstruct(&self, from: &[HostId], to: &[HostId], effect: Effect, until: Duration) {
+    pub(super) fn obstruct(&self, from: &[HostId], to: &[HostId], effect: Effect, until: Duration) {
         tracing::info!("from {from:?} to {to:?}, the network {effect:?}");
         let obstacle = Obstacle { from: from.to_vec(), to: to.to_vec(), until, effect };
         self.world().obstacles.push(obstacle);
     }
 
-    fn obstruct_both_ways(&self, a: &[HostId], b: &[HostId], effect: Effect, until: Duration) {
+    pub(super) fn obstruct_both_ways(
+        &self,
+        a: &[HostId],
+        b: &[HostId],
+        effect: Effect,
+        until: Duration,
+    ) {
         self.obstruct(a, b, effect, until);
         self.obstruct(b, a, effect, until);
     }

@@ -10,6 +10,7 @@ mod membership;
 mod plan;
 mod scale;
 mod service;
+mod slowness;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;

@@ -14,7 +14,7 @@ use crate::world::HostId;
 /// No client of a surviving node waits longer than this for one fault, whatever the load.
 const PROMISED_LIMIT: Duration = seconds(1);
 /// Nor longer than this for a kill or a move.
-const TARGET: Duration = millis(500);
+pub(super) const TARGET: Duration = millis(500);
 
 impl Story {
     pub(super) async fn calm(&self, plan: &Plan) -> Result<(), Violation> {
@@ -61,7 +61,15 @@ impl Story {
             self.check_service(&format!("{fault:?}"), since, &victims, limit)?;
             self.until_whole(PATIENCE).await?;
         }
-        Ok(())
+        match self.dice.below(8) {
+            0 => self.slow_machine().await,
+            1 => self.slow_cluster().await,
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn takeovers(&self) -> u64 {
+        self.world().all_counts().get("takeover")
     }
 
     async fn warm_up(&self) {
@@ -70,14 +78,14 @@ impl Story {
     }
 
     fn check_no_takeover(&self) -> Result<(), Violation> {
-        match self.world().all_counts().get("takeover") {
+        match self.takeovers() {
             0 => Ok(()),
             takeovers => Err(Stuck(format!("{takeovers} takeovers without a fault"))),
         }
     }
 
     /// Whole transactions sent to other hosts than these must have met nothing worse than a delay.
-    fn check_service(
+    pub(super) fn check_service(
         &self,
         trouble: &str,
         since: Duration,
@@ -90,7 +98,10 @@ impl Story {
         };
         let entries = || history.entries.iter().filter(promised);
         let failed = |entry: &&Entry| {
-            matches!(entry.outcome, Outcome::Unknown | Outcome::Refused(Failure::Unavailable { .. }))
+            matches!(
+                entry.outcome,
+                Outcome::Unknown | Outcome::Refused(Failure::Unavailable { .. })
+            )
         };
         if let Some(entry) = entries().find(failed) {
             return Err(Stuck(format!("a client saw more than a delay: {entry}")));

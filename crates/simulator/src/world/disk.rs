@@ -51,6 +51,8 @@ pub struct Disk {
     pub contents: Contents,
     /// Until this time, each sync takes up to this much longer.
     pub slow: (Duration, Duration),
+    /// Until this time, each takes just this much longer.
+    pub throttled: (Duration, Duration),
     pub stalled_until: Duration,
     unsynced: VecDeque<LogWrite>,
     /// How many of the unsynced writes the sync in progress covers.
@@ -88,7 +90,8 @@ impl World {
         let now = self.agenda.now();
         let (slow_until, extra) = disk.slow;
         let most = self.climate.sync + if now < slow_until { extra } else { Duration::ZERO };
-        let done = now + self.dice.span(most / 8, most);
+        let throttle = if now < disk.throttled.0 { disk.throttled.1 } else { Duration::ZERO };
+        let done = now + throttle + self.dice.span(most / 8, most);
         self.agenda.schedule(done, Event::SyncDone { host, sync: disk.syncs });
     }
 

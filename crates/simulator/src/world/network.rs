@@ -15,6 +15,7 @@ use super::{HostId, World};
 use crate::dice::{micros, millis};
 
 const DIAL_TIMEOUT: Duration = millis(300);
+const RESEND_TIMEOUT: Duration = millis(200);
 const REDIAL_PAUSE: Duration = millis(20);
 
 /// Something wrong with what some hosts send to others, for a time.
@@ -38,6 +39,8 @@ pub enum Effect {
     /// Delivers everything when it ends, as TCP does after a short outage.
     Holds,
     Delays(Duration),
+    /// Loses this share, which TCP sends again after its time-out. Later packets wait behind them.
+    Resends(f64),
 }
 
 /// A connection as the process that dialed it knows it.
@@ -149,8 +152,13 @@ impl World {
         let now = self.agenda.now();
         let mut arrival = now + self.dice.span(self.climate.delay / 4, self.climate.delay);
         for obstacle in self.obstacles.iter().filter(|it| it.is_between(from, to, now)) {
-            if let Effect::Delays(most) = obstacle.effect {
-                arrival += self.dice.span(most / 16, most);
+            match obstacle.effect {
+                Effect::Delays(most) => arrival += self.dice.span(most / 16, most),
+                Effect::Resends(share) => {
+                    let losses = (0..5).take_while(|_| self.dice.chance(share)).count();
+                    arrival += RESEND_TIMEOUT * ((1 << losses) - 1);
+                }
+                Effect::Loses(_) | Effect::Holds => {}
             }
         }
         if let Cargo::Packet { .. } = cargo {
@@ -173,7 +181,7 @@ impl World {
                 Effect::Holds => {
                     return self.agenda.schedule(obstacle.until, Event::Arrival(flight));
                 }
-                Effect::Loses(_) | Effect::Delays(_) => {}
+                Effect::Loses(_) | Effect::Delays(_) | Effect::Resends(_) => {}
             }
         }
         self.deliver(flight);

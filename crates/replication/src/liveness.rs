@@ -18,6 +18,8 @@ const SILENCE: Duration = Duration::from_millis(600);
 const FRESH: Duration = Duration::from_millis(350);
 /// A ping is late after this long, and a few times what echoes have been taking.
 const LATE: Duration = Duration::from_millis(30);
+/// An echo that takes this long was most likely lost once on the way.
+const RESENT: Duration = Duration::from_millis(150);
 const DISK_STALL: Duration = Duration::from_millis(650);
 /// After a connection breaks, the time that a new one gets: if it breaks too, and if it does not.
 const REDIAL_REFUSED: Duration = Duration::from_millis(30);
@@ -40,6 +42,7 @@ struct Link {
     awaited_since: Option<Time>,
     /// Who answered the latest ping to be answered, and when that ping was sent.
     echo: Option<(Incarnation, Time)>,
+    resent_at: Option<Time>,
     pace: Option<Pace>,
     disk_stalled: bool,
     /// Whether its disk is about to count as stalled, or has only just begun to.
@@ -99,6 +102,9 @@ impl Liveness {
         if link.echo.is_none_or(|(_, latest)| latest <= sent) {
             link.echo = Some((from.incarnation, sent));
             link.awaited_since = (sent < link.pinged_at).then_some(link.pinged_at);
+            if now - sent > RESENT {
+                link.resent_at = Some(now);
+            }
             self.usual_echo = (self.usual_echo * 15 + (now - sent).min(FRESH)) / 16;
             link.broken.take_if(|(since, _)| *since <= sent);
             // When both disks are slow, a failover would only add to their work.
@@ -147,6 +153,12 @@ impl Liveness {
             now - broke.max(since) >= if again { REDIAL_REFUSED } else { REDIAL_SILENT }
         });
         replaced || refused || link.disk_stalled || link.silence(now).min(now - since) > SILENCE
+    }
+
+    /// Whether a node is silent, but a witness's echoes have been held up in the same time.
+    pub fn may_only_seem_silent(&self, node: NodeId, witness: NodeId, now: Time) -> bool {
+        let resent_at = self.links.get(&witness).and_then(|link| link.resent_at);
+        self.silence(node, now) > SILENCE && resent_at.is_some_and(|at| now - at < SILENCE)
     }
 
     pub fn is_disk_in_doubt(&self, node: NodeId) -> bool {

@@ -22,11 +22,11 @@ const GAP: u32 = 3;
 const BUSY: u32 = 8;
 
 /// Averages are over about this long.
-const MEMORY: Duration = Duration::from_secs(4);
+const MEMORY: Duration = Duration::from_secs(3);
 /// No sample stands for more time than this, or for more than `WORST` times its limit. So one long
 /// stall does not make a node slow; it takes three.
 const SAMPLE: Duration = Duration::from_millis(300);
-const WORST: u32 = 6;
+const WORST: u32 = 5;
 /// Older evidence says nothing about the present.
 const STALE: Duration = Duration::from_secs(1);
 /// A node that has been slow soon has no work by which to tell, so it tests itself for this long.
@@ -117,7 +117,7 @@ impl Pacer {
         let presumed = Average { at: now, ..self.echoes };
         let way =
             self.ways.entry(machine.into()).or_insert(Way { quickest: took, excess: presumed });
-        if now - way.excess.at > MEMORY {
+        if now - way.excess.at >= STALE {
             way.excess = presumed;
         }
         way.quickest = way.quickest.min(took);

@@ -10,8 +10,8 @@ use crate::{Epoch, EpochNumber, Peer, Time};
 
 /// After this long without consent, a proposer no longer holds up a reunion.
 const PROPOSAL_PATIENCE: Duration = Duration::from_millis(1500);
-/// How much longer a slow node waits before it takes over.
-const DEFERENCE: Duration = Duration::from_secs(1);
+/// How much longer a node that hears badly waits before it takes over.
+const DEFERENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Proposal {
     parent: Epoch,
@@ -91,10 +91,9 @@ impl Replica {
             cx.now
         });
         let fresh = cx.liveness.answered_since(arbiter.node, doubted_at) == Some(arbiter);
-        // A slow node's partner may only seem silent, and would make the better primary.
-        let defers = cx.pacer.pace() == Pace::Slow
-            && cx.liveness.pace(arbiter.node) == Some(Pace::Quick)
-            && cx.now - doubted_at < DEFERENCE;
+        // If this node's own network is bad, its partner only seems silent, and is the better primary.
+        let defers = cx.now - doubted_at < DEFERENCE
+            && cx.liveness.may_only_seem_silent(partner.node, arbiter.node, cx.now);
         if fresh && !defers && cx.live(arbiter.node).is_some() {
             cx.count("takeover");
             if cx.shuns(partner.node) {

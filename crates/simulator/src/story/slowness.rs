@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use futures::future::join;
+
 use super::service::TARGET;
 use super::{PATIENCE, Story};
 use crate::Violation::{self, Stuck};
@@ -24,7 +26,10 @@ impl Story {
             true => self.make_lossy(&victims, span),
             false => self.throttle(&victims, self.dice.span(millis(200), millis(600)), span),
         }
-        self.keep_busy(NOTICE).await;
+        // A disk shows that it is slow only when it is written to, and some workloads hardly write.
+        let gateway = self.world().present().into_iter().find(|host| !victims.contains(host));
+        let written = self.write_everywhere(gateway.expect("there are three machines"));
+        join(written, self.keep_busy(NOTICE)).await.0?;
         let takeovers = self.takeovers();
         self.keep_busy(span - NOTICE).await;
         self.until_whole(PATIENCE).await?;

@@ -44,6 +44,8 @@ struct Link {
     echo: Option<(Incarnation, Time)>,
     resent_at: Option<Time>,
     pace: Option<Pace>,
+    /// Added to every wait for it, since a jammed way is only made worse by asking and failing over.
+    lag: Duration,
     disk_stalled: bool,
     /// Whether its disk is about to count as stalled, or has only just begun to.
     disk_in_doubt: bool,
@@ -117,13 +119,17 @@ impl Liveness {
         }
     }
 
-    pub fn set_pace(&mut self, node: NodeId, pace: Pace) {
-        self.links.entry(node).and_modify(|link| link.pace = Some(pace));
+    pub fn set_pace(&mut self, node: NodeId, pace: Pace, lag: Duration) {
+        self.links.entry(node).and_modify(|link| (link.pace, link.lag) = (Some(pace), lag));
     }
 
     /// What a watched node last said of itself.
     pub fn pace(&self, node: NodeId) -> Option<Pace> {
         self.links.get(&node)?.pace
+    }
+
+    pub fn lag(&self, node: NodeId) -> Duration {
+        self.links.get(&node).map_or(Duration::ZERO, |link| link.lag)
     }
 
     pub fn is_any_slow(&self) -> bool {
@@ -152,7 +158,10 @@ impl Liveness {
         let refused = link.broken.is_some_and(|(broke, again)| {
             now - broke.max(since) >= if again { REDIAL_REFUSED } else { REDIAL_SILENT }
         });
-        replaced || refused || link.disk_stalled || link.silence(now).min(now - since) > SILENCE
+        replaced
+            || refused
+            || link.disk_stalled
+            || link.silence(now).min(now - since) > SILENCE + link.lag
     }
 
     /// Whether a node is silent, but a witness's echoes have been held up in the same time.
@@ -167,14 +176,16 @@ impl Liveness {
 
     /// Whether a watched node has left recent pings unanswered.
     pub fn is_quiet(&self, node: NodeId, now: Time) -> bool {
-        self.links.get(&node).is_some_and(|link| link.broken.is_some() || link.silence(now) > FRESH)
+        self.links
+            .get(&node)
+            .is_some_and(|link| link.broken.is_some() || link.silence(now) > FRESH + link.lag)
     }
 
     /// For how long a node has owed an echo, if that is unusual. Too little to fail over on, but
     /// enough to ask others about it.
     pub fn overdue(&self, node: NodeId, now: Time) -> Option<Duration> {
         let owed = now - self.links.get(&node)?.awaited_since?;
-        (owed > FRESH.min(LATE + 4 * self.usual_echo)).then_some(owed)
+        (owed > FRESH.min(LATE + 4 * self.usual_echo) + self.lag(node)).then_some(owed)
     }
 
     /// How long ago a node is last known to have been running.

@@ -90,6 +90,10 @@ impl Pacer {
         self.worst_sync.1
     }
 
+    pub fn is_quick_way(&self, machine: &str) -> bool {
+        self.ways.get(machine).is_some_and(|way| way.excess.value < SLOW_ECHO / GAP)
+    }
+
     pub fn is_convalescent(&self, now: Time) -> bool {
         self.slow_at.is_some_and(|at| now - at < CONVALESCENCE)
     }
@@ -112,8 +116,9 @@ impl Pacer {
         self.syncs.add(took.min(WORST * SLOW_SYNC), now);
     }
 
-    /// Takes an echo from another machine.
-    pub fn on_echo(&mut self, machine: &str, took: Duration, now: Time) {
+    /// Takes an echo from another machine, and returns how much longer than usual its answers may
+    /// take: nothing after one hiccup, and up to most of a second on a way that is jammed.
+    pub fn on_echo(&mut self, machine: &str, took: Duration, now: Time) -> Duration {
         let presumed = Average { at: now, ..self.echoes };
         let way =
             self.ways.entry(machine.into()).or_insert(Way { quickest: took, excess: presumed });
@@ -122,6 +127,7 @@ impl Pacer {
         }
         way.quickest = way.quickest.min(took);
         way.excess.add((took - way.quickest).min(WORST * SLOW_ECHO), now);
+        WORST * way.excess.value.saturating_sub(SLOW_ECHO * 2 / 3)
     }
 
     /// Takes a tick that came this late, and how long the oldest write has waited.

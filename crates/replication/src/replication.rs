@@ -200,12 +200,10 @@ impl Replication {
                 }
             }
             Message::Pong { sent, disk_stall, pace } => {
-                if let Some(member) = cx.directory.members().get(&from.node)
-                    && member.profile.machine != cx.config.profile.machine
-                {
-                    cx.pacer.on_echo(&member.profile.machine, cx.now - sent, cx.now);
-                }
-                cx.liveness.set_pace(from.node, pace);
+                let machine = cx.directory.members().get(&from.node).map(|it| &it.profile.machine);
+                let machine = machine.filter(|&machine| *machine != cx.config.profile.machine);
+                let lag = machine.map(|machine| cx.pacer.on_echo(machine, cx.now - sent, cx.now));
+                cx.liveness.set_pace(from.node, pace, lag.unwrap_or_default());
                 if disk_stall > *SUSPICIOUS_STALL.start() {
                     // It may be this node's disk too, under another machine's name.
                     cx.log.try_disk();

@@ -95,13 +95,19 @@ impl Replication {
             || self.cx.liveness.overdue(primary, self.cx.now).is_some()
     }
 
+    /// How much longer than usual a partition's answers may take, because the way there is jammed.
+    pub fn lag(&self, partition: PartitionId) -> Duration {
+        self.cx.liveness.lag(self.route(partition).primary.node)
+    }
+
     /// Called while an answer from a partition is overdue: looks for a new primary, or a detour.
     pub fn seek(&mut self, partition: PartitionId) {
         let (epoch, now) = (self.cx.route(partition), self.cx.now);
         self.look_for(epoch.primary.node);
         self.funnels.hub_for(epoch.primary.node).inspect(|&hub| _ = self.cx.live(hub));
         let asked_at = *self.routing.asked_at.entry(partition).or_insert(now);
-        if now - asked_at < if self.is_shaky(partition) { ASK_AGAIN } else { ASK_ANYWAY } {
+        let pause = if self.is_shaky(partition) { ASK_AGAIN } else { ASK_ANYWAY };
+        if now - asked_at < pause + self.lag(partition) {
             return;
         }
         self.routing.asked_at.insert(partition, now);
@@ -156,10 +162,13 @@ impl Replication {
         let (route, now) = (self.cx.route(partition), self.cx.now);
         // Cuts come together, so a node that needs one detour does not wait to prove that it needs more.
         let unproven = !self.routing.detours.is_empty()
-            && self.cx.liveness.live(route.primary.node, now).is_none();
+            && self.cx.liveness.live(route.primary.node, now).is_none()
+            && self.cx.liveness.lag(route.primary.node).is_zero();
         // If it has answered another since it stopped answering here, only the way there is cut.
         let overdue = self.cx.liveness.overdue(route.primary.node, now);
-        if route.number == epoch && (unproven || overdue.is_some_and(|owed| silence < owed)) {
+        let needed = unproven || overdue.is_some_and(|owed| silence < owed);
+        // A detour doubles the packets, which is no cure for a jam.
+        if route.number == epoch && needed && self.cx.liveness.lag(via).is_zero() {
             self.routing.detours.insert(route.primary.node, (via, now + DETOUR));
         }
     }

@@ -268,7 +268,7 @@ impl Attempt {
                 Some(_) => PATIENCE.min(PATIENCE_A_TRY * self.tries.saturating_add(1)),
                 None => PATIENCE,
             };
-            if now - participant.heard_at > patience + 2 * leeway {
+            if now - participant.heard_at > patience + 2 * leeway + 4 * replication.lag(partition) {
                 return Some(partition);
             }
             participant.chase_at = now + PROBE + leeway;

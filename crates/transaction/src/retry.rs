@@ -19,14 +19,22 @@ const MEND_AFTER: u32 = 10;
 
 /// Counts how often an overdue answer has been looked for, so as to ask for it only now and then.
 #[derive(Default)]
-pub(crate) struct Chases(u32);
+pub(crate) struct Chases {
+    count: u32,
+    asked_at: Time,
+}
 
 impl Chases {
     /// Looks for the partition's primary, and returns whether to ask it again.
     pub fn should_ask(&mut self, replication: &mut Replication, partition: PartitionId) -> bool {
         replication.seek(partition);
-        self.0 += 1;
-        self.0.is_multiple_of(3) || replication.is_shaky(partition)
+        self.count += 1;
+        let asks = (self.count.is_multiple_of(3) || replication.is_shaky(partition))
+            && replication.now() - self.asked_at >= 2 * replication.lag(partition);
+        if asks {
+            self.asked_at = replication.now();
+        }
+        asks
     }
 }
 

@@ -57,8 +57,10 @@ impl Replica {
     fn slow_partner(&self, cx: &Context) -> Option<Peer> {
         let epoch = cx.route(self.partition);
         let partner = epoch.copies().find(|&peer| peer != cx.me && cx.shuns(peer.node))?;
+        let arbiter = epoch.arbiter?.node;
         let worthwhile = cx.pacer.is_proven_quick(cx.now)
-            && cx.liveness.pace(epoch.arbiter?.node) == Some(Pace::Quick)
+            && cx.liveness.pace(arbiter) == Some(Pace::Quick)
+            && cx.pacer.is_quick_way(&cx.directory.members().get(&arbiter)?.profile.machine)
             && cx.settled(self.partition).number == epoch.number;
         worthwhile.then_some(partner)
     }

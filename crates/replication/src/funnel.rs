@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::message::Message;
 use crate::network::{Kind, encode};
+use crate::pace::Pace;
 use crate::{Malformed, NodeId, Peer, Time};
 
 /// How often callers are counted and invited. An invitation lapses if two are missed.
@@ -53,15 +54,35 @@ struct Way {
     until: Time,
 }
 
+fn is_unfit(cx: &Context, hub: NodeId) -> bool {
+    cx.liveness.is_quiet(hub, cx.now)
+        || cx.liveness.overdue(hub, cx.now).is_some()
+        || cx.liveness.pace(hub) == Some(Pace::Slow)
+        || cx.outpaces(hub)
+}
+
 impl Funnels {
-    /// The hub through which a node is reached, if any.
-    pub fn hub_for(&self, to: NodeId) -> Option<NodeId> {
+    /// An answer from a node is overdue. Returns the hub to keep an eye on, if it is reached by one.
+    pub fn doubt(&mut self, to: NodeId) -> Option<NodeId> {
+        // A way out costs nothing to give up: the caller's next message brings it back.
+        self.forget(to, |way| !way.is_inward);
         self.ways.get(&to).map(|way| way.hub)
+    }
+
+    fn forget(&mut self, to: NodeId, is_meant: impl Fn(&Way) -> bool) {
+        if self.ways.get(&to).is_some_and(is_meant) {
+            self.ways.remove(&to);
+        }
+    }
+
+    /// A hub says that it cannot get through to a node.
+    pub fn on_no_way(&mut self, hub: NodeId, to: NodeId) {
+        self.forget(to, |way| way.hub == hub);
     }
 
     /// Sends a message through a hub, and returns false if it is to go straight instead.
     pub fn send(&mut self, cx: &mut Context, to: NodeId, message: &impl Serialize) -> bool {
-        let way = self.ways.get(&to).filter(|way| !cx.liveness.is_quiet(way.hub, cx.now));
+        let way = self.ways.get(&to).filter(|way| !is_unfit(cx, way.hub));
         let Some(&Way { hub, is_inward, .. }) = way else { return false };
         let label = Label { from: cx.me, to, is_inward };
         cx.outbox.push(hub, Kind::Funneled, |bytes| encode(&(label, message), bytes));
@@ -71,9 +92,7 @@ impl Funnels {
     pub fn on_straight(&mut self, from: NodeId) {
         *self.callers.entry(from).or_default() += 1;
         // A caller that has stopped using its hub may have found it out of reach.
-        if self.ways.get(&from).is_some_and(|way| !way.is_inward) {
-            self.ways.remove(&from);
-        }
+        self.forget(from, |way| !way.is_inward);
     }
 
     /// Passes a message on, or returns it with its first sender if it is for this node.
@@ -94,6 +113,10 @@ impl Funnels {
         }
         if is_inward {
             cx.count("message funneled");
+            cx.liveness.watch(to, cx.now);
+            if cx.liveness.overdue(to, cx.now).is_some() {
+                cx.send(from.node, &Message::NoWayTo(to));
+            }
             self.gathered.entry(to).or_default().1.push(body.to_vec());
         } else {
             cx.outbox.push(to, Kind::Funneled, |bytes| bytes.extend_from_slice(body));
@@ -132,7 +155,7 @@ impl Funnels {
         self.ways.retain(|_, way| cx.now < way.until);
         self.gathered.retain(|_, (due, bodies)| !bodies.is_empty() || cx.now < *due + WINDOW);
         let hubs = self.hubs.len();
-        self.hubs.retain(|&hub| cx.live(hub).is_some());
+        self.hubs.retain(|&hub| cx.live(hub).is_some() && !is_unfit(cx, hub));
         let elapsed = cx.now - self.counted_at;
         if elapsed < WINDOW && self.hubs.len() == hubs {
             return;
@@ -167,7 +190,7 @@ impl Funnels {
         others.retain(|&node| cx.suits(node, &[me]));
         others.sort_by_key(|&node| (backups.contains(&node), rank(node, me)));
         others.truncate(2 * cx.config.hubs);
-        others.retain(|&node| cx.live(node).is_some());
+        others.retain(|&node| cx.live(node).is_some() && !is_unfit(cx, node));
         others.truncate(cx.config.hubs);
         self.hubs = others;
 

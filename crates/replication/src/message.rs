@@ -34,6 +34,8 @@ pub(crate) enum Message<'a> {
         hub: NodeId,
         rate: u32,
     },
+    /// From a hub, to a caller that had better go straight.
+    NoWayTo(NodeId),
     About(PartitionId, #[serde(borrow)] Topic<'a>),
 
     /// To the steward or a deputy, which answers with its digest.

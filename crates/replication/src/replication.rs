@@ -226,6 +226,7 @@ impl Replication {
             }
             Message::Digest(digest) if fellow => self.on_digest(from.node, digest),
             Message::Report(report) if fellow => self.on_report(from.node, report),
+            Message::NoWayTo(to) => self.funnels.on_no_way(from.node, to),
             Message::WantReport if fellow => self.report_to(from.node),
             Message::Invitation { hub, rate } if fellow => {
                 self.funnels.on_invitation(cx, from.node, hub, rate);

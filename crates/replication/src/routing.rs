@@ -104,7 +104,7 @@ impl Replication {
     pub fn seek(&mut self, partition: PartitionId) {
         let (epoch, now) = (self.cx.route(partition), self.cx.now);
         self.look_for(epoch.primary.node);
-        self.funnels.hub_for(epoch.primary.node).inspect(|&hub| _ = self.cx.live(hub));
+        self.funnels.doubt(epoch.primary.node).inspect(|&hub| _ = self.look_for(hub));
         let asked_at = *self.routing.asked_at.entry(partition).or_insert(now);
         let pause = if self.is_shaky(partition) { ASK_AGAIN } else { ASK_ANYWAY };
         if now - asked_at < pause + self.lag(partition) {

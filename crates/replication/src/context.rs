@@ -123,7 +123,8 @@ impl Context {
 
     /// Whether this node is quick and a watched node is not.
     pub fn outpaces(&self, node: NodeId) -> bool {
-        self.pacer.pace() == Pace::Quick && self.liveness.pace(node) > Some(Pace::Quick)
+        self.pacer.pace() == Pace::Quick
+            && (self.liveness.pace(node) > Some(Pace::Quick) || !self.liveness.lag(node).is_zero())
     }
 
     /// Whether a watched node is so much slower than this one that it is better done without.
@@ -171,7 +172,7 @@ impl Context {
     /// Keeps this node's pace up to date, at a tick that came this late.
     pub fn check_pace(&mut self, late: Duration) {
         self.pacer.tick(late, self.log.stall(self.now), self.now);
-        if self.pacer.is_convalescent(self.now) {
+        if self.pacer.wants_echoes(self.now) {
             self.watch_some(&[self.me.node]);
         }
         if self.pacer.wants_sync(self.liveness.is_any_slow(), self.now) {

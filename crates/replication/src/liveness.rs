@@ -20,7 +20,7 @@ const FRESH: Duration = Duration::from_millis(350);
 const LATE: Duration = Duration::from_millis(30);
 /// An echo that takes this long was most likely lost once on the way.
 const RESENT: Duration = Duration::from_millis(150);
-const DISK_STALL: Duration = Duration::from_millis(650);
+const DISK_STALL: Duration = Duration::from_millis(600);
 /// After a connection breaks, the time that a new one gets: if it breaks too, and if it does not.
 const REDIAL_REFUSED: Duration = Duration::from_millis(30);
 const REDIAL_SILENT: Duration = Duration::from_millis(250);

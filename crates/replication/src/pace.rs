@@ -57,6 +57,8 @@ pub(crate) struct Pacer {
 struct Way {
     /// Distance is not slowness, so echoes count only by how much they exceed the quickest.
     quickest: Duration,
+    /// Since when it has been in use without a break.
+    since: Time,
     excess: Average,
 }
 
@@ -94,7 +96,12 @@ impl Pacer {
         self.ways.get(machine).is_some_and(|way| way.excess.value < SLOW_ECHO / GAP)
     }
 
-    pub fn is_convalescent(&self, now: Time) -> bool {
+    /// Whether to keep in touch with a few machines, for the sake of the echoes.
+    pub fn wants_echoes(&self, now: Time) -> bool {
+        self.is_convalescent(now) || self.echoes.value >= SLOW_ECHO / GAP
+    }
+
+    fn is_convalescent(&self, now: Time) -> bool {
         self.slow_at.is_some_and(|at| now - at < CONVALESCENCE)
     }
 
@@ -119,15 +126,25 @@ impl Pacer {
     /// Takes an echo from another machine, and returns how much longer than usual its answers may
     /// take: nothing after one hiccup, and up to most of a second on a way that is jammed.
     pub fn on_echo(&mut self, machine: &str, took: Duration, now: Time) -> Duration {
-        let presumed = Average { at: now, ..self.echoes };
-        let way =
-            self.ways.entry(machine.into()).or_insert(Way { quickest: took, excess: presumed });
-        if now - way.excess.at >= STALE {
-            way.excess = presumed;
+        let (since, excess) = (now, Average { at: now, ..self.echoes });
+        let way = self.ways.entry(machine.into()).or_insert(Way { quickest: took, since, excess });
+        if now - way.excess.at >= STALE + took {
+            (way.since, way.excess) = (since, excess);
         }
         way.quickest = way.quickest.min(took);
         way.excess.add((took - way.quickest).min(WORST * SLOW_ECHO), now);
         WORST * way.excess.value.saturating_sub(SLOW_ECHO * 2 / 3)
+    }
+
+    /// The least excess among the ways that have been in use for this long. With only one, either
+    /// end may be to blame.
+    fn best_way(&self, age: Duration, now: Time) -> Option<Duration> {
+        let is_used = |way: &&Way| {
+            let patience = if way.excess.value < SLOW_ECHO / GAP { STALE } else { MEMORY };
+            now - way.excess.at < patience && now - way.since >= age
+        };
+        let used = || self.ways.values().filter(is_used).map(|way| way.excess.value);
+        used().min().filter(|_| used().count() > 1)
     }
 
     /// Takes a tick that came this late, and how long the oldest write has waited.
@@ -136,9 +153,8 @@ impl Pacer {
         if stall.is_zero() && now - self.last_sync.0 > STALE {
             self.syncs.add(Duration::ZERO, now);
         }
-        let used = || self.ways.values().filter(|way| now - way.excess.at < STALE);
-        // With one way only, either end may be to blame.
-        match used().map(|way| way.excess.value).min().filter(|_| used().count() > 1) {
+        // New ways would keep the best low until they had been measured, so old ones come first.
+        match self.best_way(2 * STALE, now).or_else(|| self.best_way(Duration::ZERO, now)) {
             Some(value) => self.echoes = Average { value, at: now },
             None => self.echoes.add(Duration::ZERO, now),
         }

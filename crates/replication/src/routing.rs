@@ -90,7 +90,7 @@ impl Replication {
     pub fn is_shaky(&self, partition: PartitionId) -> bool {
         let primary = self.route(partition).primary.node;
         self.routing.shaken_at.contains_key(&primary)
-            || !self.routing.detours.is_empty()
+            || self.routing.detours.contains_key(&primary)
             || self.cx.liveness.is_quiet(primary, self.cx.now)
             || self.cx.liveness.overdue(primary, self.cx.now).is_some()
     }
@@ -160,13 +160,9 @@ impl Replication {
         silence: Duration,
     ) {
         let (route, now) = (self.cx.route(partition), self.cx.now);
-        // Cuts come together, so a node that needs one detour does not wait to prove that it needs more.
-        let unproven = !self.routing.detours.is_empty()
-            && self.cx.liveness.live(route.primary.node, now).is_none()
-            && self.cx.liveness.lag(route.primary.node).is_zero();
         // If it has answered another since it stopped answering here, only the way there is cut.
         let overdue = self.cx.liveness.overdue(route.primary.node, now);
-        let needed = unproven || overdue.is_some_and(|owed| silence < owed);
+        let needed = overdue.is_some_and(|owed| silence < owed);
         // A detour doubles the packets, which is no cure for a jam.
         if route.number == epoch && needed && self.cx.liveness.lag(via).is_zero() {
             self.routing.detours.insert(route.primary.node, (via, now + DETOUR));

@@ -12,7 +12,9 @@ use crate::message::{Message, Topic};
 use crate::network::{Kind, Outbox, encode};
 use crate::pace::{Pace, Pacer};
 use crate::solitude::Solitude;
-use crate::{Config, Epoch, Event, MemberState, NodeId, PartitionId, Peer, Time, WriteNumber};
+use crate::{
+    Config, Epoch, Event, Incarnation, MemberState, NodeId, PartitionId, Peer, Time, WriteNumber,
+};
 
 pub(crate) struct Context {
     pub config: Config,
@@ -27,6 +29,8 @@ pub(crate) struct Context {
     /// For each partition, the latest epoch known to hold. The node acts in no other.
     pub routes: Vec<Epoch>,
     pub solitude: Solitude,
+    /// When each node sent its last message for the layer above, by its own clock.
+    pub heard: FxHashMap<NodeId, (Incarnation, Time)>,
     pub events: VecDeque<Event>,
     pub counts: FxHashMap<&'static str, u64>,
     /// Messages that vouch for something in the log, each with the write that it waits for.
@@ -42,6 +46,7 @@ impl Context {
             solitude: Solitude::new(&config, &directory, now),
             rng: fastrand::Rng::with_seed(config.incarnation.0),
             routes: directory.settled().to_vec(),
+            heard: FxHashMap::default(),
             log: Log::default(),
             liveness: Liveness::default(),
             pacer: Pacer::default(),

@@ -30,6 +30,7 @@ const CALLERS_A_HUB: usize = 3;
 #[derive(Deserialize, Serialize)]
 pub(crate) struct Label {
     from: Peer,
+    sent: Time,
     to: NodeId,
     is_inward: bool,
 }
@@ -84,7 +85,7 @@ impl Funnels {
     pub fn send(&mut self, cx: &mut Context, to: NodeId, message: &impl Serialize) -> bool {
         let way = self.ways.get(&to).filter(|way| !is_unfit(cx, way.hub));
         let Some(&Way { hub, is_inward, .. }) = way else { return false };
-        let label = Label { from: cx.me, to, is_inward };
+        let label = Label { from: cx.me, sent: cx.now, to, is_inward };
         cx.outbox.push(hub, Kind::Funneled, |bytes| encode(&(label, message), bytes));
         true
     }
@@ -102,9 +103,10 @@ impl Funnels {
         hub: NodeId,
         body: &'a [u8],
     ) -> Result<Option<(Peer, &'a [u8])>, Malformed> {
-        let (Label { from, to, is_inward }, message) =
+        let (Label { from, sent, to, is_inward }, message) =
             postcard::take_from_bytes(body).map_err(|_| Malformed)?;
         if to == cx.me.node {
+            cx.heard.insert(from.node, (from.incarnation, sent));
             *self.callers.entry(from.node).or_default() += 1;
             if is_inward {
                 self.ways.insert(from.node, Way { hub, is_inward: false, until: cx.now + WINDOW });

@@ -1,12 +1,12 @@
 //! Packs each turn's messages into one packet a destination, and unpacks those that arrive.
 //!
-//! A packet is a cluster id (zero for none) followed by frames. A frame is a kind, a length and a
-//! body. A node's frames to itself take the same path, without leaving the process.
+//! A packet is a cluster id (zero for none) and the time on the sender's clock, followed by frames.
+//! A frame is a kind, a length and a body. A node's frames to itself take the same path, without leaving the process.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Malformed, NodeId, Packet, Peer};
+use crate::{ClusterId, Malformed, NodeId, Packet, Peer, Time};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Kind {
@@ -29,6 +29,7 @@ pub(crate) struct Envelope {
 #[derive(Clone, Copy)]
 pub struct Frame<'a> {
     pub(crate) cluster: Option<ClusterId>,
+    pub(crate) sent: Time,
     pub(crate) kind: Kind,
     pub(crate) body: &'a [u8],
 }
@@ -36,14 +37,16 @@ pub struct Frame<'a> {
 /// Splits a packet into its frames.
 pub fn frames(packet: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malformed>> {
     let header = packet.split_first_chunk();
-    let cluster = header.map(|(id, _)| ClusterId(u64::from_le_bytes(*id))).filter(|id| id.0 != 0);
+    let both = header.map_or(0, |(both, _)| u128::from_le_bytes(*both));
+    let (cluster, sent) =
+        (Some(ClusterId(both as u64)).filter(|id| id.0 != 0), Time((both >> 64) as u64));
     let mut rest = header.map_or(packet, |(_, rest)| rest);
     let next = move |bytes| {
         let (&[kind, a, b, c, d], bytes) = <[u8]>::split_first_chunk(bytes)?;
         let (body, bytes) = bytes.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)?;
         let kind = *[Kind::Replication, Kind::Upper, Kind::Relayed, Kind::Funneled]
             .get(usize::from(kind))?;
-        Some((Frame { cluster, kind, body }, bytes))
+        Some((Frame { cluster, sent, kind, body }, bytes))
     };
     std::iter::from_fn(move || {
         let parsed = next(Some(rest).filter(|rest| !rest.is_empty())?);
@@ -82,7 +85,7 @@ impl Outbox {
         };
         if bytes.is_empty() {
             bytes.reserve(500);
-            bytes.extend([0; 8]);
+            bytes.extend([0; 16]);
         }
         // Set each time, since the node may have joined a cluster since the packet was begun.
         bytes[..8].copy_from_slice(&self.cluster.unwrap_or_default().0.to_le_bytes());
@@ -97,8 +100,11 @@ impl Outbox {
         to == self.me || self.packet_for.contains_key(&to)
     }
 
-    pub fn poll_packet(&mut self) -> Option<Packet> {
-        self.packets.pop().inspect(|packet| _ = self.packet_for.remove(&packet.to))
+    pub fn poll_packet(&mut self, now: Time) -> Option<Packet> {
+        let mut packet = self.packets.pop()?;
+        self.packet_for.remove(&packet.to);
+        packet.bytes[8..16].copy_from_slice(&now.0.to_le_bytes());
+        Some(packet)
     }
 
     pub fn has_own_packet(&self) -> bool {

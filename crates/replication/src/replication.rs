@@ -181,6 +181,7 @@ impl Replication {
             Kind::Replication => {}
             _ if !fellow => return Ok(None),
             Kind::Upper => {
+                self.cx.heard.insert(from.node, (from.incarnation, frame.sent));
                 self.funnels.on_straight(from.node);
                 return Ok(Some((from, frame.body)));
             }
@@ -370,7 +371,7 @@ impl Replication {
     }
 
     pub fn poll_packet(&mut self) -> Option<Packet> {
-        self.cx.outbox.poll_packet()
+        self.cx.outbox.poll_packet(self.cx.now)
     }
 
     /// What the node has sent to itself, to be received like any other packet.
@@ -392,6 +393,12 @@ impl Replication {
 
     pub fn now(&self) -> Time {
         self.cx.now
+    }
+
+    /// A time that a node's own clock is known to have reached.
+    pub fn clock_of(&self, node: NodeId) -> Option<(Incarnation, Time)> {
+        let own = (node == self.cx.me.node).then_some((self.cx.me.incarnation, self.cx.now));
+        own.or_else(|| self.cx.heard.get(&node).copied())
     }
 
     pub fn partition_count(&self) -> u32 {

@@ -140,7 +140,10 @@ mod tests {
     #[test]
     fn the_block_freed_last_is_used_next_and_contents_survive_every_move() {
         reuse_on_this_thread();
-        let address_for = |size| Vec::<u8>::with_capacity(size).as_ptr().addr();
+        let address_for = |size| {
+            let block = Vec::<u8>::with_capacity(size);
+            block.as_ptr().addr()
+        };
         assert_eq!(address_for(100), address_for(112));
 
         let mut bytes = Vec::new();

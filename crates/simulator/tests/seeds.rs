@@ -39,6 +39,8 @@ const RARE_PATHS: &[&str] = &[
     "long read",
     "message relayed",
     "message funneled",
+    "glimpse",
+    "glimpse spoilt",
     "moved to a crowded row",
     "no good copy",
     "node added",

@@ -6,12 +6,15 @@ use std::rc::Rc;
 use std::task::Waker;
 use std::time::Duration;
 
-use shardline_replication::{NodeId, PartitionId, Replication, Time};
+use shardline_replication::{Incarnation, NodeId, PartitionId, Peer, Replication, Time};
 use shardline_store::Space;
 
 use crate::catalog::{Catalog, CatalogVersion};
+use crate::glimpse::Laggards;
 use crate::ids::{Age, AttemptId};
-use crate::message::{Bytes, Finish, Handoff, Message, Op, ToPrimary, ToRunner, Versions, Work};
+use crate::message::{
+    Bytes, Finish, Handoff, Message, Op, Outcome, ToPrimary, ToRunner, Versions, Work,
+};
 use crate::retry::Chases;
 use crate::state::{State, tell};
 use crate::{Abort, Halt};
@@ -55,6 +58,9 @@ pub(crate) struct Attempt {
     /// The partition that got the latest work, if no other was then at work. Its confirmation came
     /// after every lock had been taken.
     pub last_alone: Option<PartitionId>,
+    /// When it sent its first prepare, and whose locks have proved to be from after that.
+    pub prepared_at: Option<Time>,
+    pub laggards: Laggards,
     pub unanswered: usize,
     answered_at: Time,
     pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
@@ -76,6 +82,10 @@ pub(crate) struct Participant {
     /// Whether it has been told to prepare early, and whether that was its last step.
     pub prepared_early: bool,
     pub is_ready: bool,
+    was_told_to_prepare: bool,
+    /// What its node's clock had reached before the attempt's first prepare, and what it has said since.
+    clock: Option<(Incarnation, Time)>,
+    freed_at: Option<(Peer, Time)>,
     bounced: Option<Box<Work>>,
     heard_at: Time,
     chase_at: Time,
@@ -113,6 +123,8 @@ impl Attempt {
             deferred: 0,
             frozen: false,
             last_alone: None,
+            prepared_at: None,
+            laggards: Laggards::None,
             unanswered: 0,
             answered_at: Time::default(),
             replies: BTreeMap::new(),
@@ -148,11 +160,23 @@ impl Attempt {
     pub fn abandon(&self, replication: &mut Replication) {
         for (&partition, _) in self.participants.iter().filter(|(_, p)| p.steps > 0) {
             let message = match self.home {
-                Some(home) => ToPrimary::Outcome { attempt: self.id, home, committed: false },
+                Some(home) => {
+                    ToPrimary::Outcome { attempt: self.id, home, outcome: Outcome::Abort }
+                }
                 None => ToPrimary::Abandon(self.id),
             };
             tell(replication, partition, message);
         }
+    }
+
+    /// Once all have voted. `freed_here` is the same as they said, for the home's own locks.
+    pub fn find_laggards(&mut self, home: PartitionId, me: Peer, freed_here: Time) -> Laggards {
+        let own_clock = self.prepared_at.map(|at| (me.incarnation, at));
+        self.laggards.check(home, (me, freed_here), own_clock);
+        for (&partition, Participant { freed_at, clock, .. }) in &self.participants {
+            self.laggards.check(partition, freed_at.unwrap_or((me, Time::NEVER)), *clock);
+        }
+        self.laggards
     }
 
     pub fn versions(&self) -> Versions {
@@ -194,10 +218,20 @@ impl Attempt {
         let (attempt, age, catalog, movable) =
             (self.id, self.age, self.versions(), self.movable && self.tries == 0);
         let (breadth, retried) = (self.participants.len(), (1..u32::MAX).contains(&self.tries));
+        let prepares = matches!(finish, Finish::Prepare { .. });
+        if prepares && self.prepared_at.is_none() {
+            self.prepared_at = Some(replication.now());
+            for (&partition, participant) in &mut self.participants {
+                participant.clock = replication.clock_of(replication.route(partition).primary.node);
+            }
+        }
         let participant = self.participants.entry(partition).or_default();
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         let alone = self.unanswered == (step - participant.answered) as usize;
         self.last_alone = alone.then_some(partition);
+        if std::mem::replace(&mut participant.was_told_to_prepare, prepares) {
+            self.laggards = Laggards::Unknown;
+        }
         self.unanswered += 1;
         participant.steps = step.saturating_add(1);
         participant.is_ready = matches!(finish, Finish::Prepare { early: true, .. });
@@ -327,12 +361,12 @@ impl State {
 
     pub fn on_runner_message(
         &mut self,
-        from: NodeId,
+        sender: Peer,
         id: AttemptId,
         partition: PartitionId,
         message: ToRunner,
     ) {
-        let now = self.now();
+        let (now, from) = (self.now(), sender.node);
         let Some(attempt) = self.attempts.get_mut(&id) else {
             if matches!(message, ToRunner::IsRunning) && !self.gateway.is_committing(id) {
                 self.send(from, &Message::For(partition, ToPrimary::Abandon(id)));
@@ -353,12 +387,13 @@ impl State {
             (ToRunner::Bounced(work), Some(participant)) => participant.hold(work, now),
             (ToRunner::Done { step, .. }, Some(participant)) if step < participant.answered => {}
             (ToRunner::Done { result: Err(Halt::Abort(why)), .. }, _) => self.abort(id, why),
-            (ToRunner::Done { step, result, wrote }, Some(participant)) => {
+            (ToRunner::Done { step, result, wrote, freed_at }, Some(participant)) => {
                 if step != participant.answered || step >= participant.steps {
                     return self.abort(id, Abort::Lost(partition));
                 }
                 (participant.answered, participant.wrote, participant.heard_at) =
                     (step + 1, wrote, now);
+                participant.freed_at = Some((sender, freed_at));
                 attempt.unanswered -= 1;
                 attempt.answered_at = now;
                 if let Some(reply) = attempt.replies.get_mut(&(partition, step)) {

@@ -53,15 +53,17 @@ impl Txn {
         }
         self.with_branch(|_| ())?;
         let state = &mut *self.shared.state();
-        let attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
+        let mut attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
         if attempt.owns_catalog {
-            state.catalogs.latest = attempt.catalog;
+            state.catalogs.latest = attempt.catalog.clone();
         }
         let primary = state.primaries.get_mut(&home).expect("the branch was just seen");
         let (mut batch, spans) = (Batch::with_capacity(250), !prepared.is_empty());
         record_reply(&mut batch);
         if spans {
-            primary.decisions.record_into(&mut batch, self.attempt, prepared);
+            let (me, freed_here) = (state.replication.me(), primary.freed_at(self.attempt));
+            let laggards = attempt.find_laggards(home, me, freed_here);
+            primary.decisions.record_into(&mut batch, self.attempt, prepared, laggards);
         }
         let ticket = primary.commit(&mut state.replication, &*state.engine, self.attempt, batch);
         if spans {

@@ -12,8 +12,9 @@ use shardline_replication::{NodeId, PartitionId, Replication, Time};
 use shardline_store::Batch;
 
 use crate::attempt::leeway;
+use crate::glimpse::Laggards;
 use crate::ids::{AttemptId, DECISIONS};
-use crate::message::{Message, Receipt, ToPrimary};
+use crate::message::{Message, Outcome, Receipt, ToPrimary};
 use crate::primary::{Primary, Then};
 use crate::state::{State, tell};
 
@@ -23,10 +24,17 @@ const RECEIPT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Decisions {
-    /// Who has yet to save each outcome, and when to tell them again.
-    open: FxHashMap<AttemptId, (Vec<PartitionId>, Time)>,
+    open: FxHashMap<AttemptId, Open>,
     /// Decisions whose rows go with the next record.
     finished: Vec<AttemptId>,
+}
+
+/// Who has yet to save an outcome, and when to tell them again.
+struct Open {
+    awaited: Vec<PartitionId>,
+    repeat_at: Time,
+    /// Not saved, since not knowing costs only a glimpse.
+    laggards: Laggards,
 }
 
 impl Decisions {
@@ -35,10 +43,11 @@ impl Decisions {
         batch: &mut Batch,
         attempt: AttemptId,
         awaited: Vec<PartitionId>,
+        laggards: Laggards,
     ) {
         let row = postcard::to_stdvec(&awaited).expect("writing to memory cannot fail");
         batch.put(DECISIONS, &attempt.key(), &row);
-        self.open.insert(attempt, (awaited, Time::NEVER));
+        self.open.insert(attempt, Open { awaited, repeat_at: Time::NEVER, laggards });
     }
 
     pub fn forget_into(&mut self, batch: &mut Batch) {
@@ -54,25 +63,34 @@ impl Primary {
             let awaited = postcard::from_bytes(row).expect("a decision is as it was written");
             let attempt = AttemptId::from_key(key);
             replication.count("decision inherited");
-            self.decisions.open.insert(attempt, (awaited, Time::NEVER));
+            let open = Open { awaited, repeat_at: Time::NEVER, laggards: Laggards::Unknown };
+            self.decisions.open.insert(attempt, open);
             self.confirm(replication, Then::Announce(attempt));
         }
     }
 
     pub fn announce(&mut self, replication: &mut Replication, attempt: AttemptId) {
-        let Some((awaited, repeat_at)) = self.decisions.open.get_mut(&attempt) else { return };
+        let Some(Open { awaited, repeat_at, laggards }) = self.decisions.open.get_mut(&attempt)
+        else {
+            return;
+        };
         for &participant in awaited.iter() {
             if *repeat_at != Time::NEVER {
                 replication.seek(participant);
             }
-            let outcome = ToPrimary::Outcome { attempt, home: self.partition, committed: true };
-            tell(replication, participant, outcome);
+            let outcome = Outcome::Commit { is_punctual: laggards.is_punctual_for(participant) };
+            tell(
+                replication,
+                participant,
+                ToPrimary::Outcome { attempt, home: self.partition, outcome },
+            );
         }
         *repeat_at = replication.now() + REPEAT + leeway(awaited.len());
     }
 
     pub fn repeat_outcomes(&mut self, replication: &mut Replication) {
-        let due = self.decisions.open.iter().filter(|(_, (_, at))| *at <= replication.now());
+        let due =
+            self.decisions.open.iter().filter(|(_, open)| open.repeat_at <= replication.now());
         for attempt in due.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
             self.announce(replication, attempt);
         }
@@ -119,14 +137,15 @@ impl State {
         partition: PartitionId,
         attempt: AttemptId,
         home: PartitionId,
-        committed: bool,
+        outcome: Outcome,
     ) {
         let primary = self.primaries.get_mut(&partition).expect("only a primary hears outcomes");
         let replication = &mut self.replication;
-        if !committed {
-            primary.abort(replication, attempt);
-        } else if let Some(branch) = primary.branches.get(&attempt).filter(|b| b.prepared.is_some())
-        {
+        let Outcome::Commit { is_punctual } = outcome else {
+            return primary.abort(replication, attempt);
+        };
+        if let Some(branch) = primary.branches.get_mut(&attempt).filter(|b| b.prepared.is_some()) {
+            branch.is_punctual = is_punctual;
             self.grace.learn(replication.now() - branch.since);
             let ticket =
                 primary.commit(replication, &*self.engine, attempt, Batch::with_capacity(150));
@@ -155,13 +174,16 @@ impl State {
         } else {
             "doubt ended in abort"
         });
-        let outcome = Message::For(participant, ToPrimary::Outcome { attempt, home, committed });
+        let laggards = primary.decisions.open.get(&attempt).map(|open| open.laggards);
+        let is_punctual = laggards.unwrap_or_default().is_punctual_for(participant);
+        let outcome = if committed { Outcome::Commit { is_punctual } } else { Outcome::Abort };
+        let outcome = Message::For(participant, ToPrimary::Outcome { attempt, home, outcome });
         primary.confirm(&mut self.replication, Then::Send(from, outcome));
     }
 
     pub fn on_saved(&mut self, Receipt { attempt, home, participant }: Receipt) {
         let Some(Primary { decisions, .. }) = self.primaries.get_mut(&home) else { return };
-        let Some((awaited, _)) = decisions.open.get_mut(&attempt) else { return };
+        let Some(Open { awaited, .. }) = decisions.open.get_mut(&attempt) else { return };
         awaited.retain(|&other| other != participant);
         if awaited.is_empty() {
             decisions.open.remove(&attempt);

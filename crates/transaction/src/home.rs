@@ -306,6 +306,9 @@ impl Errand {
             Some(job) => engine.run(txn.clone(), job).await,
             None => Box::pin(txn.mend_catalog()).await,
         };
+        if !matches!(result, Err(Halt::Abort(_))) {
+            txn.check_lone_read()?;
+        }
         match result {
             Ok(reply) => {
                 txn.with_attempt(|attempt, replication| {

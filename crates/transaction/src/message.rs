@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{EpochNumber, Incarnation, PartitionId};
+use shardline_replication::{EpochNumber, Incarnation, PartitionId, Time};
 use shardline_store::Space;
 
 use crate::catalog::CatalogVersion;
@@ -91,7 +91,7 @@ pub(crate) enum ToPrimary<'a> {
     Outcome {
         attempt: AttemptId,
         home: PartitionId,
-        committed: bool,
+        outcome: Outcome,
     },
     /// From a participant in doubt.
     Ask {
@@ -100,12 +100,20 @@ pub(crate) enum ToPrimary<'a> {
     },
 }
 
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub(crate) enum Outcome {
+    Abort,
+    Commit { is_punctual: bool },
+}
+
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) enum ToRunner {
     Done {
         step: u32,
         result: Result<Bytes, Halt>,
         wrote: bool,
+        /// When any of the branch's locks was last freed by another, on the sender's clock.
+        freed_at: Time,
     },
     Working,
     /// The first piece of work, returned unstarted by a node that is not the primary just now.

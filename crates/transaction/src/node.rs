@@ -126,7 +126,7 @@ impl Node {
                 self.handle_at_primary(from, partition, message);
             }
             Message::About(attempt, partition, message) => {
-                state.on_runner_message(from.node, attempt, partition, message);
+                state.on_runner_message(from, attempt, partition, message);
             }
             Message::Re(incarnation, number, message) => {
                 if incarnation == state.replication.me().incarnation {
@@ -188,9 +188,9 @@ impl Node {
                     state.on_abandon(partition, attempt);
                 });
             }
-            ToPrimary::Outcome { attempt, home, committed } => {
+            ToPrimary::Outcome { attempt, home, outcome } => {
                 self.end_branch(&mut state, partition, attempt, move |state| {
-                    state.on_outcome(partition, attempt, home, committed);
+                    state.on_outcome(partition, attempt, home, outcome);
                 });
             }
             ToPrimary::Ask { attempt, participant } => {

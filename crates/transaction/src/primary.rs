@@ -9,11 +9,10 @@
 //! its confirmation waits for the last record that it saw.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
 use std::task::Waker;
 use std::time::Duration;
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{
     EpochNumber, NodeId, PartitionId, Peer, Position, Replication, Ticket, Time,
@@ -23,16 +22,16 @@ use shardline_store::{Batch, Rows, Space, Tree};
 use crate::activity::Meetings;
 use crate::crowds::Crowds;
 use crate::decision::Decisions;
+use crate::glimpse::{Glimpse, LoneRead};
 use crate::home::Slots;
 use crate::ids::{Age, AttemptId, Key, PREPARED};
 use crate::locks::{Grant, LockTable, Owner, Target};
 use crate::message::{Message, ToRunner, Work};
+use crate::notes::Notes;
 use crate::retry::Chases;
 use crate::writes::Writes;
 use crate::{Claim, Engine, Mode};
 
-/// The keys of a partition share this many notes of when they were last written.
-const WRITE_NOTES: usize = 512;
 const MOST_WAITING: usize = 50_000;
 
 pub(crate) struct Primary {
@@ -47,9 +46,8 @@ pub(crate) struct Primary {
     pub crowds: Crowds,
     /// The last record appended.
     pub tip: Position,
-    /// By the hash of a key, the last record that may have written it. A read of a quiet row then
-    /// need not wait for other rows' syncs. Empty until the first write.
-    written_at: Vec<Position>,
+    pub notes: Notes,
+    pub glimpses: Vec<Glimpse>,
     waiting: Vec<(Ticket, Then)>,
 }
 
@@ -77,6 +75,9 @@ pub(crate) struct Branch {
     pub seen: Position,
     /// Its home, once it has prepared. If more work follows, it prepares again.
     pub prepared: Option<PartitionId>,
+    /// What its home said with the commit; see `glimpse`.
+    pub is_punctual: bool,
+    pub lone_read: LoneRead,
     pub steps: u32,
     /// Work that has not been answered; a task is running the first.
     pub queue: VecDeque<Work>,
@@ -111,6 +112,8 @@ impl Branch {
             writes: Writes::default(),
             seen: Position::default(),
             prepared: None,
+            is_punctual: false,
+            lone_read: LoneRead::Unexpected,
             steps: 0,
             queue: VecDeque::new(),
             task: None,
@@ -184,7 +187,8 @@ impl Primary {
             meetings: Meetings::default(),
             crowds: Crowds::default(),
             tip: Position::default(),
-            written_at: Vec::new(),
+            notes: Notes::new(now),
+            glimpses: Vec::new(),
             waiting: Vec::new(),
         }
     }
@@ -193,14 +197,14 @@ impl Primary {
         replication.rows(self.partition).expect("a primary has rows")
     }
 
-    fn note_for(key: &Key) -> usize {
-        FxBuildHasher.hash_one(key) as usize % WRITE_NOTES
+    /// The last time that anybody may have let go of a lock that a branch now has.
+    pub fn freed_at(&self, attempt: AttemptId) -> Time {
+        self.notes.freed_at(self.locks.targets_of(attempt))
     }
 
     /// Notes that a branch reads one key, or any number.
     pub fn note_read(&mut self, attempt: AttemptId, key: Option<&Key>) -> &Branch {
-        let noted = |key| self.written_at.get(Primary::note_for(key)).copied().unwrap_or_default();
-        let written_at = key.map_or(self.tip, noted);
+        let written_at = key.map_or(self.tip, |key| self.notes.written_at(key));
         let branch = self.branches.get_mut(&attempt).expect("a reader has a branch");
         if !branch.frozen {
             branch.seen = branch.seen.max(written_at);
@@ -274,6 +278,7 @@ impl Primary {
         attempt: AttemptId,
         mut batch: Batch,
     ) -> Ticket {
+        self.show_commit(attempt, engine);
         let branch = self.remove(replication, attempt).expect("a branch to commit");
         branch.writes.commit_into(&mut batch, self.rows(replication), engine);
         if branch.prepared.is_some() {
@@ -281,8 +286,7 @@ impl Primary {
         }
         // A participant's commit is certain whether or not this record survives.
         let ticket = self.append(replication, batch, branch.prepared.is_none());
-        self.written_at.resize(WRITE_NOTES, Position::default());
-        branch.writes.keys().for_each(|key| self.written_at[Primary::note_for(key)] = self.tip);
+        branch.writes.keys().for_each(|key| self.notes.write(key, self.tip));
         ticket
     }
 
@@ -297,12 +301,14 @@ impl Primary {
 
     fn remove(&mut self, replication: &mut Replication, attempt: AttemptId) -> Option<Branch> {
         self.unlock(replication, attempt);
+        self.show_end(attempt);
         let mut branch = self.branches.remove(&attempt)?;
         branch.wake();
         Some(branch)
     }
 
     pub fn unlock(&mut self, replication: &mut Replication, attempt: AttemptId) {
+        self.notes.free_all(self.locks.targets_of(attempt), replication.now());
         for granted in self.locks.release(attempt) {
             self.branches.get_mut(&granted).expect("a waiter has a branch").wake();
         }

@@ -9,6 +9,7 @@ use shardline_store::{Space, Tree};
 use smallvec::SmallVec;
 
 use crate::catalog::{Catalog, CatalogVersion};
+use crate::glimpse::LoneRead;
 use crate::ids::{AttemptId, CATALOG_NAME, Key, Row};
 use crate::locks::{Grant, Owner, Target};
 use crate::message::Body;
@@ -71,6 +72,11 @@ impl Txn {
         Txn { leads: false, catalog: self.catalog(), shared: self.shared.clone(), ..*self }
     }
 
+    /// For a piece that runs at its attempt's home: a handle on the whole attempt.
+    pub(crate) fn as_lead(&self) -> Txn {
+        Txn { leads: true, ..self.clone() }
+    }
+
     pub(crate) fn run_piece(&self, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
         let engine = self.shared.state().engine.clone();
         engine.run(self.piece(), job)
@@ -90,7 +96,7 @@ impl Txn {
         self.in_state(&mut self.shared.state(), act)
     }
 
-    fn in_state<T>(
+    pub(crate) fn in_state<T>(
         &self,
         state: &mut State,
         act: impl FnOnce(&mut Primary, &mut Replication) -> T,
@@ -108,7 +114,7 @@ impl Txn {
         self.with_primary(|primary, _| act(self.branch(primary)))
     }
 
-    fn branch<'a>(&self, primary: &'a mut Primary) -> &'a mut Branch {
+    pub(crate) fn branch<'a>(&self, primary: &'a mut Primary) -> &'a mut Branch {
         primary.branches.get_mut(&self.attempt).expect("the branch was just seen")
     }
 
@@ -149,7 +155,7 @@ impl Txn {
             (_, None, _) => {
                 // Preparing twice only holds the other locks longer. A retry must prepare first like any
                 // other attempt: one that locks the row across the network makes more retries.
-                let lead = Txn { leads: true, ..self.clone() };
+                let lead = self.as_lead();
                 let worthwhile = lead.with_attempt(|attempt, _| {
                     attempt.participants.values().all(|p| !p.prepared_early)
                 });
@@ -221,6 +227,12 @@ impl Txn {
     pub async fn get(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
         self.catch_up().await?;
         let key = Key::new(space, key);
+        if mode == Mode::Shared
+            && self.with_branch(|branch| branch.lone_read)? == LoneRead::Expected
+            && let Some(row) = Box::pin(self.glimpse(&key)).await?
+        {
+            return Ok(Some(row));
+        }
         if mode != Mode::Escrow && self.with_primary(|p, node| p.crowds.visit(&key, node))? {
             Box::pin(self.approach_crowd()).await?;
         }

@@ -18,7 +18,7 @@ pub(crate) enum Change {
 }
 
 impl Change {
-    fn applied_to(&self, row: Option<&[u8]>, engine: &dyn Engine) -> Option<Row> {
+    pub fn applied_to(&self, row: Option<&[u8]>, engine: &dyn Engine) -> Option<Row> {
         match self {
             Change::Put(row) => Some(Row::from_slice(row)),
             Change::Delete => None,

@@ -15,6 +15,8 @@ pub enum Motif {
     HotTransfer,
     Sweep,
     ReadBalances,
+    /// Reads one account, as often as not the hot one.
+    ReadOneBalance,
     /// Appends, inserts and deletes.
     EditLists,
     /// Reads in one partition and writes in another, which is how write skew arises.
@@ -135,6 +137,12 @@ impl Author<'_> {
                 vec![Step::Sweep { from, to }]
             }
             Motif::ReadBalances => self.several(false, Self::read_balance),
+            Motif::ReadOneBalance => {
+                let hot = (PartitionId(self.repertoire.partitions / 2), 0);
+                let (partition, slot) = if self.dice.chance(0.5) { hot } else { self.account() };
+                self.touched.push(partition);
+                vec![Step::Visit(vec![(partition, vec![Step::Read(Table::Accounts, slot)])])]
+            }
             Motif::EditLists => self.several(true, Self::edit_list),
             Motif::ReadThenWrite => {
                 let (read, written) = (self.partition(), self.partition());

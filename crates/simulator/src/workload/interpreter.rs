@@ -27,6 +27,10 @@ impl Engine for Interpreter {
         let Job { id, steps } = decode(&job);
         let workload = self.0.clone();
         Box::pin(async move {
+            // Often untrue, which the node must notice.
+            if steps.len() == 1 || id.0.is_multiple_of(8) {
+                txn.expect_lone_read();
+            }
             let mut run = Run { txn, id, workload, report: Report::default(), tries: 0 };
             match run.steps(&steps).await {
                 Ok(()) => Ok(encode(&run.report)),

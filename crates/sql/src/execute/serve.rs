@@ -100,7 +100,7 @@ impl Run {
     async fn script(&self, steps: SmallVec<[Step<'_>; 1]>) -> Result<Vec<u8>, Halt> {
         let mut reply = Reply::default();
         let mut charge = Charge::new(self);
-        if let Some(spaces) = self.spaces_to_freeze(&steps) {
+        if let Some(spaces) = self.plan_reads(&steps) {
             Box::pin(self.txn.freeze(&spaces)).await?;
         }
         for step in steps {
@@ -128,8 +128,9 @@ impl Run {
     }
 
     /// A whole transaction that only reads, and reads all partitions, would hold up every writer
-    /// if it took locks. It reads a frozen view instead.
-    fn spaces_to_freeze(&self, steps: &[Step]) -> Option<Vec<Space>> {
+    /// if it took locks. It reads a frozen view instead, and this returns the spaces to freeze. One
+    /// that reads a single row may not need its lock either.
+    fn plan_reads(&self, steps: &[Step]) -> Option<Vec<Space>> {
         self.here?;
         let database = self.database.borrow();
         let plans = steps.iter().map(|step| match step {
@@ -137,6 +138,9 @@ impl Run {
             Step::Freeze => None,
         });
         let plans = plans.collect::<Option<SmallVec<[_; 1]>>>()?;
+        if matches!(&plans[..], [only] if only.footprint.is_one_row()) {
+            self.txn.expect_lone_read();
+        }
         plans.iter().find(|planned| planned.footprint.scatters)?;
         let mut spaces: Vec<_> = plans.iter().flat_map(|p| p.footprint.spaces(&database)).collect();
         spaces.sort_unstable();

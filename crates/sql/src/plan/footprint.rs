@@ -62,6 +62,11 @@ impl Footprint {
         }
     }
 
+    /// Whether it seems to touch one row, and nothing else.
+    pub fn is_one_row(&self) -> bool {
+        matches!((self.reach(), &self.touches[..], &self.tables[..]), (Reach::One(_), [_], [_]))
+    }
+
     pub fn spaces<'a>(&'a self, database: &'a Database) -> impl Iterator<Item = Space> {
         let tables = self.tables.iter().map(|table| &database.schema.tables[table]);
         tables.filter(|table| !table.is_reference()).flat_map(|table| table.spaces())

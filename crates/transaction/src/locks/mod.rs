@@ -307,6 +307,15 @@ impl LockTable {
         keys.chain(ranges.map(|range| (&range.target, range.request.mode)))
     }
 
+    pub fn targets_of(&self, attempt: AttemptId) -> &[Target] {
+        self.owners.get(&attempt).map_or(&[], |holdings| &holdings.held)
+    }
+
+    pub fn escrow_holders(&self, key: &Key) -> impl Iterator<Item = AttemptId> {
+        let holders = self.keys.get(key).into_iter().flat_map(|queue| queue.holders.requests());
+        holders.take_while(|held| held.mode == Mode::Escrow).map(|held| held.owner.attempt)
+    }
+
     pub fn range_count(&self, attempt: AttemptId) -> usize {
         self.ranges.iter().filter(|range| range.request.owner.attempt == attempt).count()
     }

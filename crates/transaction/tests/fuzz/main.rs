@@ -19,7 +19,7 @@ use fastrand::Rng;
 static ALLOCATOR: Cap<System> = Cap::new(System, 256 << 20);
 
 const THREADS: usize = 4;
-const CLUSTER_ID: usize = 8;
+const PACKET_HEADER: usize = 16;
 const FRAME_HEADER: usize = 5;
 
 /// Changes one thing. Numbers are varints, so a long one names something far out of range.
@@ -45,7 +45,7 @@ fn damage(bytes: &mut Vec<u8>, rng: &mut Rng) {
 
 /// Mostly one of a packet's frames, with its length put right so that the damage is looked at.
 fn damaged_packet(packet: &[u8], rng: &mut Rng) -> Vec<u8> {
-    let (mut frames, mut rest) = (Vec::new(), &packet[CLUSTER_ID..]);
+    let (mut frames, mut rest) = (Vec::new(), &packet[PACKET_HEADER..]);
     while let Some((&[kind, length @ ..], after)) = rest.split_first_chunk::<FRAME_HEADER>() {
         let (body, after) = after.split_at(u32::from_le_bytes(length) as usize);
         frames.push((kind, body));
@@ -55,7 +55,7 @@ fn damaged_packet(packet: &[u8], rng: &mut Rng) -> Vec<u8> {
     let mut body = body.to_vec();
     (0..rng.u8(1..3)).for_each(|_| damage(&mut body, rng));
     let length = (body.len() as u32).to_le_bytes();
-    let mut packet = [&packet[..CLUSTER_ID], &[kind], &length, &body].concat();
+    let mut packet = [&packet[..PACKET_HEADER], &[kind], &length, &body].concat();
     if rng.u8(..10) == 0 {
         damage(&mut packet, rng);
     }

@@ -1,0 +1,184 @@
+//! Reading a hot row without holding up those who add to it.
+//!
+//! A shared lock would wait for every pending addition, and all later ones would wait for it. So
+//! each read would stop the row for as long as the cluster's slowest payment takes. A *glimpse* takes
+//! no lock. It waits for the additions that are prepared when it arrives, adds up those that commit,
+//! and comes before all later ones in the order of transactions.
+//!
+//! That is not always a true order. An addition `a` that is prepared here may still be waiting for a
+//! lock elsewhere. A later one, `b`, can commit meanwhile, and `a` can then see what `b` wrote, or
+//! what somebody wrote who had heard of `b`. The glimpse would show `a` without `b`.
+//!
+//! It cannot happen if `a` might as well have taken all its other locks before it was sent here:
+//! if nobody has let go of any of them since. We call it *punctual*. Each partition notes when it
+//! last freed each key, and says so in its vote. The home compares that with the latest packet that
+//! it had from there when it sent its first prepare, and puts the verdict in the outcome. A node's
+//! time is only compared with its own, as a count that never goes back, so no clock's error matters.
+//!
+//! A glimpse that meets any other commit starts again, and after a few tries it takes the lock. It
+//! counts as freeing its key, so glimpses of two rows agree. Only a transaction that does nothing
+//! else may use one, since nothing keeps the row as it was.
+
+use rustc_hash::FxHashSet;
+use shardline_replication::{Incarnation, PartitionId, Peer, Time};
+
+use crate::ids::{AttemptId, Key, Row};
+use crate::primary::{Branch, Primary};
+use crate::writes::Change;
+use crate::{Abort, Engine, Txn};
+
+const TRIES: u32 = 8;
+/// Each costs a little for every pending addition. Beyond this, readers share a lock instead.
+const MOST_AT_ONCE: usize = 32;
+
+pub(crate) struct Glimpse {
+    reader: AttemptId,
+    key: Key,
+    awaited: FxHashSet<AttemptId>,
+    /// With the additions that have committed so far. None once one of them was not punctual.
+    row: Option<Row>,
+}
+
+/// How far an attempt is with the one read that its job has said it will make.
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) enum LoneRead {
+    Unexpected,
+    Expected,
+    Glimpsed,
+}
+
+/// Which of an attempt's partitions gave it a lock that was freed after its first prepare was sent.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Laggards {
+    None,
+    One(PartitionId),
+    #[default]
+    Unknown,
+}
+
+impl Laggards {
+    /// `heard` is the latest time of the partition's node that is known to be before that prepare.
+    pub fn check(
+        &mut self,
+        partition: PartitionId,
+        (node, freed_at): (Peer, Time),
+        heard: Option<(Incarnation, Time)>,
+    ) {
+        if !heard.is_some_and(|(by, at)| by == node.incarnation && freed_at < at) {
+            *self = match *self {
+                Laggards::None => Laggards::One(partition),
+                Laggards::One(known) if known == partition => *self,
+                Laggards::One(_) | Laggards::Unknown => Laggards::Unknown,
+            };
+        }
+    }
+
+    /// A partition's own locks were all taken before it prepared, so they do not count against it.
+    pub fn is_punctual_for(self, partition: PartitionId) -> bool {
+        matches!(self, Laggards::None) || matches!(self, Laggards::One(only) if only == partition)
+    }
+}
+
+impl Primary {
+    /// Lets the glimpses that wait for a branch know of its commit.
+    pub fn show_commit(&mut self, attempt: AttemptId, engine: &dyn Engine) {
+        for Glimpse { key, row, .. } in
+            self.glimpses.iter_mut().filter(|glimpse| glimpse.awaited.contains(&attempt))
+        {
+            let Branch { writes, is_punctual, .. } = &self.branches[&attempt];
+            *row = row.take().filter(|_| *is_punctual).and_then(|row| match writes.get(key) {
+                None => Some(row),
+                Some(change @ Change::Add(_)) => change.applied_to(Some(&row), engine),
+                Some(Change::Put(_) | Change::Delete) => None,
+            });
+        }
+    }
+
+    pub fn show_end(&mut self, attempt: AttemptId) {
+        self.glimpses.retain(|glimpse| glimpse.reader != attempt);
+        for Glimpse { reader, awaited, row, .. } in &mut self.glimpses {
+            if awaited.remove(&attempt) && (awaited.is_empty() || row.is_none()) {
+                self.branches.entry(*reader).and_modify(Branch::wake);
+            }
+        }
+    }
+}
+
+impl Txn {
+    /// Says that this whole transaction will read one row and do nothing else, so that a hot row
+    /// need not be locked for it. If that proves untrue it is run again.
+    pub fn expect_lone_read(&self) {
+        if self.may_defer() {
+            let _ = self.with_branch(|branch| {
+                branch.lone_read = branch.lone_read.max(LoneRead::Expected);
+            });
+        }
+    }
+
+    /// Reads a row that others are adding to, or returns None if it is better locked.
+    pub(crate) async fn glimpse(&self, key: &Key) -> Result<Option<Row>, Abort> {
+        for _ in 0..TRIES {
+            // Nothing breaks a deadlock that runs through a glimpse, so the reader must hold nothing.
+            if self.has_done_more()? || !self.begin_glimpse(key)? {
+                break;
+            }
+            if let Some(row) = self.end_glimpse().await? {
+                self.with_branch(|branch| branch.lone_read = LoneRead::Glimpsed)?;
+                self.shared.state().replication.count("glimpse");
+                return Ok(Some(row));
+            }
+            self.shared.state().replication.count("glimpse spoilt");
+        }
+        Ok(None)
+    }
+
+    fn begin_glimpse(&self, key: &Key) -> Result<bool, Abort> {
+        self.with_primary(|primary, replication| {
+            let awaited: FxHashSet<AttemptId> = primary.locks.escrow_holders(key).collect();
+            // One that has not prepared has told nobody yet which locks it has.
+            let possible = !awaited.is_empty()
+                && primary.glimpses.len() < MOST_AT_ONCE
+                && awaited.iter().all(|holder| primary.branches[holder].prepared.is_some());
+            let row = primary.rows(replication).get(key.space(), key.bytes()).filter(|_| possible);
+            let Some(row) = row.map(Row::from_slice) else { return false };
+            primary.note_read(self.attempt, Some(key));
+            primary.notes.free(key, replication.now());
+            let (reader, key) = (self.attempt, key.clone());
+            primary.glimpses.push(Glimpse { reader, key, awaited, row: Some(row) });
+            true
+        })
+    }
+
+    async fn end_glimpse(&self) -> Result<Option<Row>, Abort> {
+        let ended = self.shared.until(|state, waker| {
+            let row = self.in_state(state, |primary, _| {
+                self.branch(primary).waker = Some(waker.clone());
+                let has_ended = |glimpse: &Glimpse| {
+                    glimpse.reader == self.attempt
+                        && (glimpse.awaited.is_empty() || glimpse.row.is_none())
+                };
+                let at = primary.glimpses.iter().position(has_ended)?;
+                Some(primary.glimpses.swap_remove(at).row)
+            });
+            row.transpose()
+        });
+        ended.await
+    }
+
+    /// Refuses a job that took a glimpse and did anything else.
+    pub(crate) fn check_lone_read(&self) -> Result<(), Abort> {
+        let glimpsed = self.with_branch(|branch| branch.lone_read) == Ok(LoneRead::Glimpsed);
+        if glimpsed && self.has_done_more()? { Err(Abort::Misjudged) } else { Ok(()) }
+    }
+
+    fn has_done_more(&self) -> Result<bool, Abort> {
+        let roamed = self.as_lead().with_attempt(|attempt, _| {
+            let sent = !attempt.participants.is_empty() || attempt.deferred > 0;
+            sent || attempt.frozen || attempt.owns_catalog
+        })?;
+        self.with_primary(|primary, _| {
+            let locks = primary.locks.targets_of(self.attempt);
+            roamed || locks.iter().any(|lock| *lock.start() != Key::catalog_name())
+        })
+    }
+}

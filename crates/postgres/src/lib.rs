@@ -36,6 +36,7 @@ use admission::Admission;
 use connection::Connection;
 use link::Link;
 pub use metrics::{Histogram, Metrics};
+use shardline_fiber::Pause;
 use shardline_sql::SqlEngine;
 use shardline_transaction::Client;
 use tokio::net::TcpStream;
@@ -97,6 +98,15 @@ impl Frontend {
 
 /// Serves one client until it leaves. Spawn it on the node's thread.
 pub async fn serve(stream: TcpStream, frontend: Rc<Frontend>) {
+    let client = frontend.client.clone();
+    let pause = async |pause: Pause| {
+        client.rest(pause.rest).await;
+        pause.verdict(client.memory_is_short())
+    };
+    shardline_fiber::run(converse(stream, frontend), pause).await;
+}
+
+async fn converse(stream: TcpStream, frontend: Rc<Frontend>) {
     frontend.metrics.borrow_mut().connections_accepted += 1;
     let Ok(peer) = stream.set_nodelay(true).and_then(|()| stream.peer_addr()) else { return };
     let mut link = Link::new(stream);

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use shardline_fiber::{self as fiber, Interrupt, Pause};
 use shardline_store::Space;
 use shardline_transaction::{Catalog, CatalogVersion, Engine, Halt, PartitionId, Task, Txn};
 use shardline_value::{Context, Result, Type, Value, row};
@@ -19,7 +20,7 @@ use crate::{Prepared, Query, Role, Script, Sequences, Session, Statement, bail, 
 /// How many schemas keep their plans. Several are in use only around a change.
 const SCHEMAS_KEPT: usize = 4;
 
-/// Cheap to clone. Deeply nested SQL needs a stack of several megabytes.
+/// Cheap to clone. Jobs run on fibers. Call the rest on one too, or long text holds up the thread.
 #[derive(Clone, Default)]
 pub struct SqlEngine(Rc<Caches>);
 
@@ -145,14 +146,22 @@ impl SqlEngine {
             _ => Schema::stamp_in(catalog),
         };
         self.0.latest.set(Some((catalog.version, stamp)));
-        let mut databases = self.0.databases.borrow_mut();
-        if let Some(database) = databases.iter().find(|database| database.stamp == stamp) {
-            return Ok(database.clone());
+        if let Some(database) = self.known_database(stamp) {
+            return Ok(database);
         }
         let database = Rc::new(Database::new(stamp, Schema::load(catalog)?));
+        // Another job may have loaded the same while this one was set aside.
+        if let Some(database) = self.known_database(stamp) {
+            return Ok(database);
+        }
+        let mut databases = self.0.databases.borrow_mut();
         databases.truncate(SCHEMAS_KEPT - 1);
         databases.insert(0, database.clone());
         Ok(database)
+    }
+
+    fn known_database(&self, stamp: Stamp) -> Option<Rc<Database>> {
+        self.0.databases.borrow().iter().find(|database| database.stamp == stamp).cloned()
     }
 
     pub(crate) fn session(&self, Header { context, role, read_only }: Header) -> Session {
@@ -177,7 +186,17 @@ impl SqlEngine {
 
 impl Engine for SqlEngine {
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
-        Box::pin(execute::run_job(self.clone(), txn, job))
+        let job = execute::run_job(self.clone(), txn.clone(), job);
+        Box::pin(async move {
+            let mut aborted = None;
+            let pause = async |pause: Pause| {
+                let paused = txn.rest(pause.rest).await;
+                aborted = aborted.or(paused.err());
+                aborted.map_or(pause.verdict(txn.memory_is_short()), |_| Some(Interrupt::Unwanted))
+            };
+            let result = fiber::run(job, pause).await;
+            aborted.map_or(result, |abort| Err(abort.into()))
+        })
     }
 
     fn counter(&self, row: &[u8], column: u16) -> Option<i128> {

@@ -41,7 +41,11 @@ pub enum Job<'a> {
     /// A call of a function that stays within the partition. Answered by its result.
     Call { function: Oid, arguments: Vec<Value> },
     /// Reads and writes by key. Answered one for one, unless the sender has assumed that all succeed.
-    Accesses { accesses: Vec<Access>, assumed: bool },
+    Accesses {
+        #[serde(with = "shardline_value::one_by_one")]
+        accesses: Vec<Access>,
+        assumed: bool,
+    },
 }
 
 #[derive(Deserialize, Serialize)]

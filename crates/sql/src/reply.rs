@@ -38,6 +38,7 @@ pub struct Outcome {
     pub tag: Tag,
     /// Given only for a statement that returns rows and was not prepared.
     pub columns: Option<Rc<[Column]>>,
+    #[serde(with = "shardline_value::one_by_one")]
     pub rows: Vec<Vec<Value>>,
     pub notices: Vec<Notice>,
 }

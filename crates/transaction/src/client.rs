@@ -5,6 +5,7 @@
 //! one partition needs no second phase.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use shardline_replication::PartitionId;
 
@@ -66,6 +67,15 @@ impl Client {
     /// Any home gives the right answer; one that the job touches gives it sooner.
     pub fn submit(&self, home: PartitionId, job: Vec<u8>) -> Request {
         self.0.request(home, Body::Run(Bytes(job)))
+    }
+
+    /// For a connection with long work of its own, which takes turns with the long jobs.
+    pub async fn rest(&self, span: Duration) {
+        self.0.rest(span).await;
+    }
+
+    pub fn memory_is_short(&self) -> bool {
+        self.0.state().memory_is_short
     }
 
     /// Opens a block. After an abort, pass the old block's age so that the retry cannot starve.

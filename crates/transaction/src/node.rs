@@ -284,6 +284,7 @@ impl Node {
             state.attempts.values_mut().for_each(|attempt| attempt.restart_waits(now));
         }
         if let Some(waker) = state.paused.pop_front() {
+            state.resumed += 1;
             waker.wake();
         }
         let due =

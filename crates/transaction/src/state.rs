@@ -39,6 +39,8 @@ pub(crate) struct State {
     pub driver: Option<Waker>,
     /// Long jobs that have stepped aside. One goes on each turn.
     pub paused: VecDeque<Waker>,
+    /// How many have gone on, in all.
+    pub resumed: u64,
     alarms: BTreeMap<(Time, u64), Waker>,
     numbers: u64,
     /// Ages run on this node's clock, moved up to the latest age that it has seen. So all nodes
@@ -62,6 +64,7 @@ impl State {
             memory_is_short: false,
             driver: None,
             paused: VecDeque::new(),
+            resumed: 0,
             alarms: BTreeMap::new(),
             numbers: 0,
             age_offset: 0,
@@ -180,14 +183,21 @@ impl Shared {
 
     /// Of all who wait for this, one goes on in each turn.
     pub async fn next_free_turn(&self) {
-        let mut paused = false;
+        let mut place = None;
         let resumed = self.until(|state, waker| {
-            if !paused {
+            let place = *place.get_or_insert_with(|| {
                 state.paused.push_back(waker.clone());
-            }
-            std::mem::replace(&mut paused, true).then_some(())
+                state.resumed + state.paused.len() as u64
+            });
+            (state.resumed >= place).then_some(())
         });
         resumed.await;
+    }
+
+    /// Waits for a while, and then for a free turn.
+    pub async fn rest(&self, span: Duration) {
+        self.sleep(span).await;
+        self.next_free_turn().await;
     }
 
     pub async fn sleep(&self, span: Duration) {

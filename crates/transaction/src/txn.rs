@@ -340,7 +340,12 @@ impl Txn {
 
     /// Lets the node's other work run. A long job calls it about every 100 microseconds.
     pub async fn pause(&self) -> Result<(), Abort> {
-        self.shared.next_free_turn().await;
+        self.rest(Duration::ZERO).await
+    }
+
+    /// The same, for at least a short while.
+    pub async fn rest(&self, span: Duration) -> Result<(), Abort> {
+        self.shared.rest(span).await;
         match self.here {
             Some(_) => self.with_branch(|_| ()),
             None => self.with_attempt(|_, _| ()),
@@ -351,8 +356,7 @@ impl Txn {
     pub async fn sleep(&self, mut span: Duration) -> Result<(), Abort> {
         while !span.is_zero() {
             let nap = span.min(Duration::from_millis(50));
-            self.shared.sleep(nap).await;
-            self.pause().await?;
+            self.rest(nap).await?;
             span -= nap;
         }
         Ok(())

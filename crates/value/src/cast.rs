@@ -7,7 +7,7 @@ use crate::value::unpadded;
 use crate::wire::parse_float;
 use crate::{
     Context, Kind, Numeric, Result, SqlError, SqlState, Text, TimeZone, Type, Value, Volatility,
-    time,
+    time, work,
 };
 
 /// How plainly the user asked for a conversion. Each level allows all that the ones before it do.
@@ -77,8 +77,12 @@ impl Cast {
             Value::Int(int) if self.from.is_integer() && self.to.is_integer() => {
                 narrow(Some(int), self.to)
             }
-            _ => enforce(self.convert(value, context)?, self.to, self.explicit),
+            _ => work::call(move |values, cx| self.apply_here(&values[0], cx), &[value], context),
         }
+    }
+
+    fn apply_here(self, value: &Value, context: &Context) -> Result<Value> {
+        enforce(self.convert(value.clone(), context)?, self.to, self.explicit)
     }
 
     /// What a literal becomes, if that is the same in every context. `'2024-01-01'` is always the

@@ -9,7 +9,9 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use shardline_fiber::step;
 
+use crate::work::{VALUE_STEPS, weight};
 use crate::{Interval, Numeric, Result, Type};
 
 /// A string that holds up to 15 bytes inline and shares longer ones. It never contains NUL.
@@ -41,7 +43,7 @@ pub enum Value {
     TimestampTz(i64),
     Interval(Interval),
     /// One dimension, indexed from 1.
-    Array(Arc<[Value]>),
+    Array(#[serde(with = "crate::work::one_by_one")] Arc<[Value]>),
 }
 
 const _: () = assert!(size_of::<Result<Value>>() == 24);
@@ -145,6 +147,13 @@ pub(crate) fn unpadded(text: &str) -> &str {
     text.trim_end_matches(' ')
 }
 
+/// Charges for a comparison.
+#[inline]
+fn read<T>(items: &[T]) -> &[T] {
+    step(size_of_val(items) / 4);
+    items
+}
+
 impl Ord for Value {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
@@ -153,17 +162,17 @@ impl Ord for Value {
             (Int(a), Int(b)) | (Timestamp(a), Timestamp(b)) | (TimestampTz(a), TimestampTz(b)) => {
                 a.cmp(b)
             }
-            (Text(a), Text(b)) => a.as_str().cmp(b),
+            (Text(a), Text(b)) => read(a.as_bytes()).cmp(b.as_bytes()),
             (Numeric(a), Numeric(b)) => a.cmp(b),
             (Bool(a), Bool(b)) => a.cmp(b),
             (Real(a), Real(b)) => float_order((*a).into()).cmp(&float_order((*b).into())),
             (Float(a), Float(b)) => float_order(*a).cmp(&float_order(*b)),
-            (Char(a), Char(b)) => unpadded(a).cmp(unpadded(b)),
-            (Bytes(a), Bytes(b)) => a.cmp(b),
+            (Char(a), Char(b)) => read(unpadded(a).as_bytes()).cmp(unpadded(b).as_bytes()),
+            (Bytes(a), Bytes(b)) => read(a).cmp(b),
             (Uuid(a), Uuid(b)) => a.cmp(b),
             (Date(a), Date(b)) => a.cmp(b),
             (Interval(a), Interval(b)) => a.span().cmp(&b.span()),
-            (Array(a), Array(b)) => a.cmp(b),
+            (Array(a), Array(b)) => read(a).cmp(b),
             _ => self.rank().cmp(&other.rank()),
         }
     }
@@ -187,6 +196,8 @@ impl Eq for Value {}
 
 impl Hash for Value {
     fn hash<H: Hasher>(&self, state: &mut H) {
+        // A hash table that grows hashes all that it holds, in one call.
+        step(VALUE_STEPS + weight(self) / 4);
         match self {
             Self::Null => state.write_u8(0),
             Self::Bool(bool) => bool.hash(state),

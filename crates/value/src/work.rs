@@ -1,13 +1,139 @@
-//! A bound on the work of one call of a function.
+//! What the handling of values costs, so that one statement cannot hold up its node.
 //!
-//! A call cannot pause, and a node that is silent for long is taken for dead. So a function whose
-//! work can grow faster than its arguments counts its steps, and fails rather than take too many.
+//! A call of a function or a cast is charged by the size of its values, and the node may turn to
+//! other work between two calls. One call cannot pause, so a heavy one is made on another thread:
+//! at once if its arguments are big, or else as soon as it foresees much work. Functions have no
+//! effects, so it simply starts again there.
+//!
+//! A function whose work can grow faster than its arguments also counts its steps, and fails rather
+//! than take too many, since nothing can cancel it on that thread.
 
-use crate::{SqlError, SqlState};
+use shardline_fiber::{self as fiber, Interrupt};
+
+use crate::{Context, Result, SqlError, SqlState, Value};
 
 /// A step is about a comparison of two bytes.
 pub(crate) const MOST_STEPS: usize = 32 << 20;
+/// A call that takes more, which is about a millisecond, is heavy.
+const HEAVY_STEPS: usize = 128 << 10;
+
+/// A value of fixed size, in an array or a row.
+pub(crate) const VALUE_STEPS: usize = 16;
+/// Whatever has a text or a numeric in it may do a great deal even with a short one.
+const CALL_STEPS: usize = 256;
+/// Arithmetic on long numerics is far from linear.
+const NUMERIC_STEPS_PER_BYTE: usize = 64;
+/// The elements of a longer array are not looked at, or taking its length would cost as much.
+const FEW_ELEMENTS: usize = 16;
+
+/// Never reaches a client.
+const HEAVY: SqlState = SqlState::PROGRAM_LIMIT_EXCEEDED;
+const HEAVY_MESSAGE: &str = "a heavy call";
 
 pub(crate) fn too_much_work(function: &str) -> SqlError {
     SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, format!("{function} would take too long"))
+}
+
+/// Fails if the running statement has been told to stop.
+#[inline]
+pub fn check_interrupt() -> Result<()> {
+    match fiber::interrupt() {
+        None => Ok(()),
+        Some(interrupt) => Err(interrupted(interrupt)),
+    }
+}
+
+#[cold]
+fn interrupted(interrupt: Interrupt) -> SqlError {
+    match interrupt {
+        Interrupt::Unwanted => SqlError::new(SqlState::QUERY_CANCELED, "canceling statement"),
+        Interrupt::OutOfMemory => SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+            .with_detail("The node is at its memory limit, and the statement makes large values."),
+    }
+}
+
+/// Roughly the steps that it takes to read a value. Nothing, for one of fixed size.
+#[inline]
+pub(crate) fn weight(value: &Value) -> usize {
+    match value {
+        Value::Text(text) | Value::Char(text) => CALL_STEPS + text.len(),
+        Value::Bytes(bytes) => CALL_STEPS + bytes.len(),
+        Value::Numeric(number) => CALL_STEPS + NUMERIC_STEPS_PER_BYTE * number.heap_size(),
+        Value::Array(elements) => array_weight(elements),
+        _ => 0,
+    }
+}
+
+fn array_weight(elements: &[Value]) -> usize {
+    VALUE_STEPS * elements.len() + elements.iter().take(FEW_ELEMENTS).map(weight).sum::<usize>()
+}
+
+/// Makes a call here or on another thread, and charges for it.
+#[inline]
+pub(crate) fn call(
+    body: impl Fn(&[Value], &Context) -> Result<Value> + Send + 'static,
+    arguments: &[Value],
+    context: &Context,
+) -> Result<Value> {
+    let steps = arguments.iter().map(weight).sum::<usize>();
+    if steps < HEAVY_STEPS {
+        let result = body(arguments, context);
+        if !result
+            .as_ref()
+            .is_err_and(|error| error.code == HEAVY && error.message == HEAVY_MESSAGE)
+        {
+            fiber::step(steps + result.as_ref().map_or(CALL_STEPS, weight));
+            return result;
+        }
+    }
+    call_aside(body, arguments.to_vec(), context.fork())
+}
+
+#[cold]
+fn call_aside(
+    body: impl Fn(&[Value], &Context) -> Result<Value> + Send + 'static,
+    arguments: Vec<Value>,
+    context: Context,
+) -> Result<Value> {
+    let result = fiber::aside(move || body(&arguments, &context));
+    result.inspect(|result| fiber::grow(weight(result)))
+}
+
+/// For a function that knows that it will take this many steps in all. It must pass the error on.
+#[inline]
+pub(crate) fn foresee(steps: usize) -> Result<()> {
+    match steps >= HEAVY_STEPS && fiber::current().is_some() {
+        true => Err(SqlError::new(HEAVY, HEAVY_MESSAGE)),
+        false => Ok(()),
+    }
+}
+
+/// For `#[serde(with)]` on a list that may be very long, so that each item is charged.
+pub mod one_by_one {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    const ITEM_STEPS: usize = 64;
+
+    struct Charged<T>(T);
+
+    impl<'de, T: Deserialize<'de>> Deserialize<'de> for Charged<T> {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+            shardline_fiber::step(ITEM_STEPS);
+            T::deserialize(deserializer).map(Charged)
+        }
+    }
+
+    pub fn serialize<S: Serializer>(items: &[impl Serialize], out: S) -> Result<S::Ok, S::Error> {
+        out.collect_seq(items.iter().inspect(|_| shardline_fiber::step(ITEM_STEPS)))
+    }
+
+    pub fn deserialize<'de, D, T, List>(deserializer: D) -> Result<List, D::Error>
+    where
+        D: Deserializer<'de>,
+        T: Deserialize<'de>,
+        List: From<Vec<T>> + std::ops::Deref<Target = [T]>,
+    {
+        let items = Vec::<Charged<T>>::deserialize(deserializer)?;
+        Ok(items.into_iter().map(|item| item.0).collect::<Vec<_>>().into())
+    }
 }

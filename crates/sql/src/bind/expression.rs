@@ -15,7 +15,7 @@ use crate::plan::{Expr, Op, Slot};
 use crate::system::Builtin;
 use crate::{bail, error, refuse};
 
-/// Planning cannot pause, and more would hold up a node for long enough to seem dead.
+/// Some of the planner's work grows with the square of this.
 const MOST_CONDITIONS: usize = 20_000;
 
 impl Binder<'_> {

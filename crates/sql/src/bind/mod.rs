@@ -36,6 +36,8 @@ use crate::{Column, bail, error};
 const DEEPEST_NESTING: usize = 1000;
 /// Views of views can stand for more than would ever be bound.
 const MOST_STEPS: usize = 4_000_000;
+/// What binding one node costs, in steps of a fiber.
+const BINDING_STEPS: usize = 512;
 
 pub struct Binder<'a> {
     database: &'a Database,
@@ -130,6 +132,7 @@ impl<'a> Binder<'a> {
     fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.depth += 1;
         self.steps += 1;
+        shardline_fiber::step(BINDING_STEPS);
         self.check_depth(0)?;
         let bound = bind(self);
         self.depth -= 1;

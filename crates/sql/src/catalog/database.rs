@@ -6,6 +6,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
+use shardline_fiber::{self as fiber, FiberId};
 use shardline_value::{Result, SqlError, Type};
 
 use super::{Oid, Relation, Schema, Stamp};
@@ -24,7 +25,8 @@ pub struct Database {
     pub schema: Schema,
     relations: RefCell<FxHashMap<Oid, Rc<Relation>>>,
     functions: RefCell<FxHashMap<Oid, Rc<Function>>>,
-    compiling: RefCell<Vec<Oid>>,
+    /// Who is compiling what. One that has been set aside is nothing to the others.
+    compiling: RefCell<Vec<(Option<FiberId>, Oid)>>,
     statements: Cache<Rc<Planned>>,
     pieces: Cache<Rc<Piece>>,
     rights: RefCell<FxHashMap<String, Rc<Rights>>>,
@@ -79,8 +81,7 @@ impl Database {
         }
         let definition = self.schema.tables.get(&table).ok_or_else(|| unknown(table))?;
         let relation = Rc::new(Relation::new(self, definition)?);
-        self.relations.borrow_mut().insert(table, relation.clone());
-        Ok(relation)
+        Ok(self.relations.borrow_mut().entry(table).or_insert(relation).clone())
     }
 
     /// Fails if it is asked for while it is being compiled, which is how recursion shows.
@@ -89,16 +90,16 @@ impl Database {
             return Ok(function.clone());
         }
         let definition = self.schema.routines.get(&routine).ok_or_else(|| unknown(routine))?;
-        let chain = self.compiling.borrow().len();
-        if chain >= DEEPEST_COMPILATION || self.compiling.borrow().contains(&routine) {
+        let mine = (fiber::current(), routine);
+        let chain = self.compiling.borrow().iter().filter(|(whose, _)| *whose == mine.0).count();
+        if chain >= DEEPEST_COMPILATION || self.compiling.borrow().contains(&mine) {
             bail!(STATEMENT_TOO_COMPLEX, "functions are nested too deeply");
         }
-        self.compiling.borrow_mut().push(routine);
+        self.compiling.borrow_mut().push(mine);
         let function = Function::compile(self, definition);
-        self.compiling.borrow_mut().pop();
+        self.compiling.borrow_mut().retain(|entry| *entry != mine);
         let function = Rc::new(function?);
-        self.functions.borrow_mut().insert(routine, function.clone());
-        Ok(function)
+        Ok(self.functions.borrow_mut().entry(routine).or_insert(function).clone())
     }
 }
 

@@ -3,10 +3,14 @@
 use std::cell::{Cell, RefCell};
 
 use super::ShortRow;
-use shardline_value::{Context, Result, SqlError, Value};
+use shardline_fiber::step;
+use shardline_value::{Context, Result, SqlError, Value, check_interrupt};
 
 use crate::plan::{Expr, Op, Slot};
 use crate::{bail, refuse};
+
+/// What any operation costs, beyond what is charged for the size of its values.
+const OPERATION_STEPS: usize = 16;
 
 /// The variables of one statement, or of one call of a function.
 pub struct Frame<'a> {
@@ -159,6 +163,8 @@ impl<'a> Frame<'a> {
 
     /// Applies an operation that needs all its arguments and nothing else.
     pub(super) fn apply(&self, op: &Op, values: &[Value]) -> Result<Value> {
+        step(OPERATION_STEPS);
+        check_interrupt()?;
         let known = || values.iter().filter(|value| !value.is_null());
         Ok(match (op, values) {
             (Op::Function(function), _) => function.call(values, self.context)?,

@@ -23,6 +23,7 @@ impl<'a> Charge<'a> {
     }
 
     pub fn add(&mut self, bytes: usize) -> Result<()> {
+        shardline_fiber::step(bytes);
         let before = self.run.memory.get();
         let after = before + bytes;
         self.run.memory.set(after);

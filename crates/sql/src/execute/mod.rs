@@ -5,7 +5,8 @@
 //! input, or must itself wait, keeps rows. What it keeps is charged to the job's memory.
 //!
 //! A job shares its thread with the whole node, so every loop that can be long counts its work and
-//! pauses now and then.
+//! pauses now and then. Between those pauses it may still be set aside, in the middle of any call
+//! that counts its steps, so no borrow of a cache is held across one.
 
 mod access;
 mod aggregate;

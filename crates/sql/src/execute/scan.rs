@@ -39,6 +39,7 @@ impl<'a> Reader<'a> {
 
     #[inline]
     fn read(&mut self, key: &[u8], row: &[u8], sink: Sink) -> Result<bool> {
+        shardline_fiber::step(row.len());
         self.relation.decode(key, row, |column| self.scan.wanted[column], &mut self.values);
         Ok(!self.frame.holds(&self.scan.conditions, &self.values)? || sink(&self.values)?)
     }

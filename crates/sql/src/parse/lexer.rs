@@ -219,6 +219,9 @@ impl<'a> Lexer<'a> {
     }
 }
 
+/// What a token costs to find and to use, beyond reading it.
+const TOKEN_STEPS: usize = 16;
+
 impl<'a> Iterator for Lexer<'a> {
     type Item = Token<'a>;
 
@@ -236,6 +239,7 @@ impl<'a> Iterator for Lexer<'a> {
                 (b'/', b'*') => Kind::Invalid,
                 _ => self.kind_of_next(),
             };
+            shardline_fiber::step(TOKEN_STEPS + self.at - start);
             return Some(Token { kind, text: &self.text[start..self.at], start });
         }
     }

@@ -2,18 +2,23 @@
 
 use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::{CollateClause, DefElem, RangeVar, TypeName};
-use pg_raw_parse::{ConstValue, Error, Node, ParseResult};
+use pg_raw_parse::{ConstValue, Error, Node, Owned, ParseResult, StmtList};
+use shardline_fiber as fiber;
 use shardline_value::{Result, Type};
 
 use super::lexer::{Kind, Lexer};
 use crate::{bail, error, refuse};
 
-/// Parsing and planning cannot pause, so these bound how long one statement holds up its node.
+/// These bound the memory that one statement's tree and plan take.
 const MOST_BYTES: usize = 16 << 20;
 const MOST_TOKENS: usize = 1_000_000;
+/// PostgreSQL's parser cannot pause, so it reads a longer text on another thread.
+const SHORT_BYTES: usize = 8 << 10;
+/// About how much bigger than its text a tree is.
+const TREE_BYTES_PER_BYTE: usize = 32;
 
 /// One parsed statement.
-pub struct Tree(ParseResult);
+pub struct Tree(Owned<StmtList>);
 
 impl Tree {
     pub fn parse(text: &str) -> Result<Tree> {
@@ -24,7 +29,16 @@ impl Tree {
                 .with_detail(format!("The limits are {MOST_BYTES} bytes and {MOST_TOKENS} tokens."))
                 .with_hint("Send rows with COPY, and long values as parameters."));
         }
-        match pg_raw_parse::parse(text) {
+        let parse = |text: &str| pg_raw_parse::parse(text).map(ParseResult::into_inner);
+        let parsed = if text.len() <= SHORT_BYTES {
+            fiber::step(TREE_BYTES_PER_BYTE * text.len());
+            parse(text)
+        } else {
+            let text = text.to_owned();
+            fiber::grow(TREE_BYTES_PER_BYTE * text.len());
+            fiber::aside(move || parse(&text))
+        };
+        match parsed {
             Ok(tree) if tree.len() == 1 => Ok(Tree(tree)),
             Ok(_) => bail!(SYNTAX_ERROR, "expected exactly one statement"),
             Err(Error::Parse(error)) => {

@@ -6,6 +6,7 @@
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
+use shardline_fiber::step;
 use shardline_value::{Aggregate, Cast, Context, Function, Value, Volatility};
 
 use super::{Plan, SortKey, Window};
@@ -14,6 +15,10 @@ use crate::execute::Frame;
 use crate::system::Builtin;
 
 const LARGEST_COPIED: usize = 2000;
+/// Every pass of the planner walks or compares expressions, so that is where it is charged.
+const VISIT_STEPS: usize = 8;
+/// Plans are cached by the size of their text, so a short one must not hold a long string.
+const LONGEST_FOLDED: usize = 16 << 10;
 
 /// The place of a parameter, a PL/pgSQL variable, or a value that one part of a plan hands to another.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -25,7 +30,7 @@ pub enum Expr {
     /// A column of the row at hand.
     Column(usize),
     Variable(Slot),
-    Apply(Op, Vec<Expr>),
+    Apply(Op, #[serde(with = "shardline_value::one_by_one")] Vec<Expr>),
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -179,6 +184,7 @@ impl Op {
 /// Whether one can stand in for the other. Equal constants may not: `x * 1.0` is not `x * 1.00`.
 impl PartialEq for Expr {
     fn eq(&self, other: &Expr) -> bool {
+        step(VISIT_STEPS);
         match (self, other) {
             (Expr::Constant(a), Expr::Constant(b)) => a.is_identical(b),
             (Expr::Column(a), Expr::Column(b)) => a == b,
@@ -200,8 +206,12 @@ impl Expr {
     pub fn apply(op: Op, arguments: Vec<Expr>) -> Expr {
         let is_constant = op.volatility() == Volatility::Immutable
             && arguments.iter().all(|argument| matches!(argument, Expr::Constant(_)));
+        let may_grow = matches!(op, Op::Function(_));
         let expr = Expr::Apply(op, arguments);
-        if is_constant && let Ok(value) = Frame::new(&Context::default(), vec![]).eval(&expr, &[]) {
+        if is_constant
+            && let Ok(value) = Frame::new(&Context::default(), vec![]).eval(&expr, &[])
+            && !(may_grow && value.as_array().is_none() && value.heap_size() > LONGEST_FOLDED)
+        {
             return Expr::Constant(value);
         }
         expr
@@ -217,12 +227,14 @@ impl Expr {
 
     /// Whether `test` holds for this or any expression in it, outside the plans of subqueries.
     pub fn contains(&self, test: &impl Fn(&Expr) -> bool) -> bool {
+        step(VISIT_STEPS);
         test(self)
             || matches!(self, Expr::Apply(_, arguments) if arguments.iter().any(|a| a.contains(test)))
     }
 
     /// Visits arguments before what is applied to them, which is the order of evaluation.
     pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Expr)) {
+        step(VISIT_STEPS);
         if let Expr::Apply(_, arguments) = self {
             arguments.iter().for_each(|argument| argument.visit(visitor));
         }
@@ -230,6 +242,7 @@ impl Expr {
     }
 
     pub fn visit_mut(&mut self, visitor: &mut impl FnMut(&mut Expr)) {
+        step(VISIT_STEPS);
         if let Expr::Apply(_, arguments) = self {
             arguments.iter_mut().for_each(|argument| argument.visit_mut(visitor));
         }

@@ -61,29 +61,35 @@ impl Gather {
     }
 
     pub fn parcel(&self, schema: &Schema, input: &Plan) -> &Parcel {
-        self.parcel.get_or_init(|| {
-            let mut input = input.clone();
-            let share = match &self.route {
-                Route::Several(list) => Some(share_list(schema, &mut input, list)),
-                Route::One(_) | Route::Numbered(_) | Route::All => None,
-            };
-            let mut variables = Vec::new();
-            input.visit_exprs(&mut |expr| {
-                if let Expr::Variable(slot) = expr {
-                    variables.push(*slot);
-                }
-            });
-            variables.sort_unstable();
-            variables.dedup();
-            let is_set_within = |slot: &Slot| {
-                input.contains(&|plan| {
+        self.parcel.get().unwrap_or_else(|| {
+            // Outside the cell, since another job may make the same while this one is set aside.
+            let parcel = self.pack(schema, input);
+            self.parcel.get_or_init(|| parcel)
+        })
+    }
+
+    fn pack(&self, schema: &Schema, input: &Plan) -> Parcel {
+        let mut input = input.clone();
+        let share = match &self.route {
+            Route::Several(list) => Some(share_list(schema, &mut input, list)),
+            Route::One(_) | Route::Numbered(_) | Route::All => None,
+        };
+        let mut variables = Vec::new();
+        input.visit_exprs(&mut |expr| {
+            if let Expr::Variable(slot) = expr {
+                variables.push(*slot);
+            }
+        });
+        variables.sort_unstable();
+        variables.dedup();
+        let is_set_within = |slot: &Slot| {
+            input.contains(&|plan| {
                     matches!(&plan.operator, Operator::Join(join) if join.narrowing.contains(slot))
                 })
-            };
-            variables.retain(|slot| !is_set_within(slot));
-            let piece = Piece { plan: input, variables };
-            Parcel { bytes: job::encode(&piece), variables: piece.variables, share }
-        })
+        };
+        variables.retain(|slot| !is_set_within(slot));
+        let piece = Piece { plan: input, variables };
+        Parcel { bytes: job::encode(&piece), variables: piece.variables, share }
     }
 }
 

@@ -49,7 +49,7 @@ pub struct Plan {
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub enum Operator {
-    Values(Vec<Vec<Expr>>),
+    Values(#[serde(with = "shardline_value::one_by_one")] Vec<Vec<Expr>>),
     Scan(Box<Scan>),
     /// The rows of one of [`crate::system::TABLES`].
     System(usize),

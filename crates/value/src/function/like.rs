@@ -1,7 +1,7 @@
 //! `LIKE` and `ILIKE`.
 
 use super::define::{SqlType, Table, sql};
-use crate::work::{MOST_STEPS, too_much_work};
+use crate::work::{MOST_STEPS, foresee, too_much_work};
 use crate::{Result, SqlError, SqlState};
 
 pub(super) fn define(table: &mut Table) {
@@ -53,6 +53,7 @@ fn like(text: &str, pattern: &str, same: impl Fn(&u8, &u8) -> bool) -> Result<bo
                     if read_again > MOST_STEPS {
                         return Err(too_much_work("LIKE"));
                     }
+                    foresee(read_again)?;
                     *latest_wildcard.insert((without_first_character(tried), rest))
                 }
                 None => return Ok(false),

@@ -16,7 +16,7 @@ use regex_automata::util::captures::Captures;
 use regex_automata::util::primitives::NonMaxUsize;
 use regex_automata::{Anchored, Input, MatchKind, PatternID};
 
-use crate::work::MOST_STEPS;
+use crate::work::{MOST_STEPS, foresee};
 use crate::{Result, SqlError, SqlState};
 
 const LARGEST_NFA_BYTES: usize = 1 << 20;
@@ -25,6 +25,8 @@ const MOST_POSITIONS: usize = 1 << 18;
 /// A state that is tried at one byte costs about as much as this many simple steps.
 const STEPS_PER_STATE: usize = 2;
 const STEPS_PER_MATCH: usize = 16;
+/// The worst case is rare, so a search must risk this many times a heavy call's work to count as one.
+const TYPICAL_SAVING: usize = 4;
 
 pub(super) struct Matcher {
     pattern: String,
@@ -59,7 +61,9 @@ impl Matcher {
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {
-        if text.len() * self.steps_per_byte(1) <= MOST_STEPS {
+        let steps = text.len() * self.steps_per_byte(1);
+        foresee(steps / TYPICAL_SAVING)?;
+        if steps <= MOST_STEPS {
             return Ok(self.first.is_match(text));
         }
         let dfa = self.dfa(MatchKind::LeftmostFirst)?;
@@ -131,6 +135,7 @@ impl Search<'_> {
         let per_byte = self.matcher.steps_per_byte(self.matcher.first.captures_len());
         let cost = |window: &Range<usize>| (window.len() + 1) * per_byte;
         let mut window = from..self.text.len();
+        foresee((self.steps + cost(&window)) / TYPICAL_SAVING)?;
         let is_short = self.steps > MOST_STEPS / 2 || self.steps + cost(&window) > MOST_STEPS;
         if self.scout.is_none() && is_short {
             self.scout = Some(Scout::new(self.matcher)?);

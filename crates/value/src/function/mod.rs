@@ -29,7 +29,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use self::define::{Definition, Table};
 pub use self::quoting::{quote_identifier, quote_literal};
 use crate::overload::{Parameter, choose, shared_element};
-use crate::{Context, NoOverload, Resolved, Result, Type, Value};
+use crate::{Context, NoOverload, Resolved, Result, Type, Value, work};
 
 /// When a function's result may change, for the same arguments.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -53,7 +53,7 @@ impl Function {
         if self.0.strict && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
-        (self.0.body)(arguments, context)
+        work::call(self.0.body, arguments, context)
     }
 
     pub fn name(self) -> &'static str {

@@ -67,15 +67,18 @@ struct Pattern {
 fn compile(source: &str, flags: &str) -> Result<Rc<Pattern>> {
     const KEPT: usize = 16;
     thread_local!(static RECENT: RefCell<Vec<Rc<Pattern>>> = const { RefCell::new(Vec::new()) });
+    let is_same = |pattern: &&Rc<Pattern>| pattern.source == source && pattern.flags == flags;
+    if let Some(known) = RECENT.with_borrow(|recent| recent.iter().find(is_same).cloned()) {
+        return Ok(known);
+    }
+    // Even a short pattern can take long to compile.
+    let (source, flags) = (source.to_owned(), flags.to_owned());
+    let pattern = Rc::new(shardline_fiber::aside(move || Pattern::new(&source, &flags))?);
     RECENT.with_borrow_mut(|recent| {
-        if let Some(known) = recent.iter().find(|p| p.source == source && p.flags == flags) {
-            return Ok(known.clone());
-        }
-        let pattern = Rc::new(Pattern::new(source, flags)?);
         recent.truncate(KEPT - 1);
         recent.insert(0, pattern.clone());
-        Ok(pattern)
-    })
+    });
+    Ok(pattern)
 }
 
 impl Pattern {

@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::define::Table;
 use crate::cast::narrow;
 use crate::value::unpadded;
+use crate::work::foresee;
 use crate::{Context, Result, SqlError, SqlState, Text, Type, Value};
 
-/// No function builds a longer string, so that one call cannot use up a node's memory or
-/// hold it up for long. It is also the size of the largest message.
+/// No function builds a longer string, so that one call cannot use up a node's memory.
+/// It is also the size of the largest message.
 const MAX_LENGTH: usize = 64 << 20;
 
 pub(super) fn define(table: &mut Table) {
@@ -75,7 +76,7 @@ pub(super) fn define(table: &mut Table) {
 
 pub(super) fn check_length(bytes: usize) -> Result<()> {
     match bytes {
-        ..=MAX_LENGTH => Ok(()),
+        ..=MAX_LENGTH => foresee(bytes),
         _ => Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "requested length too large")),
     }
 }

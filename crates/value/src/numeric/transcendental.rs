@@ -13,12 +13,12 @@ use super::{
     MAX_INEXACT_SCALE, MAX_WHOLE_DIGITS, MIN_SIGNIFICANT_DIGITS, Numeric, big_power_of_ten,
     overflow,
 };
-use crate::work::too_much_work;
+use crate::work::{foresee, too_much_work};
 use crate::{Result, SqlError, SqlState};
 
 const GUARD_DIGITS: i32 = 24;
 
-/// Working to more digits than these would hold up a node.
+/// Working to more digits than these would take seconds.
 const MOST_LOG_DIGITS: i32 = 4000;
 const MOST_POWER_DIGITS: i32 = 50_000;
 const MOST_EXACT_POWER_BITS: u64 = 1 << 20;
@@ -51,6 +51,7 @@ impl Numeric {
             return if estimate > 0.0 { Err(overflow()) } else { Ok(Self::new(0, scale as u16)) };
         }
         let working = scale + (estimate * LOG10_E).max(0.0) as i32 + GUARD_DIGITS;
+        foresee_series(working)?;
         Self::from_fixed(fixed_exp(self.fixed(working), working), working, scale)
     }
 
@@ -60,6 +61,7 @@ impl Numeric {
             return Ok(self.clone());
         }
         let scale = result_scale(self.ln_weight()?, self.scale());
+        foresee_series(scale)?;
         Self::from_fixed(self.fixed_ln(scale + GUARD_DIGITS), scale + GUARD_DIGITS, scale)
     }
 
@@ -78,6 +80,7 @@ impl Numeric {
         if working > MOST_LOG_DIGITS {
             return Err(too_much_work("log"));
         }
+        foresee_series(working)?;
         let divisor = base.fixed_ln(working);
         if divisor.is_zero() {
             return Err(SqlError::division_by_zero());
@@ -118,6 +121,7 @@ impl Numeric {
         }
         // By repeated squaring, with enough digits for the small numbers on the way to an inverse.
         let working = scale + 2 * weight.abs() as i32 + GUARD_DIGITS;
+        foresee_series(working)?;
         if working > MOST_POWER_DIGITS {
             // The exact power needs only one division, so it can afford more digits.
             if exponent < 0 || self.big().bits() * u64::from(count) > MOST_EXACT_POWER_BITS {
@@ -148,6 +152,7 @@ impl Numeric {
         let weight = (estimate * LOG10_E) as i32;
         let scale = result_scale(weight, self.scale().max(exponent.scale()));
         let working = scale + weight.max(0) + exponent.magnitude().clamp(0, 2000) + GUARD_DIGITS;
+        foresee_series(working)?;
         let product = self.fixed_ln(working) * exponent.big() / big_power_of_ten(exponent.scale());
         if product.abs() > big_power_of_ten(working + 4) {
             return Err(overflow());
@@ -223,6 +228,11 @@ fn fixed_exp(x: BigInt, digits: i32) -> BigInt {
         (term, index) = (term * &x / &one / index, index + 1);
     }
     (0..HALVINGS).fold(sum, |sum, _| &sum * &sum / &one)
+}
+
+/// A series needs a term for every few digits, and each term works on them all.
+fn foresee_series(digits: i32) -> Result<()> {
+    foresee((digits.max(0) as usize).pow(2))
 }
 
 fn result_scale(weight: i32, input_scale: i32) -> i32 {

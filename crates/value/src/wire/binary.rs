@@ -1,8 +1,11 @@
 //! The binary format: big-endian, with the length supplied by the message around it.
 
+use shardline_fiber::step;
+
 use super::{array, utf8};
 use crate::cast::enforce;
 use crate::numeric::{Digits, Rounding};
+use crate::work::{VALUE_STEPS, weight};
 use crate::{Context, Interval, Kind, Numeric, Result, SqlError, SqlState, Type, Value, time};
 
 /// The sign word of a numeric.
@@ -15,6 +18,7 @@ const NEGATIVE_INFINITY: u16 = 0xF000;
 impl Value {
     /// Reads a value, and holds it to the type's modifier as an assignment would.
     pub fn from_binary(mut bytes: &[u8], of: Type, context: &Context) -> Result<Self> {
+        step(VALUE_STEPS + bytes.len());
         let input = &mut bytes;
         let value = match of.kind() {
             Kind::Int2 => Self::Int(i16::from_be_bytes(take(input)?).into()),
@@ -52,6 +56,7 @@ impl Value {
 
     /// Writes nothing for NULL. The type gives an integer its width.
     pub fn write_binary(&self, of: Type, out: &mut Vec<u8>) {
+        step(VALUE_STEPS + weight(self));
         match self {
             Self::Null => {}
             Self::Int(int) => {

@@ -3,9 +3,12 @@
 use std::io::Write;
 use std::num::IntErrorKind::{NegOverflow, PosOverflow};
 
+use shardline_fiber::step;
+
 use super::float::{parse_float, write_float};
 use super::{array, trim_space};
 use crate::cast::{enforce, narrow};
+use crate::work::{VALUE_STEPS, weight};
 use crate::{Context, Interval, Kind, Result, SqlError, SqlState, Type, Value, time};
 
 /// The most bytes in a `name`.
@@ -14,6 +17,7 @@ const NAME_LENGTH: usize = 63;
 impl Value {
     /// Reads a value, and holds it to the type's modifier as an assignment would.
     pub fn from_text(text: &str, of: Type, context: &Context) -> Result<Self> {
+        step(VALUE_STEPS + text.len());
         let value = match of.kind() {
             Kind::Int2 | Kind::Int4 | Kind::Int8 => return parse_int(text, of),
             Kind::Text | Kind::Varchar | Kind::Unknown => text.into(),
@@ -47,6 +51,7 @@ impl Value {
 
     /// Writes nothing for NULL, which each protocol marks in its own way.
     pub fn write_text(&self, context: &Context, out: &mut Vec<u8>) {
+        step(VALUE_STEPS + weight(self));
         match self {
             Self::Null => {}
             Self::Int(int) => out.extend_from_slice(itoa::Buffer::new().format(*int).as_bytes()),

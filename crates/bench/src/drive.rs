@@ -18,7 +18,7 @@ use tokio::task::{JoinSet, LocalSet};
 use crate::client::{Client, Limits, Outcome, Report};
 use crate::record::Record;
 use crate::router::{Router, Routing};
-use crate::schedule::Schedule;
+use crate::schedule::{Schedule, Surge};
 use crate::tally::{Tally, Waits, note};
 use crate::workload::Workload;
 use crate::{Part, books, report};
@@ -37,6 +37,9 @@ pub struct Load {
     /// Transactions offered a second, by all parts together; 0 is flat out
     #[arg(long, default_value_t = 0)]
     rate: u32,
+    /// Offer another rate between two seconds of the run; what is unsent by then is dropped
+    #[arg(long, value_name = "RATE@FROM-UNTIL", requires = "rate")]
+    surge: Option<Surge>,
     /// Connections from this process
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..))]
     clients: u32,
@@ -199,11 +202,17 @@ impl Driver {
         tokio::time::sleep_until(start.into()).await;
 
         let driver = Rc::new(self);
-        let mix = Rc::new(Schedule::new(start, end, driver.rate)?);
+        let mut surge = driver.load.surge.clone();
+        if let Some(surge) = &mut surge {
+            surge.rate *= driver.rate / f64::from(driver.load.rate);
+        }
+        let mix = Rc::new(Schedule::new(start, end, driver.rate, surge)?);
         let mut running = JoinSet::new();
         for (position, client) in clients.into_iter().enumerate() {
             let (schedule, only) = match extras.get(position) {
-                Some(&(script, rate)) => (Rc::new(Schedule::new(start, end, rate)?), Some(script)),
+                Some(&(script, rate)) => {
+                    (Rc::new(Schedule::new(start, end, rate, None)?), Some(script))
+                }
                 None => (mix.clone(), None),
             };
             running.spawn_local(driver.clone().serve(client, schedule, only, start));

@@ -26,6 +26,8 @@ pub use workers::aside;
 const SLICE: Duration = Duration::from_micros(200);
 /// A step is about the handling of one byte. A payment takes too few ever to read the clock.
 const STEPS_BETWEEN_LOOKS: usize = 8192;
+/// A fiber that waits looks again this often, so that nothing need wake its owner from outside.
+const MOMENT: Duration = Duration::from_millis(1);
 const LITTLE_BYTES: usize = 8 << 20;
 
 /// What a fiber asks of its owner, when it stops in the middle of a poll.
@@ -118,6 +120,12 @@ fn look_at_clock() {
     if now - since >= SLICE {
         give_way(Duration::ZERO);
     }
+}
+
+/// Gives way for a moment, to wait for another fiber or thread. False if this is no fiber.
+pub fn wait() -> bool {
+    give_way(MOMENT);
+    current().is_some()
 }
 
 fn give_way(rest: Duration) {

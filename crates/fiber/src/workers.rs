@@ -5,14 +5,11 @@
 
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, LazyLock, Mutex};
-use std::time::Duration;
 
 use crate::stack::STACK_BYTES;
-use crate::{SLICE, current, give_way, step};
+use crate::{SLICE, current, step, wait};
 
 const WORKERS: usize = 2;
-/// How often a fiber looks for its result. Its owner's executor need not be woken from outside.
-const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 type Call = Box<dyn FnOnce() + Send>;
 
@@ -33,7 +30,7 @@ pub fn aside<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> T 
     loop {
         match result.recv_timeout(std::mem::take(&mut patience)) {
             Ok(output) => return output,
-            Err(RecvTimeoutError::Timeout) => give_way(LOOK_EVERY),
+            Err(RecvTimeoutError::Timeout) => _ = wait(),
             Err(RecvTimeoutError::Disconnected) => panic!("a call panicked on a worker's thread"),
         }
     }

@@ -104,12 +104,7 @@ impl Connection<'_> {
             self.statements.keep_changes();
             return if then == Then::Commit { Ok(self.commit_block().await?) } else { Ok(()) };
         };
-        let mut reply = self.run_script(&script, then).await.unwrap_or_else(|error| Reply {
-            outcomes: Vec::new(),
-            error: Some(error),
-            notices: Vec::new(),
-            sequences: None,
-        });
+        let mut reply = self.run_script(&script, then).await.unwrap_or_else(Reply::from);
         if let Some(sequences) = reply.sequences.take() {
             self.sequences = sequences;
         }
@@ -143,12 +138,13 @@ impl Connection<'_> {
         self.transaction.has_run = true;
 
         let client = &frontend.client;
-        let result = if first && then == Then::Commit {
+        let is_whole = first && then == Then::Commit;
+        if is_whole {
             self.transaction.block = None;
             let home = frontend.engine.home(&client.catalog(), client.partition_count(), script);
             let mut request =
                 client.submit(home.unwrap_or_else(|| client.nearby()), script.encode());
-            match watch.over(&mut request).await {
+            let result = match watch.over(&mut request).await {
                 Ok(result) => result,
                 Err(interruption) => {
                     request.cancel();
@@ -159,19 +155,19 @@ impl Connection<'_> {
                         result => result,
                     }
                 }
+            };
+            let reply = read_reply(result)?;
+            if !reply.is_too_big {
+                return Ok(reply);
             }
-        } else {
-            let block = self.transaction.open_block(client, &mut self.inherited_age);
-            let result = watch.over(Box::pin(block.step(script.encode()))).await;
-            if !matches!(result, Ok(Ok(_) | Err(Failure::Error(_)))) {
-                self.inherited_age = self.transaction.block.take().map(|block| block.age());
-            }
-            result.map_err(refusal::interrupted)?
-        };
-        match result {
-            Ok(reply) | Err(Failure::Error(reply)) => Ok(Reply::decode(&reply)),
-            Err(failure) => Err(refusal::failed(failure)),
         }
+        let job = if is_whole { script.encode_as_only_step() } else { script.encode() };
+        let block = self.transaction.open_block(client, &mut self.inherited_age);
+        let result = watch.over(Box::pin(block.step(job))).await;
+        if !matches!(result, Ok(Ok(_) | Err(Failure::Error(_)))) {
+            self.inherited_age = self.transaction.block.take().map(|block| block.age());
+        }
+        read_reply(result.map_err(refusal::interrupted)?)
     }
 
     async fn commit_block(&mut self) -> Result<(), SqlError> {
@@ -213,5 +209,12 @@ impl Connection<'_> {
             self.transaction.committing = true;
         }
         Err(error.into())
+    }
+}
+
+fn read_reply(result: Result<Vec<u8>, Failure>) -> Result<Reply, SqlError> {
+    match result {
+        Ok(reply) | Err(Failure::Error(reply)) => Ok(Reply::decode(&reply)),
+        Err(failure) => Err(refusal::failed(failure)),
     }
 }

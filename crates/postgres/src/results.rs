@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::vec;
 
 use shardline_sql::{Column, Notice, Outcome, Tag};
-use shardline_value::{SqlError, SqlState, Value, copy};
+use shardline_value::{ErrorFields, SqlError, SqlState, Value, copy};
 
 use crate::connection::{Connection, Handled};
 use crate::wire::{Formats, Signal};
@@ -104,6 +104,7 @@ impl Connection<'_> {
 
     pub fn write_notices(&mut self, notices: &[Notice]) {
         for notice in notices {
+            shardline_fiber::step(size_of::<ErrorFields>() + notice.report.message.len());
             self.notify(notice.severity.as_str(), &notice.report);
         }
     }

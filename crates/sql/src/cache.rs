@@ -4,11 +4,14 @@
 //! the old one, and whatever was not used in a whole generation is dropped.
 //!
 //! An entry that would crowd a generation is kept apart, until the next such. It must be kept, since
-//! each partition is sent the same piece of a plan, and would otherwise decode it again.
+//! each partition is sent the same piece of a plan, and would otherwise decode it again. For the
+//! same reason only one job makes such an entry, and the others that want it wait.
 
 use std::cell::RefCell;
+use std::hash::BuildHasher;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use shardline_value::{Result, check_interrupt};
 
 /// What a generation may weigh. An entry's value is taken to grow with its key.
 const GENERATION_BYTES: usize = 1 << 20;
@@ -23,18 +26,27 @@ struct Generations<T> {
     old: FxHashMap<Box<[u8]>, T>,
     young_bytes: usize,
     latest_big: Option<(Box<[u8]>, T)>,
+    /// The hashes of the big keys whose values are being made.
+    in_the_making: FxHashSet<u64>,
 }
 
 impl<T> Default for Cache<T> {
     fn default() -> Self {
-        let (young, old) = Default::default();
-        Cache(RefCell::new(Generations { young, old, young_bytes: 0, latest_big: None }))
+        let (young, old, in_the_making) = Default::default();
+        Cache(RefCell::new(Generations {
+            young,
+            old,
+            young_bytes: 0,
+            latest_big: None,
+            in_the_making,
+        }))
     }
 }
 
 impl<T: Clone> Cache<T> {
-    /// Failures are not kept. `make` may use the cache.
-    pub fn get_or_make<E>(&self, key: &[u8], make: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+    /// Failures are not kept, nor is what was made under an interrupt. `make` may use the cache.
+    pub fn get_or_make(&self, key: &[u8], make: impl FnOnce() -> Result<T>) -> Result<T> {
+        let make = || make().and_then(|value| check_interrupt().map(|()| value));
         if key.len() >= BIG_KEY_BYTES {
             return self.get_or_make_big(key, make);
         }
@@ -47,13 +59,21 @@ impl<T: Clone> Cache<T> {
         Ok(value)
     }
 
-    fn get_or_make_big<E>(&self, key: &[u8], make: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+    fn get_or_make_big(&self, key: &[u8], make: impl FnOnce() -> Result<T>) -> Result<T> {
+        shardline_fiber::step(key.len());
+        let hash = FxBuildHasher.hash_one(key);
+        while self.0.borrow().in_the_making.contains(&hash) && shardline_fiber::wait() {
+            check_interrupt()?;
+        }
         if let Some((known, value)) = &self.0.borrow().latest_big
             && **known == *key
         {
             return Ok(value.clone());
         }
-        let value = make()?;
+        self.0.borrow_mut().in_the_making.insert(hash);
+        let value = make();
+        self.0.borrow_mut().in_the_making.remove(&hash);
+        let value = value?;
         if key.len() <= LARGEST_KEY_BYTES {
             self.0.borrow_mut().latest_big = Some((key.into(), value.clone()));
         }
@@ -79,7 +99,7 @@ mod tests {
     #[test]
     fn the_latest_big_entry_is_kept_and_crowds_out_no_small_one() {
         let cache = Cache::default();
-        let get = |key: &[u8], value| cache.get_or_make(key, || Ok::<u32, ()>(value)).unwrap();
+        let get = |key: &[u8], value| cache.get_or_make(key, || Ok::<u32, _>(value)).unwrap();
         let (one, other) = (vec![1; GENERATION_BYTES], vec![2; GENERATION_BYTES]);
         assert_eq!([get(b"small", 1), get(&one, 2), get(&one, 3)], [1, 2, 2]);
         assert_eq!([get(&other, 4), get(&one, 5), get(b"small", 6)], [4, 5, 1]);

@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
+use shardline_fiber::step;
 use shardline_value::{Context, Result, SqlError, Value};
 use smallvec::SmallVec;
 
@@ -29,6 +30,8 @@ pub enum Job<'a> {
         steps: SmallVec<[Step<'a>; 1]>,
         settings: Cow<'a, [(String, String)]>,
         sequences: Cow<'a, Sequences>,
+        /// Whether it is a whole transaction, though it runs as a block.
+        is_only_step: bool,
     },
     /// Part of a plan, with the values of the variables that it uses. Answered by its rows.
     Piece {
@@ -62,9 +65,16 @@ pub enum Step<'a> {
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, Vec::with_capacity(256)).expect("our own types always encode")
+    encode_big(value, 0)
+}
+
+/// Makes room first, since growing a big buffer is one long copy.
+pub fn encode_big(value: &impl Serialize, expected_bytes: usize) -> Vec<u8> {
+    let bytes = postcard::to_extend(value, Vec::with_capacity(expected_bytes + 256));
+    bytes.inspect(|bytes| step(bytes.len())).expect("our own types always encode")
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    step(bytes.len());
     postcard::from_bytes(bytes).map_err(|_| SqlError::internal("malformed message from a peer"))
 }

@@ -18,6 +18,9 @@ pub struct Reply {
     pub notices: Vec<Notice>,
     /// What the session should remember from now on, if that has changed.
     pub sequences: Option<Sequences>,
+    /// Nothing was committed, because the results would hold up every node and link that carried
+    /// them in one message. Run it as a block, whose results are made where they are wanted.
+    pub is_too_big: bool,
 }
 
 impl Reply {
@@ -40,6 +43,7 @@ pub struct Outcome {
     pub columns: Option<Rc<[Column]>>,
     #[serde(with = "shardline_value::one_by_one")]
     pub rows: Vec<Vec<Value>>,
+    #[serde(with = "shardline_value::one_by_one")]
     pub notices: Vec<Notice>,
 }
 

@@ -118,6 +118,15 @@ impl Script {
     }
 
     pub fn encode(&self) -> Vec<u8> {
+        self.encode_job(false)
+    }
+
+    /// For a whole transaction that must run as a block; see [`crate::Reply::is_too_big`].
+    pub fn encode_as_only_step(&self) -> Vec<u8> {
+        self.encode_job(true)
+    }
+
+    fn encode_job(&self, is_only_step: bool) -> Vec<u8> {
         let Session { context, role, read_only, sequences, settings } = &self.session;
         let (mut steps, mut all_settings) = (SmallVec::new(), false);
         for entry in &self.entries {
@@ -131,6 +140,7 @@ impl Script {
         }
         let settings = Cow::from(if all_settings { &settings.all } else { &settings.custom });
         let header = Header { context: Cow::Borrowed(context), role, read_only: *read_only };
-        job::encode(&(header, Job::Script { steps, settings, sequences: Cow::Borrowed(sequences) }))
+        let sequences = Cow::Borrowed(sequences);
+        job::encode(&(header, Job::Script { steps, settings, sequences, is_only_step }))
     }
 }

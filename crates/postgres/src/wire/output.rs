@@ -178,6 +178,8 @@ impl Output {
     }
 
     pub fn data_row(&mut self, row: &[Value], columns: &[Column], formats: &Formats, cx: &Context) {
+        // Growing a big buffer would be one long copy.
+        self.bytes.reserve(row.iter().map(|value| 32 + value.heap_size()).sum());
         self.message(b'D', |body| tuple(body, row, columns, |number| formats.of(number), cx));
     }
 

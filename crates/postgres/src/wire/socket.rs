@@ -18,6 +18,7 @@ const STRANGER_MESSAGE_MAX: usize = 10_000;
 const MESSAGE_MAX: usize = 64 << 20;
 /// The buffer grows as bytes arrive, never because a header announces them.
 const READ_SIZE: usize = 8 << 10;
+const WRITE_SIZE: usize = 256 << 10;
 /// How much is read ahead of a running statement.
 const READ_AHEAD_MAX: usize = 256 << 10;
 
@@ -132,7 +133,9 @@ impl Socket {
             if self.input.capacity() - self.input.len() < READ_SIZE / 8 {
                 self.input.reserve(READ_SIZE);
             }
-            self.ended = !matches!(self.stream.read_buf(&mut self.input).await, Ok(1..));
+            let read = self.stream.read_buf(&mut self.input).await.unwrap_or(0);
+            shardline_fiber::step(read);
+            self.ended = read == 0;
         }
         if self.ended { Err(Closed::Gone) } else { Ok(()) }
     }
@@ -148,7 +151,11 @@ impl Socket {
     }
 
     pub async fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.stream.write_all(bytes).await?;
+        // A client that reads as fast as we write would never make us wait.
+        for part in bytes.chunks(WRITE_SIZE) {
+            shardline_fiber::step(part.len());
+            self.stream.write_all(part).await?;
+        }
         self.stream.flush().await
     }
 }

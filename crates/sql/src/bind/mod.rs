@@ -133,6 +133,7 @@ impl<'a> Binder<'a> {
         self.depth += 1;
         self.steps += 1;
         shardline_fiber::step(BINDING_STEPS);
+        shardline_value::check_interrupt()?;
         self.check_depth(0)?;
         let bound = bind(self);
         self.depth -= 1;

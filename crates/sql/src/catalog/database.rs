@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use shardline_fiber::{self as fiber, FiberId};
-use shardline_value::{Result, SqlError, Type};
+use shardline_value::{Result, SqlError, Type, check_interrupt};
 
 use super::{Oid, Relation, Schema, Stamp};
 use crate::access::Rights;
@@ -81,6 +81,7 @@ impl Database {
         }
         let definition = self.schema.tables.get(&table).ok_or_else(|| unknown(table))?;
         let relation = Rc::new(Relation::new(self, definition)?);
+        check_interrupt()?;
         Ok(self.relations.borrow_mut().entry(table).or_insert(relation).clone())
     }
 
@@ -98,6 +99,8 @@ impl Database {
         self.compiling.borrow_mut().push(mine);
         let function = Function::compile(self, definition);
         self.compiling.borrow_mut().retain(|entry| *entry != mine);
+        // It keeps the errors of its statements, and an interrupt is no error of theirs.
+        check_interrupt()?;
         let function = Rc::new(function?);
         Ok(self.functions.borrow_mut().entry(routine).or_insert(function).clone())
     }

@@ -11,6 +11,7 @@ use shardline_store::{Batch, Space};
 use shardline_transaction::{Mode, PartitionId};
 use shardline_value::{SqlError, Value};
 
+use super::memory::ITEM_STEPS;
 use super::{Charge, Flow, Run, breathe};
 use crate::catalog::{Index, Relation};
 use crate::error;
@@ -122,6 +123,7 @@ type Shares = BTreeMap<Place, (Vec<usize>, Vec<Access>)>;
 fn split(accesses: Vec<(Place, Access)>) -> Shares {
     let mut shares = Shares::new();
     for (position, (place, access)) in accesses.into_iter().enumerate() {
+        shardline_fiber::step(ITEM_STEPS);
         let (positions, share) = shares.entry(place).or_default();
         positions.push(position);
         share.push(access);

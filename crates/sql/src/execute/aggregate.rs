@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use shardline_value::{Accumulator, Result, SqlError, Value};
 
 use super::operators::Seen;
-use super::{Buffer, Charge, Flow, Frame, Row, Run, Sink, breathe};
+use super::{Buffer, Bulk, Charge, Flow, Frame, Row, Run, Sink, breathe};
 use crate::job;
 use crate::plan::{AggregateCall, Aggregation, Plan, SortKey, Stage};
 
@@ -83,8 +83,8 @@ impl Run {
     ) -> Flow<bool> {
         let Aggregation { groups: width, calls, stage } = aggregation;
         let start = || calls.iter().map(|call| State::new(self, call)).collect::<Vec<_>>();
-        let mut positions = FxHashMap::<Row, usize>::default();
-        let mut groups = Vec::from_iter((*width == 0).then(|| (Row::new(), start())));
+        let mut positions = Bulk(FxHashMap::<Row, usize>::default());
+        let mut groups = Bulk(Vec::from_iter((*width == 0).then(|| (Row::new(), start()))));
         let mut charge = Charge::new(self);
         // Rows often come in the order of their groups.
         let mut last = 0;
@@ -108,7 +108,8 @@ impl Run {
             Ok(true)
         };
         self.stream(frame, input, &mut add).await?;
-        for (mut row, states) in groups {
+        for group in groups.iter_mut() {
+            let (mut row, states) = std::mem::take(group);
             for (state, call) in states.into_iter().zip(calls) {
                 row.push(state.finish(self, call, *stage).await?);
             }

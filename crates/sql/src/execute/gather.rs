@@ -11,6 +11,7 @@ use std::rc::Rc;
 use shardline_transaction::{Call, Halt, PartitionId};
 use shardline_value::{Result, SqlError, Value, row};
 
+use super::memory::ITEM_STEPS;
 use super::{Boxed, Charge, Flow, Frame, Run, ShortRow, Sink, Stop, breathe};
 use crate::access::Privilege;
 use crate::catalog::Oid;
@@ -88,6 +89,7 @@ impl Run {
         self.check_current(frame)?;
         let mut shares = BTreeMap::<PartitionId, Vec<Value>>::new();
         for value in frame.eval(list, &[])?.as_array().unwrap_or_default() {
+            shardline_fiber::step(ITEM_STEPS);
             shares.entry(self.partition_of(value)).or_default().push(value.clone());
         }
         let includes_here = self.here.is_some_and(|here| shares.remove(&here).is_some());

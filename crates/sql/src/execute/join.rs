@@ -7,7 +7,8 @@ use rustc_hash::FxHashMap;
 use shardline_value::{Result, Value};
 use smallvec::SmallVec;
 
-use super::{Buffer, Flow, Frame, Row, Run, Sink, breathe};
+use super::memory::ITEM_STEPS;
+use super::{Buffer, Bulk, Flow, Frame, Row, Run, Sink, breathe};
 use crate::plan::{Expr, Join, JoinKind, Operator, Plan};
 
 /// How many left rows have their matches looked up at once.
@@ -23,7 +24,7 @@ type Key = SmallVec<[Value; 2]>;
 /// The right side's rows, by their keys.
 struct Lookup<'a> {
     rows: Buffer<'a>,
-    by_key: FxHashMap<Key, SmallVec<[usize; 1]>>,
+    by_key: Bulk<FxHashMap<Key, SmallVec<[usize; 1]>>>,
     most_matches: usize,
 }
 
@@ -67,6 +68,7 @@ impl<'a> Pairing<'a> {
         if self.has_match && self.only_filters() {
             return None;
         }
+        shardline_fiber::step(ITEM_STEPS);
         self.joined.truncate(self.left_width);
         self.joined.extend_from_slice(&self.right.rows[position]);
         Some(&self.joined)
@@ -175,7 +177,7 @@ impl Run {
     async fn lookup(&self, frame: &Frame<'_>, join: &Join, input: &Plan) -> Flow<Lookup<'_>> {
         let mut rows = self.collect(frame, input).await?;
         rows.charge.add(rows.rows.len() * 2 * size_of::<Key>())?;
-        let (mut by_key, mut most_matches) = (FxHashMap::<Key, SmallVec<_>>::default(), 0);
+        let (mut by_key, mut most_matches) = (Bulk(FxHashMap::<Key, SmallVec<_>>::default()), 0);
         for (position, row) in rows.iter().enumerate() {
             if let Some(key) = key_of(frame, join.keys.iter().map(|(_, key)| key), row)? {
                 let positions = by_key.entry(key).or_default();

@@ -35,7 +35,7 @@ use std::rc::Rc;
 
 pub use access::Access;
 pub use eval::Frame;
-pub use memory::{Buffer, Charge};
+pub use memory::{Buffer, Bulk, Charge};
 pub use sequence::SequenceBlocks;
 pub use serve::run_job;
 use shardline_store::{Batch, Space};

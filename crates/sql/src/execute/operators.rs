@@ -5,7 +5,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_value::{Function, Interval, Result, Value};
 
-use super::{Boxed, Buffer, Charge, Flow, Frame, Row, Run, Sink, breathe};
+use super::{Boxed, Buffer, Bulk, Charge, Flow, Frame, Row, Run, Sink, breathe};
 use crate::plan::{Action, Expr, Generator, Operator, Plan, Route, Slot};
 use crate::{bail, system};
 
@@ -277,7 +277,8 @@ impl Run {
         all: bool,
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let (mut counts, mut charge) = (FxHashMap::<Row, usize>::default(), Charge::new(self));
+        let (mut counts, mut charge) =
+            (Bulk(FxHashMap::<Row, usize>::default()), Charge::new(self));
         let mut count = |row: &[Value]| {
             *counts.entry(row.to_vec()).or_default() += 1;
             charge.add_row(row).map(|()| true)
@@ -330,13 +331,13 @@ fn side_by_side(arrays: &[Value]) -> impl Iterator<Item = Value> {
 
 /// The rows that have been seen so far.
 pub(super) struct Seen<'a> {
-    rows: FxHashSet<Row>,
+    rows: Bulk<FxHashSet<Row>>,
     charge: Charge<'a>,
 }
 
 impl<'a> Seen<'a> {
     pub fn new(run: &'a Run) -> Seen<'a> {
-        Seen { rows: FxHashSet::default(), charge: Charge::new(run) }
+        Seen { rows: Bulk::default(), charge: Charge::new(run) }
     }
 
     pub fn is_new(&mut self, row: &[Value]) -> Result<bool> {

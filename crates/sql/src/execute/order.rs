@@ -40,8 +40,8 @@ impl Run {
             true => self.top(frame, input, &order.keys, end).await?,
             false => self.collect(frame, input).await?,
         };
-        let sorted = self.sort(std::mem::take(&mut rows.rows), &order.keys).await?;
-        self.emit(sorted.get(skipped..end.min(sorted.len())).unwrap_or_default(), sink).await
+        rows.rows = self.sort(std::mem::take(&mut rows.rows), &order.keys).await?;
+        self.emit(rows.get(skipped..end.min(rows.len())).unwrap_or_default(), sink).await
     }
 
     /// The positions of the first row wanted and of the one after the last.

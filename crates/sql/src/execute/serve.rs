@@ -9,7 +9,7 @@ use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
 
 use super::access::Answer;
-use super::{Charge, Flow, Run, Stop};
+use super::{Bulk, Charge, Flow, Run, Stop};
 use crate::access::SUPERUSER;
 use crate::bind::Planned;
 use crate::catalog::Table;
@@ -19,6 +19,8 @@ use crate::{Outcome, Reply, SqlEngine, Tag, bail, ddl};
 /// A loop that waits for a write to find nothing would never end if all its writes were assumed to
 /// find something. After this many, work is waited for again.
 const MOST_DEFERRALS: u32 = 64;
+/// The most memory that the rows of a reply may take, if it is to travel between nodes.
+const LARGEST_REPLY_BYTES: usize = 32 << 20;
 
 pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<u8>, Halt> {
     let fail = |error: SqlError| Halt::Error(job::encode(&Reply::from(error)));
@@ -52,7 +54,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         engine,
     };
     let answer = match job {
-        Job::Script { steps, .. } => return run.script(steps).await,
+        Job::Script { steps, is_only_step, .. } => return run.script(steps, is_only_step).await,
         Job::Piece { piece, values, must_find_one } => {
             run.piece(piece, values, must_find_one).await
         }
@@ -97,10 +99,17 @@ impl Run {
         if must_find_one && count != 1 { Err(misjudged()) } else { Ok(rows) }
     }
 
-    async fn script(&self, steps: SmallVec<[Step<'_>; 1]>) -> Result<Vec<u8>, Halt> {
+    async fn script(
+        &self,
+        steps: SmallVec<[Step<'_>; 1]>,
+        is_only_step: bool,
+    ) -> Result<Vec<u8>, Halt> {
         let mut reply = Reply::default();
-        let mut charge = Charge::new(self);
-        if let Some(spaces) = self.plan_reads(&steps) {
+        let travels = self.here.is_some();
+        let mut charge =
+            Charge::up_to(self, if travels { LARGEST_REPLY_BYTES } else { usize::MAX });
+        let is_whole = self.here.is_some() || is_only_step;
+        if is_whole && let Some(spaces) = self.plan_reads(&steps) {
             Box::pin(self.txn.freeze(&spaces)).await?;
         }
         for step in steps {
@@ -111,6 +120,10 @@ impl Run {
                 Step::Freeze => Box::pin(self.freeze_everything()).await,
             };
             match outcome {
+                Err(Stop::Error(_)) if charge.is_exceeded() => {
+                    let reply = Reply { is_too_big: true, ..Reply::default() };
+                    return Err(Halt::Error(job::encode(&reply)));
+                }
                 Ok(outcome) => {
                     reply.outcomes.push(Outcome { notices: self.notices.take(), ..outcome })
                 }
@@ -123,7 +136,8 @@ impl Run {
         }
         self.note_finality(true);
         reply.sequences = self.sequences.take();
-        let bytes = job::encode(&reply);
+        let bytes = job::encode_big(&reply, charge.bytes());
+        reply.outcomes.into_iter().for_each(|outcome| drop(Bulk(outcome.rows)));
         if reply.error.is_some() { Err(Halt::Error(bytes)) } else { Ok(bytes) }
     }
 
@@ -131,7 +145,6 @@ impl Run {
     /// if it took locks. It reads a frozen view instead, and this returns the spaces to freeze. One
     /// that reads a single row may not need its lock either.
     fn plan_reads(&self, steps: &[Step]) -> Option<Vec<Space>> {
-        self.here?;
         let database = self.database.borrow();
         let plans = steps.iter().map(|step| match step {
             Step::Statement { key, .. } => database.plan(key).ok().filter(|p| !p.footprint.writes),
@@ -186,7 +199,7 @@ impl Run {
         if planned.columns.is_none() {
             return Ok(outcome(planned.tag.with_count(self.perform(&frame, plan, true).await?)));
         }
-        let mut rows = Vec::new();
+        let mut rows = Bulk(Vec::new());
         let mut keep = |row: &[Value]| {
             rows.push(row.to_vec());
             charge.add_row(row).map(|()| true)
@@ -195,7 +208,7 @@ impl Run {
         Ok(Outcome {
             tag: planned.tag.with_count(rows.len() as u64),
             columns: None,
-            rows,
+            rows: rows.take(),
             notices: Vec::new(),
         })
     }

@@ -107,9 +107,9 @@ impl Run {
         Ok(match kind {
             SubqueryKind::Exists => (!rows.is_empty()).into(),
             SubqueryKind::Rows => rows.into_value(),
-            SubqueryKind::Scalar => rows.rows.into_iter().flatten().next().unwrap_or(Value::Null),
+            SubqueryKind::Scalar => rows.into_rows().flatten().next().unwrap_or(Value::Null),
             SubqueryKind::Array | SubqueryKind::Set => {
-                Value::Array(rows.rows.into_iter().flatten().collect())
+                Value::Array(rows.into_rows().flatten().collect())
             }
         })
     }

@@ -111,8 +111,14 @@ impl<'a> Lexer<'a> {
 
     fn skip_while(&mut self, test: impl Fn(u8) -> bool) {
         while self.at < self.text.len() && test(self.peek(0)) {
-            self.at += 1;
+            self.advance(1);
         }
+    }
+
+    /// For the loops that one token or comment can make long.
+    fn advance(&mut self, bytes: usize) {
+        shardline_fiber::step(bytes);
+        self.at += bytes;
     }
 
     /// Returns whether the comment ends.
@@ -121,7 +127,7 @@ impl<'a> Lexer<'a> {
         while self.at < self.text.len() {
             let change = i32::from(self.sees(b"/*")) - i32::from(self.sees(b"*/"));
             depth += change;
-            self.at += if change == 0 { 1 } else { 2 };
+            self.advance(if change == 0 { 1 } else { 2 });
             if depth == 0 {
                 return true;
             }
@@ -136,7 +142,7 @@ impl<'a> Lexer<'a> {
             let byte = self.peek(0);
             let is_pair =
                 (has_escapes && byte == b'\\') || (byte == quote && self.peek(1) == quote);
-            self.at += if is_pair { 2 } else { 1 };
+            self.advance(if is_pair { 2 } else { 1 });
             if byte == quote && !is_pair {
                 break;
             }
@@ -239,7 +245,7 @@ impl<'a> Iterator for Lexer<'a> {
                 (b'/', b'*') => Kind::Invalid,
                 _ => self.kind_of_next(),
             };
-            shardline_fiber::step(TOKEN_STEPS + self.at - start);
+            shardline_fiber::step(TOKEN_STEPS);
             return Some(Token { kind, text: &self.text[start..self.at], start });
         }
     }

@@ -55,12 +55,20 @@ impl Value {
         match self {
             Self::Null => {}
             Self::Int(int) => out.extend_from_slice(itoa::Buffer::new().format(*int).as_bytes()),
-            Self::Text(text) | Self::Char(text) => out.extend_from_slice(text.as_bytes()),
+            Self::Text(text) | Self::Char(text) => {
+                out.reserve(text.len());
+                in_parts(text.as_bytes()).for_each(|part| out.extend_from_slice(part));
+            }
             Self::Bool(bool) => out.push(if *bool { b't' } else { b'f' }),
             Self::Real(real) => write_float(*real, out),
             Self::Float(float) => write_float(*float, out),
             Self::Numeric(number) => drop(write!(out, "{number}")),
-            Self::Bytes(bytes) => drop(write!(out, "\\x{}", hex::encode(bytes))),
+            Self::Bytes(bytes) => {
+                out.reserve(2 + 2 * bytes.len());
+                out.extend_from_slice(b"\\x");
+                in_parts(bytes)
+                    .for_each(|part| out.extend_from_slice(hex::encode(part).as_bytes()));
+            }
             Self::Uuid(uuid) => drop(write!(out, "{}", uuid::Uuid::from_bytes(*uuid))),
             Self::Date(days) => time::write_date(*days, out),
             Self::Timestamp(local) => time::write_timestamp(*local, None, out),
@@ -75,6 +83,10 @@ impl Value {
         self.write_text(context, &mut text);
         String::from_utf8(text).expect("every value is written as UTF-8")
     }
+}
+
+fn in_parts(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    bytes.chunks(64 << 10).inspect(|part| step(part.len()))
 }
 
 fn parse_int(text: &str, of: Type) -> Result<Value> {

@@ -111,6 +111,19 @@ pub fn step(steps: usize) {
     }
 }
 
+/// Appends bytes. Copying many megabytes into fresh memory takes long enough to need pauses.
+#[inline]
+pub fn extend_in_parts(out: &mut Vec<u8>, bytes: &[u8]) {
+    if bytes.len() <= STEPS_BETWEEN_LOOKS {
+        return out.extend_from_slice(bytes);
+    }
+    out.reserve(bytes.len());
+    for part in bytes.chunks(STEPS_BETWEEN_LOOKS) {
+        out.extend_from_slice(part);
+        step(part.len());
+    }
+}
+
 #[cold]
 fn look_at_clock() {
     let (mut account, now) = (ACCOUNT.get(), Instant::now());

@@ -48,6 +48,10 @@ fn throw(mut wire: Wire, bytes: &[u8]) {
     }
 }
 
+fn cancel(cluster: &Cluster, key: &[u8]) {
+    throw(Wire::open(cluster.sql_port(0)), &with_length(&[b"\x04\xD2\x16\x2E", key].concat()));
+}
+
 fn damage(bytes: &mut Vec<u8>, rng: &mut SmallRng) {
     let at = rng.random_range(0..=bytes.len());
     let end = bytes.len().min(at + rng.random_range(0..4));
@@ -238,20 +242,61 @@ fn an_endless_loop_stops_nobody_else_and_ends_with_its_client() {
     }
 }
 
+/// Each of these is minutes of work with no row, loop or lock in it at which to wait.
+#[test]
+fn a_costly_expression_stops_nobody_else_and_can_be_canceled() {
+    let cluster = Cluster::start(1);
+    let mut other = cluster.connect(0);
+    other.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    let costly = [
+        "length(replace(repeat('ab', 30000000), 'a', 'c'))",
+        "(repeat('a', 8000) LIKE '%' || repeat('a', 3000) || 'b')::int",
+        "length(exp(5999::numeric(1000, 990) + random()::numeric)::text)",
+        "(repeat('a', 100000) || random() ~~* ANY (string_to_array(repeat('%b,', 30000), ',')))::int",
+    ];
+    for (id, (cost, begin)) in costly.iter().zip(["", "BEGIN"].iter().cycle()).enumerate() {
+        let mut wire = Wire::log_in(cluster.sql_port(0));
+        ask(&mut wire, begin);
+        let sum = [*cost; 4000].join(", ");
+        wire.send(&encode(&format!("Query INSERT INTO t VALUES ({id}); SELECT greatest({sum})")));
+        other.batch_execute("SET statement_timeout = 300").unwrap();
+        let read = format!("SELECT FROM t WHERE id = {id}");
+        eventually("the statement holds its row", || other.batch_execute(&read).is_err());
+        other.batch_execute("RESET statement_timeout; INSERT INTO t VALUES (-1)").unwrap();
+
+        cancel(&cluster, &wire.key);
+        assert_eq!(wire.receive().unwrap(), "ERROR 57014");
+        assert_eq!(other.execute("DELETE FROM t", &[]).unwrap(), 1);
+    }
+}
+
+#[test]
+fn a_result_too_big_to_travel_is_made_at_the_gateway_and_commits_once() {
+    let cluster = Cluster::start(3);
+    let mut client = cluster.connect(0);
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int);
+                  INSERT INTO t SELECT generate_series(1, 40), 0";
+    client.batch_execute(schema).unwrap();
+    for sql in [
+        "UPDATE t SET n = n + 1 RETURNING n, repeat('x', 1000000)",
+        "SELECT n, repeat('x', 1000000) FROM t",
+    ] {
+        let rows = client.query(sql, &[]).unwrap();
+        assert_eq!(rows.iter().map(|row| row.get(0)).collect::<Vec<i32>>(), [1; 40]);
+    }
+}
+
 #[test]
 fn only_the_right_key_cancels() {
     let cluster = Cluster::start(1);
     let mut wire = Wire::log_in(cluster.sql_port(0));
-    let cancel = |key: &[u8]| {
-        throw(Wire::open(cluster.sql_port(0)), &with_length(&[b"\x04\xD2\x16\x2E", key].concat()));
-    };
     let mut wrong = wire.key.clone();
     wrong[7] ^= 1;
     wire.send(&encode("Query DO $$ BEGIN FOR n IN 1..2000000 LOOP END LOOP; END $$"));
-    cancel(&wrong);
+    cancel(&cluster, &wrong);
     assert_eq!([wire.receive().unwrap(), wire.receive().unwrap()], ["DO", "Ready I"]);
 
     // One that comes between statements is forgotten.
-    cancel(&wire.key);
+    cancel(&cluster, &wire.key);
     assert_eq!(ask(&mut wire, "DO $$ BEGIN FOR n IN 1..200000 LOOP END LOOP; END $$"), ["DO"]);
 }

@@ -5,8 +5,9 @@
 
 use std::borrow::Cow;
 
+use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
-use shardline_fiber::step;
+use shardline_fiber::{extend_in_parts, step};
 use shardline_value::{Context, Result, SqlError, Value};
 use smallvec::SmallVec;
 
@@ -70,8 +71,31 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// Makes room first, since growing a big buffer is one long copy.
 pub fn encode_big(value: &impl Serialize, expected_bytes: usize) -> Vec<u8> {
-    let bytes = postcard::to_extend(value, Vec::with_capacity(expected_bytes + 256));
-    bytes.inspect(|bytes| step(bytes.len())).expect("our own types always encode")
+    let out = Charged(Vec::with_capacity(expected_bytes + 256));
+    postcard::serialize_with_flavor(value, out).expect("our own types always encode")
+}
+
+/// Collects bytes, and gives way in the middle of a long string.
+struct Charged(Vec<u8>);
+
+impl Flavor for Charged {
+    type Output = Vec<u8>;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        extend_in_parts(&mut self.0, bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {

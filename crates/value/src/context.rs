@@ -19,6 +19,8 @@ pub struct Context {
     pub clock: i64,
     pub time_zone: TimeZone,
     random: Random,
+    /// Whether a call that would make much work of small arguments should fail instead.
+    pub(crate) is_planning: bool,
 }
 
 impl Context {
@@ -26,7 +28,19 @@ impl Context {
     pub fn new(unix_micros: i64, random_seed: u64) -> Self {
         let now = unix_micros.saturating_add(UNIX_EPOCH);
         let random = Random { seed: random_seed, draws: AtomicU64::new(0) };
-        Self { now, statement_start: now, clock: now, time_zone: TimeZone::default(), random }
+        Self {
+            now,
+            statement_start: now,
+            clock: now,
+            time_zone: TimeZone::default(),
+            random,
+            is_planning: false,
+        }
+    }
+
+    /// For working out constants. That cannot be canceled, so heavy calls are left for run time.
+    pub fn for_planning() -> Self {
+        Self { is_planning: true, ..Self::default() }
     }
 
     /// A copy that draws other random numbers, for work that is sent elsewhere.
@@ -61,7 +75,7 @@ impl<'de> Deserialize<'de> for Context {
         };
         let [now, statement_start, clock] = [now, start, clock].map(i64::from_le_bytes);
         let random = Random { seed: u64::from_le_bytes(seed), draws };
-        Ok(Self { now, statement_start, clock, time_zone, random })
+        Ok(Self { now, statement_start, clock, time_zone, random, is_planning: false })
     }
 }
 

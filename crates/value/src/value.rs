@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use shardline_fiber::step;
 
 use crate::work::{VALUE_STEPS, weight};
@@ -30,7 +30,7 @@ pub enum Value {
     Float(f64),
     Numeric(Numeric),
     /// `text`, `varchar`, `name`, `"char"`, `void` and literals of unknown type.
-    Text(Text),
+    Text(#[serde(deserialize_with = "read_text")] Text),
     /// `char(n)`: padded with spaces, which comparisons ignore.
     Char(Text),
     Bytes(Arc<[u8]>),
@@ -145,6 +145,10 @@ pub(crate) fn float_order(float: f64) -> u64 {
 /// The part of a `char(n)` that counts.
 pub(crate) fn unpadded(text: &str) -> &str {
     text.trim_end_matches(' ')
+}
+
+fn read_text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Text, D::Error> {
+    Text::deserialize(deserializer).inspect(|text| step(text.len()))
 }
 
 /// Charges for a comparison.

@@ -78,10 +78,8 @@ pub(crate) fn call(
     let steps = arguments.iter().map(weight).sum::<usize>();
     if steps < HEAVY_STEPS {
         let result = body(arguments, context);
-        if !result
-            .as_ref()
-            .is_err_and(|error| error.code == HEAVY && error.message == HEAVY_MESSAGE)
-        {
+        let is_heavy = |error: &SqlError| error.code == HEAVY && error.message == HEAVY_MESSAGE;
+        if context.is_planning || !result.as_ref().is_err_and(is_heavy) {
             fiber::step(steps + result.as_ref().map_or(CALL_STEPS, weight));
             return result;
         }

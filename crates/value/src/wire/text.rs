@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::num::IntErrorKind::{NegOverflow, PosOverflow};
 
-use shardline_fiber::step;
+use shardline_fiber::{extend_in_parts, step};
 
 use super::float::{parse_float, write_float};
 use super::{array, trim_space};
@@ -55,10 +55,7 @@ impl Value {
         match self {
             Self::Null => {}
             Self::Int(int) => out.extend_from_slice(itoa::Buffer::new().format(*int).as_bytes()),
-            Self::Text(text) | Self::Char(text) => {
-                out.reserve(text.len());
-                in_parts(text.as_bytes()).for_each(|part| out.extend_from_slice(part));
-            }
+            Self::Text(text) | Self::Char(text) => extend_in_parts(out, text.as_bytes()),
             Self::Bool(bool) => out.push(if *bool { b't' } else { b'f' }),
             Self::Real(real) => write_float(*real, out),
             Self::Float(float) => write_float(*float, out),
@@ -66,8 +63,10 @@ impl Value {
             Self::Bytes(bytes) => {
                 out.reserve(2 + 2 * bytes.len());
                 out.extend_from_slice(b"\\x");
-                in_parts(bytes)
-                    .for_each(|part| out.extend_from_slice(hex::encode(part).as_bytes()));
+                for part in bytes.chunks(4096) {
+                    out.extend_from_slice(hex::encode(part).as_bytes());
+                    step(part.len());
+                }
             }
             Self::Uuid(uuid) => drop(write!(out, "{}", uuid::Uuid::from_bytes(*uuid))),
             Self::Date(days) => time::write_date(*days, out),
@@ -83,10 +82,6 @@ impl Value {
         self.write_text(context, &mut text);
         String::from_utf8(text).expect("every value is written as UTF-8")
     }
-}
-
-fn in_parts(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    bytes.chunks(64 << 10).inspect(|part| step(part.len()))
 }
 
 fn parse_int(text: &str, of: Type) -> Result<Value> {

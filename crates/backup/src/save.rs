@@ -21,12 +21,14 @@ pub async fn save(cluster: &Cluster, dir: &Path) -> Result<Manifest> {
     loop {
         attempt += 1;
         let connection = cluster.connect(attempt - 1).await?;
-        let error = match try_to_save(&connection, Draft::create(dir)?).await {
-            Ok(manifest) => return Ok(manifest),
-            Err(error) => error,
+        let saving = try_to_save(&connection, Draft::create(dir)?);
+        let failure = match cluster.while_alive(connection.address(), saving).await {
+            Ok(Ok(manifest)) => return Ok(manifest),
+            Ok(Err(error)) => error.downcast::<tokio_postgres::Error>().map(Failure::from),
+            Err(lost) => Ok(lost),
         };
         std::fs::remove_dir_all(dir)?;
-        match error.downcast::<tokio_postgres::Error>().map(Failure::from) {
+        match failure {
             Ok(failure) if failure.is_final() || attempt == TRIES => bail!(failure),
             Ok(failure) => eprintln!("Starting again: {failure}"),
             Err(error) => return Err(error),

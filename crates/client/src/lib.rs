@@ -7,10 +7,12 @@ mod failure;
 mod patient;
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::{Either, select};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::task::AbortHandle;
 use tokio_postgres::config::SslMode;
@@ -21,6 +23,7 @@ pub use failure::Failure;
 pub use patient::Patient;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const CHECK_EVERY: Duration = Duration::from_secs(5);
 
 /// The command-line options that name a cluster.
 #[derive(Clone, Debug, clap::Args)]
@@ -127,6 +130,27 @@ impl Cluster {
                 Err(Failure::from(error).during(&format!("could not connect to {address}")))
             }
             Err(_) => Err(Failure::Lost(format!("could not connect to {address} in time"))),
+        }
+    }
+
+    /// Awaits work on a connection to `address`, unless that node stops answering. Slow work cannot
+    /// be told from a frozen node by its own silence, so every few seconds this logs in there anew.
+    pub async fn while_alive<T>(
+        &self,
+        address: &str,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Failure> {
+        let watch = async {
+            loop {
+                tokio::time::sleep(CHECK_EVERY).await;
+                if let Err(lost @ Failure::Lost(_)) = self.connect_at(address).await {
+                    return lost.during("the node has stopped answering");
+                }
+            }
+        };
+        match select(pin!(work), pin!(watch)).await {
+            Either::Left((output, _)) => Ok(output),
+            Either::Right((lost, _)) => Err(lost),
         }
     }
 

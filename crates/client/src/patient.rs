@@ -26,12 +26,16 @@ impl Patient {
         Ok(Self { cluster: cluster.clone(), node, connection, failing_since: None })
     }
 
-    async fn connection(&mut self) -> Result<&Connection, Failure> {
+    async fn try_once<T>(
+        &mut self,
+        request: impl AsyncFnOnce(&Connection) -> Result<T, tokio_postgres::Error>,
+    ) -> Result<T, Failure> {
         let connection = match self.connection.take() {
             Some(connection) => connection,
             None => self.cluster.connect_to(self.node).await?,
         };
-        Ok(self.connection.insert(connection))
+        let connection = self.connection.insert(connection);
+        Ok(self.cluster.while_alive(connection.address(), request(connection)).await??)
     }
 
     /// Returns when the request is worth sending again, or else fails.
@@ -53,11 +57,11 @@ impl Patient {
     pub async fn copy_in(&mut self, statement: &str, text: Bytes) -> Result<()> {
         let mut in_doubt = false;
         loop {
-            let sent = async {
-                let mut sink = std::pin::pin!(self.connection().await?.copy_in(statement).await?);
+            let sent = self.try_once(async |connection| {
+                let mut sink = std::pin::pin!(connection.copy_in(statement).await?);
                 sink.send(text.clone()).await?;
-                Ok(sink.finish().await?)
-            };
+                sink.finish().await
+            });
             match sent.await {
                 Ok(_) => break,
                 Err(Failure::Duplicate(_)) if in_doubt => break,
@@ -74,7 +78,7 @@ impl Patient {
     /// Returns the rows as text, with null as the empty string.
     pub async fn query(&mut self, sql: &str) -> Result<Vec<Vec<String>>> {
         let messages = loop {
-            match async { Ok(self.connection().await?.simple_query(sql).await?) }.await {
+            match self.try_once(async |connection| connection.simple_query(sql).await).await {
                 Ok(messages) => break messages,
                 Err(failure) => self.recover(failure).await?,
             }

@@ -9,6 +9,7 @@ use std::process::{Command, Stdio};
 use harness::{Cluster, eventually, fail, shardline, succeed};
 use postgres::SimpleQueryMessage;
 use postgres::error::SqlState;
+use rustix::process::Signal;
 
 fn backup(cluster: &Cluster, dir: &Path) -> Command {
     let mut command = shardline();
@@ -94,6 +95,26 @@ fn every_kind_of_object_and_value_comes_back() {
             }
         }
     }
+}
+
+#[test]
+fn a_backup_whose_node_freezes_goes_on_through_another() {
+    let cluster = Cluster::start(3);
+    cluster.wait();
+    ask(&cluster, "CREATE TABLE t (n int PRIMARY KEY)");
+    // This keeps the backup from ending before the node is frozen.
+    let mut writer = cluster.connect(1);
+    writer.batch_execute("BEGIN; INSERT INTO t VALUES (1)").unwrap();
+    let dir = cluster.dir().join("backup");
+    let mut saving = backup(&cluster, &dir).arg(cluster.sql_address(1)).spawn().unwrap();
+    eventually("the backup has begun", || dir.exists());
+    cluster.signal(0, Signal::STOP);
+    drop(writer);
+
+    eventually("the backup ends", || saving.try_wait().unwrap().is_some());
+    assert!(saving.wait().unwrap().success());
+    cluster.signal(0, Signal::CONT);
+    succeed(restore(&cluster, &dir).arg("--check"));
 }
 
 #[test]

@@ -2,7 +2,10 @@
 
 mod harness;
 
-use harness::{Cluster, eventually};
+use std::fs;
+use std::process::Command;
+
+use harness::{Cluster, Payments, eventually, shardline, succeed};
 use postgres::error::SqlState;
 
 /// Adds about a megabyte a transaction until that fails. Returns how many rows there are, and why.
@@ -43,12 +46,56 @@ fn a_node_that_cannot_extend_its_log_stops_and_says_why() {
     let cluster = Cluster::start(1);
     let mut client = create_table(&cluster);
     let (log, elsewhere) = (cluster.node_dir(0).join("log"), cluster.dir().join("elsewhere"));
-    std::fs::rename(&log, &elsewhere).unwrap();
+    fs::rename(&log, &elsewhere).unwrap();
     let (rows, _) = fill(&mut client, 0);
     assert!(cluster.messages(0).contains("the log cannot be written"));
 
-    std::fs::rename(&elsewhere, &log).unwrap();
+    fs::rename(&elsewhere, &log).unwrap();
     cluster.run(&["start"]);
     let count = cluster.connect(0).query_one("SELECT count(*) FROM t", &[]).unwrap();
     assert!([rows, rows + 1000].contains(&count.get(0)));
+}
+
+/// Under load, one node's writes or syncs begin to fail, as `limits/bad_disk.c` arranges.
+fn a_disk_goes_bad(fault: &str, message: &str) {
+    let cluster = Cluster::start(4);
+    let (library, marker) = (cluster.dir().join("bad_disk.so"), cluster.dir().join(fault));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/limits/bad_disk.c");
+    succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    let on_bad_disk = |mut command: Command| {
+        command.env("LD_PRELOAD", &library).env("BAD_DISK_MARKERS", cluster.dir());
+        command
+    };
+    cluster.kill(3);
+    succeed(&mut on_bad_disk(cluster.command(&["restart", "--node", "3"])));
+    cluster.wait();
+    Payments::create_tables(&cluster);
+    let payments = Payments::start(&cluster, &[0, 1, 2]);
+
+    fs::write(&marker, "").unwrap();
+    let port = ("127.0.0.1", cluster.sql_port(3));
+    eventually("the node stops", || std::net::TcpStream::connect(port).is_err());
+    assert!(cluster.messages(3).contains(message));
+    payments.await_more();
+
+    // A supervisor is told not to try again.
+    let mut again = on_bad_disk(shardline());
+    again.args(["node", "--port", &port.1.to_string(), "--dir"]).arg(cluster.node_dir(3));
+    assert_eq!(again.output().unwrap().status.code(), Some(74));
+
+    fs::remove_file(&marker).unwrap();
+    cluster.restart(3);
+    cluster.wait();
+    payments.await_more();
+    payments.finish().check_none_failed(&cluster, 3);
+}
+
+#[test]
+fn a_full_disk_takes_its_node_out_of_service_and_costs_no_payment() {
+    a_disk_goes_bad("full", "the disk is full");
+}
+
+#[test]
+fn a_failed_sync_takes_its_node_out_of_service_and_costs_no_payment() {
+    a_disk_goes_bad("failing", "could not sync");
 }

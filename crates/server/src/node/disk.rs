@@ -4,6 +4,10 @@
 //! load. On a disk of its own nothing waits on a timer. Nodes that share one would between them sync
 //! as fast as it can go, which buys no time and costs much, so there each keeps to its share.
 
+use std::io::{
+    self,
+    ErrorKind::{QuotaExceeded, StorageFull},
+};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -14,6 +18,17 @@ use anyhow::{Context, Result, bail};
 use shardline_replication::{CheckpointMark, Config, LogWrite, WriteNumber};
 use shardline_transaction::{Node, Recovery};
 use shardline_wal::{Error, Log};
+
+/// The exit status for a disk that is full or failing, `EX_IOERR`. Starting again would not help: the
+/// node would take back its partitions, only to make them fail over once more.
+pub const DISK_FAILED: u8 = 74;
+
+/// Whether the disk is to blame for a node that could not start.
+pub fn is_to_blame(error: &anyhow::Error) -> bool {
+    let is_full = |cause: &io::Error| matches!(cause.kind(), StorageFull | QuotaExceeded);
+    matches!(error.downcast_ref(), Some(Error::DiskFull { .. } | Error::Io { .. }))
+        || error.downcast_ref().is_some_and(is_full)
+}
 
 /// Rebuilds the node from its log; `start` finishes a recovery.
 ///
@@ -87,7 +102,7 @@ impl Disk {
             if let Err(error) = write_groups(log, Share::among(sharers), &queued, &progress, &waker)
             {
                 tracing::error!(%error, "the log cannot be written, so this node stops");
-                std::process::exit(1);
+                std::process::exit(DISK_FAILED.into());
             }
         })?;
         Ok(disk)

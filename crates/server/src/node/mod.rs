@@ -66,7 +66,7 @@ pub fn run(args: Args) -> ExitCode {
     let Err(error) =
         ended.map_err(Into::into).and_then(|node| node.join().expect("a panic aborts"));
     error!("{error:#}");
-    ExitCode::FAILURE
+    if disk::is_to_blame(&error) { disk::DISK_FAILED.into() } else { ExitCode::FAILURE }
 }
 
 /// The parts of a running node. They never leave its thread.

@@ -26,6 +26,10 @@ CREATE TABLE parts (id serial PRIMARY KEY, maker int NOT NULL, whole int REFEREN
 SELECT create_distributed_table('parts', 'maker');
 CREATE INDEX parts_by_whole ON parts (whole);
 CREATE UNIQUE INDEX parts_by_parity ON parts ((maker % 2), abs(whole)) WHERE maker > 3;
+CREATE INDEX parts_alone ON parts (maker) WHERE whole IS NULL AND maker::text <> 'it''s';
+COMMENT ON INDEX parts_by_parity IS E'Two\nlines; and a \\';
+COMMENT ON SEQUENCE countdown IS 'Down';
+COMMENT ON COLUMN "Odd ""name"";".price IS 'After a dropped column';
 COMMENT ON TABLE parts IS 'It''s a tree';
 COMMENT ON COLUMN parts.whole IS 'The parent';
 INSERT INTO parts (maker) VALUES (1), (2), (3);
@@ -46,6 +50,7 @@ CREATE VIEW summary AS SELECT 0::bigint AS total;
 CREATE VIEW wholes (part) AS SELECT id FROM parts WHERE whole IS NULL;
 CREATE FUNCTION whole_count() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM wholes';
 CREATE OR REPLACE VIEW summary AS SELECT whole_count() + count(*) AS total FROM wholes;
+COMMENT ON VIEW wholes IS 'Roots';
 
 CREATE FUNCTION made_by(p_maker int) RETURNS SETOF parts LANGUAGE sql AS 'SELECT * FROM parts WHERE maker = p_maker';
 CREATE FUNCTION hues() RETURNS TABLE (colour text, degrees smallint) LANGUAGE sql AS 'SELECT * FROM colours';

@@ -23,3 +23,9 @@ DELETE FROM colours WHERE name = 'red'; SELECT colour FROM "Odd ""name"";" ORDER
 /* fails */ INSERT INTO parts (maker, whole) VALUES (1, 999)
 /* fails */ INSERT INTO parts (maker, whole) VALUES (6, 1)
 SELECT obj_description('parts'::regclass), col_description('parts'::regclass, 3)
+SELECT relname, obj_description(oid, 'pg_class') FROM pg_class ORDER BY 1
+SELECT attname, col_description(attrelid, attnum) FROM pg_attribute WHERE attname IN ('colour', 'price', 'late') ORDER BY 1, 2
+SELECT indexdef FROM pg_indexes ORDER BY 1
+INSERT INTO parts VALUES (50, 50, NULL), (51, 2, 50), (52, 2, 50), (53, 4, 50) RETURNING id
+/* fails */ INSERT INTO parts VALUES (54, 6, 50)
+SELECT id FROM parts WHERE maker = 50 AND whole IS NULL

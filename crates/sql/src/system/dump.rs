@@ -94,7 +94,9 @@ fn before(schema: &Schema) -> Vec<String> {
     schema.views.keys().for_each(|&id| view(schema, id, &mut made, &mut sql));
     sql.extend(schema.routines.values().map(|r| routine(schema, r, r.language, &r.body)));
     schema.tables.values().for_each(|table| finish_table(table, &mut sql));
-    sql.extend(schema.comments.iter().map(|(&subject, text)| comment(schema, subject, text)));
+    // Sorted, because a restore gives the subjects other numbers.
+    let comments = schema.comments.iter().map(|(&subject, text)| comment(schema, subject, text));
+    sql.extend(comments.collect::<BTreeSet<_>>());
     roles(schema, &mut sql);
     grants(schema, &mut sql);
     sql

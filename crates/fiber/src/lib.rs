@@ -8,7 +8,7 @@
 //!   only once others have had theirs.
 //! - What cannot count, such as a library's one long call, goes to another thread by [`aside`].
 //!
-//! The one rule is that of an `await`: **hold no borrow of what other tasks use across either.**
+//! The one rule is that of an `await`: **hold no borrow or lock that other tasks use across either.**
 //! Outside a fiber, `step` does nothing and `aside` is a plain call.
 
 mod stack;
@@ -19,11 +19,13 @@ use std::future::poll_fn;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+pub use stack::unbroken;
 use stack::{Fiber, Stop};
 pub use workers::aside;
 
 /// How long a fiber runs before it gives way. A payment may wait for this at each of its hops.
-const SLICE: Duration = Duration::from_micros(200);
+/// A debug build gives way at every chance, so that the tests find code which breaks the rule.
+const SLICE: Duration = Duration::from_micros(if cfg!(debug_assertions) { 0 } else { 200 });
 /// A step is about the handling of one byte. A payment takes too few ever to read the clock.
 const STEPS_BETWEEN_LOOKS: usize = 8192;
 /// A fiber that waits looks again this often, so that nothing need wake its owner from outside.

@@ -6,7 +6,7 @@ use std::ptr::NonNull;
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult};
 
-use crate::{ACCOUNT, Interrupt, Pause, UNCOUNTED, give_way};
+use crate::{ACCOUNT, Account, Interrupt, Pause, UNCOUNTED, give_way};
 
 /// SQL is parsed, planned and run by recursion. Only the pages that it reaches take memory.
 pub const STACK_BYTES: usize = 512 << 20;
@@ -45,7 +45,7 @@ impl<T> Fiber<T> {
 
     pub fn resume(mut self, interrupt: Option<Interrupt>) -> Stop<T> {
         let mut coroutine = self.0.take().expect("only a resumed fiber is empty");
-        let outer = Outer(WAY_OUT.take(), ACCOUNT.take(), UNCOUNTED.take());
+        let outer = Outer::leave();
         let stop = coroutine.resume(interrupt);
         drop(outer);
         match stop {
@@ -77,7 +77,13 @@ impl<T> Drop for Fiber<T> {
 }
 
 /// The state of whoever resumed a fiber. It is put back even if the fiber panics.
-struct Outer(Option<NonNull<Yielder>>, crate::Account, usize);
+struct Outer(Option<NonNull<Yielder>>, Account, usize);
+
+impl Outer {
+    fn leave() -> Outer {
+        Outer(WAY_OUT.take(), ACCOUNT.take(), UNCOUNTED.take())
+    }
+}
 
 impl Drop for Outer {
     fn drop(&mut self) {
@@ -96,6 +102,13 @@ pub fn suspend(pause: Pause) -> Option<Interrupt> {
     let interrupt = unsafe { way_out.as_ref() }.suspend(pause);
     WAY_OUT.set(Some(way_out));
     interrupt
+}
+
+/// Makes a call without a pause. For the making of a lazy static, whose lock the next task to want
+/// it would wait on for ever.
+pub fn unbroken<T>(call: impl FnOnce() -> T) -> T {
+    let _outer = Outer::leave();
+    call()
 }
 
 pub fn current() -> Option<usize> {

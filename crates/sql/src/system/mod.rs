@@ -16,8 +16,10 @@ pub use builtin::Builtin;
 use table::SystemTable;
 
 pub static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
-    let all = [cluster::tables(), pg_catalog::tables(), information_schema::tables()];
-    all.into_iter().flatten().collect()
+    shardline_fiber::unbroken(|| {
+        let all = [cluster::tables(), pg_catalog::tables(), information_schema::tables()];
+        all.into_iter().flatten().collect()
+    })
 });
 
 /// The position of a table in [`TABLES`].

@@ -1,0 +1,25 @@
+# A disk from before the cluster grew
+
+**The problem.** A node that restarts never trusts its disk alone: a reunion hears from every node that the disk
+names. But a disk from when the cluster was one node names nobody. Put back after the cluster had grown, it served its
+old rows, unless another node happened to dial it first. We knew by reasoning, and the simulator had been told not
+to try it.
+
+Nothing on that disk can tell. The node is in exactly the state of a lone node that has restarted.
+
+| Option | |
+|---|---|
+| Wait a moment, for the others to dial | Enough while they are running. Not in a power cut, and a timeout must not decide an answer |
+| Refuse to let a node join one that was started alone | Sound, but the usual way to make a second node would fail |
+| Need a flag to restart alone | Sound until somebody leaves the flag in a unit file |
+| **Believe the command line** | `--join` is not on the disk, so it is never an old copy |
+
+We do the last, and the first as well for a node that has no `--join`
+([`solitude.rs`](../crates/replication/src/solitude.rs)). The price is that a cluster which has truly shrunk to one
+machine waits, and says why, until the others are taken out of its `--join`.
+
+**What failed.** The first rule was "I am the only member". With such disks allowed, the simulator lost a write in
+100,000 seeds: two nodes founded a cluster on one machine, both got old disks, and they reunited with each other. What
+matters is whether the disk names another *machine*.
+
+**What cannot be mended.** A cluster of one node has one disk. If that is replaced by an old copy, nothing knows.

@@ -38,7 +38,7 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(config: Config, directory: Directory, now: Time) -> Context {
+    pub fn new(config: Config, directory: Directory, log: Log, now: Time) -> Context {
         let me = Peer { node: config.profile.id(), incarnation: config.incarnation };
         let mut outbox = Outbox::new(me.node);
         outbox.cluster = directory.cluster();
@@ -47,7 +47,6 @@ impl Context {
             rng: fastrand::Rng::with_seed(config.incarnation.0),
             routes: directory.settled().to_vec(),
             heard: FxHashMap::default(),
-            log: Log::default(),
             liveness: Liveness::default(),
             pacer: Pacer::default(),
             events: VecDeque::new(),
@@ -56,6 +55,7 @@ impl Context {
             config,
             me,
             now,
+            log,
             outbox,
             directory,
         }

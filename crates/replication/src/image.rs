@@ -67,6 +67,10 @@ impl Assembly {
         self.next > 0
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.rows.bytes() as u64
+    }
+
     pub fn has(&self, chunk: &Chunk) -> bool {
         chunk.image == self.image && chunk.index < self.next
     }

@@ -50,14 +50,8 @@ pub struct Packet {
 pub struct LogWrite {
     pub number: WriteNumber,
     pub bytes: Vec<u8>,
-    pub mark: Option<CheckpointMark>,
-}
-
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum CheckpointMark {
-    Begins,
-    /// Once this write is synced, all before the last write marked `Begins` may be dropped.
-    Ends,
+    /// Once this write is synced, only so many need be kept: it, and the latest before it.
+    pub keep: Option<u64>,
 }
 
 /// Bytes from a peer or from the log that this version cannot have written.

@@ -8,10 +8,23 @@ use serde_bytes::Bytes;
 
 use crate::directory::News;
 use crate::image::Chunk;
-use crate::{
-    CheckpointMark, EpochNumber, LogWrite, PartitionId, Position, Stamp, Standing, Time,
-    WriteNumber,
-};
+use crate::{EpochNumber, LogWrite, PartitionId, Position, Stamp, Standing, Time, WriteNumber};
+
+/// Each group commit is padded to a whole block of the disk, which wastes about this much.
+const PADDING_BYTES: u64 = 2048;
+
+/// A place in the log: how much lies before it, from the first write that the node found there.
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) struct Bookmark {
+    writes: u64,
+    pub bytes: u64,
+}
+
+impl Bookmark {
+    pub fn after(self, write: &[u8]) -> Bookmark {
+        Bookmark { writes: self.writes + 1, bytes: self.bytes + write.len() as u64 }
+    }
+}
 
 /// Consecutive records of one partition, as they go to the log and to a follower.
 #[derive(Deserialize, Serialize)]
@@ -62,7 +75,13 @@ pub(crate) enum Entry<'a> {
 #[derive(Default)]
 pub(crate) struct Log {
     buffer: Vec<u8>,
-    mark: Option<CheckpointMark>,
+    /// Where the buffer will go.
+    end: Bookmark,
+    /// Where the log is needed from, and where the disk was last told that it is.
+    needed: Bookmark,
+    kept: Bookmark,
+    /// Whether the next sync may be for a checkpoint's sake alone.
+    padding_is_excused: bool,
     /// Whether a write is wanted only to try the disk.
     trial: bool,
     /// Since when another node of the machine has waited for it, if no sync has ended since that news.
@@ -70,28 +89,35 @@ pub(crate) struct Log {
     issued: WriteNumber,
     /// When each write that is not yet synced was issued, oldest first.
     unsynced: VecDeque<Time>,
-    total_bytes: u64,
-    syncs: u64,
 }
 
 impl Log {
+    pub fn continuing(end: Bookmark) -> Log {
+        Log { end, ..Log::default() }
+    }
+
     pub fn append(&mut self, entry: &Entry) {
-        let before = self.buffer.len();
         postcard::to_io(entry, &mut self.buffer).expect("writing to memory cannot fail");
-        self.total_bytes += (self.buffer.len() - before) as u64;
     }
 
-    /// Marks the write being gathered, unless it has a mark already.
-    pub fn try_mark(&mut self, mark: CheckpointMark) -> bool {
-        *self.mark.get_or_insert(mark) == mark
+    /// All that has been written, with an estimate of its padding.
+    pub fn bytes(&self) -> u64 {
+        self.end.bytes + self.buffer.len() as u64
     }
 
-    pub fn total_bytes(&self) -> u64 {
-        self.total_bytes
+    /// The place of the next entry.
+    pub fn bookmark(&self) -> Bookmark {
+        Bookmark { bytes: self.bytes(), ..self.end }
     }
 
-    pub fn syncs(&self) -> u64 {
-        self.syncs
+    /// What lies before may be dropped once all that has been appended so far is synced.
+    pub fn keep_from(&mut self, needed: Bookmark) {
+        self.needed = needed;
+    }
+
+    /// Or the padding of its own syncs would keep a checkpoint going for ever.
+    pub fn excuse_padding(&mut self) {
+        self.padding_is_excused = true;
     }
 
     /// The write that must be synced for everything appended so far to be on the disk.
@@ -105,7 +131,10 @@ impl Log {
 
     pub fn set_synced(&mut self, write: WriteNumber) {
         assert!(write <= self.issued, "the disk synced a write that was never issued");
-        (self.syncs, self.suspected_at) = (self.syncs + 1, None);
+        self.suspected_at = None;
+        if !std::mem::take(&mut self.padding_is_excused) {
+            self.end.bytes += PADDING_BYTES;
+        }
         self.unsynced.drain(..write.0.saturating_sub(self.synced().0) as usize);
     }
 
@@ -131,13 +160,16 @@ impl Log {
     }
 
     pub fn poll_write(&mut self, now: Time) -> Option<LogWrite> {
-        if self.buffer.is_empty() && self.mark.is_none() && !self.trial {
+        let trims = self.needed.writes > self.kept.writes;
+        if self.buffer.is_empty() && !trims && !self.trial {
             return None;
         }
         self.issued.0 += 1;
         self.trial = false;
         self.unsynced.push_back(now);
         let bytes = std::mem::replace(&mut self.buffer, Vec::with_capacity(1000));
-        Some(LogWrite { number: self.issued, bytes, mark: self.mark.take() })
+        (self.end, self.kept) = (self.end.after(&bytes), self.needed);
+        let keep = trims.then(|| self.end.writes - self.needed.writes);
+        Some(LogWrite { number: self.issued, bytes, keep })
     }
 }

@@ -9,14 +9,14 @@ use shardline_store::{Batch, Rows};
 
 use crate::checkpoint::Checkpointer;
 use crate::context::Context;
-use crate::directory::Directory;
 use crate::funnel::Funnels;
 use crate::history::History;
 use crate::liveness::PING_INTERVAL;
+use crate::log::Log;
 use crate::membership::Membership;
 use crate::message::{Message, Topic};
 use crate::network::{Frame, Kind};
-use crate::recovery::Recovered;
+use crate::recovery::{Recovered, Recovery};
 use crate::replica::{Leader, Replica};
 use crate::reports::Reports;
 use crate::routing::Routing;
@@ -73,15 +73,10 @@ pub struct Replication {
 }
 
 impl Replication {
-    pub(crate) fn new(
-        config: Config,
-        directory: Directory,
-        recovered: BTreeMap<PartitionId, Recovered>,
-        log_bytes: u64,
-        now: Time,
-    ) -> Replication {
+    pub(crate) fn new(config: Config, recovery: Recovery, now: Time) -> Replication {
+        let Recovery { directory, directory_stated, partitions, end, .. } = recovery;
         let mut node = Replication {
-            cx: Context::new(config, directory, now),
+            cx: Context::new(config, directory, Log::continuing(end), now),
             replicas: Replicas::default(),
             membership: Membership::default(),
             routing: Routing::default(),
@@ -89,20 +84,21 @@ impl Replication {
             funnels: Funnels::default(),
             steward: None,
             transfers: Transfers::default(),
-            checkpointer: Checkpointer::default(),
+            checkpointer: Checkpointer::new(directory_stated),
             dirty: Vec::new(),
             warned_at: now,
             ticked_at: now,
             tick_at: now,
         };
-        node.checkpointer.inherited_bytes = log_bytes;
-        for (partition, Recovered { standing, history, .. }) in recovered {
+        for (partition, recovered) in partitions {
+            let recovered = recovered.expect("every share has been joined");
+            let (bookmark, Recovered { standing, history, .. }) = (recovered.bookmark(), recovered);
             let Some(route) = node.cx.routes.get_mut(partition.index()) else { continue };
             let mut standing = standing.unwrap_or(Standing::new(*route));
             standing.reach(*route);
             *route = standing.anchor;
-            let mut replica = Replica::new(partition, standing, now);
-            replica.history = history;
+            let mut replica = Replica::new(partition, standing, &node.cx);
+            (replica.history, replica.bookmark) = (history, bookmark);
             node.replicas.insert(partition, replica);
         }
         node.take_up_roles();
@@ -138,7 +134,7 @@ impl Replication {
 
     fn replica(&mut self, partition: PartitionId) -> (&mut Replica, &mut Context) {
         let cx = &mut self.cx;
-        let new = || Replica::new(partition, Standing::new(cx.settled(partition)), cx.now);
+        let new = || Replica::new(partition, Standing::new(cx.settled(partition)), cx);
         (self.replicas.entry(partition).or_insert_with(new), cx)
     }
 
@@ -311,7 +307,7 @@ impl Replication {
         }
         let history_of = |partition| self.replicas.get(&partition)?.history.as_ref();
         let more_rows = self.transfers.turn(&mut self.cx, history_of);
-        let chunk_at = self.checkpointer.turn(&mut self.cx, &self.replicas);
+        let chunk_at = self.checkpointer.turn(&mut self.cx, &mut self.replicas);
         let gathered_at = self.funnels.turn(&mut self.cx);
         if more_rows { self.cx.now } else { self.tick_at.min(chunk_at).min(gathered_at) }
     }

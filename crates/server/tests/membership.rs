@@ -2,7 +2,10 @@
 
 mod harness;
 
+use std::time::Duration;
+
 use harness::{Cluster, Payments, eventually, fail};
+use postgres::error::SqlState;
 use rustix::process::Signal;
 
 /// How many partitions each running node is the primary of.
@@ -58,6 +61,21 @@ fn a_rolling_restart_fails_no_payment_on_the_other_nodes() {
         cluster.wait();
         payments.finish().check_none_failed(&cluster, node);
     }
+}
+
+#[test]
+fn an_idle_reader_does_not_hold_up_a_drain() {
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    let mut reader = cluster.connect(0);
+    let sql = "CREATE TABLE t (id int PRIMARY KEY); SET idle_in_transaction_session_timeout = 0";
+    reader.batch_execute(sql).unwrap();
+    reader.batch_execute("BEGIN READ ONLY DEFERRABLE; SELECT count(*) FROM t").unwrap();
+    // Long enough to be worth waiting for.
+    std::thread::sleep(Duration::from_secs(1));
+
+    cluster.run(&["drain", "--node", "1"]);
+    let error = reader.batch_execute("SELECT count(*) FROM t").unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE), "{error:?}");
 }
 
 #[test]

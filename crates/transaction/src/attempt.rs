@@ -26,6 +26,8 @@ const RESEND: Duration = Duration::from_millis(3);
 const PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE_A_TRY: Duration = Duration::from_millis(300);
 const PATIENCE_WHEN_AWAY: Duration = Duration::from_millis(30);
+/// A block that has read nothing for this long loses its pinned view to a move that waits for it.
+const IDLE_READER: Duration = Duration::from_secs(10);
 
 /// The time that one node may take to get round so many participants. Every wait in their attempt
 /// is that much longer. Otherwise thousands of them ask why it is slow, and keep it from ever ending.
@@ -55,6 +57,8 @@ pub(crate) struct Attempt {
     pub movable: bool,
     pub deferred: usize,
     pub frozen: bool,
+    /// Whether it is a block that waits for its client.
+    pub is_between_steps: bool,
     /// The partition that got the latest work, if no other was then at work. Its confirmation came
     /// after every lock had been taken.
     pub last_alone: Option<PartitionId>,
@@ -122,6 +126,7 @@ impl Attempt {
             movable: false,
             deferred: 0,
             frozen: false,
+            is_between_steps: false,
             last_alone: None,
             prepared_at: None,
             laggards: Laggards::None,
@@ -379,6 +384,12 @@ impl State {
                 attempt.wake();
             }
             (ToRunner::Stale(version), _) => attempt.named_catalog = Some((version, from)),
+            (ToRunner::HoldsUpMove, _) => {
+                if attempt.is_between_steps && now - attempt.answered_at > IDLE_READER {
+                    self.replication.count("idle reader ended for a move");
+                    self.abort(id, Abort::Lost(partition));
+                }
+            }
             (ToRunner::IsRunning, _) if attempt.aborted.is_some() => {
                 self.send(from, &Message::For(partition, ToPrimary::Abandon(id)));
             }

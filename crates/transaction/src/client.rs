@@ -216,7 +216,7 @@ impl Txn {
     /// Runs one step of a block. What it shows is confirmed by every partition in the block, after
     /// its last lock: otherwise a failover could let it show new rows beside old ones.
     async fn step(&self, job: Option<Vec<u8>>) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
-        self.with_attempt(|attempt, _| attempt.last_alone = None)?;
+        self.with_attempt(|a, _| (a.last_alone, a.is_between_steps) = (None, false))?;
         let engine = self.shared.state().engine.clone();
         // With no job it only reads the catalog, and need not hold that lock across the network.
         let finish = if job.is_some() { Finish::Confirm } else { Finish::Release };
@@ -244,6 +244,7 @@ impl Txn {
             })?;
         }
         self.all_answered().await?;
+        self.with_attempt(|attempt, _| attempt.is_between_steps = true)?;
         Ok(result)
     }
 }

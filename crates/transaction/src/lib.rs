@@ -45,7 +45,7 @@ pub use client::{Block, Client};
 pub use engine::*;
 pub use gateway::Request;
 pub use ids::{Age, Row};
-pub use node::{Node, Recovery};
+pub use node::Node;
 pub use remote::{Call, Savepoint};
 pub use shardline_replication::{self as replication, PartitionId};
 pub use txn::Txn;

@@ -2,18 +2,17 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::rc::Rc;
 use std::task::Waker;
 use std::time::Duration;
 
 use shardline_replication::{
     self as replication, Config, Event, Greeting, LogWrite, Malformed, MemberState, NodeId, Packet,
-    PartitionId, Peer, Placement, Profile, Refusal, Status, Time, WriteNumber, frames,
+    PartitionId, Peer, Placement, Profile, Recovery, Refusal, Status, Time, WriteNumber, frames,
 };
 
 use crate::ids::AttemptId;
-use crate::message::{Message, ToPrimary};
+use crate::message::{Message, ToPrimary, ToRunner};
 use crate::participant::serve;
 use crate::primary::{Primary, Then};
 use crate::state::{Shared, State};
@@ -27,36 +26,6 @@ const TIDY: Duration = Duration::from_millis(100);
 const SWEEP: Duration = Duration::from_secs(10);
 /// A longer gap between turns means that this node was paused.
 const ABSENCE: Duration = Duration::from_secs(1);
-/// A move would end a long read. One that has only just begun can start again, and one that has run
-/// for this long may never end.
-const WORTH_WAITING_FOR: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3600);
-
-/// A node reading its log, before it starts.
-pub struct Recovery(replication::Recovery);
-
-impl Recovery {
-    pub fn new(config: Config) -> Recovery {
-        Recovery(replication::Recovery::new(config))
-    }
-
-    /// Takes each write that the log still holds, in order.
-    pub fn replay(&mut self, write: &[u8]) -> Result<(), Malformed> {
-        self.0.replay(write)
-    }
-
-    pub fn finish(self, engine: Rc<dyn Engine>, now: Time) -> Node {
-        let shared = Shared::new(State::new(self.0.finish(now), engine));
-        let [chased_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
-        Node {
-            shared,
-            tasks: RefCell::default(),
-            chased_at,
-            tidied_at,
-            swept_at,
-            was_idle: Cell::new(true),
-        }
-    }
-}
 
 /// The driver feeds it, calls `turn`, and carries out what the polls return.
 pub struct Node {
@@ -69,6 +38,14 @@ pub struct Node {
 }
 
 impl Node {
+    /// Starts from what a log held.
+    pub fn new(config: Config, recovery: Recovery, engine: Rc<dyn Engine>, now: Time) -> Node {
+        let shared = Shared::new(State::new(recovery.finish(config, now), engine));
+        let [chased_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
+        let (tasks, was_idle) = (RefCell::default(), Cell::new(true));
+        Node { shared, tasks, chased_at, tidied_at, swept_at, was_idle }
+    }
+
     pub fn client(&self) -> Client {
         Client(self.shared.clone())
     }
@@ -418,10 +395,13 @@ impl State {
     /// Lets each partition that is about to move go as soon as only prepared branches are left.
     fn end_closings(&mut self) {
         self.closing.retain(|&partition| {
-            let Some(primary) = self.primaries.get(&partition) else { return false };
-            let now = self.replication.now();
-            let mut long_reads = primary.branches.values().filter(|branch| branch.frozen);
-            if long_reads.any(|branch| WORTH_WAITING_FOR.contains(&(now - branch.waiting_since))) {
+            let Some(primary) = self.primaries.get_mut(&partition) else { return false };
+            let readers = primary.long_reads_to_wait_for(&self.replication);
+            if !readers.is_empty() {
+                for (runner, attempt) in readers {
+                    let notice = Message::About(attempt, partition, ToRunner::HoldsUpMove);
+                    self.replication.send(runner, &notice);
+                }
                 self.replication.put_off_closing(partition);
                 return false;
             }

@@ -9,6 +9,7 @@
 //! its confirmation waits for the last record that it saw.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -33,6 +34,11 @@ use crate::writes::Writes;
 use crate::{Claim, Engine, Mode};
 
 const MOST_WAITING: usize = 50_000;
+/// A move would end a long read. One that has only just begun can start again, and one that has run
+/// for this long may never end.
+const WORTH_WAITING_FOR: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3600);
+/// A move that has not been tried for this long is no longer wanted.
+const MOVE_FORGOTTEN: Duration = Duration::from_secs(10);
 
 pub(crate) struct Primary {
     pub partition: PartitionId,
@@ -49,6 +55,8 @@ pub(crate) struct Primary {
     pub notes: Notes,
     pub glimpses: Vec<Glimpse>,
     waiting: Vec<(Ticket, Then)>,
+    /// When a move was first tried, and when last.
+    move_tried: Option<(Time, Time)>,
 }
 
 /// What to do when a ticket passes.
@@ -190,6 +198,7 @@ impl Primary {
             notes: Notes::new(now),
             glimpses: Vec::new(),
             waiting: Vec::new(),
+            move_tried: None,
         }
     }
 
@@ -316,6 +325,23 @@ impl Primary {
         for (runner, parked) in parked {
             replication.send(runner, &Message::About(parked, self.partition, ToRunner::Wake));
         }
+    }
+
+    /// The long reads that a move should wait for, with the nodes that run them. Not those that
+    /// began after the move was first tried, or one after another could keep it waiting for ever.
+    pub fn long_reads_to_wait_for(
+        &mut self,
+        replication: &Replication,
+    ) -> Vec<(NodeId, AttemptId)> {
+        let (me, now) = (replication.me(), replication.now());
+        let tried = self.move_tried.filter(|&(_, last)| now - last < MOVE_FORGOTTEN);
+        let first = tried.map_or(now, |(first, _)| first);
+        self.move_tried = Some((first, now));
+        let long = self.branches.iter().filter(|(_, branch)| {
+            let began = branch.waiting_since;
+            branch.frozen && began <= first && WORTH_WAITING_FOR.contains(&(now - began))
+        });
+        long.map(|(&attempt, branch)| (branch.runner.unwrap_or(me).node, attempt)).collect()
     }
 
     /// Wakes everything that waits here, to find that the tenure is over.

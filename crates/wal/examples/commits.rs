@@ -41,13 +41,12 @@ fn main() -> Result<(), Error> {
 }
 
 fn fill_and_trim(log: &mut Log, group: &[Vec<u8>; 1]) -> Vec<Duration> {
-    let start = log.next_position();
     let time = |_| {
         let begun = Instant::now();
         log.append(group).expect("a working disk");
         begun.elapsed()
     };
-    let waits = (0..PHASE_BYTES.div_ceil(group[0].len())).map(time).collect();
-    log.trim(start);
+    let waits: Vec<_> = (0..PHASE_BYTES.div_ceil(group[0].len())).map(time).collect();
+    log.trim(waits.len() as u64);
     waits
 }

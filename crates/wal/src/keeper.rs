@@ -19,6 +19,7 @@ use crate::segment::Segment;
 /// Small, so that a thousand idle nodes start quickly on one disk. Each next one is twice as long.
 pub const FIRST_LENGTH: u64 = 256 << 10;
 const FULL_LENGTH: u64 = 16 << 20;
+const FEW_SPARES: usize = 2;
 const MAX_SPARES: usize = 64;
 
 pub struct Keeper {
@@ -104,10 +105,14 @@ impl Keeper {
         let trimmed = self.manifest.segments().start..segment;
         self.manifest.start_at(segment, position);
         self.manifest.save(&self.directory)?;
-        // What one round of trimming frees is about what the log needs before the next.
-        let unused = std::mem::take(&mut self.spares);
         trimmed.into_iter().try_for_each(|number| self.retire(number))?;
-        unused.into_iter().try_for_each(|number| self.delete(number))
+        let unwanted = self.spares.split_off(self.spares_wanted().min(self.spares.len()));
+        unwanted.into_iter().try_for_each(|number| self.delete(number))
+    }
+
+    /// Enough for the log to grow back, but not for ever as many as it once needed.
+    fn spares_wanted(&self) -> usize {
+        (self.manifest.lengths.len() + FEW_SPARES).min(MAX_SPARES)
     }
 
     /// Keeps an unlisted segment as a spare if it is wanted and of about the usual length.

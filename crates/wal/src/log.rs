@@ -84,12 +84,16 @@ impl Log {
         self.next_position
     }
 
-    /// Lets go of the groups before `position`. Only whole segments go, and in the background, so
-    /// some of those groups may still be replayed. A failure shows in a later `append`.
-    pub fn trim(&mut self, position: Position) {
-        let begun = self.extents.partition_point(|extent| extent.first_position <= position);
-        if begun > 1 && !self.has_failed {
-            self.extents.drain(..begun - 1);
+    /// Lets go of all but the last `batches`. Only whole segments go, and in the background, so
+    /// some of the others may still be replayed. A failure shows in a later `append`.
+    pub fn trim(&mut self, batches: u64) {
+        let mut kept = 0;
+        let first_needed = self.extents.iter().rposition(|extent| {
+            kept += extent.batches;
+            kept >= batches
+        });
+        if let Some(needless) = first_needed.filter(|&count| count > 0 && !self.has_failed) {
+            self.extents.drain(..needless);
             let Extent { segment, first_position, .. } = self.extents[0];
             self.keeper.request(Request::StartAt { segment, position: first_position });
         }
@@ -106,6 +110,7 @@ impl Log {
         let extent = self.extents.back_mut().expect("the current segment has one");
         self.current.commit(extent.length, &header, batches, &mut self.buffer)?;
         extent.length += header.frame_len();
+        extent.batches += batches.len() as u64;
         self.next_position.0 += 1;
 
         // Not at once, or every idle node would hold two segments.

@@ -27,6 +27,7 @@ pub struct Extent {
     pub segment: u64,
     pub first_position: Position,
     pub length: u64,
+    pub batches: u64,
 }
 
 struct Reader {
@@ -39,7 +40,7 @@ struct Reader {
 
 impl Extent {
     pub fn empty(segment: u64, first_position: Position) -> Extent {
-        Extent { segment, first_position, length: 0 }
+        Extent { segment, first_position, length: 0, batches: 0 }
     }
 }
 
@@ -67,7 +68,7 @@ pub fn replay(
                 return Err(Error::damaged(&reader.path, problem));
             }
             if reader.read_body(&header, &mut body)? {
-                frame::batches(&body).for_each(&mut *replay);
+                extent.batches += frame::batches(&body).map(&mut *replay).count() as u64;
                 extent.length += header.frame_len();
                 next.0 += 1;
             }

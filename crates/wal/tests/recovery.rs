@@ -207,13 +207,12 @@ fn trimming_keeps_what_follows_and_recycles_the_rest() {
         let (mut log, batches) = open(path).unwrap();
         let numbers: Vec<u8> = batches.iter().map(|batch| batch[0]).collect();
         assert!(numbers.ends_with(&recent) && numbers.is_sorted_by(|a, b| a + 1 == *b));
-        let start = log.next_position();
         recent = (round * 8..round * 8 + 8).collect();
         for &number in &recent {
             group[0][0] = number;
             log.append(&group).unwrap();
         }
-        log.trim(start);
+        log.trim(recent.len() as u64);
         assert!(log.bytes() < 40 << 20);
     }
     let lengths = segments(path).into_iter().map(|path| fs::metadata(path).unwrap().len());

@@ -23,7 +23,7 @@ use shardline_store::Rows;
 use crate::context::Context;
 use crate::history::History;
 use crate::image::{Assembly, Cutter};
-use crate::log::{Entry, Run};
+use crate::log::{Bookmark, Entry, Run};
 use crate::message::Topic;
 use crate::{CopyState, CopyStatus, Epoch, PartitionId, Peer, Stamp, Standing, Time};
 
@@ -37,6 +37,8 @@ pub(crate) struct Replica {
     pub standing: Standing,
     pub history: Option<History>,
     pub assembly: Assembly,
+    /// From here on, the log says all about it.
+    pub bookmark: Bookmark,
     pub leader: Option<lead::Leader>,
     following: Option<follow::Following>,
     proposal: Option<succeed::Proposal>,
@@ -52,12 +54,14 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(partition: PartitionId, standing: Standing, now: Time) -> Replica {
+    pub fn new(partition: PartitionId, standing: Standing, cx: &Context) -> Replica {
+        let now = cx.now;
         Replica {
             partition,
             standing,
             history: None,
             assembly: Assembly::default(),
+            bookmark: cx.log.bookmark(),
             leader: None,
             following: None,
             proposal: None,
@@ -167,6 +171,8 @@ impl Replica {
         // Or a node that starts a lost partition again would retire the copy before it could lead.
         self.needed_at = cx.now;
         self.assembly = Assembly::default();
+        self.bookmark = cx.log.bookmark();
+        self.log_standing(cx);
         cx.log.append(&Entry::Open(self.partition, base));
     }
 

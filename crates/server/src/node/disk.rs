@@ -15,9 +15,11 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use shardline_replication::{CheckpointMark, Config, LogWrite, WriteNumber};
-use shardline_transaction::{Node, Recovery};
+use shardline_replication::{Config, LogWrite, Recovery, WriteNumber};
+use shardline_transaction::Node;
 use shardline_wal::{Error, Log};
+
+use super::replay;
 
 /// The exit status for a disk that is full or failing, `EX_IOERR`. Starting again would not help: the
 /// node would take back its partitions, only to make them fail over once more.
@@ -37,19 +39,14 @@ pub fn is_to_blame(error: &anyhow::Error) -> bool {
 pub fn recover(
     directory: &Path,
     config: &Config,
+    sharers: u32,
     start: impl Fn(Recovery) -> Node,
 ) -> Result<(Node, Log)> {
-    let mut recovery = Recovery::new(config.clone());
-    let mut understood = Ok(());
-    let opened = Log::open(directory, |write| {
-        if understood.is_ok() {
-            understood = recovery.replay(write);
-        }
-    });
+    let (opened, recovery) = replay::open(directory, sharers);
     let damage = match opened {
         Ok(log) => {
             // Its checksums hold, so this is no accident of the disk, and it must not be set aside.
-            understood.with_context(|| {
+            let recovery = recovery.with_context(|| {
                 format!("{} was written by another version of Shardline", directory.display())
             })?;
             return Ok((start(recovery), log));
@@ -58,7 +55,7 @@ pub fn recover(
         Err(error) => return Err(error.into()),
     };
 
-    let members = start(recovery).status().members;
+    let members = recovery.map(|read| start(read).status().members).unwrap_or_default();
     let has_company =
         members.iter().any(|m| m.is_present() && m.profile.id() != config.profile.id());
     if !has_company && config.seeds.is_empty() {
@@ -72,7 +69,7 @@ pub fn recover(
         %damage, kept_in = %kept_in.display(),
         "the log is damaged; starting empty, to catch up from the other copies"
     );
-    Ok((start(Recovery::new(config.clone())), Log::open(directory, |_| {})?))
+    Ok((start(Recovery::default()), Log::open(directory, |_| {})?))
 }
 
 /// The node's end of the disk thread. The queue has no limit of its own: a transaction waits for its
@@ -155,7 +152,6 @@ fn write_groups(
     progress: &Progress,
     waker: &Waker,
 ) -> Result<(), Error> {
-    let mut checkpoint_began = None;
     progress.log_bytes.store(log.bytes(), Ordering::Relaxed);
     while let Ok(mut group) = queued.recv() {
         share.wait_for_turn();
@@ -163,16 +159,13 @@ fn write_groups(
         let Some(last) = group.last() else { continue };
         let batches: Vec<&[u8]> = group.iter().map(|write| &write.bytes[..]).collect();
         let began = Instant::now();
-        let position = log.append(&batches)?;
+        log.append(&batches)?;
         progress.synced.store(last.number.0, Ordering::Release);
         waker.wake_by_ref();
 
-        for mark in group.iter().filter_map(|write| write.mark) {
-            match (mark, checkpoint_began) {
-                (CheckpointMark::Begins, _) => checkpoint_began = Some(position),
-                (CheckpointMark::Ends, Some(began)) => log.trim(began),
-                (CheckpointMark::Ends, None) => panic!("a checkpoint ended that never began"),
-            }
+        let mut latest_first = group.iter().rev().zip(0..);
+        if let Some(keep) = latest_first.find_map(|(write, later)| Some(write.keep? + later)) {
+            log.trim(keep);
         }
         let bytes = batches.iter().map(|batch| batch.len() as u64).sum();
         progress.syncs.fetch_add(1, Ordering::Relaxed);

@@ -14,10 +14,11 @@ use shardline_transaction::Node;
 use tracing::{info, warn};
 
 /// Huge pages and a stock of free memory make a big node faster, but would double a small one.
-const SMALL: u64 = 48 << 20;
+pub const SMALL: u64 = 48 << 20;
 /// A node gives back free memory once its size and its log have stood still for this many checks,
-/// unless it is so large that finding it would take long and gain little.
+/// and now and then from there on, unless it is so large that finding it would take long and gain little.
 const CALM_CHECKS: u32 = 5;
+const CALM_AGAIN: u32 = 25;
 const LARGE: u64 = 512 << 20;
 
 /// Call it before starting threads, each of which would take a huge page or two at once. Child
@@ -88,11 +89,11 @@ impl MemoryWatch {
         let last = self.last.get();
         let is_writing = written > last.written;
         let is_calm = !is_writing && resident <= last.resident;
-        let calm = if is_calm { last.calm.saturating_add(1) } else { 0 };
+        let calm = if is_calm { last.calm.wrapping_add(1) } else { 0 };
         self.last.set(Sighting { resident, written, calm });
         if resident > SMALL && is_writing && !self.has_grown.replace(true) {
             allow_huge_pages(true);
-        } else if calm == CALM_CHECKS && resident < LARGE {
+        } else if calm % CALM_AGAIN == CALM_CHECKS && resident < LARGE {
             self.has_grown.set(false);
             allow_huge_pages(false);
             crate::allocator::give_back();

@@ -10,6 +10,7 @@ mod disk;
 mod driver;
 mod interrupts;
 mod memory;
+mod replay;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
@@ -21,7 +22,7 @@ use anyhow::Result;
 use shardline_postgres::Frontend;
 use shardline_replication::{Config, Incarnation};
 use shardline_sql::SqlEngine;
-use shardline_transaction::Recovery;
+use shardline_transaction::Node;
 use tokio::net::TcpListener;
 use tokio::runtime::LocalRuntime;
 use tokio::sync::{mpsc, oneshot};
@@ -98,9 +99,10 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     }
     let (began, clock) = (Instant::now(), Clock::start());
     let engine = SqlEngine::new();
-    let start =
-        |recovery: Recovery| recovery.finish(Rc::new(engine.clone()), clock.time(Instant::now()));
-    let (node, log) = disk::recover(&directory.log(), &config, start)?;
+    let start = |recovery| {
+        Node::new(config.clone(), recovery, Rc::new(engine.clone()), clock.time(Instant::now()))
+    };
+    let (node, log) = disk::recover(&directory.log(), &config, args.nodes_on_disk, start)?;
     info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "read the log");
 
     // Only now, because a refused connection tells peers and clients more than a silent one.

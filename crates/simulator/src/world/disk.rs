@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_transaction::replication::{CheckpointMark, LogWrite, WriteNumber};
+use shardline_transaction::replication::{LogWrite, WriteNumber};
 
 use super::agenda::Event;
 use super::process::Input;
@@ -18,7 +18,6 @@ use crate::dice::Dice;
 #[derive(Clone, Default)]
 pub struct Contents {
     writes: Vec<Rc<[u8]>>,
-    last_checkpoint_begins: usize,
 }
 
 impl Contents {
@@ -31,18 +30,12 @@ impl Contents {
     }
 
     fn keep(&mut self, write: LogWrite, dice: &Dice) {
-        match write.mark {
-            Some(CheckpointMark::Begins) => self.last_checkpoint_begins = self.writes.len(),
-            Some(CheckpointMark::Ends) => {
-                // The real log drops whole files, so what it keeps may start at any earlier write.
-                let all = self.last_checkpoint_begins;
-                let dropped = if dice.chance(0.7) { all } else { dice.below(all + 1) };
-                self.writes.drain(..dropped);
-                self.last_checkpoint_begins -= dropped;
-            }
-            None => {}
-        }
         self.writes.push(write.bytes.into());
+        if let Some(keep) = write.keep {
+            // The real log drops whole files, so what it keeps may start at any earlier write.
+            let all = self.writes.len() - keep as usize;
+            self.writes.drain(..if dice.chance(0.7) { all } else { dice.below(all + 1) });
+        }
     }
 }
 

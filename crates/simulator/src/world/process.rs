@@ -14,9 +14,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shardline_transaction::replication::{
-    Config, Greeting, Incarnation, NodeId, Peer, Time, WriteNumber,
+    Config, Greeting, Incarnation, NodeId, Peer, Recovery, Time, WriteNumber,
 };
-use shardline_transaction::{Node, Recovery, Task};
+use shardline_transaction::{Node, Task};
 
 use super::agenda::Event;
 use super::network::Links;
@@ -122,7 +122,7 @@ impl World {
         (config.swamping, config.hubs) = (self.climate.swamping, 1);
         // Nodes need not agree on it, and this way small clusters have deputies too.
         config.most_reporters = self.dice.pick(&[1, config.most_reporters]);
-        let mut recovery = Recovery::new(config);
+        let mut recovery = Recovery::default();
         for write in host.disk.contents.writes() {
             recovery.replay(write).expect("a node can read its own log");
         }
@@ -130,7 +130,8 @@ impl World {
         let rate = u64::from(self.dice.within(1000 - drift..=1000 + drift));
         let clock = Clock { offset: self.dice.bits() >> self.dice.within(24..=63), rate };
         let now = self.agenda.now();
-        let node = recovery.finish(Rc::new(Interpreter(self.workload.clone())), clock.read(now));
+        let engine = Rc::new(Interpreter(self.workload.clone()));
+        let node = Node::new(config, recovery, engine, clock.read(now));
         let node_woken = Arc::new(Flag::default());
         node.set_waker(node_woken.clone().into());
         host.powered = true;

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use shardline_sql::{Query, Reply, Script, Session, SqlEngine, Statement};
 use shardline_transaction::replication::{
-    Config, Incarnation, Packet, Peer, Profile, Status, Time,
+    Config, Incarnation, Packet, Peer, Profile, Recovery, Status, Time,
 };
-use shardline_transaction::{Block, Failure, Node, Recovery, Request};
+use shardline_transaction::{Block, Failure, Node, Request};
 use shardline_value::Result;
 
 pub const ROUND_TRIP: Duration = Duration::from_micros(1300);
@@ -31,7 +31,7 @@ fn new_node(number: u64, engine: SqlEngine) -> Node {
     let name = format!("node-{number}");
     let profile = Profile { machine: name.clone(), name, ..Profile::default() };
     let config = Config { checkpoint_bytes: 1 << 40, ..Config::new(profile, Incarnation(number)) };
-    Recovery::new(config).finish(Rc::new(engine), Time(0))
+    Node::new(config, Recovery::default(), Rc::new(engine), Time(0))
 }
 
 impl TestNode {

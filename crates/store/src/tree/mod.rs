@@ -11,8 +11,9 @@ mod leaf;
 mod range;
 mod search;
 
-use std::fmt;
-use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, LazyLock};
+use std::{fmt, thread};
 
 use branch::Branch;
 use leaf::Leaf;
@@ -20,6 +21,7 @@ pub use range::Range;
 
 /// A small row's share of slots, free room and branches, as measured after random inserts.
 const ROW_OVERHEAD: usize = 16;
+const LARGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Default)]
 pub struct Tree {
@@ -162,6 +164,31 @@ impl Node {
             }
         }
     }
+}
+
+impl Drop for Tree {
+    fn drop(&mut self) {
+        let is_sole =
+            |root: &mut Node| matches!(root, Node::Branch(b) if Arc::strong_count(b) == 1);
+        if self.bytes() > LARGE_BYTES
+            && let Some(root) = self.root.take_if(is_sole)
+        {
+            free_elsewhere(root);
+        }
+    }
+}
+
+/// Freeing gigabytes takes long enough for a node to be taken for dead, so another thread does it.
+fn free_elsewhere(root: Node) {
+    static BIN: LazyLock<Sender<Node>> = LazyLock::new(|| {
+        let (bin, thrown) = channel();
+        // Without the thread, sending fails and so frees the tree on the spot.
+        _ = thread::Builder::new()
+            .name("freeing".into())
+            .spawn(|| thrown.into_iter().for_each(drop));
+        bin
+    });
+    _ = BIN.send(root);
 }
 
 impl PartialEq for Tree {

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use shardline_transaction::replication::{
-    Config, Incarnation, Malformed, NodeId, Packet, Peer, Profile, Time,
+    Config, Incarnation, Malformed, NodeId, Packet, Peer, Profile, Recovery, Time,
 };
-use shardline_transaction::{Node, Recovery, Task};
+use shardline_transaction::{Node, Task};
 
 use crate::engine::{AnyBytes, client};
 
@@ -32,10 +32,10 @@ fn profile(rank: usize) -> Profile {
 impl Process {
     pub fn start(rank: usize, log: Vec<Vec<u8>>, rng: &mut Rng) -> Result<Process, Malformed> {
         let config = Config::new(profile(rank), Incarnation(rng.u64(..)));
-        let mut recovery =
-            Recovery::new(Config { checkpoint_bytes: 50_000, chunk_bytes: 50, crowd: 1, ..config });
+        let config = Config { checkpoint_bytes: 50_000, chunk_bytes: 50, crowd: 1, ..config };
+        let mut recovery = Recovery::default();
         log.iter().try_for_each(|write| recovery.replay(write))?;
-        let node = recovery.finish(Rc::new(AnyBytes), Time(0));
+        let node = Node::new(config, recovery, Rc::new(AnyBytes), Time(0));
         let clients = (0..3).map(|_| Box::pin(client(node.client(), rng.fork())) as _).collect();
         Ok(Process { clients, node, rank, now: Time(0), log })
     }

@@ -1,0 +1,71 @@
+//! Replays the log on several threads, so that a big node starts as fast as its disk can be read.
+//!
+//! Every thread is given all of the log, in bundles, and rebuilds its own share of the partitions.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread;
+
+use shardline_replication::{Malformed, Recovery};
+use shardline_wal::{Error, Log};
+
+use super::memory;
+
+const MOST_THREADS: usize = 8;
+const BUNDLE_BYTES: usize = 1 << 20;
+/// How far one thread may fall behind the disk. A checkpoint gives one all the work for a while.
+const BUNDLES_QUEUED: usize = 64;
+
+#[derive(Default)]
+struct Bundle {
+    bytes: Vec<u8>,
+    /// The length of each write in it.
+    lengths: Vec<usize>,
+}
+
+/// Opens the log. What was recovered is as much as could be read, even if the log is damaged.
+/// `sharers` is the number of nodes on the machine, which are likely to be starting too.
+pub fn open(directory: &Path, sharers: u32) -> (Result<Log, Error>, Result<Recovery, Malformed>) {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let shares = (cores / sharers.max(1) as usize).clamp(1, MOST_THREADS);
+    thread::scope(|scope| {
+        let start = |share| {
+            let (queue, bundles) = sync_channel(BUNDLES_QUEUED);
+            (queue, scope.spawn(move || replay(Recovery::share(share, shares), &bundles)))
+        };
+        let (queues, threads): (Vec<_>, Vec<_>) = (0..shares).map(start).unzip();
+        let send = move |bundle: Bundle| {
+            let bundle = Arc::new(bundle);
+            // A thread that has stopped says why when it is joined.
+            queues.iter().for_each(|queue| _ = queue.send(bundle.clone()));
+        };
+
+        let (mut bundle, mut read) = (Bundle::default(), 0);
+        let log = Log::open(directory, |write| {
+            bundle.bytes.extend_from_slice(write);
+            bundle.lengths.push(write.len());
+            if bundle.bytes.len() >= BUNDLE_BYTES {
+                read += bundle.bytes.len() as u64;
+                memory::allow_huge_pages(read > memory::SMALL);
+                send(std::mem::take(&mut bundle));
+            }
+        });
+        send(bundle);
+        drop(send);
+
+        let recovered = threads.into_iter().map(|thread| thread.join().expect("a panic aborts"));
+        let whole = recovered.reduce(|first, next| Ok(first?.join(next?)));
+        (log, whole.expect("there is a share"))
+    })
+}
+
+fn replay(mut recovery: Recovery, bundles: &Receiver<Arc<Bundle>>) -> Result<Recovery, Malformed> {
+    for bundle in bundles {
+        let mut rest = &bundle.bytes[..];
+        for &length in &bundle.lengths {
+            recovery.replay(rest.split_off(..length).expect("a bundle holds its writes"))?;
+        }
+    }
+    Ok(recovery)
+}

@@ -17,6 +17,11 @@ const ABSENCE: Duration = Duration::from_secs(20);
 const REPEAT: Duration = Duration::from_millis(250);
 /// How many moves a node takes part in at once.
 const MOVES_AT_ONCE: usize = 4;
+/// A move pauses its partition for a few syncs, two or three times. So that well under one
+/// transaction in a hundred meets a pause, moving every partition takes this long if all are busy.
+const TURNOVER: Duration = Duration::from_secs(16);
+const FEWEST_PARTITIONS: u32 = 256;
+const BUSY_LOAD: u32 = 100;
 /// After so many intervals without word of a node, it is asked to report, and it counts as down.
 /// Word that comes through a deputy can take two.
 const OVERDUE: u32 = 3;
@@ -35,11 +40,13 @@ pub(crate) struct Steward {
     hosts: BTreeSet<NodeId>,
     planned_at: Option<Time>,
     /// The loads that it was planned for, and the directory's digest then.
-    planned_from: (Loads, u64),
+    planned_from: (BTreeMap<PartitionId, u32>, u64),
     /// Active members that are not hosts, and since when that has been so of this incarnation.
     left_out: BTreeMap<Peer, Time>,
     /// Moves under way: the epoch whose primary was last told, and when.
     moving: BTreeMap<PartitionId, (Epoch, Time)>,
+    /// When the next busy partition may start to move.
+    next_turn: Time,
 }
 
 fn nodes(placement: &Placement) -> impl Iterator<Item = NodeId> + use<> {
@@ -66,6 +73,7 @@ impl Steward {
             planned_from: Default::default(),
             left_out: BTreeMap::new(),
             moving: BTreeMap::new(),
+            next_turn: cx.now,
         }
     }
 
@@ -160,7 +168,7 @@ impl Steward {
     }
 
     /// The oldest reports come first, so that after a move the new primary's word counts.
-    fn loads(&self, cx: &Context) -> Loads {
+    fn loads(&self, cx: &Context) -> BTreeMap<PartitionId, u32> {
         let busy = self.heard.iter().filter(|(_, (_, loads))| !loads.is_empty());
         let mut reports: Vec<_> = busy.filter(|r| self.is_up(cx, *r.0)).map(|r| r.1).collect();
         reports.sort_by_key(|(at, _)| at);
@@ -176,18 +184,13 @@ impl Steward {
         let members = cx.directory.members();
         let host = |&id: &NodeId| Host { id, machine: &members[&id].profile.machine };
         let listed: Vec<Host> = hosts.iter().map(host).collect();
-        let shards = self.wanted.iter().zip(&cx.routes).map(|(wanted, actual)| {
+        let shards = self.wanted.iter().zip(&cx.routes).zip(0..).map(|((wanted, actual), id)| {
             let possible = nodes(wanted).all(|node| hosts.contains(&node));
-            Shard { placement: if possible { *wanted } else { actual.placement() }, load: 0 }
+            let load = from.0.get(&PartitionId(id)).copied().unwrap_or(0);
+            Shard { placement: if possible { *wanted } else { actual.placement() }, load }
         });
-        let mut shards: Vec<Shard> = shards.collect();
-        for &(partition, load) in &from.0 {
-            if let Some(shard) = shards.get_mut(partition.index()) {
-                shard.load = load;
-            }
-        }
         if !listed.is_empty() {
-            self.wanted = plan(&listed, &shards);
+            self.wanted = plan(&listed, &shards.collect::<Vec<_>>());
         }
         (self.hosts, self.planned_from) = (hosts, from);
     }
@@ -215,11 +218,27 @@ impl Steward {
             let involved = [route.primary.node, wanted.primary].into_iter().chain(wanted.backup);
             let involved: BTreeSet<NodeId> = involved.collect();
             let told = self.moving.get(&partition).copied();
-            if told.is_some() || involved.iter().all(|n| busy.get(n) < Some(&MOVES_AT_ONCE)) {
+            let has_room = involved.iter().all(|n| busy.get(n) < Some(&MOVES_AT_ONCE));
+            if told.is_some() || has_room && self.take_turn(cx, partition) {
                 involved.into_iter().for_each(|node| *busy.entry(node).or_default() += 1);
                 moving.insert(partition, told.unwrap_or((route, Time::default())));
             }
         }
         self.moving = moving;
+    }
+
+    /// Whether a partition may start to move now.
+    fn take_turn(&mut self, cx: &Context, partition: PartitionId) -> bool {
+        if self.planned_from.0.get(&partition) < Some(&BUSY_LOAD) {
+            return true;
+        }
+        let has_come = self.next_turn <= cx.now;
+        if has_come {
+            // Turns are saved up from one survey to the next.
+            let saved = (cx.now - self.next_turn).min(report_interval(cx));
+            let gap = TURNOVER / FEWEST_PARTITIONS.max(cx.routes.len() as u32);
+            self.next_turn = Time(cx.now.0 - saved.as_micros() as u64) + gap;
+        }
+        has_come
     }
 }

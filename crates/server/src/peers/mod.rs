@@ -40,6 +40,9 @@ use link::Link;
 /// How often `Peers::tend` should be called.
 pub const TEND_EVERY: Duration = Duration::from_millis(200);
 const IDLE_AFTER: Duration = Duration::from_secs(300);
+/// One that has more links than this, as after a change of the schema, closes idle ones sooner.
+const MANY_LINKS: usize = 256;
+const IDLE_AMONG_MANY: Duration = Duration::from_secs(8);
 /// Two links opened within this long of each other were dialled from both ends at once, and a
 /// link that fails sooner than this counts as a refusal.
 const YOUNG: Duration = Duration::from_secs(1);
@@ -131,8 +134,12 @@ impl Peers {
         let greeting = self.endpoint.greeting();
         let news = (self.announced.replace(greeting.cluster) != greeting.cluster)
             .then(|| frame::encode_greeting(&greeting));
-        for (&node, route) in self.routes.borrow_mut().iter_mut() {
-            if let Some(link) = route.link.take_if(|link| link.idle_for(now) > IDLE_AFTER) {
+        let mut routes = self.routes.borrow_mut();
+        routes
+            .retain(|_, route| route.link.is_some() || route.dialling || !route.back_off.is_zero());
+        let idle_after = if routes.len() > MANY_LINKS { IDLE_AMONG_MANY } else { IDLE_AFTER };
+        for (&node, route) in routes.iter_mut() {
+            if let Some(link) = route.link.take_if(|link| link.idle_for(now) > idle_after) {
                 retire(&link);
             }
             let Some(link) = &route.link else { continue };

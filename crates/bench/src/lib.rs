@@ -65,7 +65,7 @@ pub struct Args {
 enum Step {
     /// List the built-in workloads
     List,
-    /// Only create a workload's tables and functions
+    /// Only create a workload's tables and functions, and fill its small tables
     Create {
         #[command(flatten)]
         target: Target,
@@ -74,7 +74,7 @@ enum Step {
         #[command(flatten)]
         creation: Creation,
     },
-    /// Only load a workload's rows, or a part of them
+    /// Only load the rest of a workload's rows, or a part of them
     Load {
         #[command(flatten)]
         target: Target,

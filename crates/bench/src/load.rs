@@ -53,6 +53,10 @@ impl Table {
         Ok(Self { copy, rows, values, line_end: rest.to_owned() })
     }
 
+    fn is_small(&self) -> bool {
+        self.rows <= BATCH_ROWS
+    }
+
     fn text(&self, batch: &Batch) -> Result<Bytes> {
         let mut rng = SmallRng::seed_from_u64(batch.first as u64);
         let mut text = String::new();
@@ -83,6 +87,7 @@ pub struct Creation {
     reset: bool,
 }
 
+/// Creates the tables and functions, and fills the small tables.
 pub async fn create(cluster: &Cluster, workload: &Workload, creation: &Creation) -> Result<()> {
     let mut server = Patient::connect(cluster, 0).await?;
     if creation.reset {
@@ -100,36 +105,31 @@ pub async fn create(cluster: &Cluster, workload: &Workload, creation: &Creation)
             "could not create the workload (if it is there already, use --skip-load or --reset)",
         )?;
     }
+    // A small table may be a reference table, whose load would wait for and abort all the others.
+    for (index, table) in workload.tables.iter().enumerate().filter(|(_, table)| table.is_small()) {
+        let batch = Batch { table: index, first: 1, rows: table.rows };
+        server.copy_in(&table.copy, table.text(&batch)?).await?;
+    }
     Ok(())
 }
 
-/// Loads this copy's part of the rows.
+/// Loads this copy's part of the other tables.
 pub async fn fill(cluster: &Cluster, workload: &Arc<Workload>, part: Part) -> Result<()> {
-    let batches = workload.tables.iter().enumerate().flat_map(|(table, Table { rows, .. })| {
+    let batches = workload.tables.iter().enumerate().filter(|(_, table)| !table.is_small());
+    let batches = batches.flat_map(|(table, Table { rows, .. })| {
         let firsts = (1..=*rows).step_by(BATCH_ROWS as usize);
         firsts.map(move |first| Batch { table, first, rows: BATCH_ROWS.min(rows + 1 - first) })
     });
-    let mut batches: Vec<Batch> = batches.skip(part.index).step_by(part.count).collect();
-    batches.sort_by_key(|batch| workload.tables[batch.table].rows > BATCH_ROWS);
-    let batches: Arc<[Batch]> = batches.into();
+    let batches: Arc<[Batch]> = batches.skip(part.index).step_by(part.count).collect();
     let rows = batches.iter().map(|batch| batch.rows as u64).sum();
     let style = ProgressStyle::with_template("loading {wide_bar} {human_pos} rows, {eta} left")?;
     let progress = ProgressBar::new(rows).with_style(style);
 
     let began = Instant::now();
-    // A small table may be a reference table, whose load would wait for and abort all the others.
-    let is_small = |batch: &&Batch| workload.tables[batch.table].rows <= BATCH_ROWS;
-    let mut server = Patient::connect(cluster, part.index).await?;
-    let mut small = 0;
-    for batch in batches.iter().take_while(is_small) {
-        let table = &workload.tables[batch.table];
-        server.copy_in(&table.copy, table.text(batch)?).await?;
-        progress.inc(batch.rows as u64);
-        small += 1;
-    }
-
-    let next = Arc::new(AtomicUsize::new(small));
-    let loader_count = (2 * cluster.node_count() / part.count).clamp(4, 32).min(batches.len());
+    let next = Arc::new(AtomicUsize::new(0));
+    // Each batch reaches every node, so many parts need few loaders each.
+    let fewest = (64 / part.count).clamp(1, 4);
+    let loader_count = (2 * cluster.node_count() / part.count).clamp(fewest, 32).min(batches.len());
     let mut loaders = JoinSet::new();
     for loader in 0..loader_count {
         let mut server = Patient::connect(cluster, part.index * loader_count + loader).await?;

@@ -5,7 +5,6 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Mutex, Once};
 use std::time::Duration;
 
-use crate::dice::Dice;
 use crate::story::{Plan, Story};
 use crate::{Counts, Violation, Waits};
 
@@ -28,11 +27,11 @@ thread_local! {
 
 /// Whether a seed holds clients' waits to a limit.
 pub fn is_timed(seed: u64) -> bool {
-    Plan::draw(Dice::new(seed)).0.is_timed()
+    Plan::draw(seed).0.is_timed()
 }
 
 pub fn run(seed: u64) -> Run {
-    let (plan, world) = Plan::draw(Dice::new(seed));
+    let (plan, world) = Plan::draw(seed);
     let story = Story::new(world);
     let verdict = catch_panic(|| story.play(story.tell(&plan)));
     let (simulated, fingerprint) = (crate::simulated_time(), story.world().fingerprint());

@@ -3,7 +3,7 @@
 
 use std::num::NonZero;
 
-use shardline_simulator::{Campaign, scale};
+use shardline_simulator::{Campaign, FIRST_HOT_SEED, scale};
 
 const LEAST_SEEDS: u64 = 2000;
 const SEEDS_PER_CORE: u64 = 100;
@@ -65,7 +65,8 @@ const RARE_PATHS: &[&str] = &[
 #[test]
 fn every_promise_holds_and_every_rare_path_runs() {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let seeds = 0..LEAST_SEEDS.max(SEEDS_PER_CORE * cores as u64);
+    let count = LEAST_SEEDS.max(SEEDS_PER_CORE * cores as u64);
+    let seeds = (0..count).chain(FIRST_HOT_SEED..FIRST_HOT_SEED + count / 4);
     let campaign = Campaign::run(seeds, cores, |campaign| campaign.failures.len() >= 5);
     for (seed, violation) in &campaign.failures {
         println!("seed {seed}: {violation}");

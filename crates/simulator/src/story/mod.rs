@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::{join, join_all};
-pub use plan::Plan;
 use plan::Theme;
+pub use plan::{FIRST_HOT_SEED, Plan};
 pub use scale::{ScaleReport, scale};
 use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{MemberState, Status};

@@ -9,6 +9,10 @@ use crate::dice::{Dice, micros, millis};
 use crate::workload::{Motif, Repertoire, Workload};
 use crate::world::{Climate, World};
 
+/// Seeds from here on have the same stories as the others, but their clients do little else than
+/// add to a few rows and read them. An ordinary workload seldom has two such reads close together.
+pub const FIRST_HOT_SEED: u64 = 1_000_000_000;
+
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Theme {
     /// Nodes come and go as planned, and nothing fails. No takeover may happen.
@@ -42,7 +46,8 @@ impl Plan {
         matches!(self.theme, Theme::Calm | Theme::OneFault)
     }
 
-    pub fn draw(dice: Dice) -> (Plan, World) {
+    pub fn draw(seed: u64) -> (Plan, World) {
+        let (dice, is_hot) = (Dice::new(seed), seed >= FIRST_HOT_SEED);
         let theme = match dice.below(10) {
             0 => Theme::Calm,
             1 | 2 => Theme::OneFault,
@@ -93,7 +98,7 @@ impl Plan {
             crowd: dice.pick(&[1, 2, 30]),
             swamping: dice.pick(&[10, 14_000]),
         };
-        let repertoire = Repertoire {
+        let mut repertoire = Repertoire {
             partitions: dice.pick(if churning { &[1, 2, 2] } else { &[1, 2, 2, 3, 3, 4, 6, 8] }),
             slots: dice.pick(&[1, 2, 4, 8]),
             motifs: dice.taste(Motif::VARIANTS),
@@ -102,12 +107,31 @@ impl Plan {
             frozen: dice.pick(&[0.0, 0.03, 0.2]),
             impatient: dice.pick(&[0.0, 0.0, 0.1]),
             onlookers: dice.chance(0.5),
+            deferred: 0.4,
         };
         let most_clients = if churning { 1 } else { (12 / plan.machines.len() as u32).clamp(1, 4) };
-        let clients = dice.within(1..=most_clients);
+        let mut clients = dice.within(1..=most_clients);
+        if is_hot {
+            (repertoire, clients) = (heat(repertoire, &dice), most_clients);
+        }
         let rest = millis(dice.pick(&[200, 600]) * u64::from(clients));
         let think = millis(dice.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));
         tracing::info!("{plan:?}\n{climate:?}\n{repertoire:?}, {clients} clients a node");
         (plan, World::new(dice, climate, Workload::new(repertoire, clients, rest, think)))
+    }
+}
+
+fn heat(ordinary: Repertoire, dice: &Dice) -> Repertoire {
+    let mut motifs = [[Motif::Transfer; 4], [Motif::ReadOneBalance; 4]].concat();
+    motifs.extend(dice.pick_any(&ordinary.motifs).filter(|_| dice.chance(0.5)));
+    Repertoire {
+        partitions: dice.within(2..=4),
+        slots: dice.pick(&[1, 1, 2]),
+        motifs,
+        length: dice.pick(&[1, 1, 2]),
+        blocks: ordinary.blocks / 4.0,
+        frozen: ordinary.frozen / 4.0,
+        deferred: 0.9,
+        ..ordinary
     }
 }

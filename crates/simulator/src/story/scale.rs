@@ -47,6 +47,7 @@ pub fn scale(nodes: usize, seed: u64) -> Result<ScaleReport, Violation> {
         partitions: nodes as u32 * PARTITIONS_PER_NODE,
         slots: 100,
         motifs: vec![Motif::Transfer],
+        deferred: 0.4,
         length: 1,
         blocks: 0.0,
         frozen: 0.0,

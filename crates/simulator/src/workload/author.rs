@@ -44,6 +44,8 @@ pub struct Repertoire {
     pub blocks: f64,
     pub frozen: f64,
     pub impatient: f64,
+    /// The share of the pieces of work, among those sent one by one, that nothing waits for.
+    pub deferred: f64,
     /// Whether each node has one more client, which only reads.
     pub onlookers: bool,
 }
@@ -218,7 +220,7 @@ impl Author<'_> {
             return vec![Step::Visit(pieces)];
         }
         let send = |(partition, steps)| {
-            let defer = !self.alters && self.dice.chance(0.4);
+            let defer = !self.alters && self.dice.chance(self.repertoire.deferred);
             self.defers |= defer;
             if defer {
                 Step::Defer(partition, steps)

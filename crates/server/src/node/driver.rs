@@ -139,6 +139,10 @@ impl Endpoint for Driver {
         self.node.identify_seed(address, profile);
     }
 
+    fn awaits_seeds(&self) -> bool {
+        !self.node.awaited_seeds().is_empty()
+    }
+
     fn address_of(&self, node: NodeId) -> Option<String> {
         self.node.address_of(node)
     }

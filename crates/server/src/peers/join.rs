@@ -25,7 +25,9 @@ impl Peers {
         spawn_local(async move {
             let (mut pause, mut reported) = (FIRST_PAUSE, None);
             while let Err(error) = peers.greet_until_member(&address).await {
-                if peers.is_member() && began.elapsed() > MEMBER_PATIENCE {
+                // Only a call can show that an address which it waits for is a member's other name.
+                let is_needed = !peers.is_member() || peers.endpoint.awaits_seeds();
+                if !is_needed && began.elapsed() > MEMBER_PATIENCE {
                     return;
                 }
                 if reported.replace(error.kind()) != Some(error.kind()) {

@@ -57,6 +57,7 @@ pub trait Endpoint {
     fn greeting(&self) -> Greeting;
     fn greet(&self, greeting: Greeting) -> Result<(), Refusal>;
     fn identify_seed(&self, address: &str, profile: &Profile);
+    fn awaits_seeds(&self) -> bool;
     fn address_of(&self, node: NodeId) -> Option<String>;
     fn receive(&self, now: Instant, from: Peer, packet: &[u8]) -> Result<(), Malformed>;
     fn link_broken(&self, node: NodeId);

@@ -27,7 +27,9 @@ impl Endpoint for Recorder {
         Ok(())
     }
     fn identify_seed(&self, _: &str, _: &Profile) {}
-
+    fn awaits_seeds(&self) -> bool {
+        false
+    }
     fn address_of(&self, _: NodeId) -> Option<String> {
         Some(self.other_address.borrow().clone())
     }

@@ -36,13 +36,13 @@ acknowledged, its client tells another, that one writes the wallet, and `a` read
 
 Both failures need somebody to free one of `a`'s locks *after* `a` was sent to the hot row. That is rare, and can be
 seen. Each partition notes when it last freed each key, and says so in its vote. Every packet carries its sender's
-time, so the home knows a time that each participant had reached before the prepares left. If every lock was freed
+count of moments, so the home knows a moment that each participant had reached before the prepares left. If every lock was freed
 before that, `a` might as well have had them all then, and the outcome says so. A read that meets any other commit
-starts again, which holds nobody up, and after eight tries takes the lock. Times are compared only with others from
-the same node, so they are counters and no clock's error matters. The argument is in
+starts again, which holds nobody up, and after eight tries takes the lock. No clock is
+involved. The argument is in
 [`glimpse.rs`](../crates/transaction/src/glimpse.rs).
 
-Payments gained no message, hop or record: eight bytes a packet, a time in the vote and a bit in the outcome.
+Payments gained no message, hop or record: eight bytes a packet, a moment in the vote and a bit in the outcome.
 
 The notes are a table of 512 hashes a partition. On 200 machines a home has last heard from a given node about 50 ms
 ago, in which time a partition frees about a dozen keys. So 2% of payments would look late by chance, and a read that
@@ -52,6 +52,11 @@ arithmetic; on six local nodes flat out, 7 of 76 tries were spoilt.
 **What failed.** In the simulator, jobs that wrongly say they will read only one row took a glimpse while they held
 locks, and two of 6,400 seeds deadlocked for good: a glimpse is in no queue, so nothing made it give way. It is now
 taken only by a transaction that holds nothing.
+
+And on real machines, with 17,600 fares a second and over a thousand pending, 95% of tries were spoilt. The first version
+used each node's clock, which stands still during a turn, so a payment that had just waited for its wallet seemed to have
+got it too late. One payment in several hundred is enough. Moments are now counted, and a lock that was taken before the
+prepares left is never held against a payment. Nor does a payment whose home is the hot row's own partition force a lock.
 
 **Left as it was.** A read inside `BEGIN … COMMIT`, a statement that reads several rows, and a report over the whole
 table still take the lock.

@@ -13,7 +13,8 @@ use crate::network::{Kind, Outbox, encode};
 use crate::pace::{Pace, Pacer};
 use crate::solitude::Solitude;
 use crate::{
-    Config, Epoch, Event, Incarnation, MemberState, NodeId, PartitionId, Peer, Time, WriteNumber,
+    Config, Epoch, Event, Incarnation, MemberState, Moment, NodeId, PartitionId, Peer, Time,
+    WriteNumber,
 };
 
 pub(crate) struct Context {
@@ -29,8 +30,9 @@ pub(crate) struct Context {
     /// For each partition, the latest epoch known to hold. The node acts in no other.
     pub routes: Vec<Epoch>,
     pub solitude: Solitude,
-    /// When each node sent its last message for the layer above, by its own clock.
-    pub heard: FxHashMap<NodeId, (Incarnation, Time)>,
+    pub moment: Moment,
+    /// The moment at which each node sent its last message for the layer above.
+    pub heard: FxHashMap<NodeId, (Incarnation, Moment)>,
     pub events: VecDeque<Event>,
     pub counts: FxHashMap<&'static str, u64>,
     /// Messages that vouch for something in the log, each with the write that it waits for.
@@ -46,6 +48,7 @@ impl Context {
             solitude: Solitude::new(&config, &directory, now),
             rng: fastrand::Rng::with_seed(config.incarnation.0),
             routes: directory.settled().to_vec(),
+            moment: Moment::default(),
             heard: FxHashMap::default(),
             liveness: Liveness::default(),
             pacer: Pacer::default(),
@@ -59,6 +62,12 @@ impl Context {
             outbox,
             directory,
         }
+    }
+
+    /// Begins a moment that is later than all that has happened here.
+    pub fn next_moment(&mut self) -> Moment {
+        self.moment.0 += 1;
+        self.moment
     }
 
     pub fn count(&mut self, what: &'static str) {

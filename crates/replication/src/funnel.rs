@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::message::Message;
 use crate::network::{Kind, encode};
 use crate::pace::Pace;
-use crate::{Malformed, NodeId, Peer, Time};
+use crate::{Malformed, Moment, NodeId, Peer, Time};
 
 /// How often callers are counted and invited. An invitation lapses if two are missed.
 const WINDOW: Duration = Duration::from_millis(300);
@@ -30,7 +30,7 @@ const CALLERS_A_HUB: usize = 3;
 #[derive(Deserialize, Serialize)]
 pub(crate) struct Label {
     from: Peer,
-    sent: Time,
+    sent: Moment,
     to: NodeId,
     is_inward: bool,
 }
@@ -85,7 +85,7 @@ impl Funnels {
     pub fn send(&mut self, cx: &mut Context, to: NodeId, message: &impl Serialize) -> bool {
         let way = self.ways.get(&to).filter(|way| !is_unfit(cx, way.hub));
         let Some(&Way { hub, is_inward, .. }) = way else { return false };
-        let label = Label { from: cx.me, sent: cx.now, to, is_inward };
+        let label = Label { from: cx.me, sent: cx.next_moment(), to, is_inward };
         cx.outbox.push(hub, Kind::Funneled, |bytes| encode(&(label, message), bytes));
         true
     }

@@ -40,6 +40,8 @@ ids! {
     Position(u64) = "{}";
     /// Counts one incarnation's writes to its log from 1.
     WriteNumber(u64) = "{}";
+    /// Orders what happens within one incarnation, and says nothing of how long anything took.
+    Moment(u64) = "{}";
     /// Microseconds on a node's own steady clock. Times are never compared between nodes.
     Time(u64) = "{}us";
 }
@@ -65,6 +67,10 @@ impl EpochNumber {
     pub fn next(self) -> EpochNumber {
         EpochNumber(self.0.saturating_add(1))
     }
+}
+
+impl Moment {
+    pub const NEVER: Moment = Moment(u64::MAX);
 }
 
 impl Time {

@@ -1,12 +1,12 @@
 //! Packs each turn's messages into one packet a destination, and unpacks those that arrive.
 //!
-//! A packet is a cluster id (zero for none) and the time on the sender's clock, followed by frames.
+//! A packet is a cluster id (zero for none) and the sender's moment, followed by frames.
 //! A frame is a kind, a length and a body. A node's frames to itself take the same path, without leaving the process.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Malformed, NodeId, Packet, Peer, Time};
+use crate::{ClusterId, Malformed, Moment, NodeId, Packet, Peer};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Kind {
@@ -29,7 +29,7 @@ pub(crate) struct Envelope {
 #[derive(Clone, Copy)]
 pub struct Frame<'a> {
     pub(crate) cluster: Option<ClusterId>,
-    pub(crate) sent: Time,
+    pub(crate) sent: Moment,
     pub(crate) kind: Kind,
     pub(crate) body: &'a [u8],
 }
@@ -39,7 +39,7 @@ pub fn frames(packet: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malformed
     let header = packet.split_first_chunk();
     let both = header.map_or(0, |(both, _)| u128::from_le_bytes(*both));
     let (cluster, sent) =
-        (Some(ClusterId(both as u64)).filter(|id| id.0 != 0), Time((both >> 64) as u64));
+        (Some(ClusterId(both as u64)).filter(|id| id.0 != 0), Moment((both >> 64) as u64));
     let mut rest = header.map_or(packet, |(_, rest)| rest);
     let next = move |bytes| {
         let (&[kind, a, b, c, d], bytes) = <[u8]>::split_first_chunk(bytes)?;
@@ -100,10 +100,10 @@ impl Outbox {
         to == self.me || self.packet_for.contains_key(&to)
     }
 
-    pub fn poll_packet(&mut self, now: Time) -> Option<Packet> {
+    pub fn poll_packet(&mut self, sent: Moment) -> Option<Packet> {
         let mut packet = self.packets.pop()?;
         self.packet_for.remove(&packet.to);
-        packet.bytes[8..16].copy_from_slice(&now.0.to_le_bytes());
+        packet.bytes[8..16].copy_from_slice(&sent.0.to_le_bytes());
         Some(packet)
     }
 

@@ -23,8 +23,8 @@ use crate::routing::Routing;
 use crate::steward::Steward;
 use crate::transfer::Transfers;
 use crate::{
-    Config, Epoch, EpochNumber, Incarnation, LogWrite, Malformed, NodeId, Packet, PartitionId,
-    Peer, Placement, Position, Standing, Status, Ticket, Time, WriteNumber,
+    Config, Epoch, EpochNumber, Incarnation, LogWrite, Malformed, Moment, NodeId, Packet,
+    PartitionId, Peer, Placement, Position, Standing, Status, Ticket, Time, WriteNumber,
 };
 
 /// How often the timers run while something is under way.
@@ -367,7 +367,8 @@ impl Replication {
     }
 
     pub fn poll_packet(&mut self) -> Option<Packet> {
-        self.cx.outbox.poll_packet(self.cx.now)
+        let sent = self.cx.next_moment();
+        self.cx.outbox.poll_packet(sent)
     }
 
     /// What the node has sent to itself, to be received like any other packet.
@@ -391,10 +392,16 @@ impl Replication {
         self.cx.now
     }
 
-    /// A time that a node's own clock is known to have reached.
-    pub fn clock_of(&self, node: NodeId) -> Option<(Incarnation, Time)> {
-        let own = (node == self.cx.me.node).then_some((self.cx.me.incarnation, self.cx.now));
-        own.or_else(|| self.cx.heard.get(&node).copied())
+    pub fn moment(&self) -> Moment {
+        self.cx.moment
+    }
+
+    /// A moment of a node's, such that all its earlier ones are known to be over.
+    pub fn latest_moment_of(&mut self, node: NodeId) -> Option<(Incarnation, Moment)> {
+        match node == self.cx.me.node {
+            true => Some((self.cx.me.incarnation, self.cx.next_moment())),
+            false => self.cx.heard.get(&node).copied(),
+        }
     }
 
     pub fn partition_count(&self) -> u32 {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::task::Waker;
 use std::time::Duration;
 
-use shardline_replication::{Incarnation, NodeId, PartitionId, Peer, Replication, Time};
+use shardline_replication::{Incarnation, Moment, NodeId, PartitionId, Peer, Replication, Time};
 use shardline_store::Space;
 
 use crate::catalog::{Catalog, CatalogVersion};
@@ -62,9 +62,9 @@ pub(crate) struct Attempt {
     /// The partition that got the latest work, if no other was then at work. Its confirmation came
     /// after every lock had been taken.
     pub last_alone: Option<PartitionId>,
-    /// When it sent its first prepare, and whose locks have proved to be from after that.
-    pub prepared_at: Option<Time>,
-    pub laggards: Laggards,
+    /// When it sent its first prepare, and whether a partition has had more work after its own.
+    pub prepared_at: Option<(Incarnation, Moment)>,
+    prepared_twice: bool,
     pub unanswered: usize,
     answered_at: Time,
     pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
@@ -87,9 +87,9 @@ pub(crate) struct Participant {
     pub prepared_early: bool,
     pub is_ready: bool,
     was_told_to_prepare: bool,
-    /// What its node's clock had reached before the attempt's first prepare, and what it has said since.
-    clock: Option<(Incarnation, Time)>,
-    freed_at: Option<(Peer, Time)>,
+    /// Where its node was known to be at the attempt's first prepare, and what it has said since.
+    heard: Option<(Incarnation, Moment)>,
+    unopposed_since: Option<(Incarnation, Moment)>,
     bounced: Option<Box<Work>>,
     heard_at: Time,
     chase_at: Time,
@@ -129,7 +129,7 @@ impl Attempt {
             is_between_steps: false,
             last_alone: None,
             prepared_at: None,
-            laggards: Laggards::None,
+            prepared_twice: false,
             unanswered: 0,
             answered_at: Time::default(),
             replies: BTreeMap::new(),
@@ -174,14 +174,18 @@ impl Attempt {
         }
     }
 
-    /// Once all have voted. `freed_here` is the same as they said, for the home's own locks.
-    pub fn find_laggards(&mut self, home: PartitionId, me: Peer, freed_here: Time) -> Laggards {
-        let own_clock = self.prepared_at.map(|at| (me.incarnation, at));
-        self.laggards.check(home, (me, freed_here), own_clock);
-        for (&partition, Participant { freed_at, clock, .. }) in &self.participants {
-            self.laggards.check(partition, freed_at.unwrap_or((me, Time::NEVER)), *clock);
+    /// Once all have voted. `here` is the same as they said, for the home's own locks.
+    pub fn laggards(&self, home: PartitionId, here: (Incarnation, Moment)) -> Laggards {
+        let others = self.participants.iter().map(|(&id, p)| (id, p.unopposed_since, p.heard));
+        let all = others.chain([(home, Some(here), self.prepared_at)]);
+        let mut late = all.filter(|&(_, since, heard)| {
+            !since.zip(heard).is_some_and(|(since, heard)| since.0 == heard.0 && since.1 < heard.1)
+        });
+        match (self.prepared_twice, late.next(), late.next()) {
+            (false, None, _) => Laggards::None,
+            (false, Some((only, ..)), None) => Laggards::One(only),
+            _ => Laggards::Unknown,
         }
-        self.laggards
     }
 
     pub fn versions(&self) -> Versions {
@@ -225,18 +229,17 @@ impl Attempt {
         let (breadth, retried) = (self.participants.len(), (1..u32::MAX).contains(&self.tries));
         let prepares = matches!(finish, Finish::Prepare { .. });
         if prepares && self.prepared_at.is_none() {
-            self.prepared_at = Some(replication.now());
+            self.prepared_at = replication.latest_moment_of(replication.me().node);
             for (&partition, participant) in &mut self.participants {
-                participant.clock = replication.clock_of(replication.route(partition).primary.node);
+                participant.heard =
+                    replication.latest_moment_of(replication.route(partition).primary.node);
             }
         }
         let participant = self.participants.entry(partition).or_default();
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         let alone = self.unanswered == (step - participant.answered) as usize;
         self.last_alone = alone.then_some(partition);
-        if std::mem::replace(&mut participant.was_told_to_prepare, prepares) {
-            self.laggards = Laggards::Unknown;
-        }
+        self.prepared_twice |= std::mem::replace(&mut participant.was_told_to_prepare, prepares);
         self.unanswered += 1;
         participant.steps = step.saturating_add(1);
         participant.is_ready = matches!(finish, Finish::Prepare { early: true, .. });
@@ -398,13 +401,13 @@ impl State {
             (ToRunner::Bounced(work), Some(participant)) => participant.hold(work, now),
             (ToRunner::Done { step, .. }, Some(participant)) if step < participant.answered => {}
             (ToRunner::Done { result: Err(Halt::Abort(why)), .. }, _) => self.abort(id, why),
-            (ToRunner::Done { step, result, wrote, freed_at }, Some(participant)) => {
+            (ToRunner::Done { step, result, wrote, unopposed_since }, Some(participant)) => {
                 if step != participant.answered || step >= participant.steps {
                     return self.abort(id, Abort::Lost(partition));
                 }
                 (participant.answered, participant.wrote, participant.heard_at) =
                     (step + 1, wrote, now);
-                participant.freed_at = Some((sender, freed_at));
+                participant.unopposed_since = Some((sender.incarnation, unopposed_since));
                 attempt.unanswered -= 1;
                 attempt.answered_at = now;
                 if let Some(reply) = attempt.replies.get_mut(&(partition, step)) {

@@ -8,6 +8,7 @@
 use shardline_replication::{PartitionId, Ticket};
 use shardline_store::Batch;
 
+use crate::glimpse::Laggards;
 use crate::message::{Finish, Op};
 use crate::primary::Then;
 use crate::{Abort, Txn};
@@ -53,7 +54,7 @@ impl Txn {
         }
         self.with_branch(|_| ())?;
         let state = &mut *self.shared.state();
-        let mut attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
+        let attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
         if attempt.owns_catalog {
             state.catalogs.latest = attempt.catalog.clone();
         }
@@ -61,8 +62,9 @@ impl Txn {
         let (mut batch, spans) = (Batch::with_capacity(250), !prepared.is_empty());
         record_reply(&mut batch);
         if spans {
-            let (me, freed_here) = (state.replication.me(), primary.freed_at(self.attempt));
-            let laggards = attempt.find_laggards(home, me, freed_here);
+            let here = (state.replication.me().incarnation, primary.unopposed_since(self.attempt));
+            let laggards = attempt.laggards(home, here);
+            self.branch(primary).is_punctual = matches!(laggards, Laggards::None);
             primary.decisions.record_into(&mut batch, self.attempt, prepared, laggards);
         }
         let ticket = primary.commit(&mut state.replication, &*state.engine, self.attempt, batch);

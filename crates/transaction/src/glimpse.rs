@@ -12,15 +12,15 @@
 //! It cannot happen if `a` might as well have taken all its other locks before it was sent here:
 //! if nobody has let go of any of them since. We call it *punctual*. Each partition notes when it
 //! last freed each key, and says so in its vote. The home compares that with the latest packet that
-//! it had from there when it sent its first prepare, and puts the verdict in the outcome. A node's
-//! time is only compared with its own, as a count that never goes back, so no clock's error matters.
+//! it had from there when it sent its first prepare, and puts the verdict in the outcome. All this
+//! goes by each node's own count of moments, and by no clock.
 //!
 //! A glimpse that meets any other commit starts again, and after a few tries it takes the lock. It
 //! counts as freeing its key, so glimpses of two rows agree. Only a transaction that does nothing
 //! else may use one, since nothing keeps the row as it was.
 
 use rustc_hash::FxHashSet;
-use shardline_replication::{Incarnation, PartitionId, Peer, Time};
+use shardline_replication::PartitionId;
 
 use crate::ids::{AttemptId, Key, Row};
 use crate::primary::{Branch, Primary};
@@ -57,22 +57,6 @@ pub(crate) enum Laggards {
 }
 
 impl Laggards {
-    /// `heard` is the latest time of the partition's node that is known to be before that prepare.
-    pub fn check(
-        &mut self,
-        partition: PartitionId,
-        (node, freed_at): (Peer, Time),
-        heard: Option<(Incarnation, Time)>,
-    ) {
-        if !heard.is_some_and(|(by, at)| by == node.incarnation && freed_at < at) {
-            *self = match *self {
-                Laggards::None => Laggards::One(partition),
-                Laggards::One(known) if known == partition => *self,
-                Laggards::One(_) | Laggards::Unknown => Laggards::Unknown,
-            };
-        }
-    }
-
     /// A partition's own locks were all taken before it prepared, so they do not count against it.
     pub fn is_punctual_for(self, partition: PartitionId) -> bool {
         matches!(self, Laggards::None) || matches!(self, Laggards::One(only) if only == partition)
@@ -133,16 +117,28 @@ impl Txn {
     }
 
     fn begin_glimpse(&self, key: &Key) -> Result<bool, Abort> {
-        self.with_primary(|primary, replication| {
-            let awaited: FxHashSet<AttemptId> = primary.locks.escrow_holders(key).collect();
-            // One that has not prepared has told nobody yet which locks it has.
-            let possible = !awaited.is_empty()
-                && primary.glimpses.len() < MOST_AT_ONCE
-                && awaited.iter().all(|holder| primary.branches[holder].prepared.is_some());
+        let state = &mut *self.shared.state();
+        let Some(Primary { locks, branches, glimpses, .. }) =
+            state.primaries.get(&self.partition())
+        else {
+            return Ok(false);
+        };
+        let awaited: FxHashSet<AttemptId> = locks.escrow_holders(key).collect();
+        // Punctuality is judged by an attempt's first prepare, which must therefore be past.
+        let has_prepared = |holder: &AttemptId| {
+            branches[holder].prepared.is_some()
+                || state.attempts.get(holder).is_some_and(|attempt| {
+                    attempt.home == self.here() && attempt.prepared_at.is_some()
+                })
+        };
+        let possible = !awaited.is_empty()
+            && glimpses.len() < MOST_AT_ONCE
+            && awaited.iter().all(has_prepared);
+        self.in_state(state, |primary, replication| {
             let row = primary.rows(replication).get(key.space(), key.bytes()).filter(|_| possible);
             let Some(row) = row.map(Row::from_slice) else { return false };
             primary.note_read(self.attempt, Some(key));
-            primary.notes.free(key, replication.now());
+            primary.notes.free(key, replication.moment());
             let (reader, key) = (self.attempt, key.clone());
             primary.glimpses.push(Glimpse { reader, key, awaited, row: Some(row) });
             true

@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{EpochNumber, Incarnation, PartitionId, Time};
+use shardline_replication::{EpochNumber, Incarnation, Moment, PartitionId};
 use shardline_store::Space;
 
 use crate::catalog::CatalogVersion;
@@ -112,8 +112,8 @@ pub(crate) enum ToRunner {
         step: u32,
         result: Result<Bytes, Halt>,
         wrote: bool,
-        /// When any of the branch's locks was last freed by another, on the sender's clock.
-        freed_at: Time,
+        /// See `Primary::unopposed_since`.
+        unopposed_since: Moment,
     },
     Working,
     /// The first piece of work, returned unstarted by a node that is not the primary just now.

@@ -357,8 +357,7 @@ impl State {
 
     fn on_leading(&mut self, partition: PartitionId, tenure: replication::EpochNumber) {
         if self.replication.tenure(partition).is_some_and(|(first, _)| first == tenure) {
-            let rows = self.replication.rows(partition).expect("a primary has rows");
-            let mut primary = Primary::new(partition, tenure, rows, self.now());
+            let mut primary = Primary::new(partition, tenure, &self.replication);
             if !primary.branches.is_empty() {
                 self.replication.count("prepared locks restored");
             }

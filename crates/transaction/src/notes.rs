@@ -6,7 +6,7 @@
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
-use shardline_replication::{Position, Time};
+use shardline_replication::{Moment, Position};
 
 use crate::ids::{CATALOG_NAME, Key};
 use crate::locks::Target;
@@ -19,7 +19,7 @@ pub(crate) struct Notes {
     /// Empty until it is first needed, so that an idle partition costs nothing.
     notes: Vec<Note>,
     /// When any key at all may have been freed: by a range, or under an earlier primary.
-    all_freed_at: Time,
+    all_freed_at: Moment,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -27,8 +27,8 @@ struct Note {
     written_at: Position,
     /// The last key to be freed is told apart from the others, which makes a mistake far rarer.
     last_freed: u64,
-    freed_at: Time,
-    others_freed_at: Time,
+    freed_at: Moment,
+    others_freed_at: Moment,
 }
 
 fn hash(key: &Key) -> u64 {
@@ -36,7 +36,7 @@ fn hash(key: &Key) -> u64 {
 }
 
 impl Notes {
-    pub fn new(now: Time) -> Notes {
+    pub fn new(now: Moment) -> Notes {
         Notes { notes: Vec::new(), all_freed_at: now }
     }
 
@@ -59,7 +59,7 @@ impl Notes {
         self.get(hash(key)).written_at
     }
 
-    pub fn free(&mut self, key: &Key, now: Time) {
+    pub fn free(&mut self, key: &Key, now: Moment) {
         let hash = hash(key);
         let note = self.get_mut(hash);
         if std::mem::replace(&mut note.last_freed, hash) != hash {
@@ -68,7 +68,7 @@ impl Notes {
         note.freed_at = now;
     }
 
-    pub fn free_all(&mut self, targets: &[Target], now: Time) {
+    pub fn free_all(&mut self, targets: &[Target], now: Moment) {
         for target in targets {
             match target {
                 Target::Key(key) if targets.len() <= MANY_LOCKS => self.free(key, now),
@@ -78,19 +78,19 @@ impl Notes {
     }
 
     /// The last time that anybody may have let go of a lock on any of these.
-    pub fn freed_at(&self, targets: &[Target]) -> Time {
+    pub fn freed_at(&self, targets: &[Target]) -> Moment {
         let freed_at = |target: &Target| match target {
             // A home reads the catalog before it sends anything, and every partition must agree.
-            Target::Key(key) if key.space() == CATALOG_NAME => Time::default(),
+            Target::Key(key) if key.space() == CATALOG_NAME => Moment::default(),
             Target::Key(key) => {
                 let (hash, note) = (hash(key), self.get(hash(key)));
                 if note.last_freed == hash { note.freed_at } else { note.others_freed_at }
             }
-            Target::Range(_) => Time::NEVER,
+            Target::Range(_) => Moment::NEVER,
         };
         match targets.len() {
             ..=MANY_LOCKS => targets.iter().map(freed_at).fold(self.all_freed_at, Ord::max),
-            _ => Time::NEVER,
+            _ => Moment::NEVER,
         }
     }
 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{NodeId, PartitionId, Peer, Position, Replication, Time};
+use shardline_replication::{Moment, NodeId, PartitionId, Peer, Position, Replication};
 
 use crate::attempt::leeway;
 use crate::ids::AttemptId;
@@ -26,7 +26,7 @@ fn lost(attempt: AttemptId, partition: PartitionId, step: u32) -> Message<'stati
     Message::About(
         attempt,
         partition,
-        ToRunner::Done { step, result, wrote: false, freed_at: Time::NEVER },
+        ToRunner::Done { step, result, wrote: false, unopposed_since: Moment::NEVER },
     )
 }
 
@@ -150,8 +150,8 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
         let state =
             txn.with_branch(|branch| (!branch.writes.is_empty(), branch.prepared.is_some()));
         let (wrote, prepared) = state.unwrap_or_default();
-        let freed_at = txn.with_primary(|primary, _| primary.freed_at(attempt));
-        let freed_at = freed_at.unwrap_or(Time::NEVER);
+        let unopposed_since = txn.with_primary(|primary, _| primary.unopposed_since(attempt));
+        let unopposed_since = unopposed_since.unwrap_or(Moment::NEVER);
         let finish = match finish {
             // The locks in a prepare record stay until the home says otherwise.
             Finish::Release if prepared => Finish::Confirm,
@@ -166,7 +166,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
 
         let mut state = shared.state();
         let over = finish == Finish::Release || matches!(result, Err(Halt::Abort(_)));
-        let done = ToRunner::Done { step, result: result.map(Bytes), wrote, freed_at };
+        let done = ToRunner::Done { step, result: result.map(Bytes), wrote, unopposed_since };
         state.send(runner.node, &Message::About(attempt, partition, done));
         if over {
             drop(state);

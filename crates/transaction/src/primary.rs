@@ -16,7 +16,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{
-    EpochNumber, NodeId, PartitionId, Peer, Position, Replication, Ticket, Time,
+    EpochNumber, Moment, NodeId, PartitionId, Peer, Position, Replication, Ticket, Time,
 };
 use shardline_store::{Batch, Rows, Space, Tree};
 
@@ -83,6 +83,7 @@ pub(crate) struct Branch {
     pub seen: Position,
     /// Its home, once it has prepared. If more work follows, it prepares again.
     pub prepared: Option<PartitionId>,
+    pub locked_at: Moment,
     /// What its home said with the commit; see `glimpse`.
     pub is_punctual: bool,
     pub lone_read: LoneRead,
@@ -120,6 +121,7 @@ impl Branch {
             writes: Writes::default(),
             seen: Position::default(),
             prepared: None,
+            locked_at: Moment::default(),
             is_punctual: false,
             lone_read: LoneRead::Unexpected,
             steps: 0,
@@ -167,7 +169,9 @@ struct Prepared<W, T> {
 
 impl Primary {
     /// Takes up a partition, with the locks of its prepared branches back in place.
-    pub fn new(partition: PartitionId, tenure: EpochNumber, rows: &Rows, now: Time) -> Primary {
+    pub fn new(partition: PartitionId, tenure: EpochNumber, replication: &Replication) -> Primary {
+        let (rows, now) =
+            (replication.rows(partition).expect("a primary has rows"), replication.now());
         let (mut locks, mut branches) = (LockTable::default(), FxHashMap::default());
         for (key, row) in rows.tree(PREPARED).range(&[], None) {
             let attempt = AttemptId::from_key(key);
@@ -195,7 +199,7 @@ impl Primary {
             meetings: Meetings::default(),
             crowds: Crowds::default(),
             tip: Position::default(),
-            notes: Notes::new(now),
+            notes: Notes::new(replication.moment()),
             glimpses: Vec::new(),
             waiting: Vec::new(),
             move_tried: None,
@@ -206,9 +210,10 @@ impl Primary {
         replication.rows(self.partition).expect("a primary has rows")
     }
 
-    /// The last time that anybody may have let go of a lock that a branch now has.
-    pub fn freed_at(&self, attempt: AttemptId) -> Time {
-        self.notes.freed_at(self.locks.targets_of(attempt))
+    /// Since when a branch might as well have had all its locks: it took the last, or the last of
+    /// them was free for the taking.
+    pub fn unopposed_since(&self, attempt: AttemptId) -> Moment {
+        self.notes.freed_at(self.locks.targets_of(attempt)).min(self.branches[&attempt].locked_at)
     }
 
     /// Notes that a branch reads one key, or any number.
@@ -317,7 +322,7 @@ impl Primary {
     }
 
     pub fn unlock(&mut self, replication: &mut Replication, attempt: AttemptId) {
-        self.notes.free_all(self.locks.targets_of(attempt), replication.now());
+        self.notes.free_all(self.locks.targets_of(attempt), replication.moment());
         for granted in self.locks.release(attempt) {
             self.branches.get_mut(&granted).expect("a waiter has a branch").wake();
         }

@@ -129,6 +129,7 @@ impl Txn {
                     .map(|_| false)
                     .ok_or(Abort::Canceled);
             }
+            branch.locked_at = replication.moment();
             let age = branch.age;
             let key = target.start().clone();
             let owner = Owner { attempt: self.attempt, age };
@@ -144,7 +145,11 @@ impl Txn {
             }
             Ok(grant == Grant::Queued)
         })??;
-        if queued { Box::pin(self.wait_for_lock()).await } else { Ok(()) }
+        if queued {
+            Box::pin(self.wait_for_lock()).await?;
+            self.with_primary(|primary, node| self.branch(primary).locked_at = node.moment())?;
+        }
+        Ok(())
     }
 
     /// Arranges to hold a crowded row's lock for as short a time as can be.

@@ -57,6 +57,8 @@ And on real machines, with 17,600 fares a second and over a thousand pending, 95
 used each node's clock, which stands still during a turn, so a payment that had just waited for its wallet seemed to have
 got it too late. One payment in several hundred is enough. Moments are now counted, and a lock that was taken before the
 prepares left is never held against a payment. Nor does a payment whose home is the hot row's own partition force a lock.
+That last change brought a wrong answer, in 4 of 6,000 seeds aimed at glimpses: such a payment is decided right there, so
+the read could add it in and answer before it was saved. A glimpse now waits for the log as of its end, not its start.
 
 **Left as it was.** A read inside `BEGIN … COMMIT`, a statement that reads several rows, and a report over the whole
 table still take the lock.

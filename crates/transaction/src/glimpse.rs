@@ -137,7 +137,6 @@ impl Txn {
         self.in_state(state, |primary, replication| {
             let row = primary.rows(replication).get(key.space(), key.bytes()).filter(|_| possible);
             let Some(row) = row.map(Row::from_slice) else { return false };
-            primary.note_read(self.attempt, Some(key));
             primary.notes.free(key, replication.moment());
             let (reader, key) = (self.attempt, key.clone());
             primary.glimpses.push(Glimpse { reader, key, awaited, row: Some(row) });
@@ -154,7 +153,10 @@ impl Txn {
                         && (glimpse.awaited.is_empty() || glimpse.row.is_none())
                 };
                 let at = primary.glimpses.iter().position(has_ended)?;
-                Some(primary.glimpses.swap_remove(at).row)
+                let Glimpse { key, row, .. } = primary.glimpses.swap_remove(at);
+                // Only now, since a commit that was decided here meanwhile may not be saved yet.
+                primary.note_read(self.attempt, Some(&key));
+                Some(row)
             });
             row.transpose()
         });

@@ -183,7 +183,8 @@ impl Attempt {
         });
         match (self.prepared_twice, late.next(), late.next()) {
             (false, None, _) => Laggards::None,
-            (false, Some((only, ..)), None) => Laggards::One(only),
+            // A glimpse at the home does not wait for it to prepare, so it has no such excuse.
+            (false, Some((only, ..)), None) if only != home => Laggards::One(only),
             _ => Laggards::Unknown,
         }
     }

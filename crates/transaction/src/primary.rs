@@ -83,6 +83,7 @@ pub(crate) struct Branch {
     pub seen: Position,
     /// Its home, once it has prepared. If more work follows, it prepares again.
     pub prepared: Option<PartitionId>,
+    /// When it last took a lock or made a claim.
     pub locked_at: Moment,
     /// What its home said with the commit; see `glimpse`.
     pub is_punctual: bool,

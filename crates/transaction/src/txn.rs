@@ -309,7 +309,9 @@ impl Txn {
         let engine = state.engine.clone();
         let admitted = self.in_state(state, |primary, replication| {
             let committed = primary.rows(replication).get(space, key.bytes());
-            let writes = &mut primary.branches.get_mut(&self.attempt)?.writes;
+            let Branch { writes, locked_at, .. } = primary.branches.get_mut(&self.attempt)?;
+            // It may rest on what has been added since the lock was taken.
+            *locked_at = replication.moment();
             let (row, mut deltas) = match writes.get(&key) {
                 None => (committed?, SmallVec::new()),
                 Some(Change::Add(deltas)) => (committed?, deltas.clone()),

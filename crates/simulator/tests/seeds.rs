@@ -58,6 +58,7 @@ const RARE_PATHS: &[&str] = &[
     "reunion refused",
     "rows copied",
     "slow node relieved",
+    "sting played out",
     "stream repaired",
     "takeover",
 ];

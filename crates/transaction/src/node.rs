@@ -321,6 +321,12 @@ impl Node {
         self.shared.state().replication.placements()
     }
 
+    /// The latest epoch of each partition that this node knows to hold.
+    pub fn routes(&self) -> Vec<replication::Epoch> {
+        let replication = &self.shared.state().replication;
+        (0..replication.partition_count()).map(|id| *replication.route(PartitionId(id))).collect()
+    }
+
     pub fn activity(&self) -> Vec<Activity> {
         let state = self.shared.state();
         state.primaries.values().map(|primary| primary.activity(state.now())).collect()

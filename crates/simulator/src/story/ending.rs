@@ -19,11 +19,7 @@ impl Story {
     /// With every fault over, demands a whole cluster that serves, and then checks the history.
     pub(super) async fn heal(&self) -> Result<(), Violation> {
         tracing::info!("the trouble is over");
-        let declared = self.declared.borrow().clone();
-        for (host, state) in declared {
-            // Nodes that have since lost their disks or their last writes must hear it again.
-            self.declare(host, state).await?;
-        }
+        self.repeat_declarations().await?;
         self.until_whole(PATIENCE).await?;
         self.workload.closed.set(true);
         self.rush();
@@ -33,6 +29,15 @@ impl Story {
             self.write_everywhere(gateway).await?;
         }
         self.audit().await.map(drop)
+    }
+
+    /// Nodes that have since lost their disks or their last writes must hear them again.
+    pub(super) async fn repeat_declarations(&self) -> Result<(), Violation> {
+        let declared = self.declared.borrow().clone();
+        for (host, state) in declared {
+            self.declare(host, state).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn audit(&self) -> Result<EntryId, Violation> {
@@ -74,6 +79,7 @@ impl Story {
         }
         tracing::info!("fault: {holders:?} lose every copy of partition {partition}");
         self.count("every copy lost");
+        self.world().ledger = None;
         if self.dice.chance(0.5) {
             holders.iter().for_each(|&host| self.replace_disk(host, Contents::default()));
             holders.iter().for_each(|&host| self.world().start(host));

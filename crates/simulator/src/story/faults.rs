@@ -112,7 +112,7 @@ impl Story {
         caught.filter(|_| self.dice.chance(0.7)).unwrap_or_else(|| self.any_host())
     }
 
-    async fn lie_in_wait(&self, bait: Bait, patience: Duration) -> Option<HostId> {
+    pub(super) async fn lie_in_wait(&self, bait: Bait, patience: Duration) -> Option<HostId> {
         let trap = self.world().set_trap(bait);
         self.within(patience, trap).await
     }
@@ -203,7 +203,7 @@ impl Story {
         self.sleep(span).await;
     }
 
-    async fn outage(&self, victims: &[HostId], death: Death, span: Duration) {
+    pub(super) async fn outage(&self, victims: &[HostId], death: Death, span: Duration) {
         victims.iter().for_each(|&host| self.world().stop(host, death));
         self.sleep(span).await;
         victims.iter().for_each(|&host| self.world().start(host));
@@ -293,7 +293,7 @@ impl Story {
     }
 
     /// Tells a node that a connection broke, and that dialling again was refused.
-    fn refuse(&self, host: HostId, by: HostId) {
+    pub(super) fn refuse(&self, host: HostId, by: HostId) {
         (0..2).for_each(|_| self.world().mislead(host, by));
     }
 

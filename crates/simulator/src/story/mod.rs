@@ -11,6 +11,7 @@ mod plan;
 mod scale;
 mod service;
 mod slowness;
+mod stings;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -33,7 +34,7 @@ use crate::check::EntryId;
 use crate::dice::{Dice, millis, seconds};
 use crate::workload::Workload;
 use crate::workload::program::Step;
-use crate::world::{Contents, Flag, HostId, World};
+use crate::world::{Contents, Flag, HostId, Ledger, World};
 
 /// How long a cluster with no fault left may take to do what it must.
 const PATIENCE: Duration = seconds(60);
@@ -90,6 +91,9 @@ impl Story {
             let mut world = self.world();
             while !woken.take() {
                 world.step();
+                if let Some(breach) = world.breach.take() {
+                    return Err(Violation::Wrong(breach));
+                }
                 events += 1;
                 if events > MAX_EVENTS * world.hosts.len() as u64 {
                     return Err(Stuck(format!("still busy after {events} events")));
@@ -99,6 +103,7 @@ impl Story {
     }
 
     pub async fn tell(&self, plan: &Plan) -> Result<(), Violation> {
+        self.world().ledger = Some(Ledger::default());
         self.found(&plan.machines).await?;
         self.rush();
         match plan.theme {
@@ -108,6 +113,9 @@ impl Story {
                 let saboteurs = join_all((0..plan.saboteurs).map(|_| self.sabotage(plan)));
                 join(saboteurs, self.change_members(plan)).await;
             }
+        }
+        if plan.theme == Theme::Churn {
+            self.stings().await?;
         }
         self.heal().await?;
         self.epilogue().await

@@ -74,7 +74,7 @@ impl Story {
         }
     }
 
-    async fn keep_busy(&self, span: Duration) {
+    pub(super) async fn keep_busy(&self, span: Duration) {
         let until = self.now() + span;
         while self.now() < until {
             self.rush();

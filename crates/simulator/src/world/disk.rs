@@ -73,6 +73,17 @@ impl World {
         self.begin_sync(host);
     }
 
+    /// Stalls a disk until further notice, or gives that notice.
+    pub fn stall_disk(&mut self, host: HostId, stalled: bool) {
+        let disk = &mut self.hosts[host.0].disk;
+        let was_stalled = disk.stalled_until == Duration::MAX;
+        disk.stalled_until = if stalled { Duration::MAX } else { Duration::ZERO };
+        if was_stalled && !stalled {
+            disk.syncing = 0;
+            self.begin_sync(host);
+        }
+    }
+
     fn begin_sync(&mut self, host: HostId) {
         let disk = &mut self.hosts[host.0].disk;
         if disk.syncing > 0 || disk.unsynced.is_empty() {
@@ -90,7 +101,7 @@ impl World {
 
     pub(super) fn finish_sync(&mut self, host: HostId, sync: u64) {
         let disk = &mut self.hosts[host.0].disk;
-        if sync != disk.syncs {
+        if sync != disk.syncs || disk.stalled_until == Duration::MAX {
             return;
         }
         if self.agenda.now() < disk.stalled_until {

@@ -5,6 +5,7 @@
 
 mod agenda;
 mod disk;
+mod epochs;
 mod network;
 mod process;
 mod trap;
@@ -16,11 +17,12 @@ use std::time::Duration;
 
 pub use agenda::{Agenda, TRACE_TIME};
 pub use disk::{Contents, Disk};
+pub use epochs::Ledger;
 pub use network::{Effect, Obstacle, Traffic};
 pub use process::{Death, Flag};
 use rustc_hash::{FxHashMap, FxHasher};
-use shardline_transaction::Node;
-use shardline_transaction::replication::{NodeId, Profile, Status};
+use shardline_transaction::replication::{CopyState, NodeId, Profile, Status};
+use shardline_transaction::{Node, PartitionId};
 pub use trap::Bait;
 
 use crate::Counts;
@@ -84,6 +86,9 @@ pub struct World {
     pub obstacles: Vec<Obstacle>,
     /// The counts of the processes that have ended, and the simulator's own.
     pub counts: Counts,
+    /// None while epochs are not checked.
+    pub ledger: Option<Ledger>,
+    pub breach: Option<String>,
     directory: FxHashMap<NodeId, HostId>,
     traps: trap::Traps,
     links_dialed: u64,
@@ -101,6 +106,8 @@ impl World {
             hosts: Vec::new(),
             obstacles: Vec::new(),
             counts: Counts::default(),
+            ledger: None,
+            breach: None,
             directory: FxHashMap::default(),
             traps: trap::Traps::default(),
             links_dialed: 0,
@@ -187,6 +194,11 @@ impl World {
 
     pub fn statuses(&self) -> Vec<Status> {
         self.nodes().map(Node::status).collect()
+    }
+
+    pub fn copy_state(&self, host: HostId, partition: PartitionId) -> Option<CopyState> {
+        let mut copies = self.node(host)?.status().copies.into_iter();
+        copies.find(|copy| copy.partition == partition).map(|copy| copy.state)
     }
 
     pub fn trace_statuses(&self) {

@@ -38,7 +38,9 @@ pub enum Effect {
     Loses(f64),
     /// Delivers everything when it ends, as TCP does after a short outage.
     Holds,
+    /// By up to this long, or by just this long.
     Delays(Duration),
+    Lags(Duration),
     /// Loses this share, which TCP sends again after its time-out. Later packets wait behind them.
     Resends(f64),
 }
@@ -154,6 +156,7 @@ impl World {
         for obstacle in self.obstacles.iter().filter(|it| it.is_between(from, to, now)) {
             match obstacle.effect {
                 Effect::Delays(most) => arrival += self.dice.span(most / 16, most),
+                Effect::Lags(lag) => arrival += lag,
                 Effect::Resends(share) => {
                     let losses = (0..5).take_while(|_| self.dice.chance(share)).count();
                     arrival += RESEND_TIMEOUT * ((1 << losses) - 1);
@@ -181,7 +184,7 @@ impl World {
                 Effect::Holds => {
                     return self.agenda.schedule(obstacle.until, Event::Arrival(flight));
                 }
-                Effect::Loses(_) | Effect::Delays(_) | Effect::Resends(_) => {}
+                Effect::Loses(_) | Effect::Delays(_) | Effect::Lags(_) | Effect::Resends(_) => {}
             }
         }
         self.deliver(flight);

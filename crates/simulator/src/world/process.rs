@@ -303,6 +303,7 @@ impl World {
             self.append(host, write);
             wrote = true;
         }
+        self.check_epochs(host);
         self.check_traps(host, wrote);
     }
 

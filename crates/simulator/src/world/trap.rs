@@ -18,6 +18,10 @@ pub enum Bait {
     RareStep,
     /// A node proposes an epoch, consents to one or begins one.
     EpochStep,
+    /// A node counts just this.
+    Step(&'static str),
+    /// This primary has saved a record with a backup that still lacks the rows.
+    Copy(HostId, PartitionId),
     /// A node has handed its disk a write that is not yet synced.
     Write,
     /// A partition is on its way to another node.
@@ -57,6 +61,14 @@ impl World {
                         |step: &&str| EPOCH_STEPS.iter().any(|it| step.starts_with(it));
                     (steps.iter().any(changes_epoch) && self.dice.chance(0.4)).then_some(host)
                 }
+                Bait::Step(step) => steps.contains(&step).then_some(host),
+                Bait::Copy(primary, partition) => Some(host).filter(|&host| {
+                    host == primary
+                        && matches!(
+                            self.copy_state(host, partition),
+                            Some(CopyState::Copying { .. })
+                        )
+                }),
                 Bait::Write => (wrote && self.dice.chance(0.15)).then_some(host),
                 Bait::Move => (wrote && !self.moving().is_empty()).then_some(host),
                 Bait::CommitDuringMove if wrote => self.moving_coordinators().first().copied(),

@@ -1,0 +1,233 @@
+//! Stings: chains of faults, each aimed at one step, too exact for a storm to come upon.
+//!
+//! Each stays within the promises: the cluster is whole beforehand, and one disk at most is lost.
+//! Each was written against a rule whose removal no storm exposed, and names that rule's mutant.
+
+use std::time::Duration;
+
+use shardline_transaction::PartitionId;
+use shardline_transaction::replication::{CopyState, NodeId};
+use strum::VariantArray;
+
+use super::faults::Fault;
+use super::{PATIENCE, Story};
+use crate::Violation;
+use crate::dice::{millis, seconds};
+use crate::world::{Bait, Death, Effect, HostId};
+
+/// How long a sting waits for a step, before it gives up.
+const WAIT: Duration = seconds(2);
+/// For faults that last until the sting ends them.
+const FOREVER: Duration = Duration::MAX;
+
+#[derive(Clone, Copy, Debug, strum::VariantArray)]
+enum Sting {
+    /// A move goes through while the disks of those who consent to it stall: `consent-synced`.
+    ForgetfulWitnesses,
+    /// The same while the proposer's own disk stalls: `note-first`.
+    ForgetfulProposer,
+    /// The only witness of a move is asked to consent to the next epoch too: `keep-notes`.
+    DistractedWitness,
+    /// A primary loses the backup to which it has just offered its role: `propose-once`.
+    SecondThoughts,
+    /// A decision is on one disk when its primary dies, and then on none: `inherited-decision-saved`.
+    OrphanedDecision,
+    /// Two new backups in turn lack their rows when the primary's disk is lost: `keep-rows`.
+    UnfinishedCopies,
+    /// A takeover slips in between a reunion's answers and its acceptance: `unchanged`.
+    OvertakenReunion,
+    /// A proposal outlives its proposer's disk, and arrives during the reunion: `unanimous`.
+    LateProposal,
+}
+
+/// Who has which role in a partition.
+#[derive(Clone, Copy)]
+struct Cast {
+    partition: PartitionId,
+    primary: HostId,
+    backup: HostId,
+    arbiter: HostId,
+}
+
+impl Story {
+    pub(super) async fn stings(&self) -> Result<(), Violation> {
+        for _ in 0..self.dice.pick(&[0, 1, 2]) {
+            self.repeat_declarations().await?;
+            self.until_whole(PATIENCE).await?;
+            self.copy_disks();
+            let sting = self.dice.pick(Sting::VARIANTS);
+            tracing::info!("fault: {sting:?}");
+            if self.sting(sting).await.is_some() {
+                self.count("sting played out");
+            }
+            self.world().obstacles.clear();
+            self.stall_all_but(&self.hosts_but(&[]));
+            self.hosts_but(&[]).into_iter().for_each(|host| self.world().start(host));
+        }
+        Ok(())
+    }
+
+    /// None if a step that it waits for never comes.
+    async fn sting(&self, sting: Sting) -> Option<()> {
+        let partitions = self.workload.repertoire.partitions;
+        let partition = PartitionId(self.dice.within(0..=partitions - 1));
+        let cast = self.cast(partition, self.any_host())?;
+        self.rush();
+        match sting {
+            Sting::ForgetfulWitnesses => {
+                let (Cast { primary, .. }, learner) = self.provoke_move(cast).await?;
+                self.forget_all_but(primary, learner).await;
+            }
+            Sting::ForgetfulProposer => {
+                let (Cast { backup, .. }, learner) = self.provoke_move(cast).await?;
+                self.forget_all_but(backup, learner).await;
+            }
+            Sting::DistractedWitness => self.distract_witness(cast).await?,
+            Sting::SecondThoughts => self.second_thoughts(cast).await?,
+            Sting::OrphanedDecision => self.orphan_decision(partition).await?,
+            Sting::UnfinishedCopies => self.interrupt_copies(cast).await?,
+            Sting::OvertakenReunion => self.overtake_reunion(cast).await?,
+            Sting::LateProposal => self.delay_proposal(cast).await?,
+        }
+        Some(())
+    }
+
+    /// Returns, with the learner, in the turn in which the balancer's move back is proposed.
+    async fn provoke_move(&self, cast: Cast) -> Option<(Cast, HostId)> {
+        self.bounce(self.dice.pick(&[cast.primary, cast.backup])).await;
+        let proposer = self.await_step("handover to a learner").await?;
+        let cast = self.cast(cast.partition, proposer).filter(|cast| cast.primary == proposer)?;
+        let learns = |&host: &HostId| {
+            self.world().copy_state(host, cast.partition) == Some(CopyState::Learning)
+        };
+        Some((cast, self.hosts_but(&[cast.backup]).into_iter().find(learns)?))
+    }
+
+    /// Only two disks go on working. Then one is lost, and the other's machine is the last to return.
+    async fn forget_all_but(&self, spoilt: HostId, late: HostId) {
+        self.stall_all_but(&[spoilt, late]);
+        self.rush();
+        self.sleep_between(self.moment(), millis(250)).await;
+        self.spoil_in_blackout(spoilt, late).await;
+    }
+
+    async fn distract_witness(&self, cast: Cast) -> Option<()> {
+        let (Cast { primary, backup: witness, .. }, learner) = self.provoke_move(cast).await?;
+        self.stall_all_but(&[primary, witness, learner]);
+        self.await_step("consent given").await?;
+        self.obstruct(&self.hosts_but(&[witness]), &[witness], Effect::Loses(1.0), FOREVER);
+        self.rush();
+        self.sleep_between(self.moment(), millis(150)).await;
+        self.world().stop(learner, Death::Kill);
+        self.world().obstacles.clear();
+        self.await_step("takeover").await?;
+        self.await_step("consent given").await?;
+        self.world().stop(primary, Death::PowerLoss);
+        self.sleep(self.moment()).await;
+        self.spoil_in_blackout(primary, learner).await;
+        Some(())
+    }
+
+    async fn second_thoughts(&self, cast: Cast) -> Option<()> {
+        self.bounce(cast.primary).await;
+        let proposer = self.await_step("handover to the backup").await?;
+        let Cast { backup, arbiter, .. } = self.cast(cast.partition, proposer)?;
+        self.obstruct(&[backup], &self.hosts_but(&[backup]), Effect::Loses(1.0), FOREVER);
+        self.obstruct(&[proposer], &[arbiter], Effect::Loses(1.0), self.now() + self.moment());
+        self.refuse(proposer, backup);
+        self.sleep(millis(300)).await;
+        Some(())
+    }
+
+    async fn orphan_decision(&self, partition: PartitionId) -> Option<()> {
+        let home = self.await_step("commit across partitions").await?;
+        let cast = self.cast(partition, home).filter(|cast| cast.primary == home)?;
+        self.world().stall_disk(home, true);
+        self.sleep(self.moment()).await;
+        self.world().stop(home, Death::Kill);
+        let heir = self.await_step("decision inherited").await?;
+        self.stall_all_but(&self.hosts_but(&[cast.arbiter]));
+        self.sleep(millis(250)).await;
+        self.spoil_in_blackout(heir, home).await;
+        Some(())
+    }
+
+    async fn interrupt_copies(&self, cast: Cast) -> Option<()> {
+        let mut victim = cast.primary;
+        for _ in 0..2 {
+            self.world().stop(victim, Death::Kill);
+            self.lie_in_wait(Bait::Copy(cast.backup, cast.partition), WAIT).await?;
+            victim = self.cast(cast.partition, cast.backup)?.backup;
+        }
+        self.spoil_in_blackout(cast.backup, victim).await;
+        Some(())
+    }
+
+    async fn overtake_reunion(&self, Cast { primary, backup, arbiter, .. }: Cast) -> Option<()> {
+        self.obstruct_both_ways(&[backup], &[arbiter], Effect::Loses(1.0), FOREVER);
+        self.refuse(backup, arbiter);
+        self.bounce(primary).await;
+        let leader = self.await_step("reunion").await?;
+        let (others, until) = (self.hosts_but(&[leader]), self.now() + millis(600));
+        self.world().obstacles.clear();
+        self.obstruct(&[leader], &others, Effect::Holds, until);
+        self.obstruct(&others, &[leader], Effect::Loses(1.0), until);
+        self.keep_busy(seconds(1)).await;
+        Some(())
+    }
+
+    async fn delay_proposal(&self, Cast { primary, backup, arbiter, .. }: Cast) -> Option<()> {
+        self.world().stop(primary, Death::Kill);
+        self.await_step("takeover").await?;
+        self.obstruct(&[backup], &[arbiter], Effect::Lags(seconds(1)), FOREVER);
+        self.sleep(self.moment()).await;
+        self.spoil_disks(&[backup], Fault::EmptyDisk);
+        self.world().obstacles.clear();
+        [primary, backup].into_iter().for_each(|host| self.world().start(host));
+        self.await_step("reunion").await?;
+        self.obstruct(&self.hosts_but(&[arbiter]), &[arbiter], Effect::Lags(seconds(1)), FOREVER);
+        self.sleep(seconds(1)).await;
+        Some(())
+    }
+
+    async fn spoil_in_blackout(&self, spoilt: HostId, late: HostId) {
+        self.hosts_but(&[]).into_iter().for_each(|host| self.world().stop(host, Death::PowerLoss));
+        self.spoil_disks(&[spoilt], self.dice.pick(&[Fault::EmptyDisk, Fault::OldDisk]));
+        self.stall_all_but(&self.hosts_but(&[]));
+        self.hosts_but(&[late]).into_iter().for_each(|host| self.world().start(host));
+        self.keep_busy(seconds(1)).await;
+    }
+
+    async fn bounce(&self, host: HostId) {
+        self.outage(&[host], Death::Kill, millis(100)).await;
+    }
+
+    async fn await_step(&self, step: &'static str) -> Option<HostId> {
+        self.lie_in_wait(Bait::Step(step), WAIT).await
+    }
+
+    /// Long enough for a node to sync and for its message to arrive.
+    fn moment(&self) -> Duration {
+        let climate = self.world().climate;
+        2 * (climate.sync + climate.turn) + climate.delay
+    }
+
+    fn stall_all_but(&self, working: &[HostId]) {
+        for host in self.hosts_but(&[]) {
+            self.world().stall_disk(host, !working.contains(&host));
+        }
+    }
+
+    fn hosts_but(&self, these: &[HostId]) -> Vec<HostId> {
+        self.world().present().into_iter().filter(|host| !these.contains(host)).collect()
+    }
+
+    /// As one host sees it. None with fewer than three machines.
+    fn cast(&self, partition: PartitionId, observer: HostId) -> Option<Cast> {
+        let world = self.world();
+        let placement = *world.node(observer)?.placements().get(partition.index())?;
+        let host = |node: NodeId| world.host_of(node);
+        let (backup, arbiter) = (host(placement.backup?), host(placement.arbiter?));
+        Some(Cast { partition, primary: host(placement.primary), backup, arbiter })
+    }
+}

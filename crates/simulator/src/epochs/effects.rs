@@ -10,7 +10,7 @@ impl Bounds {
     pub(super) fn take(&self, mut state: State, step: Step) -> State {
         match step {
             Step::Propose { by, parent, proposal, learner } => {
-                if let Some(learner) = learner {
+                if let Some(learner) = learner.filter(|_| !self.hasty) {
                     let index = state.terms.iter().position(|t| t.epoch == parent && t.holds);
                     catch_up(&mut state, index.expect("it has a parent"), learner);
                     fetch_rows(&mut state, learner, by);

@@ -52,6 +52,9 @@ pub struct Bounds {
     /// Do not wait for redundancy between faults. Rows may then be lost, but never served old.
     #[arg(long)]
     pub overlapping: bool,
+    /// Hand over without first draining the log, to show that draining only saves time.
+    #[arg(long)]
+    pub hasty: bool,
     /// Drop a rule, to show that it is needed.
     #[arg(long)]
     pub without: Option<Rule>,

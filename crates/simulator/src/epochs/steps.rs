@@ -181,7 +181,8 @@ impl Bounds {
 
             // The rest are handovers, which the primary makes once its log has drained.
             let tip = term.stream.as_ref().map(|stream| stream.tip());
-            if me != parent.primary || tip != Some(term.on_both_disks()) {
+            let is_ready = tip == Some(term.on_both_disks()) || self.hasty && term.has_begun();
+            if me != parent.primary || !is_ready {
                 continue;
             }
             if let Some(backup) = parent.backup {

@@ -60,6 +60,11 @@ fn nor_an_old_disk_from_before_a_lost_partner_was_replaced() {
 }
 
 #[test]
+fn nor_a_handover_that_does_not_wait_for_the_log() {
+    holds_in_every_state("--hasty --proposals 2 --writes 1");
+}
+
+#[test]
 fn after_two_losses_old_rows_are_never_served() {
     holds_in_every_state("--proposals 2 --writes 0 --kinds loss --faults 2 --overlapping");
 }

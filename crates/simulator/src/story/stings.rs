@@ -156,6 +156,7 @@ impl Story {
         let mut victim = cast.primary;
         for _ in 0..2 {
             self.world().stop(victim, Death::Kill);
+            self.await_step("epoch begun").await?;
             self.lie_in_wait(Bait::Copy(cast.backup, cast.partition), WAIT).await?;
             victim = self.cast(cast.partition, cast.backup)?.backup;
         }

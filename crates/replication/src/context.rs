@@ -135,6 +135,15 @@ impl Context {
         self.liveness.live(node, self.now)
     }
 
+    /// The same, for a node that matters only for the moment.
+    pub fn glance(&mut self, node: NodeId) -> Option<Peer> {
+        if node == self.me.node {
+            return Some(self.me);
+        }
+        self.liveness.glance(node, self.now);
+        self.liveness.live(node, self.now)
+    }
+
     /// Whether this node is quick and a watched node is not.
     pub fn outpaces(&self, node: NodeId) -> bool {
         self.pacer.pace() == Pace::Quick

@@ -12,6 +12,8 @@ use crate::{Incarnation, NodeId, Peer, Time};
 
 pub(crate) const PING_INTERVAL: Duration = Duration::from_millis(100);
 const WATCH: Duration = Duration::from_secs(2);
+/// A node that is only being waited for is let go this soon, if it answers.
+const GLANCE: Duration = Duration::from_millis(150);
 /// Long enough for a busy machine's hiccups, short enough to fail over within a second.
 const SILENCE: Duration = Duration::from_millis(600);
 /// A peer is picked for a role only if it has echoed this lately.
@@ -36,6 +38,7 @@ pub(crate) struct Liveness {
 struct Link {
     watched_since: Time,
     watched_until: Time,
+    glanced_at: Option<Time>,
     ping_at: Time,
     pinged_at: Time,
     /// When the first ping since the last echo was sent.
@@ -59,6 +62,13 @@ impl Liveness {
         link.watched_until = now + WATCH;
     }
 
+    /// Watches a node for as long as it is asked after, or owes an echo. When answers are late all
+    /// over a large cluster, full watches would have every node ping every other.
+    pub fn glance(&mut self, node: NodeId, now: Time) {
+        let link = self.links.entry(node).or_insert(Link { watched_since: now, ..Link::default() });
+        link.glanced_at = Some(now);
+    }
+
     pub fn is_watched(&self, node: NodeId) -> bool {
         self.links.contains_key(&node)
     }
@@ -71,13 +81,17 @@ impl Liveness {
 
     /// Returns the nodes to ping now.
     pub fn tick(&mut self, now: Time) -> Vec<NodeId> {
-        self.links.retain(|_, link| now < link.watched_until);
+        self.links.retain(|_, link| {
+            let span = if link.awaited_since.is_some() { WATCH } else { GLANCE + link.lag };
+            now < link.watched_until || link.glanced_at.is_some_and(|at| now - at < span)
+        });
         // Pings leave on common beats, so that an idle node wakes as seldom as it can.
         let beat = PING_INTERVAL.as_micros() as u64;
         let due = self.links.iter_mut().filter(|(_, link)| link.ping_at <= now);
         due.map(|(&node, link)| {
             let redialling = link.broken.is_some_and(|(since, _)| now - since < REDIAL_SILENT);
-            link.ping_at = if redialling { now } else { Time((now.0 / beat + 1) * beat) };
+            let after = if now < link.watched_until { now } else { now + link.lag / 2 };
+            link.ping_at = if redialling { now } else { Time((after.0 / beat + 1) * beat) };
             link.pinged_at = now;
             link.awaited_since.get_or_insert(now);
             node
@@ -88,7 +102,8 @@ impl Liveness {
     /// This node has not run for a while, so its peers' silence means nothing.
     pub fn forgive_all(&mut self, now: Time) {
         for link in self.links.values_mut() {
-            *link = Link { watched_since: now, watched_until: now + WATCH, ..Link::default() };
+            let Link { watched_until, glanced_at, .. } = *link;
+            *link = Link { watched_since: now, watched_until, glanced_at, ..Link::default() };
         }
     }
 

@@ -98,7 +98,8 @@ impl Pacer {
 
     /// Whether to keep in touch with a few machines, for the sake of the echoes.
     pub fn wants_echoes(&self, now: Time) -> bool {
-        self.is_convalescent(now) || self.echoes.value >= SLOW_ECHO / GAP
+        let lags = |way: &Way| now - way.excess.at < MEMORY && way.excess.value >= SLOW_ECHO / GAP;
+        self.is_convalescent(now) || self.ways.values().any(lags)
     }
 
     fn is_convalescent(&self, now: Time) -> bool {

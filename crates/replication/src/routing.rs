@@ -62,7 +62,8 @@ impl Replication {
 
     /// Whether a peer that was heard from at `since` seems gone. Asking starts a watch on it.
     pub fn is_gone(&mut self, peer: Peer, since: Time) -> bool {
-        self.cx.live(peer.node) != Some(peer) && self.cx.liveness.is_gone(peer, since, self.cx.now)
+        self.cx.glance(peer.node) != Some(peer)
+            && self.cx.liveness.is_gone(peer, since, self.cx.now)
     }
 
     /// Tells a node that sent to the wrong primary what this one knows.
@@ -117,7 +118,7 @@ impl Replication {
         let me = cx.me.node;
         let others = epoch.nodes().filter(|&node| node != me).count();
         let is_silent =
-            |&node: &NodeId| cx.live(node).is_none() || cx.liveness.overdue(node, now).is_some();
+            |&node: &NodeId| cx.glance(node).is_none() || cx.liveness.overdue(node, now).is_some();
         let mut asked: BTreeSet<NodeId> = epoch.nodes().collect();
         if epoch.nodes().filter(is_silent).count() >= others.min(2) {
             // Two nodes can go on without the third, which may be cut off from them as this one is.
@@ -144,12 +145,12 @@ impl Replication {
         }
     }
 
-    /// As `Context::live`, but if it starts a watch, the first ping does not wait for the beat.
+    /// As `Context::glance`, but if it starts a watch, the first ping does not wait for the beat.
     fn look_for(&mut self, node: NodeId) -> Option<Peer> {
         if node != self.cx.me.node && !self.cx.liveness.is_watched(node) {
             self.tick_soon();
         }
-        self.cx.live(node)
+        self.cx.glance(node)
     }
 
     pub(crate) fn on_will_relay(
@@ -183,7 +184,7 @@ impl Replication {
             return Ok(None);
         }
         // Replies go back the same way, unless this node's own pings get through.
-        if self.cx.live(from.node).is_none() {
+        if self.cx.glance(from.node).is_none() {
             self.routing.detours.insert(from.node, (via.node, self.cx.now + DETOUR));
         }
         Ok(Some((from, message)))

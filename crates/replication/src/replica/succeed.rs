@@ -61,7 +61,7 @@ impl Replica {
         let worthwhile = cx.pacer.is_proven_quick(cx.now)
             && cx.liveness.pace(arbiter) == Some(Pace::Quick)
             && cx.pacer.is_quick_way(&cx.directory.members().get(&arbiter)?.profile.machine)
-            && cx.settled(self.partition).number == epoch.number;
+            && (epoch.primary != cx.me || cx.settled(self.partition).number == epoch.number);
         worthwhile.then_some(partner)
     }
 

@@ -32,6 +32,7 @@ pub(crate) struct News {
     /// The whole also names the cluster, and lists the partitions in order.
     pub cluster: Option<ClusterId>,
     pub members: Vec<Member>,
+    #[serde(with = "crate::roster")]
     pub settled: Vec<(PartitionId, Epoch)>,
 }
 

@@ -40,6 +40,7 @@ mod replica;
 mod replication;
 mod reports;
 mod reunion;
+mod roster;
 mod routing;
 mod solitude;
 mod status;

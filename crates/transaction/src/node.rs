@@ -339,10 +339,13 @@ impl Node {
 }
 
 impl State {
+    /// Branches that will not ask for a good while can do with the slow timers. A change of the
+    /// schema has some on every node, and a thousand quick timers would keep a machine busy.
     fn is_idle(&self) -> bool {
+        let mut branches = self.primaries.values().flat_map(|primary| primary.branches.values());
         self.gateway.is_idle()
             && self.attempts.is_empty()
-            && self.primaries.values().all(|primary| primary.branches.is_empty())
+            && branches.all(|branch| branch.leeway >= TIDY)
     }
 
     fn take_events(&mut self) {

@@ -189,8 +189,11 @@ impl Replica {
     }
 
     fn note(&mut self, cx: &mut Context, proposal: Epoch) {
-        self.standing.note(proposal);
-        self.log_standing(cx);
+        // A proposal is repeated while the disk is slow, and writing each again would keep it so.
+        if !self.standing.notes.contains(&proposal) {
+            self.standing.note(proposal);
+            self.log_standing(cx);
+        }
     }
 
     /// Logs all but the rows again, for a checkpoint, and returns the rows to be logged after it.

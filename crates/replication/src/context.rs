@@ -183,13 +183,16 @@ impl Context {
 
     /// Watches a few nodes on none of these nodes' machines.
     pub fn watch_some(&mut self, beside: &[NodeId]) {
-        let members = self.directory.members().keys().copied();
-        let candidates: Vec<NodeId> = members.filter(|&n| self.suits(n, beside)).collect();
         // The same few for every partition, or a large cluster would all be watched at once.
-        let start = (self.me.node.0 ^ self.now.0 >> 20) as usize % candidates.len().max(1);
-        for &node in candidates.iter().cycle().skip(start).take(candidates.len().min(3)) {
+        let members = self.directory.members_from((self.me.node.0 ^ self.now.0 >> 20) as usize);
+        for node in members.filter(|&node| self.suits(node, beside)).take(3).collect::<Vec<_>>() {
             self.liveness.watch(node, self.now);
         }
+    }
+
+    /// How much of a wait for the disk is more than its other users account for.
+    pub fn undue(&self, wait: Duration) -> Duration {
+        wait.saturating_sub(self.config.disk_queue)
     }
 
     /// Keeps this node's pace up to date, at a tick that came this late.

@@ -20,6 +20,8 @@ const CHANGES_REMEMBERED: usize = 2000;
 pub(crate) struct Directory {
     cluster: Option<ClusterId>,
     members: BTreeMap<NodeId, Member>,
+    /// The members again, for picking a few without a look at all.
+    ids: Vec<NodeId>,
     settled: Vec<Epoch>,
     digest: u64,
     /// The latest changes, each with the digest before it. Only a node that is reported to has any.
@@ -82,6 +84,12 @@ impl Directory {
 
     pub fn members(&self) -> &BTreeMap<NodeId, Member> {
         &self.members
+    }
+
+    /// Every member once, starting at any of them.
+    pub fn members_from(&self, start: usize) -> impl Iterator<Item = NodeId> {
+        let (before, after) = self.ids.split_at(start % self.ids.len().max(1));
+        after.iter().chain(before).copied()
     }
 
     pub fn state_of(&self, node: NodeId) -> MemberState {
@@ -155,6 +163,9 @@ impl Directory {
         let newer = self.members.get(&member.profile.id()).is_none_or(|known| known < member);
         if newer {
             let old = self.members.insert(member.profile.id(), member.clone());
+            if old.is_none() {
+                self.ids.push(member.profile.id());
+            }
             self.digest = (self.digest.wrapping_sub(old.as_ref().map_or(0, member_fingerprint)))
                 .wrapping_add(member_fingerprint(member));
         }

@@ -1,5 +1,7 @@
 //! What passes between a node and whatever drives it: the server or the simulator.
 
+use std::time::Duration;
+
 use crate::{Incarnation, NodeId, Profile, WriteNumber};
 
 #[derive(Clone, Debug)]
@@ -11,6 +13,8 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// The log grows by at least this much between checkpoints.
     pub checkpoint_bytes: u64,
+    /// How long a sync can wait behind those of other nodes, on a disk that is well.
+    pub disk_queue: Duration,
     /// The size of the pieces in which rows go to the log and to other nodes.
     pub chunk_bytes: usize,
     /// How many transactions must queue for a row in a tenth of a second for it to count as crowded.
@@ -29,6 +33,7 @@ impl Config {
             incarnation,
             seeds: Vec::new(),
             checkpoint_bytes: 64 << 20,
+            disk_queue: Duration::ZERO,
             chunk_bytes: 64 << 10,
             crowd: 30,
             swamping: 14_000,

@@ -190,7 +190,7 @@ impl Replication {
             Message::Ping { sent } => {
                 cx.send(
                     from.node,
-                    &Message::Pong { sent, disk_stall: stall(cx), pace: cx.pacer.pace() },
+                    &Message::Pong { sent, disk_stall: cx.undue(stall(cx)), pace: cx.pacer.pace() },
                 );
                 if ours.is_none() && frame.cluster.is_some() {
                     self.sponsor(from.node);
@@ -284,7 +284,7 @@ impl Replication {
     }
 
     pub fn synced(&mut self, write: WriteNumber) {
-        self.cx.pacer.on_sync(self.cx.log.wait(self.cx.now), self.cx.now);
+        self.cx.pacer.on_sync(self.cx.undue(self.cx.log.wait(self.cx.now)), self.cx.now);
         self.cx.log.set_synced(write);
         self.cx.release_gated();
     }

@@ -17,7 +17,7 @@ use crate::manifest::Manifest;
 use crate::segment::Segment;
 
 /// Small, so that a thousand idle nodes start quickly on one disk. Each next one is twice as long.
-pub const FIRST_LENGTH: u64 = 256 << 10;
+const FIRST_LENGTH: u64 = 256 << 10;
 const FULL_LENGTH: u64 = 16 << 20;
 const FEW_SPARES: usize = 2;
 const MAX_SPARES: usize = 64;

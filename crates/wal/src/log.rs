@@ -8,10 +8,13 @@ use serde::{Deserialize, Serialize};
 use crate::directory::Directory;
 use crate::error::{Error, Result};
 use crate::frame::{BLOCK, Header};
-use crate::keeper::{FIRST_LENGTH, Keeper, KeeperHandle, Request};
+use crate::keeper::{Keeper, KeeperHandle, Request};
 use crate::manifest::Manifest;
 use crate::recovery::{self, Extent};
 use crate::segment::{Buffer, Segment};
+
+/// A log that has used this much of a segment may well be quick to fill the rest.
+const SOON_FULL: u64 = 2 << 20;
 
 /// A group's place in the log. Groups are numbered without gaps, across restarts.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -114,7 +117,8 @@ impl Log {
         self.next_position.0 += 1;
 
         // Not at once, or every idle node would hold two segments.
-        if extent.length >= FIRST_LENGTH / 4 && self.ready.is_empty() && !self.is_preparing {
+        let is_filling = extent.length >= (self.current.length / 4).min(SOON_FULL);
+        if is_filling && self.ready.is_empty() && !self.is_preparing {
             self.is_preparing = true;
             self.keeper.request(Request::Prepare);
         }

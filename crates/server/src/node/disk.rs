@@ -118,6 +118,12 @@ impl Disk {
     }
 }
 
+/// A few nodes on a disk wait alike. Of hundreds that lengthen their logs at once, some wait for
+/// seconds while their neighbours do not, and failing those over would only lengthen the queue.
+pub fn longest_queue(sharers: u32) -> Duration {
+    Duration::from_millis(5) * sharers.saturating_sub(32)
+}
+
 /// A node's share of the syncs of a disk.
 struct Share {
     interval: Duration,

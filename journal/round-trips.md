@@ -54,6 +54,26 @@ The first version of this failed 20 of the simulator's first 2,612 seeds. A tran
 and then written nothing still saved a decision, and with it a large reply that nothing cleared away. It now
 ends as a read does.
 
+## A fifth trip that was not worth removing
+
+With the client's own, a payment is five trips. If its gateway coordinates it, and sends the wallet's work out with all the
+other prepares, it is four. That needs a function's result to be promised rather than awaited, and a rule for when a node can
+afford one more prepare. Before building those we forced it, on Kestrel's functions rewritten to touch the wallet last.
+
+| Cross-shard p50 / p99, ms | At the wallet | At the gateway |
+|---|---|---|
+| 12 machines, in turn | 16.4 / 50.9, 13.6 / 29.7, 13.3 / 30.1 | 12.7 / 29.6, 15.3 / 36.6, 17.0 / 48.9 |
+| The same p50 over that run's taps', which removes the hosts' noise | 1.97, 1.93, 1.95 | 1.76, 1.88, 1.87 |
+| 16 nodes on one machine, 20,000 tx/s | 3.9 / 10.4 | 3.7 / 9.2 |
+| Flat out, 256 clients | 4.8 / 8.2 | 4.6 / 8.0 |
+
+We had expected 17%, and got 4 to 6. It waits for the slowest of three prepares instead of two, and refunds gain nothing.
+The trial was a few lines and was never on main.
+
+Two more ways were not tried. Backups could vote and answer straight to the home and the gateway, which saves one trip and
+adds a third to the packets. And the home could save its record while the others prepare, and answer when all have, which saves
+a trip and a sync. But then the client hears before there is a decision, and the design asks for one first.
+
 ## What is still serial
 
 - A read over several partitions takes five trips, since its confirmations come after it and the home's after those.

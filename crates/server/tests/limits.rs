@@ -1,4 +1,4 @@
-//! A node that runs out of memory or of disk.
+//! A node that runs out of memory or of disk, or is given more than it can do in a turn.
 
 mod harness;
 
@@ -54,6 +54,19 @@ fn a_node_that_cannot_extend_its_log_stops_and_says_why() {
     cluster.run(&["start"]);
     let count = cluster.connect(0).query_one("SELECT count(*) FROM t", &[]).unwrap();
     assert!([rows, rows + 1000].contains(&count.get(0)));
+}
+
+#[test]
+fn very_many_rows_commit_in_one_partition_and_outlive_a_restart() {
+    let cluster = Cluster::start(3);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE p (a int, b int, PRIMARY KEY (a, b))").unwrap();
+    let insert = "INSERT INTO p SELECT 1, generate_series(1, 200000)";
+    client.batch_execute(insert).unwrap();
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.run(&["start"]);
+    let deleted = cluster.connect(1).execute("DELETE FROM p WHERE a = 1", &[]);
+    assert_eq!(deleted.unwrap(), 200_000);
 }
 
 /// Under load, one node's writes or syncs begin to fail, as `limits/bad_disk.c` arranges.

@@ -57,6 +57,8 @@ const RARE_PATHS: &[&str] = &[
     "reunion fetched rows",
     "reunion refused",
     "rows copied",
+    "slice applied",
+    "slice swept",
     "slow node relieved",
     "sting played out",
     "stream repaired",

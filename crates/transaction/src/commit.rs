@@ -40,8 +40,9 @@ impl Txn {
         self.prepare_others(early).await?;
         // Last, so that a hot row here is locked for no time at all rather than for a round trip.
         self.catch_up().await?;
+        self.save_slices().await?;
 
-        let prepared: Vec<PartitionId> = self.with_attempt(|attempt, _| {
+        let mut prepared: Vec<PartitionId> = self.with_attempt(|attempt, _| {
             let prepared = attempt.participants.iter().filter(|(_, p)| p.prepared_early || p.wrote);
             prepared.map(|(&partition, _)| partition).collect()
         })?;
@@ -59,6 +60,8 @@ impl Txn {
             state.catalogs.latest = attempt.catalog.clone();
         }
         let primary = state.primaries.get_mut(&home).expect("the branch was just seen");
+        let is_bulky = primary.branches[&self.attempt].writes.slices > 0;
+        prepared.extend(is_bulky.then_some(home));
         let (mut batch, spans) = (Batch::with_capacity(250), !prepared.is_empty());
         record_reply(&mut batch);
         if spans {
@@ -67,7 +70,10 @@ impl Txn {
             self.branch(primary).is_punctual = matches!(laggards, Laggards::None);
             primary.decisions.record_into(&mut batch, self.attempt, prepared, laggards);
         }
-        let ticket = primary.commit(&mut state.replication, &*state.engine, self.attempt, batch);
+        let ticket = match is_bulky {
+            true => primary.prepare(&mut state.replication, self.attempt, home, batch),
+            false => primary.commit(&mut state.replication, &*state.engine, self.attempt, batch),
+        };
         if spans {
             primary.after(ticket, Then::Announce(self.attempt));
         }

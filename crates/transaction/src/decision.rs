@@ -165,7 +165,9 @@ impl State {
     ) {
         let primary = self.primaries.get_mut(&home).expect("only a primary is asked");
         // An attempt can commit only through its branch here, which no later tenure will have.
-        if primary.branches.contains_key(&attempt) || primary.is_backed_up() {
+        // If that has prepared, it was along with the decision.
+        let branch = primary.branches.get(&attempt);
+        if branch.is_some_and(|branch| branch.prepared != Some(home)) || primary.is_backed_up() {
             return;
         }
         let committed = primary.rows(&self.replication).get(DECISIONS, &attempt.key()).is_some();

@@ -18,6 +18,8 @@ pub(crate) const DECISIONS: Space = Space(3);
 /// The last committed request of each gateway's slot, with its reply.
 pub(crate) const REPLIES: Space = Space(4);
 pub(crate) const COUNTERS: Space = Space(5);
+/// The rows that bulky branches will write, by attempt and number; see `bulk`.
+pub(crate) const SLICES: Space = Space(6);
 
 /// One try at a transaction. Never reused.
 #[derive(Clone, Copy, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]

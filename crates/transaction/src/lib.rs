@@ -14,6 +14,7 @@
 
 mod activity;
 mod attempt;
+mod bulk;
 mod catalog;
 mod client;
 mod commit;

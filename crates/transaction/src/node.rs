@@ -12,7 +12,7 @@ use shardline_replication::{
 };
 
 use crate::ids::AttemptId;
-use crate::message::{Message, ToPrimary, ToRunner};
+use crate::message::{Message, Outcome, ToPrimary, ToRunner};
 use crate::participant::serve;
 use crate::primary::{Primary, Then};
 use crate::state::{Shared, State};
@@ -161,12 +161,13 @@ impl Node {
             }
             _ if !leads => {}
             ToPrimary::Abandon(attempt) => {
-                self.end_branch(&mut state, partition, attempt, move |state| {
+                self.end_branch(&mut state, partition, attempt, false, move |state| {
                     state.on_abandon(partition, attempt);
                 });
             }
             ToPrimary::Outcome { attempt, home, outcome } => {
-                self.end_branch(&mut state, partition, attempt, move |state| {
+                let commits = matches!(outcome, Outcome::Commit { .. });
+                self.end_branch(&mut state, partition, attempt, commits, move |state| {
                     state.on_outcome(partition, attempt, home, outcome);
                 });
             }
@@ -187,6 +188,7 @@ impl Node {
         state: &mut State,
         partition: PartitionId,
         attempt: AttemptId,
+        commits: bool,
         end: impl FnOnce(&mut State) + 'static,
     ) {
         let branch = state.primaries[&partition].branches.get(&attempt);
@@ -196,6 +198,9 @@ impl Node {
         let shared = self.shared.clone();
         self.tasks.borrow_mut().spawn(Box::pin(async move {
             shared.next_free_turn().await;
+            if commits && !shared.apply_slices(partition, attempt).await {
+                return;
+            }
             let mut state = shared.state();
             if state.primaries.contains_key(&partition) {
                 end(&mut state);
@@ -277,6 +282,7 @@ impl Node {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_mending()));
             }
             state.primaries.values_mut().for_each(|p| p.repeat_outcomes(&mut state.replication));
+            state.primaries.values_mut().for_each(|p| p.sweep_slices(&mut state.replication));
         }
         if due(&self.swept_at, SWEEP) {
             let primaries = state.primaries.values_mut();

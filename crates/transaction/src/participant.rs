@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use shardline_replication::{Moment, NodeId, PartitionId, Peer, Position, Replication};
+use shardline_store::Batch;
 
 use crate::attempt::leeway;
 use crate::ids::AttemptId;
@@ -13,7 +14,7 @@ use crate::state::{Shared, State, tell};
 use crate::{Abort, Halt, Mode, Txn, catalog};
 
 /// A prepared branch asks its home this often.
-const ASK_HOME: Duration = Duration::from_millis(40);
+pub(crate) const ASK_HOME: Duration = Duration::from_millis(40);
 /// Any other asks its runner when it has had no work for this long, and then ever less often.
 const ASK_RUNNER: Duration = Duration::from_millis(100);
 const ASK_RUNNER_AT_LEAST: Duration = Duration::from_secs(1);
@@ -256,6 +257,9 @@ impl Txn {
 
     pub(crate) async fn finish(&self, finish: Finish) -> Result<(), Abort> {
         let attempt = self.attempt;
+        if matches!(finish, Finish::Prepare { early: false, .. }) {
+            self.save_slices().await?;
+        }
         if matches!(finish, Finish::Prepare { .. })
             && self.with_branch(|branch| branch.writes.are_heavy())?
         {
@@ -266,7 +270,7 @@ impl Txn {
             Finish::Prepare { home, .. } => {
                 let ask_at = replication.now() + ASK_HOME;
                 primary.branches.entry(attempt).and_modify(|branch| branch.ask_at = ask_at);
-                Some(primary.prepare(replication, attempt, home))
+                Some(primary.prepare(replication, attempt, home, Batch::with_capacity(250)))
             }
             Finish::Confirm | Finish::Release => {
                 let ticket =

@@ -87,6 +87,8 @@ pub(crate) struct Branch {
     pub locked_at: Moment,
     /// What its home said with the commit; see `glimpse`.
     pub is_punctual: bool,
+    /// Whether a task is applying its slices; see `bulk`.
+    pub is_applying: bool,
     pub lone_read: LoneRead,
     pub steps: u32,
     /// Work that has not been answered; a task is running the first.
@@ -124,6 +126,7 @@ impl Branch {
             prepared: None,
             locked_at: Moment::default(),
             is_punctual: false,
+            is_applying: false,
             lone_read: LoneRead::Unexpected,
             steps: 0,
             queue: VecDeque::new(),
@@ -141,9 +144,10 @@ impl Branch {
         }
     }
 
-    /// Whether only its outcome is left: it prepared, and then lost its primary or failed.
+    /// Whether only its outcome is left: it prepared, and then lost its primary or failed; or its
+    /// rows have gone into slices.
     pub fn is_sealed(&self) -> bool {
-        self.prepared.is_some() && self.runner.is_none()
+        self.prepared.is_some() && self.runner.is_none() || self.writes.slices > 0
     }
 
     /// What a long read pinned of a space, once it reads without locks.
@@ -264,12 +268,13 @@ impl Primary {
         passed.map(|(_, then)| then).collect()
     }
 
-    /// Saves a branch's writes and all its locks. From now on only its home can end it.
+    /// Adds a branch's writes and all its locks to a record. From now on only its home can end it.
     pub fn prepare(
         &mut self,
         replication: &mut Replication,
         attempt: AttemptId,
         home: PartitionId,
+        mut batch: Batch,
     ) -> Ticket {
         let branch = self.branches.get_mut(&attempt).expect("a branch to prepare");
         (branch.prepared, branch.since) = (Some(home), replication.now());
@@ -280,7 +285,6 @@ impl Primary {
         let prepared =
             Prepared { home, age: branch.age, writes: &branch.writes, locks: locks.collect() };
         let row = postcard::to_extend(&prepared, Vec::with_capacity(250));
-        let mut batch = Batch::with_capacity(250);
         batch.put(PREPARED, &attempt.key(), &row.expect("writing to memory cannot fail"));
         self.append(replication, batch, true)
     }

@@ -130,12 +130,20 @@ impl Txn {
                     .ok_or(Abort::Canceled);
             }
             branch.locked_at = replication.moment();
-            let age = branch.age;
+            let (age, is_huge) =
+                (branch.age, branch.writes.outgrow_row_locks(replication.config()));
             let key = target.start().clone();
             let owner = Owner { attempt: self.attempt, age };
             if key.space() == CATALOG_NAME {
                 return Ok(primary.locks.acquire_catalog(owner, mode) == Grant::Queued);
             }
+            let target = match mode == Mode::Exclusive && is_huge {
+                true => Target::Range(Box::new((
+                    Key::new(key.space(), &[]),
+                    Key::end(key.space(), None),
+                ))),
+                false => target,
+            };
             let grant = primary.locks.acquire(owner, target, mode);
             if grant != Grant::Alone {
                 if grant == Grant::Queued && mode == Mode::Exclusive {

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use shardline_store::{Batch, Rows, Space, Tree};
 use smallvec::SmallVec;
 
-use crate::Engine;
 use crate::ids::{Key, Row, as_bytes};
+use crate::{Engine, FIRST_ENGINE_SPACE};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) enum Change {
@@ -43,9 +43,17 @@ pub(crate) struct Writes {
     changes: Vec<Written>,
     /// Emptied at commit, after the changes.
     pub dropped: Vec<Space>,
+    /// How many slices have been taken out of the changes.
+    pub slices: u32,
+    /// The size of all the rows that were ever among them.
+    #[serde(skip)]
+    bytes: usize,
     /// Where each key's last change is, once there are more than a few.
     #[serde(skip)]
     index: BTreeMap<Key, usize>,
+    /// How many changes `take_slice` has gone through.
+    #[serde(skip)]
+    sliced: usize,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -59,14 +67,23 @@ struct Written {
 
 impl Writes {
     pub fn is_empty(&self) -> bool {
-        self.changes.is_empty()
+        self.changes.is_empty() && self.slices == 0
     }
 
     /// Whether preparing, committing or even freeing them takes long enough to need a turn of its
     /// own. A bulk load has such writes in every partition, and all of them in one turn would keep
     /// the node silent until its peers took it for dead.
     pub fn are_heavy(&self) -> bool {
-        self.changes.len() > 256
+        self.changes.len() > 256 || self.slices > 0
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// How many keys it has written, or 0 while they are few.
+    pub fn indexed_keys(&self) -> usize {
+        self.index.len()
     }
 
     fn position(&self, key: &Key) -> Option<usize> {
@@ -91,6 +108,9 @@ impl Writes {
     pub fn set(&mut self, key: Key, change: Change) {
         if self.changes.len() >= FEW && self.index.is_empty() {
             self.index = self.changes.iter().map(|written| written.key.clone()).zip(0..).collect();
+        }
+        if let Change::Put(row) = &change {
+            self.bytes += row.len();
         }
         let replaces = self.position(&key).inspect(|&at| self.changes[at].is_replaced = true);
         if !self.index.is_empty() {
@@ -138,6 +158,36 @@ impl Writes {
             }
         }
         tree
+    }
+
+    /// Gives up the next of the engine's whole rows, for good. See `bulk`.
+    pub fn take_slice(&mut self, bytes: usize) -> Option<Batch> {
+        let mut slice = Batch::new();
+        while slice.as_bytes().len() < bytes
+            && let Some(Written { key, change, is_replaced, .. }) =
+                self.changes.get_mut(self.sliced)
+        {
+            self.sliced += 1;
+            match change {
+                _ if key.space() < FIRST_ENGINE_SPACE => continue,
+                Change::Add(_) => continue,
+                _ if *is_replaced => {}
+                Change::Put(row) => slice.put(key.space(), key.bytes(), row),
+                Change::Delete => slice.delete(key.space(), key.bytes()),
+            }
+            if !std::mem::replace(is_replaced, true) {
+                self.index.remove(key);
+            }
+            *change = Change::Delete;
+        }
+        if slice.is_empty() {
+            self.changes.retain(|written| !written.is_replaced);
+            self.changes.iter_mut().for_each(|written| written.replaces = None);
+            (self.index, self.sliced) = (BTreeMap::new(), self.changes.len());
+            return None;
+        }
+        self.slices += 1;
+        Some(slice)
     }
 
     /// Adds the writes to a commit record.

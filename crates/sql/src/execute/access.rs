@@ -18,8 +18,11 @@ use crate::error;
 use crate::job::{self, Job};
 use crate::plan::Credit;
 
-/// Writes to more partitions than this are a bulk load, which gains nothing by being deferred.
+/// Writes to more partitions or rows than this are a bulk load, which gains nothing by being deferred.
 const MOST_PARTITIONS_DEFERRED: usize = 8;
+const MOST_ACCESSES_DEFERRED: usize = 4096;
+/// A bigger share goes as several jobs, since a message is copied whole several times on its way.
+const MOST_ACCESSES_A_JOB: usize = 16 << 10;
 /// An access costs about as much as reading this many rows of a scan.
 pub(super) const ROWS_AN_ACCESS: usize = 8;
 
@@ -158,7 +161,10 @@ impl Run {
         let count = accesses.len();
         let mut shares = split(accesses);
         let remote: Vec<_> = shares.keys().filter_map(|&place| self.remote(place)).collect();
-        if (1..=MOST_PARTITIONS_DEFERRED).contains(&remote.len()) && self.may_defer(credit) {
+        if (1..=MOST_PARTITIONS_DEFERRED).contains(&remote.len())
+            && count <= MOST_ACCESSES_DEFERRED
+            && self.may_defer(credit)
+        {
             for &partition in &remote {
                 let (_, accesses) = shares.remove(&Place::Partition(partition)).unwrap_or_default();
                 self.defer(partition, &Job::Accesses { accesses, assumed: true });
@@ -185,8 +191,12 @@ impl Run {
         let (mut calls, mut sent) = (Vec::new(), Vec::new());
         for (place, (positions, accesses)) in shares {
             let Place::Partition(partition) = place else { continue };
-            calls.push(self.send(partition, &Job::Accesses { accesses, assumed: false })?);
-            sent.push(positions);
+            let mut accesses = accesses.into_iter();
+            for positions in positions.chunks(MOST_ACCESSES_A_JOB) {
+                let accesses = accesses.by_ref().take(positions.len()).collect();
+                calls.push(self.send(partition, &Job::Accesses { accesses, assumed: false })?);
+                sent.push(positions.to_vec());
+            }
         }
         let own = match own {
             Some((positions, accesses)) => {

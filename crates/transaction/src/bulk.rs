@@ -1,0 +1,144 @@
+//! Committing more writes than a partition can save or apply in one turn.
+//!
+//! A commit is one record, so that it is all or nothing. But a prepared branch needs no such help:
+//! its locks keep everybody from its rows, and its prepare record outlives any primary. So a bulky
+//! branch first saves its rows as *slices*, one record each, and its prepare record only counts them.
+//! Once the outcome is known, each slice is applied and deleted in a record of its own, under the
+//! branch's locks. The last record is an ordinary commit, and a new primary carries on from any of
+//! them. Slices that belong to no branch are rubbish.
+//!
+//! Additions to counters are left for that last record, since others are adding meanwhile. So is the
+//! catalog, which is read without a lock.
+//!
+//! A home does not prepare. With so many writes it does, in the same record as its decision, and
+//! then hears the outcome like any participant.
+
+use shardline_replication::{Config, PartitionId, Replication, Ticket};
+use shardline_store::{Batch, Change, changes};
+
+use crate::ids::{AttemptId, Key, SLICES};
+use crate::participant::ASK_HOME;
+use crate::primary::Primary;
+use crate::state::Shared;
+use crate::writes::Writes;
+use crate::{Abort, Txn};
+
+/// How many slices of no branch are deleted at a time.
+const SWEPT_AT_ONCE: usize = 16;
+
+fn slice_key(attempt: AttemptId, number: u32) -> Vec<u8> {
+    [&attempt.key()[..], &number.to_be_bytes()].concat()
+}
+
+/// 256 KiB. The sizes here follow the chunks', so that a simulation meets them all with a few rows.
+fn slice_bytes(config: &Config) -> usize {
+    4 * config.chunk_bytes
+}
+
+impl Writes {
+    /// From about 4,000 rows, or a megabyte of them.
+    fn are_bulky(&self, config: &Config) -> bool {
+        self.mark() > config.chunk_bytes / 16 || self.bytes() > 4 * slice_bytes(config)
+    }
+
+    /// Whether the rest should go under one lock a space, because even saving or freeing a lock for
+    /// each row would take too long. That is from about 130,000 rows.
+    pub fn outgrow_row_locks(&self, config: &Config) -> bool {
+        self.indexed_keys() > 2 * config.chunk_bytes
+    }
+}
+
+impl Txn {
+    /// Saves a bulky branch's rows as slices, at the pace of the disks. No work may follow.
+    pub(crate) async fn save_slices(&self) -> Result<(), Abort> {
+        let is_bulky = |primary: &mut Primary, replication: &mut Replication| {
+            primary.branches[&self.attempt].writes.are_bulky(replication.config())
+        };
+        if self.with_primary(is_bulky)? {
+            while let Some(ticket) =
+                self.with_primary(|p, node| p.save_slice(node, self.attempt))?
+            {
+                Box::pin(self.shared.passed(self.partition(), ticket)).await?;
+                Box::pin(self.pause()).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Shared {
+    /// Applies the slices of a branch that has committed, unless somebody is doing that already.
+    /// Returns whether only its last record is left.
+    pub async fn apply_slices(&self, partition: PartitionId, attempt: AttemptId) -> bool {
+        let mut is_mine = false;
+        loop {
+            let ticket = {
+                let state = &mut *self.state();
+                let Some(primary) = state.primaries.get_mut(&partition) else { return false };
+                let branch = primary.branches.get_mut(&attempt).filter(|b| b.prepared.is_some());
+                let Some(branch) = branch else { return true };
+                if std::mem::replace(&mut branch.is_applying, true) && !is_mine {
+                    return false;
+                }
+                is_mine = true;
+                branch.ask_at = state.replication.now() + ASK_HOME;
+                primary.apply_slice(&mut state.replication, attempt)
+            };
+            let Some(ticket) = ticket else { return true };
+            if self.passed(partition, ticket).await.is_err() {
+                return false;
+            }
+            self.next_free_turn().await;
+        }
+    }
+}
+
+impl Primary {
+    fn save_slice(&mut self, replication: &mut Replication, attempt: AttemptId) -> Option<Ticket> {
+        let writes = &mut self.branches.get_mut(&attempt)?.writes;
+        let key = slice_key(attempt, writes.slices);
+        let slice = writes.take_slice(slice_bytes(replication.config()))?;
+        let mut batch = Batch::new();
+        batch.put(SLICES, &key, slice.as_bytes());
+        Some(self.append(replication, batch, true))
+    }
+
+    fn apply_slice(&mut self, replication: &mut Replication, attempt: AttemptId) -> Option<Ticket> {
+        let end = slice_key(attempt, self.branches[&attempt].writes.slices);
+        let slices = self.rows(replication).tree(SLICES);
+        let (slice_key, slice) = slices.range(&attempt.key(), Some(&end)).next()?;
+        let (mut batch, mut keys) = (Batch::with_capacity(slice.len() + 64), Vec::new());
+        for change in changes(slice) {
+            let (space, key) = match change {
+                Change::Put(space, key, value) => {
+                    batch.put(space, key, value);
+                    (space, key)
+                }
+                Change::Delete(space, key) => {
+                    batch.delete(space, key);
+                    (space, key)
+                }
+                Change::Clear(_) => unreachable!("a slice has only rows"),
+            };
+            keys.push(Key::new(space, key));
+        }
+        batch.delete(SLICES, slice_key);
+        let ticket = self.append(replication, batch, true);
+        keys.iter().for_each(|key| self.notes.write(key, self.tip));
+        replication.count("slice applied");
+        Some(ticket)
+    }
+
+    /// Deletes some of the slices whose branches were aborted, or never prepared.
+    pub fn sweep_slices(&mut self, replication: &mut Replication) {
+        let keys = self.rows(replication).tree(SLICES).range(&[], None).map(|(key, _)| key);
+        let attempt_of = |key: &[u8]| AttemptId::from_key(&key[..key.len() - size_of::<u32>()]);
+        let rubbish = keys.filter(|key| !self.branches.contains_key(&attempt_of(key)));
+        let mut batch = Batch::new();
+        rubbish.take(SWEPT_AT_ONCE).for_each(|key| batch.delete(SLICES, key));
+        if !batch.is_empty() {
+            self.append(replication, batch, false);
+            replication.count("slice swept");
+        }
+    }
+}

@@ -26,6 +26,8 @@ const RESEND: Duration = Duration::from_millis(3);
 const PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE_A_TRY: Duration = Duration::from_millis(300);
 const PATIENCE_WHEN_AWAY: Duration = Duration::from_millis(30);
+/// An attempt that has run for longer than this has more to lose, and adds the excess to its patience.
+const QUICK: Duration = Duration::from_secs(1);
 /// A block that has read nothing for this long loses its pinned view to a move that waits for it.
 const IDLE_READER: Duration = Duration::from_secs(10);
 
@@ -40,6 +42,7 @@ pub(crate) struct Attempt {
     pub age: Age,
     /// None for a block, until it commits.
     pub home: Option<PartitionId>,
+    pub started_at: Time,
     /// How many attempts at this transaction came before.
     pub tries: u32,
     /// How many of them, this one included, gave up waiting for locks in every partition.
@@ -109,11 +112,13 @@ impl Attempt {
         age: Age,
         home: Option<PartitionId>,
         catalog: Rc<Catalog>,
+        started_at: Time,
     ) -> Attempt {
         Attempt {
             id,
             age,
             home,
+            started_at,
             tries: 0,
             timeouts: 0,
             committed_catalog: catalog.clone(),
@@ -157,7 +162,14 @@ impl Attempt {
         let all = self.participants.iter_mut();
         let participants =
             all.map(|(&id, p)| (id, p.steps, std::mem::take(&mut p.unsent))).collect();
-        Some((home, Handoff { attempt: self.id, participants }))
+        Some((
+            home,
+            Handoff {
+                attempt: self.id,
+                ran_for: replication.now() - self.started_at,
+                participants,
+            },
+        ))
     }
 
     /// Tells the participants that this attempt will not commit. Only a home's word binds those
@@ -311,6 +323,8 @@ impl Attempt {
                 Some(_) => PATIENCE.min(PATIENCE_A_TRY * self.tries.saturating_add(1)),
                 None => PATIENCE,
             };
+            let earned = (participant.heard_at - self.started_at).saturating_sub(QUICK);
+            let patience = PATIENCE.min(patience + earned);
             if now - participant.heard_at > patience + 2 * leeway + 4 * replication.lag(partition) {
                 return Some(partition);
             }

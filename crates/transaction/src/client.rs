@@ -154,7 +154,8 @@ impl Block {
     fn open(&self, retries: &Retries) -> Txn {
         let id = self.shared.state().new_attempt_id();
         let txn = Txn::new(&self.shared, id, None, true);
-        let mut attempt = Attempt::new(id, self.age, None, txn.catalog.clone());
+        let now = self.shared.state().now();
+        let mut attempt = Attempt::new(id, self.age, None, txn.catalog.clone(), now);
         (attempt.tries, attempt.timeouts) = (retries.count, retries.timeouts);
         self.shared.state().attempts.insert(id, attempt);
         txn

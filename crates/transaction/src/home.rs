@@ -289,7 +289,8 @@ impl Errand {
                 .then(|| primary.branches.insert(id, branch))
         });
         opened.flatten().ok_or(Abort::Lost(self.home))?;
-        let mut attempt = Attempt::new(id, self.age, Some(self.home), txn.catalog.clone());
+        let now = self.shared.state().now();
+        let mut attempt = Attempt::new(id, self.age, Some(self.home), txn.catalog.clone(), now);
         (attempt.tries, attempt.timeouts) = (retries.count, retries.timeouts);
         attempt.may_defer = !retries.misjudged;
         attempt.movable = !self.moved;
@@ -330,7 +331,9 @@ impl Errand {
     async fn commit_block(&self, handoff: Handoff) -> Option<Ending> {
         let id = handoff.attempt;
         let txn = Txn::new(&self.shared, id, Some(self.home), true);
-        let mut attempt = Attempt::new(id, self.age, Some(self.home), txn.catalog.clone());
+        let began =
+            Time(self.shared.state().now().0.saturating_sub(handoff.ran_for.as_micros() as u64));
+        let mut attempt = Attempt::new(id, self.age, Some(self.home), txn.catalog.clone(), began);
         // It cannot be tried again, so it waits for a busy participant as long as a last try would.
         attempt.tries = u32::MAX;
         let (mut steps_here, partitions) = (0, txn.partition_count());

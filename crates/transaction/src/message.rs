@@ -189,6 +189,7 @@ pub(crate) enum Body {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Handoff {
     pub attempt: AttemptId,
+    pub ran_for: std::time::Duration,
     /// Each with the number of steps that it has been sent, and what it has yet to be told.
     pub participants: Vec<(PartitionId, u32, Vec<Op>)>,
 }

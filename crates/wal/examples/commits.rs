@@ -5,7 +5,7 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use shardline_wal::{Error, Log};
+use shardline_wal::{Error, Log, Route};
 
 const PHASES: [&str; 4] = ["zeroing", "zeroing", "both", "recycling"];
 const PHASE_BYTES: usize = 40 << 20;
@@ -17,7 +17,7 @@ fn main() -> Result<(), Error> {
     let group = [vec![1; number(3)]];
 
     let start = Instant::now();
-    let opened = (0..number(2)).map(|writer| Log::open(&path(writer), |_| ()));
+    let opened = (0..number(2)).map(|writer| Log::open(&path(writer), Route::Direct, |_| ()));
     let mut logs = opened.collect::<Result<Vec<_>, _>>()?;
     println!("creating a log: {:?}", start.elapsed() / logs.len() as u32);
 
@@ -35,7 +35,7 @@ fn main() -> Result<(), Error> {
 
     drop(logs);
     let start = Instant::now();
-    let megabytes = Log::open(&path(0), |_| ())?.bytes() as f64 / 1e6;
+    let megabytes = Log::open(&path(0), Route::Direct, |_| ())?.bytes() as f64 / 1e6;
     println!("replay: {:.0} MB/s", megabytes / start.elapsed().as_secs_f64());
     Ok(())
 }

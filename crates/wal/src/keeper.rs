@@ -14,7 +14,7 @@ use crate::Position;
 use crate::directory::Directory;
 use crate::error::{Context, Error, Result};
 use crate::manifest::Manifest;
-use crate::segment::Segment;
+use crate::segment::{Route, Segment};
 
 /// Small, so that a thousand idle nodes start quickly on one disk. Each next one is twice as long.
 const FIRST_LENGTH: u64 = 256 << 10;
@@ -25,6 +25,7 @@ const MAX_SPARES: usize = 64;
 pub struct Keeper {
     directory: Directory,
     manifest: Manifest,
+    route: Route,
     spares: VecDeque<u64>,
 }
 
@@ -43,9 +44,9 @@ pub struct KeeperHandle {
 }
 
 impl Keeper {
-    pub fn new(directory: Directory, manifest: Manifest) -> Result<Keeper> {
+    pub fn new(directory: Directory, manifest: Manifest, route: Route) -> Result<Keeper> {
         let listed = manifest.segments();
-        let mut keeper = Keeper { directory, manifest, spares: VecDeque::new() };
+        let mut keeper = Keeper { directory, manifest, route, spares: VecDeque::new() };
         for number in keeper.directory.segments()? {
             if number < listed.start {
                 keeper.retire(number)?;
@@ -63,7 +64,7 @@ impl Keeper {
             let spare = self.directory.segment(spare);
             fs::rename(&spare, &path).context("rename", &spare)?;
         }
-        let mut segment = Segment::open(path, number, self.manifest.salt(number))?;
+        let mut segment = Segment::open(path, number, self.manifest.salt(number), self.route)?;
         if segment.length == 0 {
             let length = self.manifest.lengths.last().map_or(FIRST_LENGTH, |last| last * 2);
             segment.zero(0, length.min(FULL_LENGTH))?;

@@ -27,3 +27,4 @@ mod segment;
 pub use directory::set_aside;
 pub use error::Error;
 pub use log::{Log, Position};
+pub use segment::Route;

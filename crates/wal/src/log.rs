@@ -11,7 +11,7 @@ use crate::frame::{BLOCK, Header};
 use crate::keeper::{Keeper, KeeperHandle, Request};
 use crate::manifest::Manifest;
 use crate::recovery::{self, Extent};
-use crate::segment::{Buffer, Segment};
+use crate::segment::{Buffer, Route, Segment};
 
 /// A log that has used this much of a segment may well be quick to fill the rest.
 const SOON_FULL: u64 = 2 << 20;
@@ -37,7 +37,7 @@ impl Log {
     /// Opens the log in `directory`, or starts one there, and gives `replay` each batch in order.
     ///
     /// Damage may come to light after some batches were replayed: on any error, discard them.
-    pub fn open(directory: &Path, mut replay: impl FnMut(&[u8])) -> Result<Log> {
+    pub fn open(directory: &Path, route: Route, mut replay: impl FnMut(&[u8])) -> Result<Log> {
         let directory = Directory::lock(directory)?;
         let manifest = Manifest::open(&directory)?;
         let (mut extents, next_position) = recovery::replay(&directory, &manifest, &mut replay)?;
@@ -47,7 +47,7 @@ impl Log {
         for extent in &extents[last_used..] {
             let number = extent.segment;
             let path = directory.segment(number);
-            let mut segment = Segment::open(path, number, manifest.salt(number))?;
+            let mut segment = Segment::open(path, number, manifest.salt(number), route)?;
             // A torn frame may start here. If its header stayed, another torn write could supply
             // the blocks that it lacks, and a group that we have just denied would come back.
             segment.zero(extent.length, BLOCK as u64)?;
@@ -55,7 +55,7 @@ impl Log {
         }
         extents.truncate(last_used + 1);
 
-        let mut keeper = Keeper::new(directory, manifest)?;
+        let mut keeper = Keeper::new(directory, manifest, route)?;
         let current = ready.pop_front().map_or_else(|| keeper.prepare(), Ok)?;
         if extents.is_empty() {
             extents.push(Extent::empty(current.number, next_position));

@@ -15,6 +15,14 @@ const MAX_WRITE: usize = 4 << 20;
 /// Zeroing goes in short writes, so that a commit never waits long behind one.
 const ZEROING_WRITE: usize = 256 << 10;
 
+/// How writes reach the disk. Either way they count only once they are synced.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Route {
+    /// Past the page cache, if the file system allows.
+    Direct,
+    PageCache,
+}
+
 pub struct Segment {
     pub number: u64,
     /// How much of the file can be overwritten without changing its metadata.
@@ -30,9 +38,9 @@ pub struct Buffer(Vec<u8>);
 
 impl Segment {
     /// Creates the file if need be.
-    pub fn open(path: PathBuf, number: u64, salt: Salt) -> Result<Segment> {
+    pub fn open(path: PathBuf, number: u64, salt: Salt, route: Route) -> Result<Segment> {
         let open = |flags| File::options().write(true).create(true).custom_flags(flags).open(&path);
-        let file = match open(libc::O_DIRECT) {
+        let file = match open(if route == Route::Direct { libc::O_DIRECT } else { 0 }) {
             // This file system has no direct I/O.
             Err(cause) if cause.kind() == ErrorKind::InvalidInput => open(0),
             result => result,

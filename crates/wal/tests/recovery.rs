@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use shardline_wal::{Error, Log, set_aside};
+use shardline_wal::{Error, Log, Route, set_aside};
 use tempfile::TempDir;
 
 const BLOCK: usize = 4096;
@@ -19,7 +19,7 @@ fn directory() -> TempDir {
 
 fn open(directory: &Path) -> Result<(Log, Batches), Error> {
     let mut batches = Vec::new();
-    let log = Log::open(directory, |batch| batches.push(batch.to_vec()))?;
+    let log = Log::open(directory, Route::Direct, |batch| batches.push(batch.to_vec()))?;
     Ok((log, batches))
 }
 
@@ -84,6 +84,16 @@ fn batches_of_any_size_come_back_in_order() {
     let (log, replayed) = open(&path).unwrap();
     assert!(replayed == [batches.clone(), batches].concat());
     assert_eq!((log.next_position(), log.bytes()), before);
+}
+
+#[test]
+fn a_log_may_change_its_route_at_each_start() {
+    let directory = TempDir::new().unwrap();
+    let batches: Batches = (0..6).map(|seed| batch(seed, 100_000)).collect();
+    for (group, route) in batches.chunks(1).zip([Route::PageCache, Route::Direct].repeat(3)) {
+        Log::open(directory.path(), route, |_| ()).unwrap().append(group).unwrap();
+    }
+    assert!(replayed(directory.path()) == batches);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use shardline_replication::Profile;
+use shardline_wal::Route;
 
 use crate::ports;
 
@@ -23,6 +24,9 @@ pub struct Args {
     /// The peer addresses of some nodes of the cluster. The node's own may be among them.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = host_and_port)]
     pub join: Vec<String>,
+    /// Writes the log through the page cache, as on a file system without direct I/O.
+    #[arg(long)]
+    no_direct_io: bool,
 
     /// The address to listen on.
     #[arg(long, value_name = "IP", default_value = "127.0.0.1", help_heading = "Addresses")]
@@ -101,6 +105,10 @@ pub struct Sockets {
 }
 
 impl Args {
+    pub fn log_route(&self) -> Route {
+        if self.no_direct_io { Route::PageCache } else { Route::Direct }
+    }
+
     pub fn sockets(&self) -> Result<Sockets> {
         let socket = |given: Option<SocketAddr>, offset| {
             let socket = given.unwrap_or(SocketAddr::new(self.listen, self.port + offset));

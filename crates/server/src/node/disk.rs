@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use shardline_replication::{Config, LogWrite, Recovery, WriteNumber};
 use shardline_transaction::Node;
-use shardline_wal::{Error, Log};
+use shardline_wal::{Error, Log, Route};
 
 use super::replay;
 
@@ -38,11 +38,12 @@ pub fn is_to_blame(error: &anyhow::Error) -> bool {
 /// starts empty and takes its data from the other copies, provided that there can be any.
 pub fn recover(
     directory: &Path,
+    route: Route,
     config: &Config,
     sharers: u32,
     start: impl Fn(Recovery) -> Node,
 ) -> Result<(Node, Log)> {
-    let (opened, recovery) = replay::open(directory, sharers);
+    let (opened, recovery) = replay::open(directory, route, sharers);
     let damage = match opened {
         Ok(log) => {
             // Its checksums hold, so this is no accident of the disk, and it must not be set aside.
@@ -69,7 +70,7 @@ pub fn recover(
         %damage, kept_in = %kept_in.display(),
         "the log is damaged; starting empty, to catch up from the other copies"
     );
-    Ok((start(Recovery::default()), Log::open(directory, |_| {})?))
+    Ok((start(Recovery::default()), Log::open(directory, route, |_| {})?))
 }
 
 /// The node's end of the disk thread. The queue has no limit of its own: a transaction waits for its

@@ -103,7 +103,8 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     let start = |recovery| {
         Node::new(config.clone(), recovery, Rc::new(engine.clone()), clock.time(Instant::now()))
     };
-    let (node, log) = disk::recover(&directory.log(), &config, args.nodes_on_disk, start)?;
+    let (node, log) =
+        disk::recover(&directory.log(), args.log_route(), &config, args.nodes_on_disk, start)?;
     info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "read the log");
 
     // Only now, because a refused connection tells peers and clients more than a silent one.

@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
 
 use shardline_replication::{Malformed, Recovery};
-use shardline_wal::{Error, Log};
+use shardline_wal::{Error, Log, Route};
 
 use super::memory;
 
@@ -26,7 +26,11 @@ struct Bundle {
 
 /// Opens the log. What was recovered is as much as could be read, even if the log is damaged.
 /// `sharers` is the number of nodes on the machine, which are likely to be starting too.
-pub fn open(directory: &Path, sharers: u32) -> (Result<Log, Error>, Result<Recovery, Malformed>) {
+pub fn open(
+    directory: &Path,
+    route: Route,
+    sharers: u32,
+) -> (Result<Log, Error>, Result<Recovery, Malformed>) {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let shares = (cores / sharers.max(1) as usize).clamp(1, MOST_THREADS);
     thread::scope(|scope| {
@@ -42,7 +46,7 @@ pub fn open(directory: &Path, sharers: u32) -> (Result<Log, Error>, Result<Recov
         };
 
         let (mut bundle, mut read) = (Bundle::default(), 0);
-        let log = Log::open(directory, |write| {
+        let log = Log::open(directory, route, |write| {
             bundle.bytes.extend_from_slice(write);
             bundle.lengths.push(write.len());
             if bundle.bytes.len() >= BUNDLE_BYTES {

@@ -33,6 +33,9 @@ test: build
 	cargo build --release --locked --package shardline-checker
 	rm -rf target/tmp/checker
 	target/release/shardline-checker local --dir target/tmp/checker
+	target/release/shardline-checker local --dir target/tmp/checker --seconds 30 --founders 1 \
+	    --hot --beside beacons,bulk,schema,savepoints,sequences \
+	    --faults kill,wake-alone,first-disk-in-outage,kill-all -- --checkpoint-bytes 256KiB
 
 packages:
 	@scripts/install-packages

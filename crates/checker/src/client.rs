@@ -31,6 +31,20 @@ pub fn run(connection: &mut Option<Connection>, node: usize, planned: Planned) -
     Transaction { id, node, form, start, end, steps, answers, outcome }
 }
 
+/// One simple query. Returns its last statement's rows.
+pub fn message(connection: &mut Connection, sql: &str) -> Result<String, Outcome> {
+    Ok(connection.query(sql).map_err(at_commit)?.pop().unwrap_or_default().join(";"))
+}
+
+/// A block of simple queries. After a failure the caller must hang up.
+pub fn script(connection: &mut Connection, statements: &[String]) -> Result<(), Outcome> {
+    connection.query("BEGIN").map_err(before_commit)?;
+    for sql in statements {
+        connection.query(sql).map_err(before_commit)?;
+    }
+    commit(connection)
+}
+
 fn pipeline(connection: &mut Connection, steps: &[Step]) -> Result<Vec<Answer>, Failure> {
     let statements: Vec<_> = steps.iter().map(|Step(verb, args)| (verb.sql(), &args[..])).collect();
     connection.pipeline(&statements)
@@ -60,11 +74,18 @@ fn block(
         answers.extend(pipeline(connection, std::slice::from_ref(step)).map_err(before_commit)?);
     }
     match ending {
-        Ending::Commit if connection.query("COMMIT").map_err(at_commit)? == [["COMMIT"]] => {
-            Ok(answers)
-        }
-        _ => Err(Outcome::Refused { code: String::new(), message: "rolled back".into() }),
+        Ending::Commit => commit(connection).map(|()| answers),
+        Ending::Rollback | Ending::HangUp => Err(rolled_back()),
     }
+}
+
+fn commit(connection: &mut Connection) -> Result<(), Outcome> {
+    let tag = connection.query("COMMIT").map_err(at_commit)?;
+    if tag == [["COMMIT"]] { Ok(()) } else { Err(rolled_back()) }
+}
+
+fn rolled_back() -> Outcome {
+    Outcome::Refused { code: String::new(), message: "rolled back".into() }
 }
 
 fn before_commit(failure: Failure) -> Outcome {

@@ -18,6 +18,12 @@ pub fn pid_of(directory: &Path, node: usize) -> Option<i32> {
     fs::read_to_string(directory.join(format!("node-{node}/pid"))).ok()?.trim().parse().ok()
 }
 
+pub fn copy_directory(from: &Path, to: &Path) -> Result<()> {
+    let status = Command::new("cp").arg("-a").arg(from).arg(to).status()?;
+    ensure!(status.success(), "cannot copy {}", from.display());
+    Ok(())
+}
+
 pub struct Cluster {
     binary: PathBuf,
     directory: PathBuf,
@@ -111,6 +117,13 @@ impl Cluster {
 
     pub fn disk(&self, node: usize) -> PathBuf {
         self.directory.join(format!("node-{node}"))
+    }
+
+    /// Pauses the node meanwhile, so that the copy is of one instant.
+    pub fn copy_disk(&self, node: usize, to: &Path) -> Result<()> {
+        self.signal(node, Signal::STOP)?;
+        let copied = copy_directory(&self.disk(node), to);
+        self.signal(node, Signal::CONT).and(copied)
     }
 
     fn command_while(

@@ -10,6 +10,7 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::editions::Subject;
 use crate::statements::Step;
 
 /// Microseconds since 1970.
@@ -96,6 +97,24 @@ impl Transaction {
     }
 }
 
+/// A transaction of the work [beside the main load](crate::editions).
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Aside {
+    pub node: usize,
+    pub act: Act,
+    pub start: Micros,
+    pub end: Micros,
+    pub answer: String,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub enum Act {
+    Publish { subject: Subject, edition: i64 },
+    Read { subject: Subject, question: usize },
+    Draw { sequence: i64 },
+}
+
 /// Every table, as read in one transaction after the load and the faults have ended.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Closing {
@@ -112,6 +131,7 @@ pub enum Line {
     /// How many shelves and counters the set-up stocked.
     Stock(Stock),
     Transaction(Transaction),
+    Aside(Aside),
     Closing(Closing),
 }
 
@@ -125,6 +145,7 @@ pub struct Stock {
 pub struct History {
     pub stock: Stock,
     pub transactions: Vec<Transaction>,
+    pub asides: Vec<Aside>,
     pub closing: Closing,
 }
 
@@ -132,14 +153,16 @@ impl History {
     pub fn read(path: &Path) -> Result<History> {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         let (mut stock, mut transactions, mut closing) = (Stock::default(), Vec::new(), None);
+        let mut asides = Vec::new();
         for line in BufReader::new(file).lines() {
             match serde_json::from_str(&line?)? {
                 Line::Stock(line) => stock = line,
                 Line::Transaction(line) => transactions.push(line),
+                Line::Aside(line) => asides.push(line),
                 Line::Closing(line) => closing = Some(line),
             }
         }
         let closing = closing.context("the history has no closing state")?;
-        Ok(History { stock, transactions, closing })
+        Ok(History { stock, transactions, asides, closing })
     }
 }

@@ -6,9 +6,11 @@
 //! cares who causes the faults: [`trial`] does on one machine, and anything else may on several.
 //! [`reread`] covers the one case in which no history can be closed, the loss of both copies.
 
+mod beside;
 pub mod check;
 mod client;
 mod cluster;
+pub mod editions;
 pub mod history;
 mod network;
 mod plan;

@@ -4,6 +4,7 @@
 use fastrand::Rng;
 
 use crate::history::{Ending, Form, Stock};
+use crate::record::Load;
 use crate::statements::{ACCOUNTS, MAX_STEPS, SLOTS, Step, TAGS, UNIT, Verb, function};
 
 const BUSY_SHELVES: i64 = 10;
@@ -37,6 +38,23 @@ const COUNTER_VERBS: &[(Verb, u32)] = &[
     (Verb::Sweep, 3),
 ];
 
+/// A hot load. Most of it adds to a counter between writes of contended lists, so that it is prepared
+/// at the counter while it waits for a lock elsewhere. A counter that is read alone is not locked.
+const HOT_TRANSACTIONS: &[(&[Verb], u32)] = &[
+    (&[Verb::Peek], 12),
+    (&[Verb::Read], 1),
+    (&[Verb::Credit], 1),
+    (&[Verb::Credit, Verb::Credit], 1),
+    (&[Verb::Append, Verb::Credit], 3),
+    (&[Verb::Read, Verb::Credit], 1),
+    (&[Verb::Credit, Verb::Append], 1),
+    (&[Verb::Append, Verb::Take], 1),
+    (&[Verb::Append, Verb::Credit, Verb::Read], 1),
+    (&[Verb::Append, Verb::Credit, Verb::Append], 3),
+    (&[Verb::Read, Verb::Credit, Verb::Append], 3),
+    (&[Verb::Read, Verb::Credit, Verb::Credit, Verb::Append], 1),
+];
+
 pub struct Planned {
     pub id: i64,
     pub form: Form,
@@ -46,6 +64,7 @@ pub struct Planned {
 pub struct Plan {
     rng: Rng,
     plain: bool,
+    hot: bool,
     stock: Stock,
     /// The body of each function.
     functions: Vec<Vec<Verb>>,
@@ -56,16 +75,31 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// A plan with rows enough for about this many transactions.
-    pub fn new(seed: u64, transactions: i64, plain: bool) -> Plan {
-        let mut rng = Rng::with_seed(seed);
-        let functions = std::iter::repeat_with(|| draw_verbs(&mut rng, plain))
-            .filter(|verbs| verbs.iter().all(|verb| verb.is_scalar()))
-            .take(FUNCTIONS)
-            .collect();
+    /// A plan with rows enough for the whole load.
+    pub fn new(&Load { seed, seconds, rate, plain, hot, .. }: &Load) -> Plan {
+        let (mut rng, transactions) = (Rng::with_seed(seed), seconds as i64 * i64::from(rate));
+        let functions = if hot {
+            let copies = |&(verbs, weight): &(&[Verb], u32)| vec![verbs.to_vec(); weight as usize];
+            HOT_TRANSACTIONS.iter().flat_map(copies).collect()
+        } else {
+            std::iter::repeat_with(|| draw_verbs(&mut rng, plain))
+                .filter(|verbs| verbs.iter().all(|verb| verb.is_scalar()))
+                .take(FUNCTIONS)
+                .collect()
+        };
         let shelves = transactions / TRANSACTIONS_A_SHELF + 2 * BUSY_SHELVES;
         let stock = Stock { shelves, pairs: transactions / 70 + 1 };
-        Plan { rng, plain, stock, functions, id: 0, pair: 0, pair_tags: 0, pair_transactions: 0 }
+        Plan {
+            rng,
+            plain,
+            hot,
+            stock,
+            functions,
+            id: 0,
+            pair: 0,
+            pair_tags: 0,
+            pair_transactions: 0,
+        }
     }
 
     pub fn stock(&self) -> Stock {
@@ -79,13 +113,14 @@ impl Plan {
     pub fn transaction(&mut self) -> Planned {
         loop {
             let (form, verbs) = match self.rng.u32(..100) {
+                3.. if self.hot => self.hot_transaction(),
                 _ if !self.plain && self.rng.u32(..TRANSACTIONS_A_NOTICE) == 0 => {
                     (self.form(), vec![Verb::Append, Verb::AppendNotice])
                 }
                 0 => (self.form(), vec![Verb::Total]),
                 1..15 => (self.form(), vec![Verb::Pay]),
                 15..40 => {
-                    let number = self.rng.usize(..FUNCTIONS);
+                    let number = self.rng.usize(..self.functions.len());
                     (Form::Call(number), self.functions[number].clone())
                 }
                 _ => (self.form(), draw_verbs(&mut self.rng, self.plain)),
@@ -111,6 +146,14 @@ impl Plan {
     pub fn resend(&mut self, steps: Vec<Step>) -> Planned {
         self.id += 1;
         Planned { id: self.id, form: Form::Pipeline, steps }
+    }
+
+    fn hot_transaction(&mut self) -> (Form, Vec<Verb>) {
+        let number = self.rng.usize(..self.functions.len());
+        let verbs = self.functions[number].clone();
+        let is_call = verbs.len() > 1 && self.rng.u32(..4) > 0;
+        let whole = if self.rng.bool() { Form::Message } else { Form::Pipeline };
+        (if is_call { Form::Call(number) } else { whole }, verbs)
     }
 
     fn form(&mut self) -> Form {
@@ -145,7 +188,8 @@ impl Plan {
         let token = self.id * MAX_STEPS as i64 + position;
         let shelf = only_shelf.unwrap_or_else(|| self.shelf());
         let further = (shelf + self.rng.i64(1..4)) % self.stock.shelves;
-        let slot = self.rng.i64(0..SLOTS);
+        // A hot load crowds on one row a shelf, which is there from the start.
+        let slot = if self.hot { 1 } else { self.rng.i64(0..SLOTS) };
         let counter = 2 * self.pair + i64::from(self.rng.u32(..4) == 0);
         let units = self.rng.i64(1..=3) * UNIT;
         let arguments = match verb {

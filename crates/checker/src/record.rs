@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 
 use crate::client;
+use crate::editions::Beside;
 use crate::history::{Answer, Closing, Line};
 use crate::plan::Plan;
 use crate::statements::{
@@ -25,7 +26,7 @@ use crate::wire::{Connection, Failure};
 
 const UNDEFINED_FUNCTION: &str = "42883";
 const PROBES_A_NODE: usize = 32;
-const PATIENCE: Duration = Duration::from_secs(20);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 const CLOSING_PATIENCE: Duration = Duration::from_secs(90);
 
 #[derive(Clone, clap::Args)]
@@ -46,11 +47,17 @@ pub struct Load {
     /// Leave out the secondary index, upserts and the reference table.
     #[arg(long)]
     pub plain: bool,
+    /// Do little but add to two hot counters from across shards, and read each of them alone.
+    #[arg(long)]
+    pub hot: bool,
+    /// Other work, to run beside the main load.
+    #[arg(long, value_delimiter = ',')]
+    pub beside: Vec<Beside>,
 }
 
 pub struct Recorder {
-    nodes: Vec<String>,
-    load: Load,
+    pub(crate) nodes: Vec<String>,
+    pub(crate) load: Load,
     plan: Mutex<Plan>,
     /// Payments for any client to send again: those of unknown outcome, and a few others.
     resends: Mutex<Vec<Vec<Step>>>,
@@ -61,7 +68,7 @@ pub struct Recorder {
 impl Recorder {
     /// Creates and stocks the tables through the first node. The others need not exist yet.
     pub fn set_up(nodes: Vec<String>, load: Load, history: &Path) -> Result<Recorder> {
-        let plan = Plan::new(load.seed, load.seconds as i64 * i64::from(load.rate), load.plain);
+        let plan = Plan::new(&load);
         let stock = plan.stock();
         let mortal = |shelf| {
             (1..SLOTS)
@@ -99,13 +106,14 @@ impl Recorder {
             stopping: AtomicBool::new(false),
         };
         recorder.write(&Line::Stock(stock))?;
+        recorder.set_up_beside(&mut connection)?;
         Ok(recorder)
     }
 
     /// Runs the load for as long as `meanwhile` takes.
     pub fn run<T>(&self, meanwhile: impl FnOnce() -> T) -> Result<T> {
         scope(|scope| {
-            let mut clients = Vec::new();
+            let mut clients = vec![scope.spawn(|| self.run_beside())];
             for node in 0..self.nodes.len() {
                 for i in 0..self.load.clients_a_node + PROBES_A_NODE {
                     clients.push(scope.spawn(move || self.client(node, i < PROBES_A_NODE)));
@@ -121,13 +129,18 @@ impl Recorder {
     /// Ends the history with the contents of every table. The faults must be over.
     pub fn close(self) -> Result<()> {
         let started = Instant::now();
-        let mut nodes = self.nodes.iter().cycle();
+        let mut nodes = self.nodes.iter().enumerate().cycle();
         let tables = loop {
-            let node = nodes.next().expect("there is a node");
+            let (node, address) = nodes.next().expect("there is a node");
             let sql = "SELECT shelf, slot, items FROM lists; SELECT id, amount FROM counters; \
                 SELECT id, balance FROM purses; SELECT request, payer, payee, amount FROM payments; \
                 SELECT items FROM notices";
-            match Connection::open(node, PATIENCE).and_then(|mut open| open.query(sql)) {
+            let read = || {
+                let mut connection = Connection::open(address, PATIENCE)?;
+                let tables = connection.query(sql)?;
+                self.close_beside(&mut connection, node).map(|()| tables)
+            };
+            match read() {
                 Ok(tables) => break tables,
                 Err(_) if started.elapsed() < CLOSING_PATIENCE => sleep(Duration::from_millis(200)),
                 Err(failure) => bail!("the tables cannot be read after the faults: {failure}"),
@@ -141,7 +154,7 @@ impl Recorder {
         let clients = (self.nodes.len() * self.load.clients_a_node) as u32;
         let period = Duration::from_secs(1) * clients / self.load.rate;
         let mut connection: Option<Connection> = None;
-        while !self.stopping.load(Ordering::Relaxed) {
+        while !self.is_stopping() {
             if !connection.as_ref().is_some_and(Connection::is_open) {
                 connection = Connection::open(&self.nodes[node], PATIENCE).ok();
                 if connection.is_none() {
@@ -174,7 +187,11 @@ impl Recorder {
         Ok(())
     }
 
-    fn write(&self, line: &Line) -> Result<()> {
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.stopping.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn write(&self, line: &Line) -> Result<()> {
         let text = serde_json::to_string(line)?;
         Ok(writeln!(self.file.lock().unwrap(), "{text}")?)
     }

@@ -12,12 +12,12 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 use fastrand::Rng;
 use rustix::process::Signal;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, copy_directory};
 use crate::history::now;
 use crate::network::Network;
 use crate::waits::Event;
@@ -66,12 +66,20 @@ pub enum Fault {
     Forget,
     /// Kills, pauses and cuts that overlap at random, with one disk lost in their midst.
     Storm,
+    /// A node is paused until it has been replaced, and wakes cut off from all who could tell it.
+    WakeAlone,
+    /// A node runs for a tenth of the time, in slices too short for it to seem dead.
+    Slow,
+    /// The first node gets back its disk from before any node was added.
+    FirstDisk,
+    /// The same while all nodes are down, and that node returns first.
+    FirstDiskInOutage,
 }
 
 impl Fault {
     pub fn needs_relays(self) -> bool {
         use Fault::*;
-        matches!(self, Isolate | OneWay | PartialCut | Split | Flap | Resets | Storm)
+        matches!(self, Isolate | OneWay | PartialCut | Split | Flap | Resets | Storm | WakeAlone)
     }
 }
 
@@ -80,6 +88,7 @@ pub struct Saboteur {
     network: Option<Arc<Network>>,
     most_nodes: usize,
     old_disk: PathBuf,
+    first_disk: PathBuf,
     rng: Rng,
     journal: File,
     pub events: Vec<Event>,
@@ -96,7 +105,18 @@ impl Saboteur {
         let (old_disk, journal) =
             (directory.join("old-disk"), File::create(directory.join("events"))?);
         let (rng, events) = (Rng::with_seed(seed), Vec::new());
-        Ok(Saboteur { cluster, network, most_nodes, old_disk, rng, journal, events })
+        let first_disk = directory.join("first-disk");
+        Ok(Saboteur { cluster, network, most_nodes, old_disk, first_disk, rng, journal, events })
+    }
+
+    /// Keeps a copy of the first node's disk, and then adds nodes until there are this many.
+    pub fn grow_to(&mut self, nodes: usize) -> Result<()> {
+        self.cluster.copy_disk(0, &self.first_disk)?;
+        while self.cluster.members.len() < nodes {
+            self.note("add a node", &[])?;
+            self.cluster.add_while(|_| Ok(()))?;
+        }
+        self.cluster.wait()
     }
 
     pub fn run(&mut self, faults: &[Fault], duration: Duration) -> Result<()> {
@@ -235,6 +255,30 @@ impl Saboteur {
                 self.cluster.add_while(|_| Ok(()))
             }
             Fault::Storm => self.storm(&all),
+            Fault::WakeAlone => {
+                self.note("pause and cut off", &[node])?;
+                self.network().cut(both_ways(&[node], &all));
+                self.pause(node, 2000..3000)?;
+                self.cut("wake, still cut off", &[node], both_ways(&[node], &all))
+            }
+            Fault::Slow => {
+                self.note("slow down", &[node])?;
+                for _ in 0..80 {
+                    self.pause(node, 30..60)?;
+                    self.linger(4..6);
+                }
+                self.note("speed up", &[node])
+            }
+            Fault::FirstDisk | Fault::FirstDiskInOutage if !all.contains(&0) => Ok(()),
+            Fault::FirstDisk => self.crash("kill, first disk", &[0], Self::restore_first_disk),
+            Fault::FirstDiskInOutage => {
+                all.sort();
+                self.kill("kill all, first disk", &all)?;
+                self.restore_first_disk()?;
+                self.restart(&[0])?;
+                self.linger(2000..3000);
+                self.restart(&all[1..])
+            }
         }
     }
 
@@ -351,14 +395,7 @@ impl Saboteur {
         if self.old_disk.exists() {
             fs::remove_dir_all(&self.old_disk)?;
         }
-        self.cluster.signal(node, Signal::STOP)?;
-        let copy = std::process::Command::new("cp")
-            .arg("-a")
-            .arg(self.cluster.disk(node))
-            .arg(&self.old_disk)
-            .status();
-        self.cluster.signal(node, Signal::CONT)?;
-        ensure!(copy?.success(), "cannot copy the disk");
+        self.cluster.copy_disk(node, &self.old_disk)?;
         self.linger(1000..2000);
         self.cluster.wait()
     }
@@ -366,6 +403,11 @@ impl Saboteur {
     fn roll_back(&mut self, node: usize) -> Result<()> {
         fs::remove_dir_all(self.cluster.disk(node))?;
         Ok(fs::rename(&self.old_disk, self.cluster.disk(node))?)
+    }
+
+    fn restore_first_disk(&mut self) -> Result<()> {
+        fs::remove_dir_all(self.cluster.disk(0))?;
+        copy_directory(&self.first_disk, &self.cluster.disk(0))
     }
 
     fn empty(&mut self, node: usize) -> Result<()> {

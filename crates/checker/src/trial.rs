@@ -33,6 +33,9 @@ pub struct Trial {
     dir: PathBuf,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(3..100))]
     nodes: u16,
+    /// Found the cluster with this many nodes, and add the others once its tables are stocked.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..100))]
+    founders: Option<u16>,
     /// The first node's SQL port [default: a free one].
     #[arg(long)]
     base_port: Option<u16>,
@@ -74,14 +77,16 @@ impl Trial {
                 (HIDDEN_HOST, Some(Network::start(directory.clone(), base_port, ports)?));
             node_flags.extend(["--listen", HIDDEN_HOST, "--advertise", PUBLIC_HOST]);
         }
+        let founders = self.founders.unwrap_or(self.nodes).min(self.nodes);
         let cluster =
-            Cluster::start(&self.binary, directory, self.nodes.into(), base_port, &node_flags)?;
+            Cluster::start(&self.binary, directory, founders.into(), base_port, &node_flags)?;
         let mut saboteur =
             Saboteur::new(cluster, network, ports.into(), &self.dir, self.load.seed)?;
 
         let addresses: Vec<_> = (0..ports).map(|i| format!("{host}:{}", base_port + i)).collect();
         let path = self.dir.join("history");
         let recorder = Recorder::set_up(addresses.clone(), self.load.clone(), &path)?;
+        saboteur.grow_to(self.nodes.into())?;
         let duration = Duration::from_secs(self.load.seconds);
         // A cluster that did not heal may still be readable, and its history is worth checking.
         let healed = recorder.run(|| saboteur.run(faults, duration))?;

@@ -88,6 +88,8 @@ impl Postgres {
             seed: 1,
             counter_type: "bigint".into(),
             plain: false,
+            hot: false,
+            beside: Vec::new(),
         };
         let recorder = Recorder::set_up(nodes, load, &path).unwrap();
         let grow_to = |bytes| {

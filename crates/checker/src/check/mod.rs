@@ -9,6 +9,7 @@
 
 mod books;
 mod counters;
+mod editions;
 mod graph;
 mod lists;
 mod search;
@@ -49,7 +50,7 @@ impl Verdict {
         self.violations.contains_key(&promise)
     }
 
-    fn report(&mut self, promise: Promise, what: String, witnesses: &[&Transaction]) {
+    fn report(&mut self, promise: Promise, what: String, witnesses: &[&impl fmt::Debug]) {
         let lines = witnesses.iter().map(|witness| format!("\n      {witness:?}"));
         self.violations.entry(promise).or_default().push(what + &lines.collect::<String>());
     }
@@ -161,6 +162,7 @@ pub fn check(history: &History) -> Verdict {
     books::check(&mut inquiry);
 
     let Inquiry { graph, mut verdict, .. } = inquiry;
+    editions::check(&history.asides, &mut verdict);
     for cycle in graph.cycles() {
         let witnesses: Vec<_> =
             cycle.iter().filter_map(|&(index, _)| history.transactions.get(index)).collect();

@@ -1,0 +1,183 @@
+//! Work that runs beside the main load, for promises that its short transactions cannot reach.
+//!
+//! Most of it has one shape. A **subject** has one writer, who publishes **editions** with rising
+//! numbers, each in one transaction. A guard stops an edition of unknown outcome from landing after
+//! a later one. A read returns an edition's number, and with it enough to show any mix of two.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// Enough of each that every node is likely to lead some.
+const BEACONS: i64 = 32;
+const SEQUENCES: i64 = 12;
+const BULK_ROWS: i64 = 300_000;
+/// Each edition's rows start this much further on, so some are born and some die.
+const BULK_SHIFT: i64 = 1000;
+const FEW_ROWS: i64 = 40;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
+pub enum Beside {
+    /// Rows that always change, each watched from every node: what a deposed node gets wrong.
+    Beacons,
+    /// One transaction that replaces 300,000 rows.
+    Bulk,
+    /// One transaction that replaces a column, an index and a function.
+    Schema,
+    /// Writes on many shards that are rolled back to savepoints, between writes that stay.
+    Savepoints,
+    /// Sequences, each drawn from on every node.
+    Sequences,
+}
+
+impl Beside {
+    pub fn subjects(self) -> Vec<Subject> {
+        match self {
+            Beside::Beacons => (0..BEACONS).map(Subject::Beacon).collect(),
+            Beside::Bulk => vec![Subject::Bulk],
+            Beside::Schema => vec![Subject::Schema],
+            Beside::Savepoints => vec![Subject::Savepoints],
+            Beside::Sequences => Vec::new(),
+        }
+    }
+
+    pub fn sequences(self) -> Range<i64> {
+        0..if self == Beside::Sequences { SEQUENCES } else { 0 }
+    }
+}
+
+pub const SCHEMA: [&str; 2] = [
+    "CREATE TABLE editions (subject bigint PRIMARY KEY, edition bigint NOT NULL)",
+    "CREATE FUNCTION advance(p_subject bigint, p_edition bigint) RETURNS bigint
+     LANGUAGE plpgsql AS $$
+     BEGIN
+         UPDATE editions SET edition = p_edition WHERE subject = p_subject AND edition < p_edition;
+         IF NOT FOUND THEN
+             RAISE EXCEPTION 'edition % is out of date', p_edition;
+         END IF;
+         RETURN p_edition;
+     END $$",
+];
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum Subject {
+    Beacon(i64),
+    Bulk,
+    Schema,
+    Savepoints,
+}
+
+impl Subject {
+    /// Its row in `editions`. The bulk's shares a shard with a fifth of its rows.
+    fn key(self) -> i64 {
+        match self {
+            Subject::Bulk => 0,
+            Subject::Schema => 1,
+            Subject::Savepoints => 2,
+            Subject::Beacon(number) => 3 + number,
+        }
+    }
+
+    /// What must exist before edition 0 is published.
+    pub fn set_up(self) -> Vec<String> {
+        let row = format!("INSERT INTO editions VALUES ({}, -1)", self.key());
+        let few = format!("SELECT id, 0 FROM generate_series(1, {FEW_ROWS}) AS id");
+        let tables = match self {
+            Subject::Beacon(_) => vec![],
+            Subject::Bulk => vec![
+                "CREATE TABLE bulk (heap bigint, id bigint, edition bigint, PRIMARY KEY (heap, id))"
+                    .into(),
+            ],
+            Subject::Schema => vec![
+                "CREATE TABLE shapes (id bigint PRIMARY KEY, stamp bigint)".into(),
+                format!("INSERT INTO shapes {few}"),
+            ],
+            Subject::Savepoints => vec![
+                "CREATE TABLE drafts (id bigint PRIMARY KEY, edition bigint NOT NULL)".into(),
+                format!("INSERT INTO drafts {few}"),
+            ],
+        };
+        [vec![row], tables].concat()
+    }
+
+    /// The statements of one transaction.
+    pub fn publish(self, edition: i64) -> Vec<String> {
+        let guard = format!("SELECT advance({}, {edition})", self.key());
+        let work = match self {
+            Subject::Beacon(_) => vec![],
+            Subject::Bulk => vec![
+                "DELETE FROM bulk".into(),
+                // Three shards get a fifth of the rows each, and the rest go everywhere.
+                format!(
+                    "INSERT INTO bulk SELECT CASE WHEN id % 5 < 3 THEN id % 5 ELSE id END, id, \
+                     {edition} FROM generate_series({first}, {first} + {BULK_ROWS} - 1) AS id",
+                    first = edition * BULK_SHIFT
+                ),
+            ],
+            Subject::Schema => vec![
+                "ALTER TABLE shapes DROP COLUMN stamp".into(),
+                format!("ALTER TABLE shapes ADD COLUMN stamp bigint NOT NULL DEFAULT {edition}"),
+                format!("CREATE INDEX shapes_{edition} ON shapes (stamp)"),
+                format!(
+                    "CREATE OR REPLACE FUNCTION shape() RETURNS bigint LANGUAGE plpgsql STABLE \
+                     AS $$ BEGIN RETURN {edition}; END $$"
+                ),
+            ],
+            Subject::Savepoints => vec![
+                format!("UPDATE drafts SET edition = {edition} - 1"),
+                "SAVEPOINT draft".into(),
+                "UPDATE drafts SET edition = edition - 1000".into(),
+                "DELETE FROM drafts WHERE id % 3 = 0".into(),
+                "INSERT INTO drafts VALUES (-1, -1), (-2, -2)".into(),
+                "ROLLBACK TO draft".into(),
+                "DO $$ BEGIN
+                     DELETE FROM drafts WHERE id % 2 = 0;
+                     INSERT INTO drafts VALUES (1, -1);
+                 EXCEPTION WHEN unique_violation THEN
+                     UPDATE drafts SET edition = edition + 1;
+                 END $$"
+                    .into(),
+            ],
+        };
+        [vec![guard], work].concat()
+    }
+
+    /// The ways to read it. The first shows all of it.
+    pub fn questions(self) -> Vec<String> {
+        let summary =
+            |table| format!("SELECT min(edition), max(edition), count(*), sum(id) FROM {table}");
+        let guard = format!("SELECT edition FROM editions WHERE subject = {}", self.key());
+        match self {
+            Subject::Beacon(_) => vec![guard],
+            Subject::Bulk => vec![
+                summary("bulk"),
+                summary("bulk WHERE heap = 0"),
+                summary("bulk WHERE heap = 1"),
+                guard,
+            ],
+            Subject::Schema => vec![
+                "SELECT min(stamp), max(stamp), count(*), sum(id) FROM shapes WHERE stamp = shape()"
+                    .into(),
+                "SELECT shape()".into(),
+                guard,
+            ],
+            Subject::Savepoints => vec![summary("drafts"), guard],
+        }
+    }
+
+    /// What an edition answers to one of the [`questions`](Self::questions).
+    pub fn answer(self, question: usize, edition: i64) -> String {
+        let summary = |first: i64, step: i64, count: i64| {
+            let sum = count * first + step * count * (count - 1) / 2;
+            format!("{edition},{edition},{count},{sum}")
+        };
+        match (self, question) {
+            (Subject::Bulk, 0) => summary(edition * BULK_SHIFT, 1, BULK_ROWS),
+            (Subject::Bulk, 1 | 2) => {
+                summary(edition * BULK_SHIFT + question as i64 - 1, 5, BULK_ROWS / 5)
+            }
+            (Subject::Schema | Subject::Savepoints, 0) => summary(1, 1, FEW_ROWS),
+            _ => edition.to_string(),
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Checks the check of the work beside the main load, on short histories that tell one lie each.
+
+use shardline_checker::check::{Promise, check};
+use shardline_checker::editions::Subject;
+use shardline_checker::history::{Act, Aside, History, Micros, Outcome};
+use shardline_checker::statements::{ACCOUNTS, NOTICE, OPENING_BALANCE};
+
+const SUBJECT: Subject = Subject::Bulk;
+
+fn acknowledged(act: Act, [start, end]: [Micros; 2], answer: String) -> Aside {
+    Aside { node: 0, act, start, end, answer, outcome: Outcome::Acknowledged }
+}
+
+fn publish(edition: i64, time: [Micros; 2]) -> Aside {
+    acknowledged(Act::Publish { subject: SUBJECT, edition }, time, String::new())
+}
+
+fn read(edition: i64, time: [Micros; 2]) -> Aside {
+    acknowledged(Act::Read { subject: SUBJECT, question: 0 }, time, SUBJECT.answer(0, edition))
+}
+
+fn unknown(aside: Aside) -> Aside {
+    Aside { outcome: Outcome::Unknown { reason: "timed out".into() }, ..aside }
+}
+
+fn refused(code: &str, aside: Aside) -> Aside {
+    Aside { outcome: Outcome::Refused { code: code.into(), message: String::new() }, ..aside }
+}
+
+/// The promises that these break, after edition 0 and beside an idle main load.
+fn broken(asides: &[Aside]) -> Vec<Promise> {
+    let asides = [&[publish(0, [0, 1])], asides].concat();
+    let mut history = History { asides, ..History::default() };
+    history.closing.lists.push((NOTICE.0, NOTICE.1, String::new()));
+    history.closing.accounts.extend((0..ACCOUNTS).map(|id| (id, OPENING_BALANCE)));
+    check(&history).violations.into_keys().collect()
+}
+
+#[test]
+fn an_edition_may_appear_at_any_time_until_it_is_acknowledged() {
+    assert_eq!(broken(&[publish(1, [2, 9]), read(0, [3, 4]), read(1, [5, 6])]), []);
+    assert_eq!(broken(&[unknown(publish(1, [2, 3])), read(0, [4, 5]), read(1, [6, 7])]), []);
+}
+
+#[test]
+fn a_stale_or_early_read_is_caught() {
+    for asides in [
+        &[publish(1, [2, 3]), read(0, [4, 5]), read(1, [6, 7])][..],
+        &[publish(1, [2, 9]), read(1, [3, 4]), read(0, [5, 6])],
+        &[read(1, [2, 3]), publish(1, [4, 5])],
+    ] {
+        assert_eq!(broken(asides), [Promise::StrictlySerializable]);
+    }
+}
+
+#[test]
+fn a_lost_edition_is_caught() {
+    assert_eq!(broken(&[publish(1, [2, 3]), read(0, [4, 5])]), [Promise::NothingLost]);
+}
+
+#[test]
+fn part_of_an_edition_is_caught() {
+    let whole = read(1, [3, 4]);
+    let part = Aside { answer: whole.answer.replace(",300000,", ",299999,"), ..whole };
+    assert_eq!(broken(&[publish(1, [2, 9]), part]), [Promise::AllOrNothing]);
+}
+
+#[test]
+fn a_saved_refusal_and_an_untrue_error_are_caught() {
+    let saved = [refused("40001", publish(1, [2, 3])), read(1, [4, 5])];
+    assert_eq!(broken(&saved), [Promise::RefusedNeverSaved]);
+    assert_eq!(broken(&[refused("42P01", read(0, [2, 3]))]), [Promise::ErrorsAreTrue]);
+}
+
+#[test]
+fn a_repeated_number_is_caught() {
+    let draw = |number: &str| acknowledged(Act::Draw { sequence: 0 }, [2, 3], number.into());
+    assert_eq!(broken(&[draw("7"), draw("1")]), []);
+    assert_eq!(broken(&[draw("7"), draw("1"), draw("7")]), [Promise::ExactlyOnce]);
+}

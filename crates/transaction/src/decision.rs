@@ -31,6 +31,7 @@ pub(crate) struct Decisions {
 
 /// Who has yet to save an outcome, and when to tell them again.
 struct Open {
+    /// In order, since there may be thousands.
     awaited: Vec<PartitionId>,
     repeat_at: Time,
     /// Not saved, since not knowing costs only a glimpse.
@@ -42,9 +43,10 @@ impl Decisions {
         &mut self,
         batch: &mut Batch,
         attempt: AttemptId,
-        awaited: Vec<PartitionId>,
+        mut awaited: Vec<PartitionId>,
         laggards: Laggards,
     ) {
+        awaited.sort_unstable();
         let row = postcard::to_stdvec(&awaited).expect("writing to memory cannot fail");
         batch.put(DECISIONS, &attempt.key(), &row);
         self.open.insert(attempt, Open { awaited, repeat_at: Time::NEVER, laggards });
@@ -186,7 +188,9 @@ impl State {
     pub fn on_saved(&mut self, Receipt { attempt, home, participant }: Receipt) {
         let Some(Primary { decisions, .. }) = self.primaries.get_mut(&home) else { return };
         let Some(Open { awaited, .. }) = decisions.open.get_mut(&attempt) else { return };
-        awaited.retain(|&other| other != participant);
+        if let Ok(rank) = awaited.binary_search(&participant) {
+            awaited.remove(rank);
+        }
         if awaited.is_empty() {
             decisions.open.remove(&attempt);
             decisions.finished.push(attempt);

@@ -73,9 +73,12 @@ impl Replication {
 
     /// Whether the partition's primary is known not to be listening, so that sending is no use.
     pub fn is_out_of_reach(&self, partition: PartitionId) -> bool {
-        let primary = self.route(partition).primary.node;
-        self.cx.liveness.is_quiet(primary, self.cx.now)
-            && !self.routing.detours.contains_key(&primary)
+        self.is_deaf(self.route(partition).primary.node)
+    }
+
+    /// Whether a watched node does not hear this one by any way, whatever it may still be sending.
+    pub fn is_deaf(&self, node: NodeId) -> bool {
+        self.cx.liveness.is_quiet(node, self.cx.now) && !self.routing.detours.contains_key(&node)
     }
 
     /// The names of a partition's nodes that do not answer.

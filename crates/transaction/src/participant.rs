@@ -113,7 +113,9 @@ impl Primary {
                 }
                 (None, Some(runner)) if waited >= ASK_RUNNER + leeway => {
                     // A branch that has not prepared has promised nothing, so it may just end.
-                    if replication.is_gone(runner, branch.since) {
+                    if replication.is_gone(runner, branch.since)
+                        || is_in_the_way && replication.is_deaf(runner.node)
+                    {
                         orphans.push(attempt);
                     } else if is_due {
                         branch.ask_at = now + waited.min(ASK_RUNNER_AT_LEAST);

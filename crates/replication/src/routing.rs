@@ -13,6 +13,7 @@ use crate::{Epoch, EpochNumber, Malformed, NodeId, PartitionId, Peer, Replicatio
 
 const ASK_AGAIN: Duration = Duration::from_millis(20);
 const ASK_ANYWAY: Duration = Duration::from_millis(300);
+const ASK_FOR_OTHERS: Duration = Duration::from_millis(100);
 const SHAKEN: Duration = Duration::from_secs(1);
 /// A detour is given up this long after it was last offered or used by the other end.
 const DETOUR: Duration = Duration::from_secs(2);
@@ -110,7 +111,10 @@ impl Replication {
         self.look_for(epoch.primary.node);
         self.funnels.doubt(epoch.primary.node).inspect(|&hub| _ = self.look_for(hub));
         let asked_at = *self.routing.asked_at.entry(partition).or_insert(now);
-        let pause = if self.is_shaky(partition) { ASK_AGAIN } else { ASK_ANYWAY };
+        // A primary that still answers may have been deposed by a backup that neither of us hears.
+        let backup = epoch.backup.and_then(|backup| self.cx.liveness.overdue(backup.node, now));
+        let pause =
+            if self.is_shaky(partition) || backup.is_some() { ASK_AGAIN } else { ASK_ANYWAY };
         if now - asked_at < pause + self.lag(partition) {
             return;
         }
@@ -140,9 +144,22 @@ impl Replication {
         known: EpochNumber,
         primary: Peer,
     ) {
-        if self.cx.route(partition).number > known {
-            self.cx.redirect(from, partition);
-        } else if primary != self.cx.me && self.look_for(primary.node) == Some(primary) {
+        let (epoch, now) = (self.cx.route(partition), self.cx.now);
+        if epoch.number > known {
+            return self.cx.redirect(from, partition);
+        }
+        // An outsider is asked because the epoch's own nodes do not answer. They may answer it.
+        if epoch.nodes().all(|node| node != self.cx.me.node)
+            && self.routing.asked_at.get(&partition).is_none_or(|&at| now - at >= ASK_FOR_OTHERS)
+            && self.cx.liveness.lag(from).is_zero()
+        {
+            self.routing.asked_at.insert(partition, now);
+            for node in epoch.nodes().filter(|&node| node != from) {
+                let question = Topic::Where { known: epoch.number, primary: epoch.primary };
+                self.cx.tell(node, partition, question);
+            }
+        }
+        if primary != self.cx.me && self.look_for(primary.node) == Some(primary) {
             let silence = self.cx.liveness.silence(primary.node, self.cx.now);
             self.cx.tell(from, partition, Topic::WillRelay { epoch: known, silence });
         }

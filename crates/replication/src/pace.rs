@@ -144,7 +144,12 @@ impl Pacer {
             let patience = if way.excess.value < SLOW_ECHO / GAP { STALE } else { MEMORY };
             now - way.excess.at < patience && now - way.since >= age
         };
-        let used = || self.ways.values().filter(is_used).map(|way| way.excess.value);
+        // A way that lagged and then fell silent has not become better.
+        let excess = |way: &Way| match now - way.excess.at < STALE {
+            true => way.excess.value,
+            false => WORST * SLOW_ECHO,
+        };
+        let used = || self.ways.values().filter(is_used).map(excess);
         used().min().filter(|_| used().count() > 1)
     }
 

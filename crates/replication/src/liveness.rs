@@ -185,6 +185,10 @@ impl Liveness {
         self.silence(node, now) > SILENCE && resent_at.is_some_and(|at| now - at < SILENCE)
     }
 
+    pub fn is_disk_stalled(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.disk_stalled)
+    }
+
     pub fn is_disk_in_doubt(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.disk_in_doubt)
     }

@@ -97,6 +97,7 @@ impl Replication {
         self.routing.shaken_at.contains_key(&primary)
             || self.routing.detours.contains_key(&primary)
             || self.cx.liveness.is_quiet(primary, self.cx.now)
+            || self.cx.liveness.is_disk_stalled(primary)
             || self.cx.liveness.overdue(primary, self.cx.now).is_some()
     }
 

@@ -78,6 +78,14 @@ impl Primary {
         }
     }
 
+    /// A reader still shares the catalog's lock, and whoever wants that may be whom it waits for.
+    pub fn spoil_glimpses(&mut self) {
+        for Glimpse { reader, row, .. } in &mut self.glimpses {
+            *row = None;
+            self.branches.entry(*reader).and_modify(Branch::wake);
+        }
+    }
+
     pub fn show_end(&mut self, attempt: AttemptId) {
         self.glimpses.retain(|glimpse| glimpse.reader != attempt);
         for Glimpse { reader, awaited, row, .. } in &mut self.glimpses {
@@ -132,6 +140,7 @@ impl Txn {
                 })
         };
         let possible = !awaited.is_empty()
+            && !locks.is_catalog_wanted()
             && glimpses.len() < MOST_AT_ONCE
             && awaited.iter().all(has_prepared);
         self.in_state(state, |primary, replication| {

@@ -84,7 +84,7 @@ impl Shared {
         retries.misjudged |= why == Abort::Misjudged;
         if let Some((version, node)) = named
             && let Ok(catalog) =
-                self.fetch_catalog_within(3 * retries.stale, version, Some(node)).await
+                self.fetch_catalog_within(2 + retries.stale, version, Some(node)).await
         {
             self.state().catalogs.latest = catalog;
         }

@@ -135,7 +135,11 @@ impl Txn {
             let key = target.start().clone();
             let owner = Owner { attempt: self.attempt, age };
             if key.space() == CATALOG_NAME {
-                return Ok(primary.locks.acquire_catalog(owner, mode) == Grant::Queued);
+                let queued = primary.locks.acquire_catalog(owner, mode) == Grant::Queued;
+                if queued {
+                    primary.spoil_glimpses();
+                }
+                return Ok(queued);
             }
             let target = match mode == Mode::Exclusive && is_huge {
                 true => Target::Range(Box::new((

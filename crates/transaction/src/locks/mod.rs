@@ -259,6 +259,10 @@ impl LockTable {
             .map(|other| other.owner)
     }
 
+    pub fn is_catalog_wanted(&self) -> bool {
+        self.keys.get(&Key::catalog_name()).is_some_and(|queue| !queue.waiters.is_empty())
+    }
+
     pub fn has_waiters(&self) -> bool {
         self.owners.values().any(|holdings| holdings.wanted.is_some())
     }

@@ -101,6 +101,13 @@ impl Replication {
             || self.cx.liveness.overdue(primary, self.cx.now).is_some()
     }
 
+    /// Whether either of a partition's copies is late with an echo, so that it may save nothing soon.
+    pub fn is_faltering(&self, partition: PartitionId) -> bool {
+        let is_late = |node| self.cx.liveness.overdue(node, self.cx.now).is_some();
+        let mut copies = self.route(partition).copies().map(|peer| peer.node);
+        copies.any(|node| is_late(node) && !self.routing.detours.contains_key(&node))
+    }
+
     /// How much longer than usual a partition's answers may take, because the way there is jammed.
     pub fn lag(&self, partition: PartitionId) -> Duration {
         self.cx.liveness.lag(self.route(partition).primary.node)

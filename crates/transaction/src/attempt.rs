@@ -26,6 +26,9 @@ const RESEND: Duration = Duration::from_millis(3);
 const PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE_A_TRY: Duration = Duration::from_millis(300);
 const PATIENCE_WHEN_AWAY: Duration = Duration::from_millis(30);
+/// It lets go even sooner of a row that others want, though only so often, in case the doubt is wrong.
+const PATIENCE_IN_THE_WAY: Duration = Duration::from_millis(10);
+const TIMES_OUT_OF_THE_WAY: u32 = 8;
 /// An attempt that has run for longer than this has more to lose, and adds the excess to its patience.
 const QUICK: Duration = Duration::from_secs(1);
 /// A block that has read nothing for this long loses its pinned view to a move that waits for it.
@@ -307,6 +310,19 @@ impl Attempt {
         }
     }
 
+    /// A partition whose answer is late and unlikely to come soon, if starting again would cost little.
+    fn stuck_on(&self, replication: &Replication) -> Option<PartitionId> {
+        let now = replication.now();
+        if self.tries >= TIMES_OUT_OF_THE_WAY || now - self.started_at > QUICK {
+            return None;
+        }
+        let mut late = self.participants.iter().filter(|(_, participant)| {
+            participant.answered < participant.steps
+                && now - participant.heard_at > PATIENCE_IN_THE_WAY
+        });
+        late.find(|&(&partition, _)| replication.is_faltering(partition)).map(|(&id, _)| id)
+    }
+
     /// Chases unanswered work, and returns a partition that has been given up on.
     fn chase(&mut self, replication: &mut Replication) -> Option<PartitionId> {
         let (now, leeway) = (replication.now(), leeway(self.participants.len()));
@@ -445,9 +461,14 @@ impl State {
             {
                 participant.chase_at = Time::default();
             }
-            lost.extend(
-                attempt.chase(&mut self.replication).map(|partition| (attempt.id, partition)),
-            );
+            let home = attempt.home.and_then(|home| self.primaries.get(&home));
+            let branch = home.and_then(|home| home.branches.get(&attempt.id));
+            let stuck = branch
+                .filter(|branch| !branch.parked.is_empty())
+                .and_then(|_| attempt.stuck_on(&self.replication));
+            stuck.inspect(|_| self.replication.count("stuck attempt gave way"));
+            let given_up = stuck.or_else(|| attempt.chase(&mut self.replication));
+            lost.extend(given_up.map(|partition| (attempt.id, partition)));
         }
         lost.into_iter().for_each(|(id, partition)| self.abort(id, Abort::Lost(partition)));
     }

@@ -136,7 +136,10 @@ impl Startup<'_> {
     async fn authenticate(&mut self, name: &str) -> Result<bool, Closed> {
         let Frontend { options, client, engine, .. } = self.frontend;
         let shuns_tls = options.tls.is_some() && !self.encrypted;
-        if !needs_password(name, self.peer.ip(), options.insecure, shuns_tls)? {
+        let is_trusted = !needs_password(name, self.peer.ip(), options.insecure, shuns_tls)?;
+        // A node with certificates is in earnest, and the users of its machine are strangers too.
+        let is_in_earnest = options.tls.is_some() && !options.insecure;
+        if is_trusted && !is_in_earnest {
             return Ok(true);
         }
         let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
@@ -145,6 +148,9 @@ impl Startup<'_> {
             Some(role) => (role.verifier, role.superuser),
             None => (None, false),
         };
+        if is_trusted && verifier.is_none() {
+            return Ok(true);
+        }
         if self.challenge(&verifier.unwrap_or_else(|| self.decoy(name))).await? {
             return Ok(superuser);
         }

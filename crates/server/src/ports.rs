@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -46,10 +46,38 @@ pub fn send_without_pacing(socket: impl AsFd) {
     }
 }
 
-/// The next connection. Failures pass: the usual one is a shortage of file descriptors.
-pub async fn accept(listener: &tokio::net::TcpListener) -> (TcpStream, SocketAddr) {
+/// Who calls on a port. Anybody can open connections, and a node that could not open its next log file
+/// would stop. So callers may have only most of its file descriptors, and peers a few more than clients.
+#[derive(Clone, Copy)]
+pub enum Callers {
+    Clients,
+    Peers,
+}
+
+impl Callers {
+    /// A new descriptor is the lowest that is free, so its number tells how many are taken.
+    fn may_have(self, socket: &TcpStream) -> bool {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let spare = match self {
+            Callers::Clients => limit / 8,
+            Callers::Peers => limit / 16,
+        };
+        (socket.as_raw_fd() as u64) < limit - spare
+    }
+}
+
+/// The next connection that there is room for.
+pub async fn accept(
+    listener: &tokio::net::TcpListener,
+    callers: Callers,
+) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
+            Ok((socket, _)) if !callers.may_have(&socket) => {
+                drop(socket);
+                tracing::warn!("turned a connection away, for want of file descriptors");
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
             Ok(accepted) => return accepted,
             Err(error) => {
                 tracing::warn!(%error, "could not accept a connection");

@@ -158,3 +158,14 @@ fn psql_logs_in_over_tls_and_checks_the_certificate() {
     assert_eq!(succeed(&mut psql(PASSWORD)), "gate|100000\n");
     assert!(fail(&mut psql("a guess")).contains("password authentication failed"));
 }
+
+#[test]
+fn with_certificates_even_a_local_superuser_needs_its_password_once_it_has_one() {
+    let certs = tempfile::TempDir::new().unwrap();
+    succeed(shardline().args(["certs", "--dir"]).arg(certs.path()));
+    let cluster = Cluster::start_with(2, &["--certs", certs.path().to_str().unwrap()]);
+    let set_password = format!("ALTER ROLE shardline PASSWORD '{PASSWORD}'");
+    cluster.connect(0).batch_execute(&set_password).unwrap();
+    assert_eq!(code(log_in(&cluster, "shardline", "a guess")), "28P01");
+    log_in(&cluster, "shardline", PASSWORD).unwrap();
+}

@@ -3,10 +3,12 @@
 mod harness;
 
 use std::fs;
+use std::net::TcpStream;
 use std::process::Command;
 
 use harness::{Cluster, Payments, eventually, shardline, succeed};
 use postgres::error::SqlState;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 /// Adds about a megabyte a transaction until that fails. Returns how many rows there are, and why.
 fn fill(client: &mut postgres::Client, mut rows: i64) -> (i64, postgres::Error) {
@@ -57,6 +59,32 @@ fn a_node_that_cannot_extend_its_log_stops_and_says_why() {
 }
 
 #[test]
+fn strangers_cannot_take_the_descriptors_that_the_log_needs() {
+    let cluster = Cluster::start(1);
+    let mut client = create_table(&cluster);
+    let pid = fs::read_to_string(cluster.node_dir(0).join("pid")).unwrap();
+    let limit = Rlimit { current: Some(128), maximum: Some(128) };
+    prlimit(Pid::from_raw(pid.trim().parse().unwrap()), Resource::Nofile, limit).unwrap();
+    let open = |_| TcpStream::connect(("127.0.0.1", cluster.sql_port(0))).unwrap();
+    let _strangers: Vec<_> = (0..200).map(open).collect();
+    eventually("they fill the node", || cluster.messages(0).contains("a connection"));
+
+    let insert = "INSERT INTO t SELECT n + $1, repeat('x', 1000) FROM generate_series(0, 999) n";
+    for first in (0..20_000).step_by(1000) {
+        client.execute(insert, &[&first]).unwrap();
+    }
+}
+
+#[test]
+fn a_reference_table_is_not_written_in_one_huge_transaction() {
+    let cluster = Cluster::start(1);
+    let mut client = create_table(&cluster);
+    client.batch_execute("SELECT create_reference_table('t')").unwrap();
+    let refused = client.batch_execute("INSERT INTO t SELECT generate_series(1, 400001)");
+    assert_eq!(refused.unwrap_err().code(), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED));
+}
+
+#[test]
 fn very_many_rows_commit_in_one_partition_and_outlive_a_restart() {
     let cluster = Cluster::start(3);
     let mut client = cluster.connect(0);
@@ -87,7 +115,7 @@ fn a_disk_goes_bad(fault: &str, message: &str) {
 
     fs::write(&marker, "").unwrap();
     let port = ("127.0.0.1", cluster.sql_port(3));
-    eventually("the node stops", || std::net::TcpStream::connect(port).is_err());
+    eventually("the node stops", || TcpStream::connect(port).is_err());
     assert!(cluster.messages(3).contains(message));
     payments.await_more();
 

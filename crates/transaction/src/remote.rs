@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use shardline_replication::{PartitionId, Replication};
-use shardline_store::{Batch, Space};
+use shardline_store::{Batch, Space, changes};
 
 use crate::attempt::Attempt;
 use crate::catalog::Catalog;
@@ -252,6 +252,15 @@ impl Txn {
             self.lock_everywhere(Op::LockCatalog, CATALOG_PATIENCE).await?;
         }
         self.redraft(changes.as_bytes(), dropped)
+    }
+
+    /// What this transaction has changed in the catalog so far: how many rows, and their size.
+    pub fn catalog_changes(&self) -> (usize, usize) {
+        let sizes = self.with_attempt(|attempt, _| {
+            let (_, delta) = attempt.versions().draft.and(attempt.catalog.delta.as_ref())?;
+            Some((changes(delta).count(), delta.len()))
+        });
+        sizes.ok().flatten().unwrap_or_default()
     }
 
     /// Changes the catalog, under every partition's catalog lock.

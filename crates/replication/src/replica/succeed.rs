@@ -101,7 +101,8 @@ impl Replica {
             if cx.shuns(partner.node) {
                 cx.count("slow node relieved");
             }
-            tracing::warn!(partition = %self.partition, lost = %partner.node, "taking over");
+            let lost = cx.directory.members().get(&partner.node).map(|member| &member.profile.name);
+            tracing::warn!(partition = %self.partition, lost, "taking over");
             let third = cx.spare(&[cx.me.node, arbiter.node]).unwrap_or(partner);
             self.propose(cx, cx.me, Some(arbiter), Some(third));
         }

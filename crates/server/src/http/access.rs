@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +14,16 @@ use base64::prelude::*;
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
+use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::certs::NodeCredentials;
+use crate::ports::{self, Callers};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A caller needs no token to hold a connection open, so it may not do that for ever.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const MAX_HANDSHAKES: usize = 256;
 
 pub async fn require_token(
@@ -65,20 +70,23 @@ impl TlsListener {
 }
 
 impl axum::serve::Listener for TlsListener {
-    type Io = TlsStream<TcpStream>;
+    type Io = Pin<Box<TimeoutStream<TlsStream<TcpStream>>>>;
     type Addr = SocketAddr;
 
     async fn accept(&mut self) -> (Self::Io, SocketAddr) {
         loop {
             let has_room = self.handshakes.len() < MAX_HANDSHAKES;
             tokio::select! {
-                (socket, from) = crate::ports::accept(&self.listener), if has_room => {
+                (socket, from) = ports::accept(&self.listener, Callers::Clients), if has_room => {
                     let shake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket));
                     self.handshakes.spawn(async move { Ok((shake.await??, from)) });
                 }
                 Some(ended) = self.handshakes.join_next() => {
-                    if let Ok(Ok(accepted)) = ended {
-                        return accepted;
+                    if let Ok(Ok((stream, from))) = ended {
+                        let mut stream = TimeoutStream::new(stream);
+                        stream.set_read_timeout(Some(IDLE_TIMEOUT));
+                        stream.set_write_timeout(Some(IDLE_TIMEOUT));
+                        return (Box::pin(stream), from);
                     }
                 }
             }

@@ -3,8 +3,9 @@
 //! A running node holds a lock on `pid`. The lock, not the number, tells whether it runs: the number
 //! may be stale, reused, a zombie's, or put back from an old copy.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -24,7 +25,8 @@ pub struct Directory {
 impl Directory {
     pub fn claim(path: &Path) -> Result<Directory> {
         let open = || {
-            fs::create_dir_all(path)?;
+            // It holds every row, and what is kept of the passwords.
+            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
             File::options().write(true).create(true).truncate(false).open(path.join("pid"))
         };
         let mut pid = open().with_context(|| format!("could not use {}", path.display()))?;

@@ -156,7 +156,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
 
 async fn accept_clients(listener: TcpListener, frontend: Rc<Frontend>) {
     loop {
-        let (stream, _) = ports::accept(&listener).await;
+        let (stream, _) = ports::accept(&listener, ports::Callers::Clients).await;
         spawn_local(shardline_postgres::serve(stream, frontend.clone()));
     }
 }

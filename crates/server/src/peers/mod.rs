@@ -33,6 +33,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 use tracing::{debug, error, info, warn};
 
+use crate::ports::{self, Callers};
 use frame::{Kind, Splitter};
 use handshake::{Opened, Tls};
 use link::Link;
@@ -168,7 +169,7 @@ impl Peers {
 
     async fn accept(self: Rc<Self>, listener: TcpListener) {
         loop {
-            let (socket, from) = crate::ports::accept(&listener).await;
+            let (socket, from) = ports::accept(&listener, Callers::Peers).await;
             let peers = self.clone();
             spawn_local(async move {
                 let opened = handshake::answer(socket, &peers.tls, peers.endpoint.greeting()).await;

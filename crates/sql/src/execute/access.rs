@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use shardline_store::{Batch, Space};
+use shardline_store::{Batch, Space, changes};
 use shardline_transaction::{Mode, PartitionId};
-use shardline_value::{SqlError, Value};
+use shardline_value::{Result, SqlError, Value};
 
 use super::memory::ITEM_STEPS;
 use super::{Charge, Flow, Run, breathe};
@@ -23,6 +23,9 @@ const MOST_PARTITIONS_DEFERRED: usize = 8;
 const MOST_ACCESSES_DEFERRED: usize = 4096;
 /// A bigger share goes as several jobs, since a message is copied whole several times on its way.
 const MOST_ACCESSES_A_JOB: usize = 16 << 10;
+/// Every node takes in a change of the catalog at once, and more would make them seem dead.
+const MOST_REFERENCE_ROWS: usize = 400_000;
+const MOST_REFERENCE_BYTES: usize = 32 << 20;
 /// An access costs about as much as reading this many rows of a scan.
 pub(super) const ROWS_AN_ACCESS: usize = 8;
 
@@ -247,6 +250,20 @@ impl Run {
         Ok(answers)
     }
 
+    fn check_catalog_room(&self, more: &Batch) -> Result<()> {
+        let (rows, bytes) = self.txn.catalog_changes();
+        if rows + changes(more.as_bytes()).count() > MOST_REFERENCE_ROWS
+            || bytes + more.as_bytes().len() > MOST_REFERENCE_BYTES
+        {
+            let limit =
+                format!("{MOST_REFERENCE_ROWS} rows and {} MiB", MOST_REFERENCE_BYTES >> 20);
+            return Err(error!(PROGRAM_LIMIT_EXCEEDED, "too many changes to reference tables")
+                .with_detail(format!("The limit for one transaction is {limit}."))
+                .with_hint("Work in smaller batches, or distribute the table."));
+        }
+        Ok(())
+    }
+
     async fn access_catalog(&self, accesses: Vec<Access>) -> Flow<Vec<Answer>> {
         let mut rows = self.txn.catalog().rows.clone();
         let (mut changes, mut answers) = (Batch::new(), Vec::new());
@@ -270,6 +287,7 @@ impl Run {
             breathe!(self, ROWS_AN_ACCESS);
         }
         if !changes.is_empty() && !answers.contains(&Answer::Failed) {
+            self.check_catalog_room(&changes)?;
             self.txn.change_catalog(changes, &[]).await?;
         }
         Ok(answers)

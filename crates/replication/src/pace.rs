@@ -44,6 +44,8 @@ pub(crate) enum Pace {
 pub(crate) struct Pacer {
     pace: Pace,
     slow_at: Option<Time>,
+    /// Whether it has had a part in any transaction since the latest sync.
+    pub has_worked: bool,
     syncs: Average,
     /// When the latest sync ended and how long it took, and the same of the slowest recent one.
     last_sync: (Time, Duration),
@@ -107,17 +109,19 @@ impl Pacer {
     }
 
     /// Whether to try the disk: at once if the last sync may be the first of many slow ones, and now
-    /// and then while something hangs on the answer.
+    /// and then while something hangs on the answer, or while the node has only reads to do.
     pub fn wants_sync(&self, has_slow_peer: bool, now: Time) -> bool {
         let (at, took) = self.last_sync;
         let matters = self.is_convalescent(now) || has_slow_peer && self.pace == Pace::Quick;
-        took > SLOW_SYNC && self.syncs.value <= SLOW_SYNC || matters && now - at >= SAMPLE
+        took > SLOW_SYNC && self.syncs.value <= SLOW_SYNC
+            || matters && now - at >= SAMPLE
+            || self.has_worked && now - at >= STALE
     }
 
     /// Takes the end of a sync, whose oldest write had waited this long.
     pub fn on_sync(&mut self, waited: Duration, now: Time) {
         let took = waited.min(now - self.last_sync.0);
-        self.last_sync = (now, took);
+        (self.last_sync, self.has_worked) = ((now, took), false);
         if took >= self.worst_sync.1 / 2 || now - self.worst_sync.0 > STALE {
             self.worst_sync = self.last_sync;
         }

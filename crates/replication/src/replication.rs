@@ -173,6 +173,7 @@ impl Replication {
     ) -> Result<Option<(Peer, &'a [u8])>, Malformed> {
         let ours = self.cx.directory.cluster();
         let fellow = ours.is_some() && frame.cluster == ours;
+        self.cx.pacer.has_worked |= frame.kind != Kind::Replication;
         match frame.kind {
             Kind::Replication => {}
             _ if !fellow => return Ok(None),

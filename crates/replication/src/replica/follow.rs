@@ -105,6 +105,7 @@ impl Replica {
         round: u64,
     ) {
         if self.stream(from, epoch).is_some() {
+            cx.pacer.has_worked = true;
             cx.tell(from.node, self.partition, Topic::Confirm { epoch, round });
         } else {
             cx.redirect(from.node, self.partition);

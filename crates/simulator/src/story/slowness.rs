@@ -3,8 +3,6 @@
 
 use std::time::Duration;
 
-use futures::future::join;
-
 use super::service::TARGET;
 use super::{PATIENCE, Story};
 use crate::Violation::{self, Stuck};
@@ -26,10 +24,7 @@ impl Story {
             true => self.make_lossy(&victims, span),
             false => self.throttle(&victims, self.dice.span(millis(200), millis(600)), span),
         }
-        // A disk shows that it is slow only when it is written to, and some workloads hardly write.
-        let gateway = self.world().present().into_iter().find(|host| !victims.contains(host));
-        let written = self.write_everywhere(gateway.expect("there are three machines"));
-        join(written, self.keep_busy(NOTICE)).await.0?;
+        self.keep_busy(NOTICE).await;
         let takeovers = self.takeovers();
         self.keep_busy(span - NOTICE).await;
         self.until_whole(PATIENCE).await?;

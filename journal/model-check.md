@@ -63,6 +63,8 @@ in two minutes of processor time.
 | `follow-notes` | 16 | the same |
 | `keep-notes` | 17 | the same |
 
+One thing that looks like a rule is not: [draining the log](simulator.md#stings) before a handover.
+
 ## What it changed
 
 Two holes were found by reading, and the model confirmed both them and their cures.

@@ -64,19 +64,63 @@ Someone who had not made these changes reviewed them.
 - The story drained a node while counting on a machine that had not joined yet, and declared a node
   lost that had never been a member. Both premises were false.
 
+A second reader then went over the first of these again. The original limit did ask more than the target,
+which is for half of peak throughput. But the replacement was not as strict: the system under test still
+decided which seeds were overloaded, and one wait of 100 ms earned it 500 ms more, for moves as well as
+kills. That was a third of the timed seeds. Nor was it needed: with 0.5 s for all, just one more seed in
+100,000 failed. So that limit is back, and the system was fixed.
+
+## The tail of the waits
+
+About 3 seeds in 100,000 waited just over the promised second. Suspecting a node after 480 ms instead of 600
+had been tried (`1ce658d`): it left one such wait, brought false failovers nearer, and was undone. So
+`run --timed --counts` now prints the whole tail, and I read the slowest seeds whether they failed or not.
+Few were bad luck.
+
+| Cause | Cure |
+|---|---|
+| A node that was not the dead one's neighbour began to watch it only when it first needed it, and so waited a second 350 ms after the failover. | It asks others as soon as a ping is later than usual. |
+| A detour took 350 ms to find, and could lead to a dead node. | The same; and a relay must have heard the node since the asker lost it. |
+| A node that could send but not hear kept taking locks. | Its unprepared branches end after 350 ms, if anyone waits for them. |
+| A deposed primary still answered, and its side of a cut asked an outsider who knew no better (1.6 s). | The outsider asks in its turn. |
+| A hub that was cut off swallowed messages (1.25 s). | Late hubs are dropped, and a hub says when it cannot get through. |
+| A read without a lock waited for a transaction that wanted the catalog's lock, which the reader shared (0.55 s, with no fault). | The read starts again. |
+| Nodes of one machine found its stalled disk at different times. | One's warning also dates the others' pending writes. |
+| The backlog after a failover deadlocked again and again, at a grace each. | Where two retries meet, the younger gives way at once. |
+
+For the last I tried several things, each on the same 6,016 cases of planned moves. Times are in ms.
+
+| | p99 | p99.9 | Worst |
+|---|---:|---:|---:|
+| As it was | 257 | 355 | 556 |
+| The loser backs off, by how much younger it is | 262 | 327 | 456 |
+| Queues in order of age | 220 | 280 | 492 |
+| No grace behind one that is 30 ms older | 210 | 269 | 345 |
+| No grace for any retry | 204 | 269 | 340 |
+| The same, with queues in order of age | 203 | 266 | 313 |
+| **No grace where two retries meet** | 203 | 263 | 385 |
+
+The last four are alike, and the one chosen leaves first tries, and so long queues, as they were. I had
+expected the back-off to be the cure. What remains is work: a dozen clients on two rows need up to 0.3 s to
+get through their backlog, whatever the order.
+
+## Stings
+
+Nine mutants survived every storm, and for three no other check failed either. More random faults would not
+have helped, since each needs four or five in one exact order. So I worked out by hand, or from the model's
+counterexample, what each rule prevents, and [wrote that down as a story](../crates/simulator/src/story/stings.rs).
+Eight then failed within 1,000 seeds.
+
+Five of those first break an invariant that no client can see yet: two epochs of one number both hold. The
+simulator now checks that at every turn. It is its only look inside the nodes, and the model checks much the same.
+
+The ninth, `drain`, is no safety rule. A handover that does not wait for the log leaves a new copy short of
+records, as every takeover does, and such a copy may not lead. With `--hasty` the model allows it, and finds
+nothing in all 735,719 states of two proposals, all 4,252,903 with an empty disk, and 20 million random steps.
+
 ## What is still open
 
-- **Waits of just over a second.** Three runs of 100,000 seeds, on successive
-  versions, had five, none and three, between 1.004 and 1.31 s. At least one cause remains: a dozen clients with long transactions on a few
-  rows commit about 40 a second, and an unlucky one keeps losing. A node that is partly cut off also
-  takes about 0.4 s to find its first detour. Expect such a seed now and then after a change.
-  Suspecting a node after 480 ms instead of 600 (`1ce658d`) left one such wait in 100,000 seeds, of 1.21 s. That
-  is no cure and brings false failovers nearer, so it was undone. The same run found one stall, mended in
-  `be7411c`: a survivor retired the empty copy from which an operator had told it to start again.
-- **Nine mutants survive**; docs/testing.md lists them. Three are caught by no check at all.
-- A node that was the whole cluster when its disk was copied has nobody to correct it, so the story
-  never restores such a copy.
+- The margin on waits is a matter of measurement, not of proof. Read the tail after any change to the protocols.
+- A cluster's only disk has nobody to correct it, so the story never restores an old copy of one.
 - The simulated log keeps the real one's promise and no less. Torn and damaged files are tested in
   `crates/wal`.
-- Mending the catalog starts only when a transaction spans the emptied partition and another. Until
-  then, one that touches only that partition finds no tables.

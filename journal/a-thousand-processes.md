@@ -58,6 +58,57 @@ further. The same happened on 400 nodes held to ten busy cores. Three changes, m
 | Before | not done after 20 s | 2,700 | |
 | After | 10.7 s | 320 | none failed, books right |
 
-**Still open.** These last changes have not been tried on 1,000 nodes. A starved machine still causes
-takeovers. The balancer's node hears 500 reports a second whatever the size, and that costs it 5 to 7%
-of a core. Three nodes keep a connection from every other, for five minutes after the start.
+## The third run, and after
+
+With those changes Kestrel ran on 1,000 nodes at the first try, with the books right. Three things were left.
+These runs shared the machine too, unless they are called quiet.
+
+**The balancer's node heard 500 reports a second**, for 6.2% of a core, and looked over all 16,000 partitions
+ten times a second.
+
+| Option | |
+|---|---|
+| Report less often | A node has 0.5% to spare, which buys a report from each node every 25 s. Not built: a new node or a failover would take as long to be known. |
+| Let the balancer ask only those that it cares about | Not built. The directory's news would still leave from one node. |
+| **Report through √N deputies** | Built. Nobody hears more than about 17 reports a second, and news is pushed down the same tree. |
+
+Deputies follow from the directory, and nothing depends on agreeing who they are. A dead or cut-off deputy needs
+no rule of its own: the balancer asks any node that it has not heard of to report in person. It now also surveys
+only when something has changed. In the simulator the busiest idle node went from 2,310 packets in 2 s to 388,
+where the median has 322. On a quiet machine it used 0.8% of a core, and the median 0.5%.
+
+**Starting all 1,000 again took 58 s.** After the deputies it took 6 s, and we took it to be cured. That cluster
+was nearly empty. With Kestrel loaded, on a quiet machine, it did not serve within three minutes, with every core
+busy. We guessed at the 5 ms timers, and then at the fetching of the schema. A count of why each takeover was made,
+and a profile, showed a loop:
+
+1. Every node logged all 16,000 new epochs, 1.1 MB, and zeroed new segments for them: up to 600 MB/s on one disk.
+2. A sync that lengthens a file waits for the file system's journal, and one that does not is quick. So nodes saw
+   their partners' disks stalled and their own well. 15,325 of 15,577 takeovers were for that.
+3. A node that knew of no spare looked through all members for one, for each partition, at each tick. That took
+   the processors from the file system's own threads, and the syncs got slower still.
+4. Each repeat of a proposal was logged and synced again by whoever had consented.
+
+All four were changed. News names each incarnation once, so a node logs 0.29 MB in a restart. A node that shares
+its disk with hundreds does not report a wait that their queue explains. Spares are picked without a search, and a
+consent is logged once. The first and last alone were not enough:
+
+| | All serve again after | Takeovers | Disk used |
+|---|---|---|---|
+| Smaller news, consents logged once | not in 22 s | 15,577 | 4.8 GB |
+| And the other two | 7.1 s | 0 | 1.8 GB |
+
+The price is that a disk which really stalls is noticed 5 ms later for each node beyond 32 that is said to share it.
+
+**A schema change** takes about half a second. A quarter of its coordinator's time went to striking 16,000
+participants off a list one by one, which is now a search. And a node whose only branches belong to such an attempt
+no longer wakes 200 times a second.
+
+## Still open
+
+- A node that has coordinated schema changes or served the console keeps 40 to 70 MB. Closing its thousand idle
+  links did not give that back, so we take it to be scattered live blocks in the allocator's pages.
+- A starved machine still causes takeovers, and each aborts every transaction that touches all partitions. On 200
+  nodes held to four busy cores, one node taken for dead cost 49 aborts of `COPY`s, for 54 that committed.
+- The coordinator of a wide attempt counts as swamped and calls for hubs, though its messages come 16 to a packet.
+  In the simulator a schema change costs it 15,000 packets, where it once cost 9,000.

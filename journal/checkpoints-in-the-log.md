@@ -17,10 +17,33 @@ simulator can model exactly. A copy from another node and a checkpoint are the s
 their code (`image.rs`). Damage is one checksum chain to check. Pacing needs no I/O scheduler: a
 small chunk rides in an ordinary group commit.
 
-**The price.** The log holds up to about three times the rows, and a restart reads all of it. A round
-that a crash interrupts starts again.
+**Rounds, and why they went.** At first a checkpoint was a round over all the copies, begun when the log
+was twice the rows, and nothing was dropped until it ended. A round writes as much as the rest of the log
+does, so under load the log swung between two and four times the rows. At 30 GB of rows that is up to 120 GB
+to keep and to read. The 38 million riders showed it in small: 2.9 GB of rows, and 9.8 GB of logs.
 
-**A trap.** Recovery may start in the middle of an older round, so it sees records of copies whose
+Now each copy has a bookmark, from which on the log says all about it. The oldest is written again and the
+log is dropped up to the next. A copy is due as soon as the log *would* be too long by the time that it and
+the older ones were done, so copies that were all opened at once start early and spread out. Recovery finds
+the bookmarks again, so a crash loses only the copy that was under way. The disk's interface shrank to "keep
+the last *n* writes". With the same riders, loaded and then paying 40,000 a second, the largest log was
+0.75 and then 0.78 GB for 0.38 GB of rows.
+
+**The price.** The log holds about twice the rows, and up to three times if all copies fall due together.
+A restart reads all of it. And a big node under load is nearly always checkpointing, at up to the rate of its
+other writes.
+
+**A trap.** Recovery may start in the middle of an older image, so it sees records of copies whose
 rows it has not seen. It skips them until an entry opens the copy, and a checkpoint's `Reopen` counts
-only if nothing has. A copy that is half received holds the round up, since its first chunks lie in
-the part to be dropped.
+only if nothing has. A copy that is half received keeps its bookmark, since its first chunks cannot be
+written again.
+
+**Replay on several threads.** One thread replayed about 150 MB/s of small rows, a tenth of what the disk
+gives. Copies owe nothing to each other, so up to eight threads are each given the whole log and rebuild a
+share. They are dealt out in the order in which the log names them: by number would not do, since a node's
+partitions are all alike modulo the size of the ring. All eight nodes with the riders now serve 3.0 s after
+a kill. It was 6.2 s, though on a busier machine.
+
+**Freeing.** Retiring a copy or dropping a table freed its tree on the node's thread. For gigabytes we expect
+that to outlast the time after which a node is taken for dead, so large trees now go to another thread. This
+was found by reading, and not measured.

@@ -78,11 +78,11 @@ only when something has changed. In the simulator the busiest idle node went fro
 where the median has 322. On a quiet machine it used 0.8% of a core, and the median 0.5%.
 
 **Starting all 1,000 again took 58 s.** After the deputies it took 6 s, and we took it to be cured. That cluster
-was nearly empty. With Kestrel loaded, on a quiet machine, it did not serve within three minutes, with every core
+was nearly empty. With Kestrel loaded, on a quiet machine, it had not served when it was cut off after minutes, with every core
 busy. We guessed at the 5 ms timers, and then at the fetching of the schema. A count of why each takeover was made,
 and a profile, showed a loop:
 
-1. Every node logged all 16,000 new epochs, 1.1 MB, and zeroed new segments for them: up to 600 MB/s on one disk.
+1. Every node logged all 16,000 new epochs, 1.1 MB, and zeroed new segments for them: gigabytes on one disk.
 2. A sync that lengthens a file waits for the file system's journal, and one that does not is quick. So nodes saw
    their partners' disks stalled and their own well. 15,325 of 15,577 takeovers were for that.
 3. A node that knew of no spare looked through all members for one, for each partition, at each tick. That took

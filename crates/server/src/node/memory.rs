@@ -19,6 +19,8 @@ pub const SMALL: u64 = 48 << 20;
 /// and now and then from there on, unless it is so large that finding it would take long and gain little.
 const CALM_CHECKS: u32 = 5;
 const CALM_AGAIN: u32 = 25;
+/// One that has been busy waits longer, since its next burst would pay for every page again.
+const CALM_ONCE_GROWN: u32 = 50;
 const LARGE: u64 = 512 << 20;
 
 /// Call it before starting threads, each of which would take a huge page or two at once. Child
@@ -93,7 +95,10 @@ impl MemoryWatch {
         self.last.set(Sighting { resident, written, calm });
         if resident > SMALL && is_writing && !self.has_grown.replace(true) {
             allow_huge_pages(true);
-        } else if calm % CALM_AGAIN == CALM_CHECKS && resident < LARGE {
+        } else if calm % CALM_AGAIN == CALM_CHECKS
+            && resident < LARGE
+            && (calm > CALM_ONCE_GROWN || !self.has_grown.get())
+        {
             self.has_grown.set(false);
             allow_huge_pages(false);
             crate::allocator::give_back();

@@ -15,11 +15,12 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use rustix::thread::CpuSet;
 use shardline_replication::{Config, LogWrite, Recovery, WriteNumber};
 use shardline_transaction::Node;
 use shardline_wal::{Error, Log, Route};
 
-use super::replay;
+use super::{processors, replay};
 
 /// The exit status for a disk that is full or failing, `EX_IOERR`. Starting again would not help: the
 /// node would take back its partitions, only to make them fail over once more.
@@ -91,11 +92,12 @@ pub struct Progress {
 
 impl Disk {
     /// `waker` is woken after each sync.
-    pub fn start(log: Log, sharers: u32, waker: Waker) -> Result<Disk> {
+    pub fn start(log: Log, sharers: u32, processors: Option<CpuSet>, waker: Waker) -> Result<Disk> {
         let (queue, queued) = mpsc::channel();
         let disk = Disk { queue, progress: Arc::default() };
         let progress = disk.progress.clone();
         std::thread::Builder::new().name("disk".into()).spawn(move || {
+            processors::keep_to(processors);
             // After a failed sync the kernel may have dropped the pages, so trying again proves nothing.
             if let Err(error) = write_groups(log, Share::among(sharers), &queued, &progress, &waker)
             {
@@ -133,7 +135,7 @@ struct Share {
 
 impl Share {
     /// Each other node on the disk lengthens the average time between syncs by this much.
-    const EACH: Duration = Duration::from_micros(130);
+    const EACH: Duration = Duration::from_micros(70);
     const LONGEST: Duration = Duration::from_millis(2);
     /// Unused turns are saved up for this long, so that a light load never waits.
     const SAVED: Duration = Duration::from_millis(20);

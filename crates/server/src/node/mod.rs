@@ -8,8 +8,8 @@ mod args;
 mod directory;
 mod disk;
 mod driver;
-mod interrupts;
 mod memory;
+mod processors;
 mod replay;
 
 use std::io::IsTerminal;
@@ -40,6 +40,7 @@ use args::LogFormat;
 use disk::Disk;
 use driver::{Clock, Driver};
 use memory::MemoryWatch;
+use processors::Processors;
 
 /// SQL is parsed, planned and run by recursion. Only the pages that it reaches take memory.
 const STACK_BYTES: usize = 512 << 20;
@@ -118,15 +119,16 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
         max_connections: args.max_connections,
     };
     let driver = Rc::new(Driver::new(node, clock));
+    let processors = Processors::choose(&args.dir, args.nodes_on_disk);
     let server = Rc::new(Server {
         peers: Peers::start(driver.clone(), peer_listener, credentials.clone()),
         frontend: Rc::new(Frontend::new(driver.node.client(), engine.clone(), options)),
         engine,
-        disk: Disk::start(log, args.nodes_on_disk, driver.waker())?,
+        disk: Disk::start(log, args.nodes_on_disk, processors.disk, driver.waker())?,
         memory: MemoryWatch::new(args.memory_limit.map(|limit| limit.as_u64())),
         driver,
     });
-    interrupts::keep_away_from(&args.dir);
+    processors::keep_to(processors.node);
     args.join.into_iter().for_each(|address| server.peers.join(address));
     spawn_local(accept_clients(sql_listener, server.frontend.clone()));
     http::start(http_listener, Handle::start(server.clone()), credentials, args.certs.as_deref())?;

@@ -1,0 +1,70 @@
+//! Which processors a node's threads keep to, where one processor takes all of a disk's interrupts.
+//!
+//! A virtual disk often has one queue, so one processor wakes every thread that waits for it. With
+//! many nodes on a machine that takes most of its time, yet the scheduler sees it as free. A node
+//! that lands there runs at a fraction of its speed, and every cross-shard payment feels it.
+//!
+//! The disk threads of those nodes wake tens of thousands of times a second, each for microseconds.
+//! Left to roam they interrupt whatever is running, so they share a few processors of their own.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use rustix::fs::{major, minor};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// Fewer nodes on a disk than this do not wake often enough to matter.
+const MANY_SHARERS: u32 = 8;
+/// One processor in this many is for the disk threads.
+const DISK_THREADS_SHARE: u32 = 16;
+
+/// None for a thread that may run anywhere.
+#[derive(Clone, Copy, Default)]
+pub struct Processors {
+    pub node: Option<CpuSet>,
+    pub disk: Option<CpuSet>,
+}
+
+impl Processors {
+    /// Leaves both threads free unless there are processors to spare.
+    pub fn choose(data: &Path, sharers: u32) -> Processors {
+        let (Some(busy), Ok(mut node)) = (processors_of(data), sched_getaffinity(None)) else {
+            return Processors::default();
+        };
+        let count = node.count();
+        if busy.is_empty() || busy.len() * 8 > count as usize {
+            return Processors::default();
+        }
+        busy.iter().for_each(|&processor| node.unset(processor));
+        let mut disk = CpuSet::new();
+        if (MANY_SHARERS..count).contains(&sharers) {
+            let last_first = (0..CpuSet::MAX_CPU).rev().filter(|&processor| node.is_set(processor));
+            for processor in
+                last_first.take((count / DISK_THREADS_SHARE) as usize).collect::<Vec<_>>()
+            {
+                node.unset(processor);
+                disk.set(processor);
+            }
+        }
+        Processors { node: Some(node), disk: Some(disk).filter(|disk| disk.count() > 0) }
+    }
+}
+
+/// Applies to the calling thread. It is only for speed, so a refusal is ignored.
+pub fn keep_to(processors: Option<CpuSet>) {
+    processors.inspect(|processors| _ = sched_setaffinity(None, processors));
+}
+
+fn processors_of(data: &Path) -> Option<Vec<usize>> {
+    let device = fs::metadata(data).ok()?.dev();
+    let disk =
+        fs::canonicalize(format!("/sys/dev/block/{}:{}", major(device), minor(device))).ok()?;
+    let interrupts = disk.ancestors().find_map(|bus| fs::read_dir(bus.join("msi_irqs")).ok())?;
+    let processors = interrupts.flatten().filter_map(|interrupt| {
+        let list =
+            Path::new("/proc/irq").join(interrupt.file_name()).join("effective_affinity_list");
+        fs::read_to_string(list).ok()?.trim().parse().ok()
+    });
+    Some(processors.filter(|&processor| processor < CpuSet::MAX_CPU).collect())
+}

@@ -42,3 +42,18 @@ grace, and plain wait-die is 18 to 57% faster.
 held back for a reason that they do not show. Under it the young wait without limit, in the queue. A reader
 behind one payment that is in doubt would then hold up every credit to the settlement row for the whole
 failover, where under wait-die it steps out. Wound-wait with such a way out is the next thing to try.
+
+## A grace that follows the network
+
+Between machines a lock is held for 10 ms or more, so a grace of 5 ms makes payments give way that had only to wait. It
+seemed plain that the grace should be twice the measured time of a commit, up to 40 ms, and `df6ee9e` made it so. A
+comparison with an older commit, made for another reason, then showed a loss, and switching one thing at a time found it.
+
+| 16 nodes flat out, 2,048 clients, three runs | tx/s | Cross-shard p99, ms | Conflict aborts a second |
+|---|---|---|---|
+| Twice a commit's time | 151,000; 152,000; 137,000 | 142; 124; 188 | 7,600 to 9,400 |
+| **5 ms** | 161,000; 159,000; 160,000 | 42; 41; 39 | 2,700 to 2,800 |
+
+The longer grace gave *more* aborts. A true deadlock sits for all of it, holding two busy wallets, and those who queue
+behind it meanwhile hold others. So it is 5 ms again. The waits that it was meant for were behind readers of the hot row,
+and [those no longer block anybody](reading-a-hot-row.md).

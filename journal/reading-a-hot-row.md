@@ -14,7 +14,7 @@ home left one claim pending for 0.7 s, a read queued behind it, and every fare q
 
 | | What later payments pay | Why not |
 |---|---|---|
-| A longer grace, so that they wait and do not give way | The whole wait, without the aborts | Built and kept (`grace.rs`), but the row still stops |
+| A longer grace, so that they wait and do not give way | The whole wait, without the aborts | The row still stops; built, and [removed](deadlocks.md#a-grace-that-follows-the-network) |
 | Admit them, and hold only their votes | About 4 hops and a sync, instead of 6 and 2 | Still set by the slowest home, or a dead one |
 | Shares of the row on several nodes | Nothing, until a read gathers the shares | Then it stops them all, for longer |
 | Take the hot row's lock last, so that its order is the true order | 2 to 4 more hops, for every fare | The main job pays for the read |

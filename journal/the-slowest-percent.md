@@ -40,6 +40,19 @@ of the syncs, with unused turns saved up so that a light load never waits. A nod
 never waits at all. Keeping off the processor is the less proven half. **The price** is the median at
 moderate load: 4.7 ms at 10,000 tx/s, where the disk could do better.
 
+**Later** we found that the disk threads themselves were part of it. Each wakes a thousand times a second, wherever the
+scheduler likes, and the load generator's threads spent 3 to 10% of their time waiting for a processor. With all sixteen on two
+processors of their own that fell to 1%, and the disk could be asked twice as often. Three runs each, on a quiet host:
+
+| Disk threads; at most one sync in | Cross-shard p50 at 90,000 tx/s | p99 | Flat out, 256 clients |
+|---|---|---|---|
+| Anywhere; 2 ms | 7.0, 6.8, 7.5 | 15.0, 15.1, 12.7 | 68,000 each time |
+| On two processors; 2 ms | 6.7, 6.5, 7.0 | 10.8, 10.6, 15.6 | 68,000 to 71,000 |
+| **On two; 1 ms** | 5.8, 5.4, 6.0 | 24.2, 10.8, 13.6 | 79,000 to 80,000 |
+| On three; 0.5 ms | 5.5, 5.4, 5.7 | 14.3, 15.2, 11.1 | 80,000 to 83,000 |
+
+The median and the throughput gain. Runs of 3 s cannot tell these p99s apart. Pinning each node's own thread gained nothing.
+
 ## Three smaller causes, found by reading and counting
 
 Their gains were not measured apart.
@@ -72,7 +85,26 @@ a build of 4.5 minutes. We took only one unit a crate, and did not time that by 
 Near the limit, waits are turns: a node writes to 15 peers each turn, a turn takes most of a millisecond,
 and a cross-shard payment needs about eleven in series.
 
-**Next:** send each payment straight to its home, which saves two packets of about five; submit a turn's
-writes in one system call; move sending to a second thread; and compile with a profile. We decided against
-Unix sockets or shared memory between local nodes, since it would flatter this benchmark and do nothing
-for 200 machines.
+A node is always busy, since it batches more as the load grows, so the cost of a packet shows best across loads: at 4.3 packets
+a transaction it costs 200 µs, and at 1.5, about 105. We tried four things on that, in one binary with a switch for each. The host
+became busy during the second round, which spoilt its last runs.
+
+| Two rounds, tx/s | Flat out, 2,048 clients | 256 clients | |
+|---|---|---|---|
+| As it was | 132,000; 152,000 | 69,000; 77,000 | |
+| **The block freed last is used next** | 154,000; 169,000 | 78,000; 84,000 | kept |
+| jemalloc, which does much the same | 137,000; 163,000 | 76,000; 84,000 | |
+| Reno in place of BBR | 138,000; 160,000 | 73,000; 80,000 | kept; no gain could be seen between machines |
+| A second thread sends to peers | 130,000 | 58,000; 68,000 | |
+| It sends to clients too | 143,000 | 61,000 | |
+
+**The allocator** was a surprise, because the profile gave it only 7%. mimalloc goes through all the free blocks of a page before
+it reuses one, so short-lived blocks walk through megabytes and push everything else out of the cache. A stack of freed blocks in
+front of it ([`allocator.rs`](../crates/server/src/allocator.rs)) is the one place where we preferred our own code to a library's.
+What was added at the same time (glimpses, fibers, more watchful liveness) has since spent about half of that gain.
+
+**The sending thread** was our best hope, since a quarter of a node's time is in `send` and twelve cores were idle. But each hand-over
+is a wake-up, the two threads were often put on one processor, and the node's own time in user code rose by a tenth or more.
+
+**Next:** a profile-guided build, and fewer allocations and futures in a payment. We decided against Unix sockets or shared memory
+between local nodes, since it would flatter this benchmark and do nothing for 200 machines.

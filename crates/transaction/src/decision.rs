@@ -148,7 +148,6 @@ impl State {
         };
         if let Some(branch) = primary.branches.get_mut(&attempt).filter(|b| b.prepared.is_some()) {
             branch.is_punctual = is_punctual;
-            self.grace.learn(replication.now() - branch.since);
             let ticket =
                 primary.commit(replication, &*self.engine, attempt, Batch::with_capacity(150));
             primary.after(ticket, Then::Receipt(attempt, home));

@@ -23,7 +23,6 @@ mod decision;
 mod engine;
 mod gateway;
 mod glimpse;
-mod grace;
 mod home;
 mod ids;
 mod locks;

@@ -15,7 +15,6 @@ use crate::attempt::Attempt;
 use crate::catalog::Catalogs;
 use crate::decision::Receipts;
 use crate::gateway::Gateway;
-use crate::grace::Grace;
 use crate::ids::{Age, AttemptId};
 use crate::message::{Message, ToPrimary};
 use crate::primary::Primary;
@@ -32,7 +31,6 @@ pub(crate) struct State {
     pub gateway: Gateway,
     pub catalogs: Catalogs,
     pub receipts: Receipts,
-    pub grace: Grace,
     /// Partitions that wait for their transactions to finish before they move.
     pub closing: Vec<PartitionId>,
     pub memory_is_short: bool,
@@ -59,7 +57,6 @@ impl State {
             gateway: Gateway::default(),
             catalogs: Catalogs::default(),
             receipts: Receipts::default(),
-            grace: Grace::default(),
             closing: Vec::new(),
             memory_is_short: false,
             driver: None,

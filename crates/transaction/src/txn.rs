@@ -18,6 +18,9 @@ use crate::state::{Shared, State};
 use crate::writes::Change;
 use crate::{Abort, Activity, Claim, Halt, Mode, Task};
 
+/// Wait-die, with a grace: a waiter gives way if it has stood still for this long behind an elder.
+/// Most locks are held for less, so most conflicts cost a short wait and no work is lost.
+const GRACE: Duration = Duration::from_millis(5);
 /// Those who may pass a waiting range can come and go for ever, and make a deadlock seem to move.
 const LONGEST_GRACE: Duration = Duration::from_secs(1);
 /// A branch that has locked this many ranges locks whole spaces instead.
@@ -181,9 +184,8 @@ impl Txn {
         }
     }
 
-    /// Wait-die, with a grace: a waiter gives way if it has stood still for that long behind an elder.
     async fn wait_for_lock(&self) -> Result<(), Abort> {
-        let (me, whole_grace) = (self.attempt, self.shared.state().grace.span());
+        let me = self.attempt;
         let mut grace = self.with_primary(|primary, replication| {
             replication.count("lock wait");
             let branch = self.branch(primary);
@@ -193,7 +195,7 @@ impl Txn {
             // Where two retries meet, conflicts are mostly deadlocks, and each would cost the whole grace.
             let is_retry = |attempt| primary.branches[&attempt].retried;
             let thrashing = is_retry(me) && primary.locks.elder_ahead_of(me).is_some_and(is_retry);
-            if doomed || thrashing { Duration::ZERO } else { whole_grace }
+            if doomed || thrashing { Duration::ZERO } else { GRACE }
         })?;
         let mut ahead = self.with_primary(|primary, _| primary.locks.first_ahead_of(me))?;
         loop {
@@ -225,7 +227,7 @@ impl Txn {
                     .and_modify(|elder| elder.parked.push((runner.node, me)));
                 Err(Abort::Conflict)
             })??;
-            grace = whole_grace;
+            grace = GRACE;
         }
     }
 

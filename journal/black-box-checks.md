@@ -44,6 +44,37 @@ it from 8 to 32 a node. In fact that bug was harmless as planted: the read still
 backup's next message. Even so, stale reads are this checker's weak spot. The simulator, which can
 choose the moment, is the better guard against them.
 
+## A second reading of the promises
+
+After hot rows were read without a lock, big commits were sliced and checkpoints were rewritten, a second
+reader listed the promises afresh. The load met those paths seldom or never, and had no schema changes,
+savepoints or sequences. The old load is unchanged; the new work is asked for by flags.
+
+Most of it needs no graph. One writer publishes numbered editions of something, and a read must show one
+whole edition, no older than any that was known when it began
+([`editions.rs`](../crates/checker/src/editions.rs)). The price is that these reads are ordered only among
+themselves. Lone reads of hot rows must fit in with everything else, so they are a mix of the main load.
+
+Each addition was tried on a bug, planted at 9f5ee25 or 57f46c6.
+
+| Planted bug | Run | Result |
+|---|---|---|
+| A glimpse counts additions that were not punctual | `--hot`, 20 s | 156 cycles. The old load missed it in 20 s. |
+| A glimpse does not count as freeing its key, so those of two rows disagree | `--hot` | Missed in 47,060 transactions. 2 cycles in 103,375, with twice the clients and short pauses. |
+| A read is not confirmed by the backup | `--beside beacons` | Missed in 35 s of cuts and pauses, which led to `wake-alone`. With that, 18 stale reads in 25 s; 3 without the beacons. |
+| A new primary skips the slices of a bulk commit | `--beside bulk`, 60 s of kills | Caught once, by 4 reads. The kill must fall within the commit. |
+| Work does not check which catalog it was planned for | `--beside schema` | 37 errors that could not be true. |
+| One partition in eight ignores `ROLLBACK TO` | `--beside savepoints` | Caught at once. |
+| A block of a sequence is saved as one number | `--beside sequences` | 1,052 repeats. |
+| A block of a sequence is used before it is saved | `--beside sequences` | **Missed**, in three runs of 30 to 60 s. Perhaps it is hidden because the statement that draws waits for a backup too. |
+| A node believes a disk which says that it is the whole cluster | `--founders 1`, `first-disk-in-outage` | Lost writes, under four headings. |
+| The log is dropped before the oldest copies are restated | `kill-all`, `--checkpoint-bytes 256KiB` | Missed with small tables, probably since the log goes only by whole segments. With `--beside bulk`, 28 partitions did not come back. |
+| The log's `fdatasync` is left out | separate machines, `--no-direct-io`, power cut of all | 3,399 acknowledged transactions were lost, and the cluster with them. |
+
+I had expected readers that keep to one row to catch the unconfirmed read in any cut. They did not, presumably
+because a node that is cut off gives up its partitions about as soon as the others take them. A node that
+sleeps through its replacement, and wakes with nobody to tell it, answers for a while.
+
 ## Mistakes of the checker's own
 
 - Its first full run blamed the database for five false duplicate-key errors. All five followed the
@@ -56,9 +87,9 @@ choose the moment, is the better guard against them.
 ## What it cannot show
 
 - The test machines' power cut drops unsynced writes from the page cache, but keeps writes made with
-  `O_DIRECT`, which the log uses. So it does show that nothing is acknowledged before it is written.
-  It does not show that the `fdatasync` after the write is there; a disk's own cache never lost
-  anything in these runs.
+  `O_DIRECT`, which the log uses. So the runs up to 93acd21 show that nothing is acknowledged before it
+  is written, but not that it is synced. Those with `--no-direct-io` show that too. No run has met a
+  disk whose own cache loses writes, or a block that is half written.
 - The load is built to conflict, so its throughput and its waits say little about Kestrel's. With no
   fault at all, its longest wait on separate machines is about 0.4 s.
 
@@ -79,10 +110,20 @@ The machine had 32 cores and a load average of 13 to 150 from other work.
 | cbee73c | 5, 3 | all 25 kinds; then `replace` and storms | 353,009 | held |
 | 93acd21 | 5, 6 | all 25 kinds, 130 s and 300 s | 478,137 | held, and no wait after a single fault reached 1 s |
 | 5b2b48d | 5 | all 25 kinds, as in `make test` | 155,566 | held |
+| 53a593a | 1 grown to 5; 5 | kills, cuts, a slow node and first disks under `--hot`; then kills and moves with bulk writes; small checkpoints | 121,224 | held |
+| 57f46c6 | 5 | ten kinds and storms, with all the work beside and small checkpoints, 120 s | 106,788 | held |
+| 57f46c6 | 5 | `--hot`, ten kinds | 308,760 | no wrong answer, but **not whole again in 90 s**, see below |
+| 551e04d | 5; 1 grown to 5; 2 grown to 3 | the two runs of `make test`; then disks and storms with `--no-direct-io` | 240,291 | held; waits of 1.3-1.4 s after two cuts, on a machine busy with other work |
 
-**The one bug found.** With a member dead, `cluster add` never returned, although the new node had its
+**The first bug found.** With a member dead, `cluster add` never returned, although the new node had its
 share of the partitions. That is the documented way to replace a machine under a new name. No data
 was at risk. It was fixed in 84dbe40, and the `replace` fault, unchanged, has passed since.
+
+**The second.** After short pauses of one node after another, 60 partitions of 8 kB each were still being copied
+90 s later. A node's queue of requests for rows kept those of nodes that had since stopped following. Such a node
+dropped the first chunk without a word, so each stale request held one of two slots for 2 s, and real backups
+waited behind up to 230 requests. Six runs of such pauses passed, though two rebuilds in them were some 8 s late; in
+three more, with tracing, one took over 70 s.
 
 Backups were checked by hand at 97a4e4e. Five were taken under Kestrel's load, with a node killed just
 after each began. All five restored into a smaller cluster with the books right.

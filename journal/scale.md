@@ -1,55 +1,74 @@
-# What six machines say about two hundred
+# What 12 and 46 machines say about 200
 
-**The plan** was Kestrel on 12, 50 and 200 machines. We got seven, and three requests for more, ten minutes
-apart, were refused. So we asked six the questions that 200 would have answered. The runs are in
-[the benchmarks](../docs/benchmarks.md#separate-machines). Nothing here was measured on more than six.
+**The plan** was Kestrel on 12, 50 and 200 machines. We got 12, and 46 for five minutes. Requests for more, ten
+minutes apart, were refused. So we asked those machines the questions that 200 would have answered, sometimes
+with many nodes on each. The runs are in [the benchmarks](../docs/benchmarks.md#separate-machines).
 
 ## Where a payment's time goes
 
-In the run with the best median, a bare round trip took 1.08 ms and a sync 0.39 ms.
+The target is five bare round trips. In the quietest run on 12 machines one took 1.31 ms, and a sync 0.40 ms.
 
-| | In series | Which would take | Measured p50 |
-|---|---|---|---|
-| A tap | 3 trips and a sync | 3.6 ms | 4.8 ms |
-| A cross-shard payment | 5 trips and 2 syncs | 6.2 ms | 8.4 ms |
+| | In series | Which would take | Measured p50 | With a direct client |
+|---|---|---|---|---|
+| Reading a balance | 3 trips | 3.9 ms | 4.9 ms | 3.0 ms |
+| A tap | 3 trips and a sync | 4.3 ms | 5.8 ms | 3.8 ms |
+| A cross-shard payment | 5 trips and 2 syncs | 7.4 ms | 11.1 ms | 8.3 ms |
 
-So the target of five bare trips is out of reach before any work is done. To come near it a trip must go,
-and the first to take is the one from the gateway to the home, by a client that sends to the home itself.
-That client has not been built.
+So a trip really costs about 1.7 ms, and a sync, with its two hand-overs between threads, 0.8 ms. That makes
+10 ms; we put the rest down to waiting for the slower of two participants. It is not queueing: at 50 a second a
+node, a payment took 10.7 ms. A node's thread used a third of a core, and the tunnel under it more.
 
-We guessed that the rest was queueing. But at 50 a second a node, payments were no faster: 9.5 ms. The bare
-trip was slower then too (1.75 ms), presumably because idle virtual processors are slow to wake.
+| Tried | Result | |
+|---|---|---|
+| **A client that goes straight to the home** | p50 a quarter lower, and a quarter fewer packets | [Kept](../docs/clients.md#going-straight-to-the-home) |
+| The node spins for 1 ms before it sleeps | 9.6 ms against 11.1 once. Then, in turn: 18.9, 17.5, 23.8 against 17.4, 16.5, 22.0 | Dropped |
+| The same for 0.15 ms | 17.8, 26.9, 24.8 in those turns | Dropped |
+| No core ever idles, to spare all wake-ups | 49 ms, and the bare trip 3.0 ms | Dropped |
+| Holding back TCP's acknowledgements between nodes | About a tenth fewer packets with 48 nodes; no shorter waits | Dropped |
+| Coordinating at the gateway | 6% ([round-trips.md](round-trips.md)) | Dropped |
 
-**Sending work with the prepare** is worth less than its count of trips suggests. In the quietest run of
-each kind, the cross-shard p50 was 9.2 ms with it and 11.0 ms without, for 5.1 packets a transaction against
-6.0. Our first run without it gave 18.2 ms, and we would have claimed a factor of two had we not recorded
-that the hosts took 13% of the median machine's time during it. Across the five ordinary runs, too, the p99
-rose roughly with the time stolen from the worst machine: 18 ms at 6%, 33 ms at 24%.
+**Wrong guesses.** We blamed wake-ups from idle, and the first run with spinning agreed. But these machines
+seem to be charged for the time that they burn: with every core busy, the host took a tenth from nearly all of
+them. One pair of runs shows nothing here, since the same commit gave a p50 from 11 to 36 ms as the hosts'
+other guests came and went. We also took the many bare acknowledgements for the peers'. By their number most are
+on the clients' connections, each of which is idle for longer than TCP waits.
 
-## Can one row take its share?
+**The direct client** hashes the key itself, because asking the cluster would cost the trip that it saves. With
+hundreds of nodes it cannot keep many connections to each, and opening one takes several trips. So it never waits
+for one: if none is free it uses any node, which is also all that it needs to do when its map is stale or a node dies.
 
-On 200 machines the settlement row gets 17,600 fares a second, and is read ten times a second. Offered just
-that, six machines held 11,386. Without the reads they held it all, so the trouble was not escrow. A read
-waits for the pending additions, and new ones queue behind it or die: 218,000 commits took 131,000 lock waits
-and 85,000 aborts, with the row's node at 92% of a core.
+## What broke on 46 machines
 
-Work on the locks that was under way cured it. Releasing a hot row no longer walks its queue, and a waiter's
-grace lasts while the queue moves. We did not measure the two apart. The same load then held, with that node
-at 60%. The reads still cost 15 aborts for every 100 commits.
+Kestrel itself held, at 6.1 packets a transaction against 5.6 on 12. Founding the cluster took 4 s, and loading
+9.6 million rows 2.5 s. Then we raised the settlement row to its 200-machine rate, and the cluster fell to a few
+hundred transactions a second, with bursts. Six machines had held that rate, because five peers batch well and
+few payments are in flight. There were four causes.
 
-## Can one node take that row's packets?
+1. **Each claim walked all the pending ones.** That was harmless with a hundred. After a hiccup there were
+   thousands, each made the next slower, and the lock table took over 40% of the thread. Now holders are found by
+   a map, and a counter keeps an envelope around its claims that only widens, and is drawn afresh only when it
+   refuses one ([`escrow.rs`](../crates/transaction/src/locks/escrow.rs)). Exact running bounds would have needed
+   two sorted sets on every row with a claim.
+2. **Asking after late answers made them later.** The row's node was taken for dead, one detour made every
+   partition seem shaky, and 400,000 messages a second were relayed. Polls, pings and detours now back off.
+   A silent machine among ten cost 146,000 relayed messages before that; one among seven, 200 afterwards.
+3. **The read stopped the row** until the cluster's slowest pending payment had ended: 83 ms, ten times a second,
+   even at Kestrel's own rate. A lone read now takes no lock ([`glimpse.rs`](../crates/transaction/src/glimpse.rs)).
+4. **Packets.** With 199 peers the row's node handles 4.1 a fare, which no machine here could at that rate.
+   They now come through hubs ([funnels.md](funnels.md)).
 
-That is the doubt that remains. Five peers batch well: those fares took 2.9 packets each in the whole cluster.
-From 199 peers, each sends only about 100 a second, so few would share a packet. To see the cost without
-batching we ran 48 nodes on the six machines, at 6,600 a second, of which about 590 write the settlement row.
+After those, 64 nodes on 12 machines held 17,600 fares a second and the reads, with four lock waits a second and
+the row's node at half a core. We did not get 46 machines again, to repeat the run that failed.
 
-| Each second | Packets sent | Packets received | CPU of a core |
-|---|---|---|---|
-| The median node | 1,074 | 1,082 | 10.7% |
-| The busiest, which we take to hold that row | 1,870 | 2,277 | 16.4% |
+## What we still doubt at 200
 
-That is about 3.4 packets and 100 µs for each hot payment. At 200 machines, with refunds, it would come to
-67,000 packets a second and two cores, and a node has one. Batches do grow as a node gets busy (5.1 packets a
-transaction at 1,100 a second, 0.8 at 8,000), so the figure is pessimistic. Still, **we expect that node to be
-the limit somewhere below 200 machines**, and its waits to grow first. The remedy would be to hold shares of
-the row on several nodes, and have a read gather them. It has not been built.
+- **The read.** With 63 peers 1% of glimpses were spoilt. With 199, nearly all were, and the read fell back to
+  the lock. A glimpse relies on having heard lately from each partition, and in that imitation two nodes spoke a
+  tenth as often as they would on 200 machines. It also had few riders, who met more often. We do not know which
+  it was, or whether real machines would escape.
+- **A jam still feeds itself.** When 18 nodes shared a saturated machine, the cluster committed 800 a second where
+  it had just done 12,400, and took over from nodes that were alive. It recovered when the load stopped.
+- **Loading.** Every batch of a `COPY` prepares in all 3,200 partitions. That jammed the shared machines in half
+  of our tries. A loader that sorted its rows by partition would avoid it.
+- **The slowest machine sets the tail**, and among 200 one is always being robbed by its host. With half of one
+  machine's time stolen, the p99 of all 12 was two to four times that of the quietest run.

@@ -83,10 +83,10 @@ busy. We guessed at the 5 ms timers, and then at the fetching of the schema. A c
 and a profile, showed a loop:
 
 1. Every node logged all 16,000 new epochs, 1.1 MB, and zeroed new segments for them: gigabytes on one disk.
-2. A sync that lengthens a file waits for the file system's journal, and one that does not is quick. So nodes saw
-   their partners' disks stalled and their own well. 15,325 of 15,577 takeovers were for that.
+2. Syncs waited very unevenly, so nodes saw their partners' disks stalled and their own well. 15,325 of 15,577
+   takeovers were for that.
 3. A node that knew of no spare looked through all members for one, for each partition, at each tick. That took
-   the processors from the file system's own threads, and the syncs got slower still.
+   all the processors, and a node's syncs came to average half a second.
 4. Each repeat of a proposal was logged and synced again by whoever had consented.
 
 All four were changed. News names each incarnation once, so a node logs 0.29 MB in a restart. A node that shares

@@ -77,6 +77,33 @@ inside the band.
 
 The property tests (`crates/replication/tests/balancer`) passed 40,000 random histories each.
 
+## Pacing the moves
+
+Going from 8 nodes to 12 and back under half of peak load took two to four seconds each way, and p99 was two to
+three times its usual value meanwhile. We had blamed the copying. But a move is two or three handovers, and each
+pauses its partition for a few syncs. Several hundred pauses in four seconds, among 256 partitions, meet over one
+cross-shard payment in a hundred. So the steward now spaces out the moves of busy partitions, by a share of all
+partitions a second, since that is what decides how many payments meet a pause. Quiet ones move at once.
+
+Cross-shard p99 of the median half second, in ms, on a machine with nothing else to do. "Usual" is the range of the
+spells before, between and after; the highest came in runs whose host was busy.
+
+| Moves a second | Usual | Adding | Removing |
+|---|---|---|---|
+| No limit | 8.3 to 20 | 21, for 2 s | 19, for 4 s |
+| No limit, and four times the rows in flight | 7.5 to 11 | 19, for 1 s | 27, for 5 s |
+| 32 | 5.6 to 7.8 | 12, for 6 s | 15, for 13 s |
+| **16** | 7.2 to 23 | 12, for 11 s | 13, for 25 s |
+
+**The window was not too small.** A partition of 1 GB had moved at 78 to 94 MB/s on a busy machine. On a quiet one
+it moved at 306 MB/s with the same 512 KiB in flight, and at 491 with 2 MiB. We kept 512 KiB: it meets the target,
+and on a slow network a wider window is a longer queue in front of every payment's records.
+
+**Long reads.** A move ends the views that are pinned on its primary, so it waits for reports and backups. That let
+an idle block hold up a drain for an hour. A partition cannot tell an idle reader from one that is busy elsewhere,
+so it tells the reader's node that it is waiting, and that node ends a block which has read nothing for 10 s. Nor
+does a move wait for reads that began after it was first tried, or overlapping reports would stop it for good.
+
 ## What it does not do
 
 - It counts partitions, not bytes, and takes all nodes to be of one size. Hashing makes partitions

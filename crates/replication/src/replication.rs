@@ -262,7 +262,9 @@ impl Replication {
             Topic::WillRelay { epoch, silence } => {
                 self.on_will_relay(from.node, partition, epoch, silence)
             }
-            Topic::WantRows { base } => self.transfers.on_want(partition, from.node, base),
+            Topic::WantRows { base } => {
+                self.transfers.on_want(partition, from.node, base, self.cx.now)
+            }
             Topic::ChunkSynced { image, index } => {
                 self.transfers.on_synced(image, index, self.cx.now)
             }

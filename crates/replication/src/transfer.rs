@@ -10,16 +10,28 @@ use crate::image::{Chunk, Cutter};
 use crate::message::Topic;
 use crate::{NodeId, PartitionId, Stamp, Time};
 
+/// In place of a chunk's index: the receiver wants no more of the image.
+pub(crate) const ENOUGH: u64 = u64::MAX;
+
 const AT_ONCE: usize = 2;
 /// Shared by the transfers under way. It sets their speed: this much for each round trip and sync.
 const WINDOW_CHUNKS: usize = 8;
 const RESEND: Duration = Duration::from_millis(200);
 const GIVE_UP: Duration = Duration::from_secs(2);
+/// A copy asks several times in this long for as long as it wants the rows.
+const WANT_LIFE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Transfers {
-    waiting: VecDeque<(PartitionId, NodeId, Stamp)>,
+    waiting: VecDeque<Want>,
     active: Vec<Transfer>,
+}
+
+struct Want {
+    partition: PartitionId,
+    to: NodeId,
+    base: Stamp,
+    at: Time,
 }
 
 struct Transfer {
@@ -33,11 +45,13 @@ struct Transfer {
 }
 
 impl Transfers {
-    pub fn on_want(&mut self, partition: PartitionId, to: NodeId, base: Stamp) {
-        if let Some(want) = self.waiting.iter_mut().find(|w| (w.0, w.1) == (partition, to)) {
-            want.2 = base;
+    pub fn on_want(&mut self, partition: PartitionId, to: NodeId, base: Stamp, at: Time) {
+        let want = Want { partition, to, base, at };
+        if let Some(old) = self.waiting.iter_mut().find(|w| (w.partition, w.to) == (partition, to))
+        {
+            *old = want;
         } else if self.active.iter().all(|t| (t.partition, t.to) != (partition, to)) {
-            self.waiting.push_back((partition, to, base));
+            self.waiting.push_back(want);
         }
     }
 
@@ -47,7 +61,7 @@ impl Transfers {
             let covered = |chunk: &mut Chunk| chunk.image == image && chunk.index <= index;
             while let Some(chunk) = transfer.unsynced.pop_front_if(covered) {
                 (transfer.progress_at, transfer.resend_at) = (now, now + RESEND);
-                finished |= chunk.last || index == u64::MAX;
+                finished |= chunk.last || index == ENOUGH;
             }
             !finished
         });
@@ -65,9 +79,10 @@ impl Transfers {
     ) -> bool {
         self.active.retain(|transfer| cx.now - transfer.progress_at < GIVE_UP);
         while self.active.len() < AT_ONCE
-            && let Some((partition, to, base)) = self.waiting.pop_front()
+            && let Some(Want { partition, to, base, at }) = self.waiting.pop_front()
         {
-            self.active.extend(history_of(partition).and_then(|h| h.pin(base)).map(|pinned| {
+            let history = history_of(partition).filter(|_| cx.now - at < WANT_LIFE);
+            self.active.extend(history.and_then(|h| h.pin(base)).map(|pinned| {
                 let (cutter, unsynced) = (Cutter::new(cx.rng.u64(..), pinned), VecDeque::new());
                 let (progress_at, resend_at) = (cx.now, cx.now + RESEND);
                 Transfer { partition, to, cutter, unsynced, sent_bytes: 0, progress_at, resend_at }

@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::image::{Assembly, Chunk};
 use crate::log::{Entry, Run};
 use crate::message::Topic;
+use crate::transfer::ENOUGH;
 use crate::{Epoch, EpochNumber, NodeId, Peer, Stamp};
 
 /// An image that has made no progress for this long is given up.
@@ -134,25 +135,34 @@ impl Replica {
         }
     }
 
+    /// The sender has few transfers under way, so one that is of no use must be told so at once.
     pub(super) fn on_chunk(&mut self, cx: &mut Context, from: Peer, chunk: Chunk) {
-        let Some(history) = &mut self.history else { return };
-        let mut synced = Topic::ChunkSynced { image: chunk.image, index: chunk.index };
-        if history.is_complete() {
-            synced = Topic::ChunkSynced { image: chunk.image, index: u64::MAX };
-        } else if !self.assembly.has(&chunk) {
+        let (partition, image, index) = (self.partition, chunk.image, chunk.index);
+        let enough = Topic::ChunkSynced { image, index: ENOUGH };
+        let Some(history) = self.history.as_mut().filter(|history| !history.is_complete()) else {
+            return cx.tell_when_synced(from.node, partition, enough);
+        };
+        if !self.assembly.has(&chunk) {
             // Several nodes may answer a call for rows; the first keeps its turn.
-            let rival = chunk.index == 0 && self.assembly.is_under_way();
-            if rival || !self.assembly.take(&chunk, history) {
+            if index == 0 && self.assembly.is_under_way() {
+                return cx.tell(from.node, partition, enough);
+            }
+            if !self.assembly.take(&chunk, history) {
+                // From its primary, it may only have overtaken a record or another chunk.
+                let is_led = self.following.is_some_and(|stream| stream.epoch.primary == from);
+                if !is_led && !self.is_fetching() {
+                    cx.tell(from.node, partition, enough);
+                }
                 return;
             }
             let last = chunk.last;
-            cx.log.append(&Entry::Chunk(self.partition, chunk));
+            cx.log.append(&Entry::Chunk(partition, chunk));
             (self.rows_at, self.needed_at) = (cx.now, cx.now);
             if last {
                 cx.count("rows copied");
                 self.vouch(cx);
             }
         }
-        cx.tell_when_synced(from.node, self.partition, synced);
+        cx.tell_when_synced(from.node, partition, Topic::ChunkSynced { image, index });
     }
 }

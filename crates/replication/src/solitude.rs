@@ -3,6 +3,7 @@
 //! Any other old disk names a node on another machine, and a reunion hears from that one. A disk from
 //! before the cluster grew names nobody who could correct it. But the command line is never an old
 //! copy: if it says to join an address that the disk does not know, the node waits for that one.
+//! The same goes for a disk whose members on other machines have all been given up since.
 
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ const TIME_TO_BE_FOUND: Duration = Duration::from_millis(600);
 
 pub(crate) struct Solitude {
     machine: String,
+    /// Whether a member is on another machine. An operator may give up the last of them.
+    has_company: bool,
     until: Time,
     /// The addresses to join that are not known to be members'.
     strangers: Vec<String>,
@@ -22,17 +25,24 @@ pub(crate) struct Solitude {
 impl Solitude {
     pub fn new(config: &Config, directory: &Directory, now: Time) -> Solitude {
         let (machine, strangers) = (config.profile.machine.clone(), config.seeds.clone());
-        let mut solitude = Solitude { machine, until: now + TIME_TO_BE_FOUND, strangers };
+        let until = now + TIME_TO_BE_FOUND;
+        let mut solitude = Solitude { machine, has_company: false, until, strangers };
         solitude.review(directory);
         solitude
     }
 
     pub fn review(&mut self, directory: &Directory) {
-        for member in directory.members().values().filter(|member| member.is_present()) {
-            self.strangers.retain(|address| *address != member.profile.peer_address);
-            if member.profile.machine != self.machine {
-                return (self.until, self.strangers) = Default::default();
-            }
+        let members = || directory.members().values();
+        let has_company = members().any(|it| it.is_present() && it.profile.machine != self.machine);
+        // Company vouches for the disk's word that a member has left.
+        let known = || members().filter(|member| member.is_present() || has_company);
+        self.strangers.retain(|address| known().all(|it| it.profile.peer_address != *address));
+        if std::mem::replace(&mut self.has_company, has_company) && !self.strangers().is_empty() {
+            tracing::warn!(
+                awaited = ?self.strangers,
+                "this machine is now the whole cluster, but --join names others; a partition that \
+                 has stalled waits for them. If they are gone for good, leave them out"
+            );
         }
     }
 
@@ -44,10 +54,53 @@ impl Solitude {
     }
 
     pub fn strangers(&self) -> &[String] {
-        &self.strangers
+        if self.has_company { &[] } else { &self.strangers }
     }
 
     pub fn is_in_doubt(&self, now: Time) -> bool {
-        now < self.until || !self.strangers.is_empty()
+        !self.has_company && (now < self.until || !self.strangers.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::directory::News;
+    use crate::*;
+
+    #[test]
+    fn doubt_returns_when_the_last_company_is_given_up() {
+        let profile = |name: &str| Profile {
+            name: name.into(),
+            machine: name.into(),
+            peer_address: name.into(),
+            ..Profile::default()
+        };
+        let member = |name, version, state| Member {
+            version,
+            state,
+            incarnation: Incarnation(1),
+            profile: profile(name),
+        };
+        let primary = Peer { node: profile("me").id(), incarnation: Incarnation(1) };
+        let (number, inherits) = (EpochNumber(1), Stamp::default());
+        let epoch = Epoch { number, primary, backup: None, arbiter: None, inherits };
+        let mut directory = Directory::default();
+        directory.merge(News {
+            cluster: Some(ClusterId(1)),
+            members: ["me", "old"].map(|name| member(name, 1, MemberState::Active)).into(),
+            settled: vec![(PartitionId(0), epoch)],
+        });
+        let seeds = vec!["old".into(), "new".into()];
+        let config = Config { seeds, ..Config::new(profile("me"), Incarnation(2)) };
+        let mut solitude = Solitude::new(&config, &directory, Time(0));
+        let mut doubts_after = |member| {
+            directory.merge(News { members: vec![member], ..News::default() });
+            solitude.review(&directory);
+            solitude.is_in_doubt(Time(0) + TIME_TO_BE_FOUND)
+        };
+        assert!(!doubts_after(member("old", 2, MemberState::Active)));
+        assert!(doubts_after(member("old", 3, MemberState::Lost)));
+        assert!(!doubts_after(member("new", 1, MemberState::Active)));
     }
 }

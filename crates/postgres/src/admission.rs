@@ -6,10 +6,17 @@
 //! A place lapses after one or two `PERIOD`s, though its transaction goes on. Whatever runs that
 //! long is waiting for something other than this node, such as a dead partition or a lock, and
 //! must not keep out the transactions that could finish.
+//!
+//! But those who wait for one hot row would then all get in, and thousands of them serve fewer than a
+//! hundred do. So each home has a door of its own, in front. Its places lapse only while nothing
+//! finishes there: a queue that moves is best left outside, and one that does not must be passed.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+use shardline_transaction::PartitionId;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -17,7 +24,30 @@ const PERIOD: Duration = Duration::from_millis(100);
 /// The queue needs no other bound, since a connection has at most one transaction in it.
 pub const WAIT_MAX: Duration = Duration::from_secs(1);
 
+/// A hot row serves few, however idle the node, so its queue is given longer.
+const HOME_WAIT_MAX: Duration = Duration::from_secs(4);
+const HOME_PLACES: usize = 48;
+
+/// What the places are for.
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Door {
+    Node,
+    Home,
+}
+
+/// The doors of the homes that this node's clients have used.
+#[derive(Default)]
+pub struct Homes(RefCell<FxHashMap<PartitionId, Rc<Admission>>>);
+
+impl Homes {
+    pub fn door(&self, home: PartitionId) -> Rc<Admission> {
+        let new = || Rc::new(Admission { door: Door::Home, ..Admission::new(HOME_PLACES) });
+        self.0.borrow_mut().entry(home).or_insert_with(new).clone()
+    }
+}
+
 pub struct Admission {
+    door: Door,
     places: usize,
     period: Cell<Period>,
     /// Fair, so it is the queue. Only its holder watches for a free place.
@@ -33,6 +63,7 @@ struct Period {
     end: Instant,
     /// Places still held that were taken in this period, and in the one before.
     held: [usize; 2],
+    has_any_finished: bool,
 }
 
 /// The right to run, until it is dropped.
@@ -45,8 +76,14 @@ pub struct Place<'a> {
 impl Admission {
     pub fn new(places: usize) -> Admission {
         Admission {
+            door: Door::Node,
             places,
-            period: Cell::new(Period { number: 0, end: Instant::now(), held: [0, 0] }),
+            period: Cell::new(Period {
+                number: 0,
+                end: Instant::now(),
+                held: [0, 0],
+                has_any_finished: false,
+            }),
             head: Mutex::new(()),
             freed: Notify::new(),
             running: Cell::new(0),
@@ -62,7 +99,7 @@ impl Admission {
         self.waiting.get()
     }
 
-    /// Waits for a place, and gives up after `WAIT_MAX`.
+    /// Waits for a place, and gives up if that is hopeless.
     pub async fn enter(&self) -> Option<Place<'_>> {
         if self.waiting() == 0
             && let Some(place) = self.take_place()
@@ -70,7 +107,9 @@ impl Admission {
             return Some(place);
         }
         let _waiting = Counted::new(&self.waiting);
-        timeout(WAIT_MAX, self.queue()).await.ok()
+        timeout(if self.door == Door::Home { HOME_WAIT_MAX } else { WAIT_MAX }, self.queue())
+            .await
+            .ok()
     }
 
     async fn queue(&self) -> Place<'_> {
@@ -88,8 +127,10 @@ impl Admission {
         let mut period = self.period.get();
         let now = Instant::now();
         if now >= period.end {
-            period =
-                Period { number: period.number + 1, end: now + PERIOD, held: [0, period.held[0]] };
+            if !(self.door == Door::Home && period.has_any_finished) {
+                (period.number, period.held) = (period.number + 1, [0, period.held[0]]);
+            }
+            (period.end, period.has_any_finished) = (now + PERIOD, false);
         }
         let free = period.held[0] + period.held[1] < self.places;
         period.held[0] += usize::from(free);
@@ -105,6 +146,8 @@ impl Admission {
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut period = self.admission.period.get();
+        period.has_any_finished = true;
+        self.admission.period.set(period);
         if let Some(held) = period.held.get_mut((period.number - self.period) as usize) {
             *held -= 1;
             self.admission.period.set(period);
@@ -160,6 +203,21 @@ mod tests {
     async fn stuck_transactions_do_not_keep_others_out() {
         let waits = rush(&Admission::new(2), 3, Duration::from_secs(60)).await;
         assert_eq!(waits[2], Some(2 * PERIOD));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_home_lets_no_more_in_while_its_queue_moves() {
+        let (door, row) = (Homes::default().door(PartitionId(0)), Mutex::new(()));
+        let inside = join_all((0..200).map(|_| async {
+            let _place = door.enter().await;
+            let _lock = row.lock().await;
+            sleep(Duration::from_millis(10)).await;
+            door.running()
+        }));
+        assert_eq!(inside.await.into_iter().max(), Some(HOME_PLACES as u64));
+
+        let waits = rush(&door, HOME_PLACES + 1, Duration::from_secs(60)).await;
+        assert!(waits[HOME_PLACES].is_some_and(|wait| wait <= 3 * PERIOD));
     }
 
     #[tokio::test(start_paused = true)]

@@ -126,22 +126,26 @@ impl Connection<'_> {
 
         // A block that holds locks never waits here, since others may be waiting for it.
         let first = !self.transaction.has_run;
-        let _place = if first {
-            let place = watch.over(frontend.admission.enter()).await;
-            Some(place.map_err(refusal::interrupted)?.ok_or_else(|| {
+        let (client, is_whole) = (&frontend.client, first && then == Then::Commit);
+        let find_home =
+            || frontend.engine.home(&client.catalog(), client.partition_count(), script);
+        let home = is_whole.then(find_home).flatten();
+        let door = home.map(|home| frontend.homes.door(home));
+        let mut places = [None, None];
+        for (place, door) in
+            places.iter_mut().zip([door.as_deref(), first.then_some(&frontend.admission)])
+        {
+            let Some(door) = door else { continue };
+            *place = watch.over(door.enter()).await.map_err(refusal::interrupted)?;
+            if place.is_none() {
                 frontend.metrics.borrow_mut().shed += 1;
-                refusal::overloaded()
-            })?)
-        } else {
-            None
-        };
+                return Err(refusal::overloaded());
+            }
+        }
         self.transaction.has_run = true;
 
-        let client = &frontend.client;
-        let is_whole = first && then == Then::Commit;
         if is_whole {
             self.transaction.block = None;
-            let home = frontend.engine.home(&client.catalog(), client.partition_count(), script);
             let mut request =
                 client.submit(home.unwrap_or_else(|| client.nearby()), script.encode());
             let result = match watch.over(&mut request).await {

@@ -32,7 +32,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use admission::Admission;
+use admission::{Admission, Homes};
 use connection::Connection;
 use link::Link;
 pub use metrics::{Histogram, Metrics};
@@ -67,6 +67,7 @@ pub struct Frontend {
     engine: SqlEngine,
     options: Options,
     admission: Admission,
+    homes: Homes,
     connections: cancel::Registry,
     metrics: RefCell<Metrics>,
     /// Makes up the salts that are shown for roles that do not exist.
@@ -79,6 +80,7 @@ impl Frontend {
             client,
             engine,
             admission: Admission::new(RUNNING_MAX),
+            homes: Homes::default(),
             options,
             connections: cancel::Registry::default(),
             metrics: RefCell::default(),

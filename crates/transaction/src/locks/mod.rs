@@ -361,7 +361,13 @@ impl LockTable {
                     .is_some();
             // While two holders are left, whoever waited for the holders still does.
             if left || queue.holders.count() < 2 {
-                waiters.extend(&queue.waiters);
+                // Nobody passes an exclusive waiter but those who hold the key, or a range over it.
+                let exclusive = queue.waiters.iter().position(|w| w.mode == Mode::Exclusive);
+                let front = exclusive.filter(|_| self.ranges.is_empty()).unwrap_or(usize::MAX);
+                let hopeful = queue.waiters.iter().enumerate().filter(|&(place, waiter)| {
+                    place <= front || queue.mode_of(waiter.owner.attempt).is_some()
+                });
+                waiters.extend(hopeful.map(|(_, waiter)| waiter));
             }
             if queue.holders.count() == 0 && queue.waiters.is_empty() {
                 entry.remove();

@@ -62,7 +62,7 @@ fn unavailable(partition: u32, missing: &[String]) -> SqlError {
 
 pub fn overloaded() -> SqlError {
     retry("could not start the transaction because the node is overloaded")
-        .with_detail(format!("It waited {WAIT_MAX:?} for its turn."))
+        .with_detail(format!("It waited for its turn for {WAIT_MAX:?} or more."))
         .with_hint("Nothing was written. Wait a little, then run the transaction again.")
 }
 

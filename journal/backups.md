@@ -31,5 +31,7 @@ One connection carries the whole backup, since a pinned view belongs to one tran
 - **A retried transaction reused its new sequences.** The test that makes one of every object, in one
   message, found a sequence already spent. Its counter was named by a random number, and a second attempt
   draws the same ones. A script that made a table and filled it could have had ids that did not start at 1.
+- **A paused node held a backup for ever.** A time limit on statements would also end the honest slow ones. So the
+  tools log in anew every 5 s while they wait, and go elsewhere if that gets no answer.
 - **The restore would have locked itself out,** by setting the superuser's old password along with the
   other roles, before its loaders had logged in. That now comes last.

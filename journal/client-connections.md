@@ -86,8 +86,8 @@ kept nothing above 64 KiB, so every partition decoded the same piece of the plan
 believed that a regular expression engine without backtracking could not stall, but it is linear only
 for a given pattern and a single match.
 
-Still open: nothing bounds the sum of many calls, and one linear call on a string near the limit is slow
-enough to matter (`replace` on 60 MB took 1.0 s).
+None of this bounded the sum of many calls, or one linear call on a string near the limit. That took
+[another design](costly-statements.md).
 
 ## Rights
 

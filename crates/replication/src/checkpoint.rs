@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::history::History;
 use crate::image::Cutter;
 use crate::log::{Bookmark, Entry};
-use crate::replication::Replicas;
+use crate::replica::Replicas;
 use crate::{PartitionId, Time};
 
 /// A piece is written whenever as much other log has been, so a checkpoint keeps up with any load

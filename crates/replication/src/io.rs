@@ -1,8 +1,8 @@
-//! What passes between a node and whatever drives it: the server or the simulator.
+//! What passes between a node and whatever drives it (the server or the simulator), or uses it.
 
 use std::time::Duration;
 
-use crate::{Incarnation, NodeId, Profile, WriteNumber};
+use crate::{EpochNumber, Incarnation, NodeId, PartitionId, Profile, WriteNumber};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -41,6 +41,23 @@ impl Config {
             most_reporters: 20,
         }
     }
+}
+
+/// News for the layer above, which must take all of it before it touches any rows.
+#[derive(Clone, Copy, Debug)]
+pub enum Event {
+    /// A tenure as primary has begun, with this epoch.
+    Leading(PartitionId, EpochNumber),
+    /// The tenure is over. Its tickets never pass, and its last records may or may not be saved.
+    Deposed(PartitionId),
+    /// More tickets may have passed.
+    Advanced(PartitionId),
+    /// The primary's role is about to move; see [`crate::Replication::end_closing`].
+    Closing(PartitionId),
+    /// The partition has another primary.
+    Rerouted(PartitionId),
+    /// On an operator's word, a partition is about to go on with rows that may be old or empty.
+    LossAccepted,
 }
 
 /// Bytes for another node. They may be lost, delayed or overtaken, but arrive whole and at most once.

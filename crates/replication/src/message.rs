@@ -1,5 +1,6 @@
 //! What the nodes say to each other about copies, epochs and membership.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,6 @@ use crate::directory::{News, Summary};
 use crate::image::Chunk;
 use crate::log::Run;
 use crate::pace::Pace;
-use crate::reports::Report;
 use crate::{
     Answer, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer, Placement, Stamp, Time,
 };
@@ -49,6 +49,23 @@ pub(crate) enum Message<'a> {
         wants_summary: bool,
     },
     News(News),
+}
+
+/// Pieces of work a second, for each partition of a node that has any.
+pub(crate) type Loads = Vec<(PartitionId, u32)>;
+
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Vitals {
+    pub loads: Loads,
+    pub pace: Pace,
+}
+
+/// Says that its sender is up, and so are the nodes that have reported to it since its last.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Report {
+    pub digest: u64,
+    pub vitals: Vitals,
+    pub passed_on: BTreeMap<NodeId, Vitals>,
 }
 
 /// A message about one partition.

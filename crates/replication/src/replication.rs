@@ -1,10 +1,8 @@
 //! All of a node's replicas behind one front: what the driver feeds, and what transactions use.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use shardline_store::{Batch, Rows};
 
 use crate::checkpoint::Checkpointer;
@@ -17,13 +15,13 @@ use crate::membership::Membership;
 use crate::message::{Message, Topic};
 use crate::network::{Frame, Kind};
 use crate::recovery::{Recovered, Recovery};
-use crate::replica::{Leader, Replica};
+use crate::replica::{Leader, Replica, Replicas};
 use crate::reports::Reports;
 use crate::routing::Routing;
 use crate::steward::Steward;
 use crate::transfer::Transfers;
 use crate::{
-    Config, Epoch, EpochNumber, Incarnation, LogWrite, Malformed, Moment, NodeId, Packet,
+    Config, Epoch, EpochNumber, Event, Incarnation, LogWrite, Malformed, Moment, NodeId, Packet,
     PartitionId, Peer, Placement, Position, Standing, Status, Ticket, Time, WriteNumber,
 };
 
@@ -31,29 +29,6 @@ use crate::{
 const BUSY_TICK: Duration = Duration::from_millis(5);
 /// A longer gap between ticks means that this node was paused or starved.
 const ABSENCE: Duration = Duration::from_millis(350);
-
-/// While its oldest write has waited this long, a node warns the others on its machine.
-const SUSPICIOUS_STALL: RangeInclusive<Duration> =
-    Duration::from_millis(200)..=Duration::from_millis(450);
-
-pub(crate) type Replicas = FxHashMap<PartitionId, Replica>;
-
-/// News for the layer above, which must take all of it before it touches any rows.
-#[derive(Clone, Copy, Debug)]
-pub enum Event {
-    /// A tenure as primary has begun, with this epoch.
-    Leading(PartitionId, EpochNumber),
-    /// The tenure is over. Its tickets never pass, and its last records may or may not be saved.
-    Deposed(PartitionId),
-    /// More tickets may have passed.
-    Advanced(PartitionId),
-    /// The primary's role is about to move; see [`Replication::end_closing`].
-    Closing(PartitionId),
-    /// The partition has another primary.
-    Rerouted(PartitionId),
-    /// On an operator's word, a partition is about to go on with rows that may be old or empty.
-    LossAccepted,
-}
 
 pub struct Replication {
     pub(crate) cx: Context,
@@ -67,7 +42,7 @@ pub struct Replication {
     checkpointer: Checkpointer,
     /// Partitions with records or reads from this turn.
     dirty: Vec<PartitionId>,
-    warned_at: Time,
+    pub(crate) warned_at: Time,
     ticked_at: Time,
     tick_at: Time,
 }
@@ -185,38 +160,16 @@ impl Replication {
             Kind::Relayed => return self.on_relayed(from, frame.body),
             Kind::Funneled => return self.funnels.on_funneled(&mut self.cx, from.node, frame.body),
         }
-        let (cx, stall) = (&mut self.cx, |cx: &Context| cx.log.stall(cx.now));
         match postcard::from_bytes(frame.body).map_err(|_| Malformed)? {
             _ if ours.zip(frame.cluster).is_some_and(|(ours, theirs)| ours != theirs) => {}
             Message::Ping { sent } => {
-                cx.send(
-                    from.node,
-                    &Message::Pong { sent, disk_stall: cx.undue(stall(cx)), pace: cx.pacer.pace() },
-                );
+                self.on_ping(from.node, sent);
                 if ours.is_none() && frame.cluster.is_some() {
                     self.sponsor(from.node);
                 }
             }
-            Message::Pong { sent, disk_stall, pace } => {
-                let machine = cx.directory.members().get(&from.node).map(|it| &it.profile.machine);
-                let machine = machine.filter(|&machine| *machine != cx.config.profile.machine);
-                let lag = machine.map(|machine| cx.pacer.on_echo(machine, cx.now - sent, cx.now));
-                cx.liveness.set_pace(from.node, pace, lag.unwrap_or_default());
-                if disk_stall > *SUSPICIOUS_STALL.start() {
-                    // It may be this node's disk too, under another machine's name.
-                    cx.log.try_disk();
-                }
-                let own_stall = stall(cx).max(cx.pacer.worst_sync());
-                cx.liveness.on_pong(from, sent.min(cx.now), disk_stall, own_stall, cx.now);
-                self.routing.on_direct_echo(from.node);
-                if self.cx.liveness.is_disk_in_doubt(from.node) {
-                    self.tick_soon();
-                }
-            }
-            Message::TryDisk { stall } => {
-                let stall = stall.min(*SUSPICIOUS_STALL.end()).as_micros() as u64;
-                cx.log.suspect_disk(Time(cx.now.0.saturating_sub(stall)));
-            }
+            Message::Pong { sent, disk_stall, pace } => self.on_pong(from, sent, disk_stall, pace),
+            Message::TryDisk { stall } => self.on_try_disk(stall),
             Message::News(news) => self.on_news(news),
             _ if ours.is_none() && frame.cluster.is_some() => self.sponsor(from.node),
             Message::Summary { summary, wants_summary } if ours.is_some() => {
@@ -227,7 +180,7 @@ impl Replication {
             Message::NoWayTo(to) => self.funnels.on_no_way(from.node, to),
             Message::WantReport if fellow => self.report_to(from.node),
             Message::Invitation { hub, rate } if fellow => {
-                self.funnels.on_invitation(cx, from.node, hub, rate);
+                self.funnels.on_invitation(&self.cx, from.node, hub, rate);
             }
             Message::About(partition, topic) if fellow => self.on_topic(from, partition, topic)?,
             Message::Summary { .. }
@@ -342,22 +295,6 @@ impl Replication {
         let hurried = busy || self.cx.liveness.is_uneasy(now);
         self.tick_at = if hurried { now + BUSY_TICK } else { Time((now.0 / beat + 1) * beat) };
         self.ticked_at = now;
-    }
-
-    fn warn_of_stall(&mut self) {
-        let (me, cx) = (self.me().node, &mut self.cx);
-        let stall = cx.log.wait(cx.now);
-        if SUSPICIOUS_STALL.contains(&stall) && cx.now - self.warned_at > PING_INTERVAL {
-            self.warned_at = cx.now;
-            let others = cx.directory.members().iter().filter(|&(&node, member)| {
-                node != me
-                    && member.is_present()
-                    && member.profile.machine == cx.config.profile.machine
-            });
-            for node in others.map(|(&node, _)| node).collect::<Vec<_>>() {
-                cx.send(node, &Message::TryDisk { stall });
-            }
-        }
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

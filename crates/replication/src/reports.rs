@@ -9,33 +9,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::context::Context;
-use crate::message::Message;
-use crate::pace::Pace;
+use crate::message::{Message, Report, Vitals};
 use crate::{NodeId, PartitionId, Replication, Time};
 
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(250);
 /// Keeps what a deputy or the steward hears in a second the same at any size.
 const INTERVAL_A_REPORTER: Duration = Duration::from_millis(60);
-
-/// Pieces of work a second, for each partition of a node that has any.
-pub(crate) type Loads = Vec<(PartitionId, u32)>;
-
-#[derive(Debug, Deserialize, Serialize)]
-pub(crate) struct Vitals {
-    pub loads: Loads,
-    pub pace: Pace,
-}
-
-/// Says that its sender is up, and so are the nodes that have reported to it since its last.
-#[derive(Debug, Deserialize, Serialize)]
-pub(crate) struct Report {
-    digest: u64,
-    vitals: Vitals,
-    passed_on: BTreeMap<NodeId, Vitals>,
-}
 
 #[derive(Default)]
 pub(crate) struct Reports {

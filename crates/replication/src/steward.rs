@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::message::{Message, Topic};
+use crate::message::{Loads, Message, Topic, Vitals};
 use crate::probation::Probation;
-use crate::reports::{Loads, Vitals, report_interval};
+use crate::reports::report_interval;
 use crate::{Epoch, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan};
 
 /// A node that is back within this time gets its own partitions again, and catches up by the log.

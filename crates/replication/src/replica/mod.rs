@@ -18,6 +18,7 @@ use std::time::Duration;
 
 pub(crate) use lead::Leader;
 pub use lead::Ticket;
+use rustc_hash::FxHashMap;
 use shardline_store::Rows;
 
 use crate::context::Context;
@@ -31,6 +32,8 @@ use crate::{CopyState, CopyStatus, Epoch, PartitionId, Peer, Stamp, Standing, Ti
 const RETRY: Duration = Duration::from_millis(100);
 /// How long a copy that is no longer needed is kept, so that it can catch up if it is wanted back.
 const RETIREMENT: Duration = Duration::from_secs(30);
+
+pub(crate) type Replicas = FxHashMap<PartitionId, Replica>;
 
 pub(crate) struct Replica {
     pub partition: PartitionId,

@@ -24,3 +24,4 @@ With the stalls gone we expected `pgbench -i -s 100` to pass. It failed at its c
 so did an index on 3 million rows. An attempt gave up on a participant 30 ms after its node seemed quiet, which suits a
 payment and not a minute's work. An attempt now adds to its patience all that it has run beyond a second. After that
 both passed: `-s 100` on four nodes in 64 s on a quiet machine, and in 81 s on a busy one. That is two runs of two.
+`-s 20` passed six times of six on the busy one, with no failover.

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{CopyState, NodeId};
 use strum::VariantArray;
@@ -12,7 +13,9 @@ use strum::VariantArray;
 use super::faults::Fault;
 use super::{PATIENCE, Story};
 use crate::Violation;
+use crate::check::EntryId;
 use crate::dice::{millis, seconds};
+use crate::workload::program::{Step, Write};
 use crate::world::{Bait, Death, Effect, HostId};
 
 /// How long a sting waits for a step, before it gives up.
@@ -38,6 +41,11 @@ enum Sting {
     OvertakenReunion,
     /// A proposal outlives its proposer's disk, and arrives during the reunion: `unanimous`.
     LateProposal,
+    /// A primary with a long unsaved tail proposes in vain, and its backup goes on with a short one:
+    /// `rank-by-epoch` and `stamp-late`.
+    LongerLoser,
+    /// A request arrives after its primary has lost the role and got it back: `own-epochs`.
+    LateRequest,
 }
 
 /// Who has which role in a partition.
@@ -88,6 +96,8 @@ impl Story {
             Sting::UnfinishedCopies => self.interrupt_copies(cast).await?,
             Sting::OvertakenReunion => self.overtake_reunion(cast).await?,
             Sting::LateProposal => self.delay_proposal(cast).await?,
+            Sting::LateRequest => self.delay_request(cast).await,
+            Sting::LongerLoser => self.outgrow_winner(cast).await?,
         }
         Some(())
     }
@@ -189,6 +199,37 @@ impl Story {
         self.obstruct(&self.hosts_but(&[arbiter]), &[arbiter], Effect::Lags(seconds(1)), FOREVER);
         self.sleep(seconds(1)).await;
         Some(())
+    }
+
+    async fn outgrow_winner(&self, Cast { partition, primary, backup, .. }: Cast) -> Option<()> {
+        self.obstruct(&[primary], &[backup], Effect::Loses(1.0), FOREVER);
+        join_all((0..12).map(|_| self.append(partition, primary, self.moment()))).await;
+        self.refuse(primary, backup);
+        self.await_step("takeover").await?;
+        self.obstruct_both_ways(
+            &[primary],
+            &self.hosts_but(&[primary]),
+            Effect::Loses(1.0),
+            FOREVER,
+        );
+        self.append(partition, backup, WAIT).await?;
+        self.hosts_but(&[]).into_iter().for_each(|host| self.world().stop(host, Death::PowerLoss));
+        Some(())
+    }
+
+    async fn delay_request(&self, Cast { partition, primary, arbiter, .. }: Cast) {
+        self.obstruct(&[arbiter], &[primary], Effect::Lags(seconds(3)), FOREVER);
+        self.append(partition, arbiter, self.moment()).await;
+        self.world().obstacles.clear();
+        self.world().reset(arbiter, primary);
+        self.world().pause(primary, millis(800));
+        self.sleep(seconds(3)).await;
+    }
+
+    /// Sends a write, and waits for it this long at most.
+    async fn append(&self, to: PartitionId, gateway: HostId, wait: Duration) -> Option<EntryId> {
+        let append = Step::Visit(vec![(to, vec![Step::Write(0, Write::Append)])]);
+        self.transact(gateway, to, vec![append, Step::Sign(to)], wait).await
     }
 
     async fn spoil_in_blackout(&self, spoilt: HostId, late: HostId) {

@@ -117,7 +117,7 @@ impl Context {
 
     pub fn merge_news(&mut self, news: News) -> News {
         let new = self.directory.merge(news);
-        if !new.members.is_empty() {
+        if !new.members.is_empty() || !new.settled.is_empty() && !self.solitude.has_company {
             self.solitude.review(&self.directory);
         }
         if !new.is_empty() {

@@ -3,20 +3,23 @@
 //! Any other old disk names a node on another machine, and a reunion hears from that one. A disk from
 //! before the cluster grew names nobody who could correct it. But the command line is never an old
 //! copy: if it says to join an address that the disk does not know, the node waits for that one.
-//! The same goes for a disk whose members on other machines have all been given up since.
+//! The same goes for a disk whose members on other machines have all been given up since. Nor is a
+//! newcomer any help, since it may have joined through this very disk and know nothing else.
 
 use std::time::Duration;
 
 use crate::directory::Directory;
-use crate::{Config, Time};
+use crate::{Config, NodeId, Time};
 
 /// Members that are running keep dialling this node, and get through within this long.
 const TIME_TO_BE_FOUND: Duration = Duration::from_millis(600);
 
 pub(crate) struct Solitude {
     machine: String,
-    /// Whether a member is on another machine. An operator may give up the last of them.
-    has_company: bool,
+    /// The members that the disk named.
+    remembered: Vec<NodeId>,
+    /// Whether a member on another machine can vouch for it. An operator may give up the last of them.
+    pub has_company: bool,
     until: Time,
     /// The addresses to join that are not known to be members'.
     strangers: Vec<String>,
@@ -26,14 +29,21 @@ impl Solitude {
     pub fn new(config: &Config, directory: &Directory, now: Time) -> Solitude {
         let (machine, strangers) = (config.profile.machine.clone(), config.seeds.clone());
         let until = now + TIME_TO_BE_FOUND;
-        let mut solitude = Solitude { machine, has_company: false, until, strangers };
+        let remembered = directory.members().keys().copied().collect();
+        let mut solitude = Solitude { machine, remembered, has_company: false, until, strangers };
         solitude.review(directory);
         solitude
     }
 
     pub fn review(&mut self, directory: &Directory) {
         let members = || directory.members().values();
-        let has_company = members().any(|it| it.is_present() && it.profile.machine != self.machine);
+        let is_witness = |node: &NodeId| {
+            self.remembered.contains(node)
+                || directory.settled().iter().any(|epoch| epoch.has_copy_on(*node))
+        };
+        let has_company = directory.members().iter().any(|(node, member)| {
+            member.is_present() && member.profile.machine != self.machine && is_witness(node)
+        });
         // Company vouches for the disk's word that a member has left.
         let known = || members().filter(|member| member.is_present() || has_company);
         self.strangers.retain(|address| known().all(|it| it.profile.peer_address != *address));
@@ -69,7 +79,7 @@ mod tests {
     use crate::*;
 
     #[test]
-    fn doubt_returns_when_the_last_company_is_given_up() {
+    fn doubt_returns_when_the_last_company_is_given_up_and_outlasts_a_newcomer() {
         let profile = |name: &str| Profile {
             name: name.into(),
             machine: name.into(),
@@ -101,6 +111,7 @@ mod tests {
         };
         assert!(!doubts_after(member("old", 2, MemberState::Active)));
         assert!(doubts_after(member("old", 3, MemberState::Lost)));
+        assert!(doubts_after(member("newcomer", 1, MemberState::Active)));
         assert!(!doubts_after(member("new", 1, MemberState::Active)));
     }
 }

@@ -116,6 +116,8 @@ impl Story {
         }
         if plan.theme == Theme::Churn {
             self.stings().await?;
+        } else if plan.theme == Theme::Storm && plan.machines.iter().all(|&machine| machine == 0) {
+            self.mislead_newcomer().await?;
         }
         self.heal().await?;
         self.epilogue().await

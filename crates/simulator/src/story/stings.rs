@@ -75,6 +75,26 @@ impl Story {
         Ok(())
     }
 
+    /// A lone founder's first disk comes back in an outage, and a new node joins through it:
+    /// `doubt-solitude` and `no-newcomers`.
+    pub(super) async fn mislead_newcomer(&self) -> Result<(), Violation> {
+        self.repeat_declarations().await?;
+        self.until_whole(PATIENCE).await?;
+        let founder = HostId(0);
+        let first = self.old_disks.borrow().get(&founder).and_then(|all| all.first().cloned());
+        let is_present = !self.world().hosts[founder.0].gone;
+        if let Some(first) = first.filter(|_| is_present && self.redundant.replace(false)) {
+            tracing::info!("fault: {founder} gets its first disk back, alone");
+            self.cut_all_power();
+            self.replace_disk(founder, first);
+            self.world().start(founder);
+            self.add_node();
+            self.keep_busy(seconds(2)).await;
+            self.hosts_but(&[]).into_iter().for_each(|host| self.world().start(host));
+        }
+        Ok(())
+    }
+
     /// None if a step that it waits for never comes.
     async fn sting(&self, sting: Sting) -> Option<()> {
         let partitions = self.workload.repertoire.partitions;
@@ -213,7 +233,7 @@ impl Story {
             FOREVER,
         );
         self.append(partition, backup, WAIT).await?;
-        self.hosts_but(&[]).into_iter().for_each(|host| self.world().stop(host, Death::PowerLoss));
+        self.cut_all_power();
         Some(())
     }
 
@@ -233,11 +253,15 @@ impl Story {
     }
 
     async fn spoil_in_blackout(&self, spoilt: HostId, late: HostId) {
-        self.hosts_but(&[]).into_iter().for_each(|host| self.world().stop(host, Death::PowerLoss));
+        self.cut_all_power();
         self.spoil_disks(&[spoilt], self.dice.pick(&[Fault::EmptyDisk, Fault::OldDisk]));
         self.stall_all_but(&self.hosts_but(&[]));
         self.hosts_but(&[late]).into_iter().for_each(|host| self.world().start(host));
         self.keep_busy(seconds(1)).await;
+    }
+
+    fn cut_all_power(&self) {
+        self.hosts_but(&[]).into_iter().for_each(|host| self.world().stop(host, Death::PowerLoss));
     }
 
     async fn bounce(&self, host: HostId) {

@@ -1,8 +1,8 @@
-# What 12 and 46 machines say about 200
+# What 12 and 50 machines say about 200
 
-**The plan** was Kestrel on 12, 50 and 200 machines. We got 12, and 46 for five minutes. Requests for more, ten
-minutes apart, were refused. So we asked those machines the questions that 200 would have answered, sometimes
-with many nodes on each. The runs are in [the benchmarks](../docs/benchmarks.md#separate-machines).
+**The plan** was Kestrel on 12, 50 and 200 machines. We got 12, then 46 for five minutes, and 55 at the very end.
+Other requests, ten minutes apart, were refused. So we asked those machines the questions that 200 would have
+answered, sometimes with many nodes on each. The runs are in [the benchmarks](../docs/benchmarks.md#separate-machines).
 
 ## Where a payment's time goes
 
@@ -57,8 +57,8 @@ few payments are in flight. There were four causes.
 4. **Packets.** With 199 peers the row's node handles 4.1 a fare, which no machine here could at that rate.
    They now come through hubs ([funnels.md](funnels.md)).
 
-After those, 64 nodes on 12 machines held 17,600 fares a second and the reads, with four lock waits a second and
-the row's node at half a core. We did not get 46 machines again, to repeat the run that failed.
+After those, the load that had failed held on 50 machines, with the books right and a p99 of 95 ms. The row's node
+took 18,200 claims a second with 24,700 packets and 41% of a core, and 2% of glimpses were spoilt.
 
 ## What we still doubt at 200
 
@@ -66,6 +66,9 @@ the row's node at half a core. We did not get 46 machines again, to repeat the r
   the lock. A glimpse relies on having heard lately from each partition, and in that imitation two nodes spoke a
   tenth as often as they would on 200 machines. It also had few riders, who met more often. We do not know which
   it was, or whether real machines would escape.
+- **Riders who meet.** Kestrel's 50 busy households do not grow with the cluster. Aborts by conflict were under one a
+  second on 12 machines and 300 on 50, and at 200 each household gets four times the transfers again. The grace
+  before giving way also changed between those two runs.
 - **A jam still feeds itself.** When 18 nodes shared a saturated machine, the cluster committed 800 a second where
   it had just done 12,400, and took over from nodes that were alive. It recovered when the load stopped.
 - **Loading.** Every batch of a `COPY` prepares in all 3,200 partitions. That jammed the shared machines in half

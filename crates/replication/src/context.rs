@@ -115,6 +115,15 @@ impl Context {
         others.chain([steward]).for_each(|node| self.send(node, &message));
     }
 
+    /// Whether another node's directory is the same as this one's.
+    pub fn agrees_with(&mut self, node: NodeId, digest: u64) -> bool {
+        let agrees = digest == self.directory.digest();
+        if agrees {
+            self.solitude.on_agreement(&self.directory, node);
+        }
+        agrees
+    }
+
     pub fn merge_news(&mut self, news: News) -> News {
         let new = self.directory.merge(news);
         if !new.members.is_empty() || !new.settled.is_empty() && !self.solitude.has_company {

@@ -188,7 +188,7 @@ impl Replication {
 
     pub(crate) fn on_digest(&mut self, from: NodeId, digest: u64) {
         self.note_answer(from);
-        if digest != self.cx.directory.digest() {
+        if !self.cx.agrees_with(from, digest) {
             let summary = self.cx.directory.summary();
             self.cx.send(from, &Message::Summary { summary, wants_summary: true });
         }

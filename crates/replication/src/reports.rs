@@ -133,7 +133,7 @@ impl Replication {
 
 /// If the digests still differ after the news, the other node asks for the rest.
 fn bring_up_to_date(cx: &mut Context, node: NodeId, digest: u64) {
-    if digest != cx.directory.digest()
+    if !cx.agrees_with(node, digest)
         && let Some(news) = cx.directory.news_since(digest)
     {
         cx.send(node, &Message::News(news));

@@ -3,8 +3,8 @@
 //! Any other old disk names a node on another machine, and a reunion hears from that one. A disk from
 //! before the cluster grew names nobody who could correct it. But the command line is never an old
 //! copy: if it says to join an address that the disk does not know, the node waits for that one.
-//! The same goes for a disk whose members on other machines have all been given up since. Nor is a
-//! newcomer any help, since it may have joined through this very disk and know nothing else.
+//! The same goes for a disk whose members on other machines are all given up before any has agreed
+//! with it. Nor is a newcomer any help, since it may have joined through this very disk.
 
 use std::time::Duration;
 
@@ -37,13 +37,7 @@ impl Solitude {
 
     pub fn review(&mut self, directory: &Directory) {
         let members = || directory.members().values();
-        let is_witness = |node: &NodeId| {
-            self.remembered.contains(node)
-                || directory.settled().iter().any(|epoch| epoch.has_copy_on(*node))
-        };
-        let has_company = directory.members().iter().any(|(node, member)| {
-            member.is_present() && member.profile.machine != self.machine && is_witness(node)
-        });
+        let has_company = directory.members().keys().any(|&node| self.is_witness(directory, node));
         // Company vouches for the disk's word that a member has left.
         let known = || members().filter(|member| member.is_present() || has_company);
         self.strangers.retain(|address| known().all(|it| it.profile.peer_address != *address));
@@ -54,6 +48,20 @@ impl Solitude {
                  has stalled waits for them. If they are gone for good, leave them out"
             );
         }
+    }
+
+    /// Takes note that a node has the same directory. If it is a witness, this one is no old copy.
+    pub fn on_agreement(&mut self, directory: &Directory, node: NodeId) {
+        if !self.strangers.is_empty() && self.is_witness(directory, node) {
+            self.strangers.clear();
+        }
+    }
+
+    fn is_witness(&self, directory: &Directory, node: NodeId) -> bool {
+        let member = directory.members().get(&node);
+        member.is_some_and(|member| member.is_present() && member.profile.machine != self.machine)
+            && (self.remembered.contains(&node)
+                || directory.settled().iter().any(|epoch| epoch.has_copy_on(node)))
     }
 
     /// One node can have several addresses.
@@ -104,9 +112,14 @@ mod tests {
         let seeds = vec!["old".into(), "new".into()];
         let config = Config { seeds, ..Config::new(profile("me"), Incarnation(2)) };
         let mut solitude = Solitude::new(&config, &directory, Time(0));
+        let mut vouched_for = Solitude::new(&config, &directory, Time(0));
+        vouched_for.on_agreement(&directory, profile("old").id());
         let mut doubts_after = |member| {
             directory.merge(News { members: vec![member], ..News::default() });
             solitude.review(&directory);
+            solitude.on_agreement(&directory, profile("newcomer").id());
+            vouched_for.review(&directory);
+            assert!(!vouched_for.is_in_doubt(Time(0) + TIME_TO_BE_FOUND));
             solitude.is_in_doubt(Time(0) + TIME_TO_BE_FOUND)
         };
         assert!(!doubts_after(member("old", 2, MemberState::Active)));

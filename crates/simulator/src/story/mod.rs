@@ -119,6 +119,9 @@ impl Story {
         } else if plan.theme == Theme::Storm && plan.machines.iter().all(|&machine| machine == 0) {
             self.mislead_newcomer().await?;
         }
+        if plan.is_hot && plan.theme == Theme::Calm {
+            self.prepare_twice().await;
+        }
         self.heal().await?;
         self.epilogue().await
     }

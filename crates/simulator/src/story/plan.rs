@@ -28,6 +28,7 @@ pub enum Theme {
 #[derive(Debug)]
 pub struct Plan {
     pub theme: Theme,
+    pub is_hot: bool,
     /// The machine of each founding node.
     pub machines: Vec<usize>,
     pub faults: Vec<Fault>,
@@ -67,6 +68,7 @@ impl Plan {
         }
         let plan = Plan {
             theme,
+            is_hot,
             faults: if churning {
                 [dice.taste(&Fault::SHARP), Fault::SHARP.to_vec()].concat()
             } else {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, join3};
 use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{CopyState, NodeId};
 use strum::VariantArray;
@@ -15,7 +15,7 @@ use super::{PATIENCE, Story};
 use crate::Violation;
 use crate::check::EntryId;
 use crate::dice::{millis, seconds};
-use crate::workload::program::{Step, Write};
+use crate::workload::program::{Step, Table, Write};
 use crate::world::{Bait, Death, Effect, HostId};
 
 /// How long a sting waits for a step, before it gives up.
@@ -93,6 +93,30 @@ impl Story {
             self.hosts_but(&[]).into_iter().for_each(|host| self.world().start(host));
         }
         Ok(())
+    }
+
+    /// No fault, but a race: a payment prepares at a hot row, comes back for another row, and sees
+    /// there what a later payment did, while a glimpse waits for the first alone: `glimpse-twice`.
+    pub(super) async fn prepare_twice(&self) {
+        let (hot, home) = (PartitionId(0), PartitionId(1));
+        let at_hot = |steps: &[Step]| Step::Visit(vec![(hot, steps.to_vec())]);
+        let soon = async |home, steps| {
+            self.sleep_between(self.moment() / 16, self.moment()).await;
+            self.transact(self.any_host(), home, steps, WAIT).await
+        };
+        for _ in 0..if self.workload.repertoire.slots > 1 { 40 } else { 0 } {
+            // Whether a call prepares goes by its length.
+            let padded = [vec![Step::Claim(0, 1)], vec![Step::Pause; self.dice.below(4)]].concat();
+            let first = vec![
+                Step::Visit(vec![(home, vec![Step::Claim(0, -1)])]),
+                at_hot(&padded),
+                at_hot(&[Step::Read(Table::Accounts, 1)]),
+                Step::Sign(home),
+            ];
+            let later = vec![at_hot(&[Step::Claim(0, -2), Step::Claim(1, 2)]), Step::Sign(hot)];
+            let glimpse = vec![at_hot(&[Step::Read(Table::Accounts, 0)])];
+            join3(soon(home, first), soon(hot, glimpse), soon(hot, later)).await;
+        }
     }
 
     /// None if a step that it waits for never comes.

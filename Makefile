@@ -6,7 +6,7 @@ RIDERS  ?= 200000
 DEMO    := data/demo
 BINARY  := target/release/shardline
 
-.PHONY: build demo stop test packages
+.PHONY: build demo stop test build-checker lint packages
 
 build: packages
 	cargo build --release --locked
@@ -25,17 +25,24 @@ demo: build stop
 stop: build
 	@if [ -d $(DEMO) ]; then $(BINARY) cluster stop --dir $(DEMO); fi
 
-test: build
+# An optimised build ends with minutes on a few cores, so the other builds go beside it.
+test: packages
 	examples/clients/install
-	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	$(MAKE) --jobs=2 build-checker lint
 	cargo test --workspace --locked --no-fail-fast
-	cargo build --release --locked --package shardline-checker
 	rm -rf target/tmp/checker
 	target/release/shardline-checker local --dir target/tmp/checker
 	target/release/shardline-checker local --dir target/tmp/checker --seconds 30 --founders 1 \
 	    --hot --beside beacons,bulk,schema,savepoints,sequences \
 	    --faults kill,wake-alone,first-disk-in-outage,kill-all -- --checkpoint-bytes 256KiB
+
+build-checker: build
+	cargo build --release --locked --package shardline-checker
+
+lint: packages
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo test --workspace --locked --no-run
 
 packages:
 	@scripts/install-packages

@@ -75,7 +75,7 @@ ten times a second.
 Deputies follow from the directory, and nothing depends on agreeing who they are. A dead or cut-off deputy needs
 no rule of its own: the balancer asks any node that it has not heard of to report in person. It now also surveys
 only when something has changed. In the simulator the busiest idle node went from 2,310 packets in 2 s to 388,
-where the median has 322. On a quiet machine it used 0.8% of a core, and the median 0.5%.
+where the median has 322. On a quiet machine it used 0.79% and 0.97% of a core in two runs, and the median 0.55%.
 
 **Starting all 1,000 again took 58 s.** After the deputies it took 6 s, and we took it to be cured. That cluster
 was nearly empty. With Kestrel loaded, on a quiet machine, it had not served when it was cut off after minutes, with every core
@@ -106,7 +106,7 @@ no longer wakes 200 times a second.
 
 ## Still open
 
-- A node that has coordinated schema changes or served the console keeps 40 to 70 MB. Closing its thousand idle
+- A node that has coordinated schema changes or served the console keeps 40 to 75 MB. Closing its thousand idle
   links did not give that back, so we take it to be scattered live blocks in the allocator's pages.
 - A starved machine still causes takeovers, and each aborts every transaction that touches all partitions. On 200
   nodes held to four busy cores, one node taken for dead cost 49 aborts of `COPY`s, for 54 that committed.

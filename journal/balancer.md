@@ -86,7 +86,7 @@ cross-shard payment in a hundred. So the steward now spaces out the moves of bus
 partitions a second, since that is what decides how many payments meet a pause. Quiet ones move at once.
 
 Cross-shard p99 of the median half second, in ms, on a machine with nothing else to do. "Usual" is the range of the
-spells before, between and after; the highest came in runs whose host was busy.
+spells before, between and after. The highest were mostly before, straight after a run at peak.
 
 | Moves a second | Usual | Adding | Removing |
 |---|---|---|---|

@@ -27,7 +27,7 @@ log is dropped up to the next. A copy is due as soon as the log *would* be too l
 the older ones were done, so copies that were all opened at once start early and spread out. Recovery finds
 the bookmarks again, so a crash loses only the copy that was under way. The disk's interface shrank to "keep
 the last *n* writes". With the same riders, loaded and then paying 40,000 a second, the largest log was
-0.75 and then 0.78 GB for 0.38 GB of rows.
+0.76 and then 0.86 GB for 0.38 GB of rows.
 
 **The price.** The log holds about twice the rows, and up to three times if all copies fall due together.
 A restart reads all of it. And a big node under load is nearly always checkpointing, at up to the rate of its
@@ -41,8 +41,8 @@ written again.
 **Replay on several threads.** One thread replayed about 150 MB/s of small rows, a tenth of what the disk
 gives. Copies owe nothing to each other, so up to eight threads are each given the whole log and rebuild a
 share. They are dealt out in the order in which the log names them: by number would not do, since a node's
-partitions are all alike modulo the size of the ring. All eight nodes with the riders now serve 3.0 s after
-a kill. It was 6.2 s, though on a busier machine.
+partitions are all alike modulo the size of the ring. All eight nodes with the riders now serve 3.1 s after
+a kill. It was 6.2 s, though on a busier machine. Two nodes of 30 GB on one disk serve after 28 s.
 
 **Freeing.** Retiring a copy or dropping a table freed its tree on the node's thread. For gigabytes we expect
 that to outlast the time after which a node is taken for dead, so large trees now go to another thread. This

@@ -114,6 +114,10 @@ The machine had 32 cores and a load average of 13 to 150 from other work.
 | 57f46c6 | 5 | ten kinds and storms, with all the work beside and small checkpoints, 120 s | 106,788 | held |
 | 57f46c6 | 5 | `--hot`, ten kinds | 308,760 | no wrong answer, but **not whole again in 90 s**, see below |
 | 551e04d | 5; 1 grown to 5; 2 grown to 3 | the two runs of `make test`; then disks and storms with `--no-direct-io` | 240,291 | held; waits of 1.3-1.4 s after two cuts, on a machine busy with other work |
+| 2e86991 | 5 | the run that had failed, unchanged; the three that were traced | 352,009 | held, and whole within 8 s of each round of pauses |
+| 57965cf | 1 grown to 5; 2 grown to 6; 4 | all 29 kinds with all the work beside; storms and first disks under `--hot`; kills with bulk writes | 369,591 | held; waits of 1.3 s beside a starved node, and of 1.0 s at a return |
+| dbdd37f | 5; 1 grown to 5 | the two runs of `make test` | 211,702 | held |
+| f4f6fc3 | 5; 1 grown to 5 | the same | 262,104 | held; one wait of 1.8 s as a node returned among bulk writes |
 
 **The first bug found.** With a member dead, `cluster add` never returned, although the new node had its
 share of the partitions. That is the documented way to replace a machine under a new name. No data
@@ -123,7 +127,7 @@ was at risk. It was fixed in 84dbe40, and the `replace` fault, unchanged, has pa
 90 s later. A node's queue of requests for rows kept those of nodes that had since stopped following. Such a node
 dropped the first chunk without a word, so each stale request held one of two slots for 2 s, and real backups
 waited behind up to 230 requests. Six runs of such pauses passed, though two rebuilds in them were some 8 s late; in
-three more, with tracing, one took over 70 s.
+three more, with tracing, one took over 70 s. It was fixed in 2e86991.
 
 Backups were checked by hand at 97a4e4e. Five were taken under Kestrel's load, with a node killed just
 after each began. All five restored into a smaller cluster with the books right.
@@ -172,6 +176,47 @@ its books were right.
 | No answer depends on a clock | an hour forward, then back | held, 0.25 s |
 | A slow node is not replaced (a stated limit) | 10% loss; a disk at 10 operations a second | still so: waits of 6.1 and 4.8 s, and a fifth of the throughput |
 
-Promised, but not checked here: that transactions which do not need the dead machine feel nothing
-(this load is too entangled to tell), a full or failing disk, TLS, sequences, savepoints, and schema
-changes under faults.
+Those runs did not try a full disk, sequences, savepoints or changes of schema.
+
+## The last check, on separate machines
+
+Six servers, a seventh that joins, and one client: virtual machines of 4 cores each. f4f6fc3 has the last
+change to the database.
+
+| Commit | Load | Faults | Acknowledged | Verdict |
+|---|---|---|---|---|
+| 9f5ee25 | `--hot`, all the work beside, `--no-direct-io`, small checkpoints; 85 s | growth from one node, a power cut, a cut, a pause, a power cut of all with the first disk put back | 61,330 | held |
+| dbdd37f | the usual, with beacons, savepoints and sequences; 250 s | the table below | 179,911 | held |
+| f4f6fc3 | the same, beside Kestrel at 3,000 a second | the table below | 138,083 | held. Kestrel ran 751,166 transactions, none failed, and its books were right. |
+| f4f6fc3 | `--hot`, all the work beside, `--no-direct-io`, small checkpoints; 175 s | growth from one node; waking alone; power cuts of one machine, also during a join, during a removal and with a slow disk; two of all, after which a first disk and an empty one returned first | 163,412 | held, through 66 bulk writes and 65 changes of schema. No wait on a spared node was over 0.91 s. |
+| f4f6fc3 | the usual, with beacons and bulk writes; 60 s | a full disk | 31,674 | held. The node stopped within about a second, said why, and caught up afterwards. The longest wait was 1.6 s. |
+
+Clients of the spared nodes saw no error but the conflicts of `BEGIN … COMMIT`.
+
+| Fault | Longest wait on the other nodes, dbdd37f | f4f6fc3, beside Kestrel |
+|---|---|---|
+| none | 0.34 s | 0.51 s |
+| kill; power cut | 0.31; 0.65 s | 0.18; 0.17 s |
+| pause | 0.69 s | 0.80 s |
+| full cut; one-way cut, each way; partial cut | 0.87; 0.86, 0.76; 0.78 s | 0.82; 0.67, 0.79; 0.37 s |
+| **the node returns from any of those** | **1.31 s** | **1.06 s** |
+| clock set an hour forward, then back | 0.35 s | 0.28 s |
+| empty disk; old disk | 0.47; 0.41 s | 0.43; 0.44 s |
+| one disk slowed to 10 operations a second: the first 5 s; the next | 0.92; 0.33 s | 0.78; 0.33 s |
+| **10% loss and 20-50 ms of delay on one machine: the first 5 s; the next** | **1.93**; 0.73 s | **2.39; 1.89 s** |
+| add a node; remove one | 0.52; 0.34 s | 0.72; 0.42 s |
+| a kill during a backup | 0.23 s | 0.44 s |
+| power cut of all; split into halves | until it ended | until it ended |
+
+Both waits over a second at a return were sums over all partitions, while those were moving back. At
+f4f6fc3 the slow disk was taken over from in under a second, and the lossy machine in about 2 s. Waits stayed
+long after that, perhaps because its own clients went on taking locks across its bad network. Both backups
+restored into one node with the books right.
+
+Three attempts showed less than they were meant to, through faults of the script. Kestrel did not start beside the
+dbdd37f run. One run never began: some nodes were emptied and started while the last cluster still ran, so they
+joined it, and it rightly refused the partitions that had lost both copies. And the 175 s run also filled a disk, but
+its node needed no new segment in those 12 s; hence the run of its own. The 175 s run's later faults came up to 4 s
+after their noted times, so only its longest wait is given.
+
+[`promises.md`](../docs/promises.md#promises-that-it-does-not-check) lists what is still not checked from outside.

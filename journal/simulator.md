@@ -114,7 +114,12 @@ Eight then failed within 1,000 seeds.
 Five of those first break an invariant that no client can see yet: two epochs of one number both hold. The
 simulator now checks that at every turn. It is its only look inside the nodes, and the model checks much the same.
 
-The ninth, `drain`, is no safety rule. A handover that does not wait for the log leaves a new copy short of
+Storms are fickle, too. After other changes had shifted every draw, three mutants that they used to catch
+survived 10,000 seeds, and got stings of their own. And one mutant failed in a way that had nothing to do with
+its rule. Its shifted draws had met a real bug: a new node that joined through
+[a doubted old disk](old-disks.md) was taken to vouch for it. So read *how* a mutant dies.
+
+The last of the nine, `drain`, is no safety rule. A handover that does not wait for the log leaves a new copy short of
 records, as every takeover does, and such a copy may not lead. With `--hasty` the model allows it, and finds
 nothing in all 735,719 states of two proposals, all 4,252,903 with an empty disk, and 20 million random steps.
 

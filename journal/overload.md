@@ -35,3 +35,13 @@ At half of the peak, the p99 of payments that need nothing of a paused node shou
 - The rest comes after the failover, and is not mended. A fifth of 0.6 s of load is then let go at once, on the few
   nodes that took over, and everybody queues behind it. At a quarter of the peak it is seven times smaller. Letting new work
   pass old would help the others, but the old has only 0.4 s of its own second left. We did not try it.
+
+**Why one pause cost 1.86 s.** This is a reckoning, not a measurement. A node has two partners, so each inherits half its primaries,
+and the cluster can then do about seven tenths of what it could. That run was offered 88,000 a second, and with 16,000 connections
+the same cluster had just served only 128,000. So the backlog had nearly nothing to drain with. It fits eight nodes too: with a peak of
+78,000, they drained a backlog at 52,000. Four partners would share the load more widely, for more packets at all other times.
+
+**Admission matters after all in a small cluster.** On eight nodes the others' p99 was 82 ms in the very first quarter second, and
+throughput halved. There a third of a gateway's payments are stuck, which is more than its 256 places can pass in the 0.1 to 0.2 s
+that they take to lapse. Fewer places made it worse on 16 nodes too: with 128 the others' p99 rose at once, to 60 ms, and with 256 it
+stayed at 7 to 10 ms for half a second. A place should be freed as soon as its transaction is known to wait for a silent node.

@@ -22,4 +22,10 @@ machine waits, and says why, until the others are taken out of its `--join`.
 100,000 seeds: two nodes founded a cluster on one machine, both got old disks, and they reunited with each other. What
 matters is whether the disk names another *machine*.
 
+The second rule ended the doubt for good once a member on another machine was known, and gave two more wrong answers in the
+simulator. The only such member could be declared lost, and the old disk then served alone. And a new node could join through the
+old disk, count as company, and reunite with it. Now company must be a member that the disk named or that holds a settled copy,
+and the doubt returns if the last of them is given up. The first of those fixes in turn left one seed stuck for good, so the doubt
+also ends once such a member has the same directory.
+
 **What cannot be mended.** A cluster of one node has one disk. If that is replaced by an old copy, nothing knows.

@@ -101,7 +101,8 @@ became busy during the second round, which spoilt its last runs.
 **The allocator** was a surprise, because the profile gave it only 7%. mimalloc goes through all the free blocks of a page before
 it reuses one, so short-lived blocks walk through megabytes and push everything else out of the cache. A stack of freed blocks in
 front of it ([`allocator.rs`](../crates/server/src/allocator.rs)) is the one place where we preferred our own code to a library's.
-What was added at the same time (glimpses, fibers, more watchful liveness) has since spent about half of that gain.
+What was added at the same time (glimpses, fibers, more watchful liveness) has since spent that gain: timed in turn
+with the older commit, the peak has not moved.
 
 **The sending thread** was our best hope, since a quarter of a node's time is in `send` and twelve cores were idle. But each hand-over
 is a wake-up, the two threads were often put on one processor, and the node's own time in user code rose by a tenth or more.

@@ -35,6 +35,9 @@ test: packages
 	target/release/shardline-checker local --dir target/tmp/checker --seconds 30 --founders 1 \
 	    --hot --beside beacons,bulk,schema,savepoints,sequences \
 	    --faults kill,wake-alone,first-disk-in-outage,kill-all -- --checkpoint-bytes 256KiB
+	target/release/shardline-checker local --dir target/tmp/checker --seconds 25 \
+	    --beside copy,cancel,constraints,rights,reports,sequences \
+	    --faults kill-unheard,wake-alone,old-disk,kill-all
 
 build-checker: build
 	cargo build --release --locked --package shardline-checker

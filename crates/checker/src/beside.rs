@@ -1,29 +1,64 @@
-//! The clients of the [`editions`](crate::editions) and of the sequences.
+//! The clients of the [`editions`](crate::editions), the [`deliveries`], the [`families`] and the
+//! sequences.
 //!
 //! A reader keeps to one node and one subject. So when its node is cut off, a reader whose row lives
 //! there is not stuck behind a request for some other row, and goes on asking. A writer moves to the
 //! next node at any trouble, so that the subject keeps changing meanwhile.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
 use crate::client;
-use crate::editions::{SCHEMA, Subject};
+use crate::deliveries::{self, Delivery};
+use crate::editions::{Beside, CLERK, SCHEMA, Subject, VISITOR};
+use crate::families::{self, DEEDS_A_FAMILY, Deed};
 use crate::history::{Act, Aside, Line, Outcome, now};
 use crate::record::{PATIENCE, Recorder};
-use crate::wire::Connection;
+use crate::wire::{Connection, Failure, SUPERUSER};
 
 /// Long enough that some reads are sent to a paused node after it has been replaced.
 const BETWEEN_READS_MS: Range<u64> = 0..1500;
 const BETWEEN_DRAWS_MS: Range<u64> = 0..200;
+const BETWEEN_COPIES_MS: Range<u64> = 0..400;
+const BETWEEN_CANCELS_MS: Range<u64> = 0..40;
+const BETWEEN_TRESPASSES_MS: Range<u64> = 0..300;
+const WITHIN_REPORTS_MS: Range<u64> = 0..500;
+/// The families' clients all send on the same beat, so that they race.
+const BEAT_MICROS: u64 = 40_000;
+/// How far back a count of deliveries looks, and a visitor's memory of passwords.
+const RECENT_DELIVERIES: i64 = 300;
+const RECENT_PASSWORDS: i64 = 6;
+
+/// How far the work has come, so that clients can aim at the latest of it.
+#[derive(Default)]
+pub(crate) struct Progress {
+    deliveries: AtomicI64,
+    deeds: AtomicI64,
+    password: AtomicI64,
+}
+
+/// What one client does again and again.
+struct Errand<'a> {
+    /// Also its password, if it needs one.
+    user: &'static str,
+    pause_ms: Range<u64>,
+    act: Box<dyn Fn() -> Act + Send + 'a>,
+}
+
+impl<'a> Errand<'a> {
+    fn new(pause_ms: Range<u64>, act: impl Fn() -> Act + Send + 'a) -> Self {
+        Errand { user: SUPERUSER, pause_ms, act: Box::new(act) }
+    }
+}
 
 fn between_editions_ms(subject: Subject) -> Range<u64> {
     match subject {
-        Subject::Beacon(_) | Subject::Savepoints => 0..200,
-        Subject::Bulk | Subject::Schema => 0..2000,
+        Subject::Beacon(_) | Subject::Savepoints | Subject::Reports => 0..200,
+        Subject::Bulk | Subject::Schema | Subject::Rights => 0..2000,
     }
 }
 
@@ -36,10 +71,21 @@ impl Recorder {
         self.load.beside.iter().flat_map(|beside| beside.sequences())
     }
 
+    fn has(&self, work: Beside) -> bool {
+        self.load.beside.contains(&work)
+    }
+
+    fn delivers(&self) -> bool {
+        self.has(Beside::Copy) || self.has(Beside::Cancel)
+    }
+
     pub(crate) fn set_up_beside(&self, connection: &mut Connection) -> Result<()> {
         let shared = SCHEMA.iter().filter(|_| !self.load.beside.is_empty());
         let sequences = self.sequences().map(|number| format!("CREATE SEQUENCE tickets_{number}"));
-        let set_up = self.subjects().flat_map(Subject::set_up).chain(sequences);
+        let shared =
+            shared.chain(families::SCHEMA.iter().filter(|_| self.has(Beside::Constraints)));
+        let deliveries = deliveries::schema().into_iter().filter(|_| self.delivers());
+        let set_up = self.subjects().flat_map(Subject::set_up).chain(sequences).chain(deliveries);
         for sql in shared.map(|sql| sql.to_string()).chain(set_up) {
             connection.query(&sql).with_context(|| format!("the set-up failed at: {sql}"))?;
         }
@@ -57,26 +103,72 @@ impl Recorder {
                 clients.push(scope.spawn(move || self.writer(subject, first_node)));
             }
             for node in 0..self.nodes.len() {
-                for subject in self.subjects() {
-                    let questions = subject.questions().len();
-                    let read =
-                        move || Act::Read { subject, question: fastrand::usize(..questions) };
-                    clients.push(scope.spawn(move || self.repeat(node, BETWEEN_READS_MS, read)));
-                }
-                for sequence in self.sequences() {
-                    let draw = move || Act::Draw { sequence };
-                    clients.push(scope.spawn(move || self.repeat(node, BETWEEN_DRAWS_MS, draw)));
+                for errand in self.errands() {
+                    clients.push(scope.spawn(move || self.repeat(node, errand)));
                 }
             }
             clients.into_iter().try_for_each(|client| client.join().expect("a client panicked"))
         })
     }
 
-    /// Reads every subject once more.
-    pub(crate) fn close_beside(&self, connection: &mut Connection, node: usize) -> Result<()> {
+    /// One for each client of a node.
+    fn errands(&self) -> Vec<Errand<'_>> {
+        let Progress { deliveries, deeds, password } = &self.progress;
+        let mut errands = Vec::new();
         for subject in self.subjects() {
-            let outcome = self.send(connection, node, Act::Read { subject, question: 0 })?;
-            ensure!(outcome == Outcome::Acknowledged, "{subject:?}: {outcome:?}");
+            let questions = subject.questions().len();
+            let read = move || Act::Read { subject, question: fastrand::usize(..questions) };
+            errands.push(Errand::new(BETWEEN_READS_MS, read));
+            if subject == Subject::Rights {
+                let pry = move || Act::Pry { question: fastrand::usize(..questions) };
+                let log_in = || Act::LogIn {
+                    edition: password.load(Relaxed) - fastrand::i64(0..RECENT_PASSWORDS),
+                };
+                errands.push(Errand { user: CLERK, ..Errand::new(BETWEEN_TRESPASSES_MS, pry) });
+                errands.push(Errand::new(BETWEEN_TRESPASSES_MS, log_in));
+            }
+        }
+        for sequence in self.sequences() {
+            errands.push(Errand::new(BETWEEN_DRAWS_MS, move || Act::Draw { sequence }));
+        }
+        if self.has(Beside::Copy) {
+            let copy = || Act::Deliver(Delivery::copied(deliveries.fetch_add(1, Relaxed)));
+            errands.push(Errand::new(BETWEEN_COPIES_MS, copy));
+        }
+        if self.has(Beside::Cancel) {
+            let insert = || Act::Deliver(Delivery::interrupted(deliveries.fetch_add(1, Relaxed)));
+            errands.push(Errand::new(BETWEEN_CANCELS_MS, insert));
+        }
+        if self.delivers() {
+            let count = || {
+                let last = deliveries.load(Relaxed);
+                Act::Count { first: last - RECENT_DELIVERIES, last }
+            };
+            errands.push(Errand::new(BETWEEN_READS_MS, count));
+        }
+        if self.has(Beside::Constraints) {
+            let deed = || {
+                sleep(Duration::from_micros(BEAT_MICROS - now() % BEAT_MICROS));
+                Act::Deed {
+                    family: deeds.fetch_add(1, Relaxed) / DEEDS_A_FAMILY,
+                    deed: Deed::any(),
+                }
+            };
+            errands.push(Errand::new(0..1, deed));
+        }
+        errands
+    }
+
+    /// Reads everything once more.
+    pub(crate) fn close_beside(&self, connection: &mut Connection, node: usize) -> Result<()> {
+        let subjects = self.subjects().map(|subject| Act::Read { subject, question: 0 });
+        let deliveries = self.delivers().then_some(Act::Count { first: 0, last: i64::MAX });
+        let families = (0..self.progress.deeds.load(Relaxed))
+            .step_by(DEEDS_A_FAMILY as usize)
+            .map(|first| Act::Deed { family: first / DEEDS_A_FAMILY, deed: Deed::Look });
+        for act in subjects.chain(deliveries).chain(families) {
+            let outcome = self.send(connection, node, act)?;
+            ensure!(outcome == Outcome::Acknowledged, "{act:?}: {outcome:?}");
         }
         Ok(())
     }
@@ -90,6 +182,9 @@ impl Recorder {
                 continue;
             };
             for edition in editions.by_ref() {
+                if subject == Subject::Rights {
+                    self.progress.password.store(edition, Relaxed);
+                }
                 let outcome =
                     self.send(&mut connection, node, Act::Publish { subject, edition })?;
                 sleep(Duration::from_millis(fastrand::u64(between_editions_ms(subject))));
@@ -101,9 +196,10 @@ impl Recorder {
         Ok(())
     }
 
-    fn repeat(&self, node: usize, pause_ms: Range<u64>, act: impl Fn() -> Act) -> Result<()> {
+    fn repeat(&self, node: usize, Errand { user, pause_ms, act }: Errand) -> Result<()> {
         while !self.is_stopping() {
-            let Ok(mut connection) = Connection::open(&self.nodes[node], PATIENCE) else {
+            let Ok(mut connection) = Connection::log_in(&self.nodes[node], user, user, PATIENCE)
+            else {
                 sleep(Duration::from_millis(300));
                 continue;
             };
@@ -118,18 +214,35 @@ impl Recorder {
     fn send(&self, connection: &mut Connection, node: usize, act: Act) -> Result<Outcome> {
         let start = now();
         let result = match act {
-            // A savepoint is allowed only in a block.
-            Act::Publish { subject, edition }
-                if subject == Subject::Savepoints || edition % 2 == 1 =>
-            {
+            Act::Publish { subject, edition } if subject.is_sent_in_steps(edition) => {
                 client::script(connection, &subject.publish(edition)).map(|()| String::new())
             }
             Act::Publish { subject, edition } => {
                 client::message(connection, &subject.publish(edition).join("; "))
             }
+            Act::Read { subject: subject @ Subject::Reports, question } => {
+                client::transact(connection, true, |open| {
+                    report(open, &subject.questions()[question])
+                })
+            }
             Act::Read { subject, question } => {
                 client::message(connection, &subject.questions()[question])
             }
+            Act::Pry { question } => {
+                let prepared = [(Subject::Rights.questions().swap_remove(question), &[][..])];
+                client::transact(connection, fastrand::bool(), |open| open.pipeline(&prepared))
+                    .map(|answers| answers.concat().concat())
+            }
+            Act::LogIn { edition } => {
+                Connection::log_in(&self.nodes[node], VISITOR, &edition.to_string(), PATIENCE)
+                    .map(|_| edition.to_string())
+                    .map_err(client::at_commit)
+            }
+            Act::Deliver(delivery) => delivery.send(connection).map(|()| String::new()),
+            Act::Count { first, last } => {
+                client::message(connection, &deliveries::count_sql(first, last))
+            }
+            Act::Deed { family, deed } => deed.send(connection, family),
             Act::Draw { sequence } => {
                 client::message(connection, &format!("SELECT nextval('tickets_{sequence}')"))
             }
@@ -149,4 +262,15 @@ impl Recorder {
         }))?;
         Ok(outcome)
     }
+}
+
+/// Asks each statement of a question in one frozen view, with time for changes in between.
+fn report(connection: &mut Connection, question: &str) -> Result<String, Failure> {
+    connection.query("SET TRANSACTION READ ONLY DEFERRABLE")?;
+    let mut rows = Vec::new();
+    for sql in question.split("; ") {
+        rows.extend(connection.query(sql)?.concat());
+        sleep(Duration::from_millis(fastrand::u64(WITHIN_REPORTS_MS)));
+    }
+    Ok(rows.join(","))
 }

@@ -45,6 +45,29 @@ pub fn script(connection: &mut Connection, statements: &[String]) -> Result<(), 
     commit(connection)
 }
 
+/// Makes a transaction of `work`, which must be one request unless it is in a block.
+pub fn transact<T>(
+    connection: &mut Connection,
+    in_block: bool,
+    work: impl FnOnce(&mut Connection) -> Result<T, Failure>,
+) -> Result<T, Outcome> {
+    if !in_block {
+        return work(connection).map_err(at_commit);
+    }
+    let result = prelude(connection, "BEGIN")
+        .and_then(|()| work(connection).map_err(before_commit))
+        .and_then(|answer| commit(connection).map(|()| answer));
+    if result.is_err() && connection.is_open() {
+        drop(connection.query("ROLLBACK"));
+    }
+    result
+}
+
+/// A statement that commits nothing.
+pub fn prelude(connection: &mut Connection, sql: &str) -> Result<(), Outcome> {
+    connection.query(sql).map(drop).map_err(before_commit)
+}
+
 fn pipeline(connection: &mut Connection, steps: &[Step]) -> Result<Vec<Answer>, Failure> {
     let statements: Vec<_> = steps.iter().map(|Step(verb, args)| (verb.sql(), &args[..])).collect();
     connection.pipeline(&statements)
@@ -97,7 +120,7 @@ fn before_commit(failure: Failure) -> Outcome {
     }
 }
 
-fn at_commit(failure: Failure) -> Outcome {
+pub fn at_commit(failure: Failure) -> Outcome {
     match failure {
         Failure::Error { code, message } if code != "08007" => Outcome::Refused { code, message },
         doubt => Outcome::Unknown { reason: doubt.to_string() },

@@ -15,6 +15,8 @@ const BULK_ROWS: i64 = 300_000;
 /// Each edition's rows start this much further on, so some are born and some die.
 const BULK_SHIFT: i64 = 1000;
 const FEW_ROWS: i64 = 40;
+pub const CLERK: &str = "clerk";
+pub const VISITOR: &str = "visitor";
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
 pub enum Beside {
@@ -28,6 +30,16 @@ pub enum Beside {
     Savepoints,
     /// Sequences, each drawn from on every node.
     Sequences,
+    /// `COPY` in and out, small and in pieces, and some that must fail.
+    Copy,
+    /// Inserts that race with a cancel request or a `statement_timeout`.
+    Cancel,
+    /// Races against foreign keys and a unique index.
+    Constraints,
+    /// One transaction that grants or revokes, and changes a password.
+    Rights,
+    /// Frozen views of a table that is updated, truncated and spread afresh meanwhile.
+    Reports,
 }
 
 impl Beside {
@@ -37,7 +49,9 @@ impl Beside {
             Beside::Bulk => vec![Subject::Bulk],
             Beside::Schema => vec![Subject::Schema],
             Beside::Savepoints => vec![Subject::Savepoints],
-            Beside::Sequences => Vec::new(),
+            Beside::Rights => vec![Subject::Rights],
+            Beside::Reports => vec![Subject::Reports],
+            Beside::Sequences | Beside::Copy | Beside::Cancel | Beside::Constraints => Vec::new(),
         }
     }
 
@@ -65,6 +79,9 @@ pub enum Subject {
     Bulk,
     Schema,
     Savepoints,
+    /// Even editions let the clerk read, and odd ones do not. The visitor's password is the edition.
+    Rights,
+    Reports,
 }
 
 impl Subject {
@@ -74,6 +91,8 @@ impl Subject {
             Subject::Bulk => 0,
             Subject::Schema => 1,
             Subject::Savepoints => 2,
+            Subject::Rights => -1,
+            Subject::Reports => -2,
             Subject::Beacon(number) => 3 + number,
         }
     }
@@ -96,6 +115,15 @@ impl Subject {
                 "CREATE TABLE drafts (id bigint PRIMARY KEY, edition bigint NOT NULL)".into(),
                 format!("INSERT INTO drafts {few}"),
             ],
+            Subject::Rights => vec![
+                format!("CREATE USER {CLERK} PASSWORD '{CLERK}'"),
+                format!("CREATE USER {VISITOR}"),
+                constant("permit", -1),
+                "REVOKE EXECUTE ON FUNCTION permit FROM PUBLIC".into(),
+            ],
+            Subject::Reports => {
+                vec!["CREATE TABLE figures (id bigint PRIMARY KEY, edition bigint NOT NULL)".into()]
+            }
         };
         [vec![row], tables].concat()
     }
@@ -118,10 +146,7 @@ impl Subject {
                 "ALTER TABLE shapes DROP COLUMN stamp".into(),
                 format!("ALTER TABLE shapes ADD COLUMN stamp bigint NOT NULL DEFAULT {edition}"),
                 format!("CREATE INDEX shapes_{edition} ON shapes (stamp)"),
-                format!(
-                    "CREATE OR REPLACE FUNCTION shape() RETURNS bigint LANGUAGE plpgsql STABLE \
-                     AS $$ BEGIN RETURN {edition}; END $$"
-                ),
+                constant("shape", edition),
             ],
             Subject::Savepoints => vec![
                 format!("UPDATE drafts SET edition = {edition} - 1"),
@@ -138,8 +163,42 @@ impl Subject {
                  END $$"
                     .into(),
             ],
+            Subject::Rights => {
+                let (verb, to) = if grants(edition) { ("GRANT", "TO") } else { ("REVOKE", "FROM") };
+                vec![
+                    constant("permit", edition),
+                    format!("{verb} EXECUTE ON FUNCTION permit {to} {CLERK}"),
+                    format!("{verb} SELECT ON editions {to} {CLERK}"),
+                    format!("ALTER ROLE {VISITOR} PASSWORD '{edition}'"),
+                ]
+            }
+            Subject::Reports => {
+                let update = format!("UPDATE figures SET edition = {edition}");
+                let spread = |by| format!("SELECT create_distributed_table('figures', '{by}')");
+                match edition % 31 {
+                    0 => vec![
+                        "TRUNCATE figures".into(),
+                        format!(
+                            "INSERT INTO figures SELECT generate_series(1, {FEW_ROWS}), {edition}"
+                        ),
+                    ],
+                    10 => vec![update, spread("edition")],
+                    20 => vec![spread("id"), update],
+                    _ => vec![update],
+                }
+            }
         };
         [vec![guard], work].concat()
+    }
+
+    pub fn is_sent_in_steps(self, edition: i64) -> bool {
+        match self {
+            // A savepoint is allowed only in a block.
+            Subject::Savepoints => true,
+            // A block that changes the catalog mostly loses to the load, and the writer never retries.
+            Subject::Rights => false,
+            _ => edition % 2 == 1,
+        }
     }
 
     /// The ways to read it. The first shows all of it.
@@ -162,6 +221,9 @@ impl Subject {
                 guard,
             ],
             Subject::Savepoints => vec![summary("drafts"), guard],
+            Subject::Rights => vec![guard, "SELECT permit()".into()],
+            // The reader dawdles between the two.
+            Subject::Reports => vec![format!("{guard}; {}", summary("figures"))],
         }
     }
 
@@ -177,7 +239,21 @@ impl Subject {
                 summary(edition * BULK_SHIFT + question as i64 - 1, 5, BULK_ROWS / 5)
             }
             (Subject::Schema | Subject::Savepoints, 0) => summary(1, 1, FEW_ROWS),
+            (Subject::Reports, _) => format!("{edition},{}", summary(1, 1, FEW_ROWS)),
             _ => edition.to_string(),
         }
     }
+}
+
+/// Whether this edition of [`Subject::Rights`] lets the clerk read.
+pub fn grants(edition: i64) -> bool {
+    edition % 2 == 0
+}
+
+/// A function whose answer comes from the catalog alone.
+fn constant(name: &str, edition: i64) -> String {
+    format!(
+        "CREATE OR REPLACE FUNCTION {name}() RETURNS bigint LANGUAGE plpgsql STABLE \
+         AS $$ BEGIN RETURN {edition}; END $$"
+    )
 }

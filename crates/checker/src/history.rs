@@ -10,7 +10,9 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::deliveries::Delivery;
 use crate::editions::Subject;
+use crate::families::Deed;
 use crate::statements::Step;
 
 /// Microseconds since 1970.
@@ -108,11 +110,51 @@ pub struct Aside {
     pub outcome: Outcome,
 }
 
+impl Aside {
+    pub fn acknowledged(&self) -> bool {
+        self.outcome == Outcome::Acknowledged
+    }
+
+    /// The SQLSTATE, if it was refused.
+    pub fn refusal(&self) -> Option<&str> {
+        match &self.outcome {
+            Outcome::Refused { code, .. } => Some(code),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub enum Act {
-    Publish { subject: Subject, edition: i64 },
-    Read { subject: Subject, question: usize },
-    Draw { sequence: i64 },
+    Publish {
+        subject: Subject,
+        edition: i64,
+    },
+    Read {
+        subject: Subject,
+        question: usize,
+    },
+    /// The clerk asks a question of [`Subject::Rights`].
+    Pry {
+        question: usize,
+    },
+    /// The visitor logs in with the password of this edition of [`Subject::Rights`].
+    LogIn {
+        edition: i64,
+    },
+    Draw {
+        sequence: i64,
+    },
+    Deliver(Delivery),
+    /// Counts the rows of the deliveries with these ids.
+    Count {
+        first: i64,
+        last: i64,
+    },
+    Deed {
+        family: i64,
+        deed: Deed,
+    },
 }
 
 /// Every table, as read in one transaction after the load and the faults have ended.

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 
+use crate::beside::Progress;
 use crate::client;
 use crate::editions::Beside;
 use crate::history::{Answer, Closing, Line};
@@ -58,6 +59,7 @@ pub struct Load {
 pub struct Recorder {
     pub(crate) nodes: Vec<String>,
     pub(crate) load: Load,
+    pub(crate) progress: Progress,
     plan: Mutex<Plan>,
     /// Payments for any client to send again: those of unknown outcome, and a few others.
     resends: Mutex<Vec<Vec<Step>>>,
@@ -100,6 +102,7 @@ impl Recorder {
         let recorder = Recorder {
             nodes,
             load,
+            progress: Progress::default(),
             plan: Mutex::new(plan),
             resends: Mutex::default(),
             file: Mutex::new(BufWriter::new(File::create(history)?)),

@@ -74,12 +74,17 @@ pub enum Fault {
     FirstDisk,
     /// The same while all nodes are down, and that node returns first.
     FirstDiskInOutage,
+    /// A node is killed, and half of the others never get what it sent in its last moments.
+    KillUnheard,
 }
 
 impl Fault {
     pub fn needs_relays(self) -> bool {
         use Fault::*;
-        matches!(self, Isolate | OneWay | PartialCut | Split | Flap | Resets | Storm | WakeAlone)
+        matches!(
+            self,
+            Isolate | OneWay | PartialCut | Split | Flap | Resets | Storm | WakeAlone | KillUnheard
+        )
     }
 }
 
@@ -278,6 +283,15 @@ impl Saboteur {
                 self.restart(&[0])?;
                 self.linger(2000..3000);
                 self.restart(&all[1..])
+            }
+            Fault::KillUnheard => {
+                self.note("cut what it sends to half", &[node])?;
+                self.network().cut(one_way(&[node], &all[1..=all.len() / 2]));
+                self.linger(100..300);
+                self.kill("kill", &[node])?;
+                self.linger(1500..2500);
+                self.network().heal();
+                self.restart(&[node])
             }
         }
     }

@@ -27,8 +27,12 @@ pub const ACCOUNTS: i64 = 200;
 pub const OPENING_BALANCE: i64 = 1_000_000_000;
 
 pub const DUPLICATE_KEY: &str = "23505";
+pub const FOREIGN_KEY_FAILED: &str = "23503";
 pub const CHECK_FAILED: &str = "23514";
 pub const EXCEPTION: &str = "P0001";
+pub const PERMISSION_DENIED: &str = "42501";
+pub const WRONG_PASSWORD: &str = "28P01";
+pub const CANCELED: &str = "57014";
 pub const COMPLAINT: &str = "the list is:";
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]

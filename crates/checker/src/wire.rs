@@ -3,19 +3,23 @@
 
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::{Shutdown, SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use bytes::BytesMut;
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::IsNull;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Message};
 use postgres_protocol::message::frontend;
 use rustix::net::sockopt;
+use serde::{Deserialize, Serialize};
 
 use crate::history::Answer;
 
+pub const SUPERUSER: &str = "shardline";
 const BIGINT: u32 = 20;
+const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -25,8 +29,33 @@ pub enum Failure {
     Broken(#[from] io::Error),
 }
 
+/// What a client does once it has sent the data of a `COPY`.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum CopyEnd {
+    Done,
+    Fail,
+    HangUp,
+}
+
+/// Stops what a connection is running, from another thread.
+#[derive(Clone, Copy)]
+pub struct Canceler {
+    address: SocketAddr,
+    process: i32,
+    secret: i32,
+}
+
+impl Canceler {
+    pub fn cancel(self) -> io::Result<()> {
+        let mut request = BytesMut::new();
+        frontend::cancel_request(self.process, self.secret, &mut request);
+        TcpStream::connect_timeout(&self.address, CONNECT_PATIENCE)?.write_all(&request)
+    }
+}
+
 pub struct Connection {
     stream: TcpStream,
+    canceler: Canceler,
     input: BytesMut,
     output: BytesMut,
     /// The names of the statements that the server has prepared, by their text.
@@ -38,8 +67,17 @@ pub struct Connection {
 impl Connection {
     /// Connects as `shardline`. The connection breaks when the server is silent for `patience`.
     pub fn open(address: &str, patience: Duration) -> Result<Connection, Failure> {
+        Connection::log_in(address, SUPERUSER, "", patience)
+    }
+
+    pub fn log_in(
+        address: &str,
+        user: &str,
+        password: &str,
+        patience: Duration,
+    ) -> Result<Connection, Failure> {
         let address = address.to_socket_addrs()?.next().ok_or(io::Error::other("no address"))?;
-        let stream = TcpStream::connect_timeout(&address, Duration::from_secs(1))?;
+        let stream = TcpStream::connect_timeout(&address, CONNECT_PATIENCE)?;
         stream.set_nodelay(true)?;
         // A machine that loses power closes nothing. Only a probe finds that it has forgotten us.
         sockopt::set_socket_keepalive(&stream, true).map_err(io::Error::from)?;
@@ -48,16 +86,43 @@ impl Connection {
         stream.set_write_timeout(Some(patience))?;
         let mut connection = Connection {
             stream,
+            canceler: Canceler { address, process: 0, secret: 0 },
             input: BytesMut::new(),
             output: BytesMut::new(),
             prepared: HashMap::new(),
             next_name: 0,
             broken: false,
         };
-        let parameters = [("user", "shardline"), ("database", "shardline")];
+        let parameters = [("user", user), ("database", "shardline")];
         frontend::startup_message(parameters, &mut connection.output)?;
+        connection.authenticate(password)?;
         connection.exchange()?;
         Ok(connection)
+    }
+
+    fn authenticate(&mut self, password: &str) -> Result<(), Failure> {
+        let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
+        loop {
+            self.stream.write_all(&self.output.split())?;
+            match self.receive()? {
+                Message::AuthenticationSasl(_) => frontend::sasl_initial_response(
+                    SCRAM_SHA_256,
+                    scram.message(),
+                    &mut self.output,
+                )?,
+                Message::AuthenticationSaslContinue(challenge) => {
+                    scram.update(challenge.data())?;
+                    frontend::sasl_response(scram.message(), &mut self.output)?;
+                }
+                Message::AuthenticationOk => return Ok(()),
+                Message::ErrorResponse(body) => return Err(failure(&body)?),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn canceler(&self) -> Canceler {
+        self.canceler
     }
 
     /// False once it has failed, or the server has closed it while it was idle.
@@ -75,6 +140,24 @@ impl Connection {
     pub fn query(&mut self, sql: &str) -> Result<Vec<Answer>, Failure> {
         frontend::query(sql, &mut self.output)?;
         self.exchange()
+    }
+
+    /// Sends a `COPY … FROM STDIN` and its data, cut into messages without regard to rows.
+    pub fn copy_in(&mut self, sql: &str, data: &[u8], end: CopyEnd) -> Result<(), Failure> {
+        frontend::query(sql, &mut self.output)?;
+        for chunk in data.chunks(4000) {
+            frontend::CopyData::new(chunk)?.write(&mut self.output);
+        }
+        match end {
+            CopyEnd::Done => frontend::copy_done(&mut self.output),
+            CopyEnd::Fail => frontend::copy_fail("the client gave up", &mut self.output)?,
+            CopyEnd::HangUp => {
+                self.broken = true;
+                self.stream.write_all(&self.output.split())?;
+                self.stream.shutdown(Shutdown::Write)?;
+            }
+        }
+        self.exchange().map(drop)
     }
 
     /// Executes statements with `bigint` parameters, and sends one Sync after the last.
@@ -125,6 +208,13 @@ impl Connection {
         loop {
             match self.receive()? {
                 Message::DataRow(row) => rows.push(columns(&row)?),
+                Message::CopyData(row) => {
+                    rows.push(String::from_utf8_lossy(row.data()).trim_end().into())
+                }
+                Message::BackendKeyData(key) => {
+                    (self.canceler.process, self.canceler.secret) =
+                        (key.process_id(), key.secret_key())
+                }
                 Message::CommandComplete(complete) => {
                     let tag = complete.tag()?;
                     match tag.rsplit(' ').next().and_then(|count| count.parse().ok()) {

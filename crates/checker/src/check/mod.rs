@@ -7,9 +7,12 @@
 //! Every violation is a proof. The converse is not claimed: what a transaction read before it was
 //! refused, or before its outcome was lost, is promised nothing and is not looked at.
 
+mod asides;
 mod books;
 mod counters;
+mod deliveries;
 mod editions;
+mod families;
 mod graph;
 mod lists;
 mod search;
@@ -31,6 +34,8 @@ pub enum Promise {
     StrictlySerializable,
     AllOrNothing,
     ErrorsAreTrue,
+    ConstraintsHold,
+    RightsHold,
 }
 
 #[derive(Default)]
@@ -162,7 +167,7 @@ pub fn check(history: &History) -> Verdict {
     books::check(&mut inquiry);
 
     let Inquiry { graph, mut verdict, .. } = inquiry;
-    editions::check(&history.asides, &mut verdict);
+    asides::check(&history.asides, &mut verdict);
     for cycle in graph.cycles() {
         let witnesses: Vec<_> =
             cycle.iter().filter_map(|&(index, _)| history.transactions.get(index)).collect();

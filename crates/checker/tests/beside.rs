@@ -1,9 +1,12 @@
 //! Checks the check of the work beside the main load, on short histories that tell one lie each.
 
 use shardline_checker::check::{Promise, check};
+use shardline_checker::deliveries::{Delivery, Way};
 use shardline_checker::editions::Subject;
+use shardline_checker::families::Deed;
 use shardline_checker::history::{Act, Aside, History, Micros, Outcome};
 use shardline_checker::statements::{ACCOUNTS, NOTICE, OPENING_BALANCE};
+use shardline_checker::wire::CopyEnd;
 
 const SUBJECT: Subject = Subject::Bulk;
 
@@ -77,4 +80,59 @@ fn a_repeated_number_is_caught() {
     let draw = |number: &str| acknowledged(Act::Draw { sequence: 0 }, [2, 3], number.into());
     assert_eq!(broken(&[draw("7"), draw("1")]), []);
     assert_eq!(broken(&[draw("7"), draw("1"), draw("7")]), [Promise::ExactlyOnce]);
+}
+
+#[test]
+fn a_delivery_is_whole_or_absent_as_its_outcome_says() {
+    let delivery = Delivery { id: 7, rows: 3, way: Way::Copy(CopyEnd::Done), in_block: false };
+    let sent = || acknowledged(Act::Deliver(delivery), [2, 3], String::new());
+    let count = |answer: &str, at| {
+        acknowledged(Act::Count { first: 0, last: i64::MAX }, [at, at + 1], answer.into())
+    };
+    assert_eq!(broken(&[sent(), count("7,3", 4)]), []);
+    assert_eq!(broken(&[unknown(sent()), count("", 4), count("7,3", 6)]), []);
+    assert_eq!(broken(&[unknown(sent()), count("7,3", 4), count("", 6)]), [Promise::NothingLost]);
+    assert_eq!(broken(&[sent(), count("", 4)]), [Promise::NothingLost]);
+    assert_eq!(broken(&[sent(), count("7,2", 4)]), [Promise::AllOrNothing]);
+    assert_eq!(broken(&[sent(), count("7,6", 4)]), [Promise::ExactlyOnce]);
+    assert_eq!(broken(&[refused("57014", sent()), count("7,3", 4)]), [Promise::RefusedNeverSaved]);
+}
+
+#[test]
+fn an_orphan_a_shared_badge_and_a_false_violation_are_caught() {
+    let did = |deed, time| acknowledged(Act::Deed { family: 0, deed }, time, "1".into());
+    let child = |child, time| did(Deed::AddChild { child, badge: 0 }, time);
+    let (born, gone) = (|| did(Deed::AddParent, [2, 3]), || did(Deed::RemoveParent, [4, 7]));
+    assert_eq!(broken(&[born(), gone(), refused("23503", child(0, [5, 6]))]), []);
+    assert_eq!(broken(&[born(), unknown(gone()), child(0, [8, 9])]), []);
+    assert_eq!(
+        broken(&[born(), unknown(child(0, [4, 5])), refused("23505", child(1, [6, 7]))]),
+        []
+    );
+    for asides in [
+        &[born(), gone(), child(0, [5, 6])][..],
+        &[born(), child(0, [4, 7]), child(1, [5, 6])],
+        &[born(), refused("23503", child(0, [4, 5]))],
+    ] {
+        assert_eq!(broken(asides), [Promise::ConstraintsHold]);
+    }
+}
+
+#[test]
+fn old_rights_and_false_denials_are_caught() {
+    let rights = |edition, time| {
+        acknowledged(Act::Publish { subject: Subject::Rights, edition }, time, String::new())
+    };
+    let broken = |aside| broken(&[rights(0, [2, 3]), rights(1, [6, 9]), aside]);
+    let pry = |saw: &str, time| acknowledged(Act::Pry { question: 0 }, time, saw.into());
+    let log_in =
+        |edition: i64, time| acknowledged(Act::LogIn { edition }, time, edition.to_string());
+    assert_eq!(broken(pry("0", [7, 8])), []);
+    assert_eq!(broken(refused("42501", pry("", [7, 8]))), []);
+    assert_eq!(broken(refused("28P01", log_in(0, [7, 8]))), []);
+    for old in [pry("0", [10, 11]), pry("1", [10, 11]), log_in(0, [10, 11])] {
+        assert_eq!(broken(old), [Promise::RightsHold]);
+    }
+    assert_eq!(broken(refused("42501", pry("", [4, 5]))), [Promise::ErrorsAreTrue]);
+    assert_eq!(broken(refused("28P01", log_in(1, [10, 11]))), [Promise::ErrorsAreTrue]);
 }

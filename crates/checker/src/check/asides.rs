@@ -1,0 +1,50 @@
+//! Sorts the work beside the main load, for the check of each kind. No ticket is drawn twice.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::{Promise, Verdict, claims_nothing, deliveries, editions, families};
+use crate::deliveries::Way;
+use crate::editions::Subject;
+use crate::history::{Act, Aside};
+use crate::statements::{DUPLICATE_KEY, FOREIGN_KEY_FAILED, PERMISSION_DENIED, WRONG_PASSWORD};
+
+pub fn check(asides: &[Aside], verdict: &mut Verdict) {
+    let mut subjects: BTreeMap<Subject, Vec<&Aside>> = BTreeMap::new();
+    let mut deeds: BTreeMap<i64, Vec<_>> = BTreeMap::new();
+    let mut tickets = HashMap::new();
+    for aside in asides {
+        if aside.refusal().is_some_and(|code| !may_fail(aside.act, code)) {
+            verdict.report(Promise::ErrorsAreTrue, "this error can never be true".into(), &[aside]);
+        }
+        match aside.act {
+            Act::Publish { subject, .. } | Act::Read { subject, .. } => {
+                subjects.entry(subject).or_default().push(aside)
+            }
+            Act::Pry { .. } | Act::LogIn { .. } => {
+                subjects.entry(Subject::Rights).or_default().push(aside)
+            }
+            Act::Deed { family, deed } => deeds.entry(family).or_default().push((deed, aside)),
+            Act::Draw { sequence } if aside.acknowledged() => {
+                verdict.count("numbers drawn from sequences");
+                if let Some(first) = tickets.insert((sequence, &aside.answer), aside) {
+                    let what = "a sequence repeated a number".into();
+                    verdict.report(Promise::ExactlyOnce, what, &[first, aside]);
+                }
+            }
+            Act::Draw { .. } | Act::Deliver(_) | Act::Count { .. } => {}
+        }
+    }
+    subjects.iter().for_each(|(&subject, asides)| editions::check(subject, asides, verdict));
+    deeds.into_values().for_each(|family| families::check(family, verdict));
+    deliveries::check(asides, verdict);
+}
+
+fn may_fail(act: Act, code: &str) -> bool {
+    match (act, code) {
+        (Act::Deliver(delivery), DUPLICATE_KEY) => delivery.way == Way::CopyWithDuplicate,
+        (Act::Deed { .. }, DUPLICATE_KEY | FOREIGN_KEY_FAILED)
+        | (Act::Pry { .. }, PERMISSION_DENIED)
+        | (Act::LogIn { .. }, WRONG_PASSWORD) => true,
+        _ => code.is_empty() || claims_nothing(code),
+    }
+}

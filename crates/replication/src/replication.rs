@@ -21,8 +21,9 @@ use crate::routing::Routing;
 use crate::steward::Steward;
 use crate::transfer::Transfers;
 use crate::{
-    Config, Epoch, EpochNumber, Event, Incarnation, LogWrite, Malformed, Moment, NodeId, Packet,
-    PartitionId, Peer, Placement, Position, Standing, Status, Ticket, Time, WriteNumber,
+    Config, Epoch, EpochNumber, Event, Incarnation, LogWrite, Malformed, MemberState, Moment,
+    NodeId, Packet, PartitionId, Peer, Placement, Position, Standing, Status, Ticket, Time,
+    WriteNumber,
 };
 
 /// How often the timers run while something is under way.
@@ -406,6 +407,11 @@ impl Replication {
     pub fn put_off_closing(&mut self, partition: PartitionId) {
         let (replica, cx) = self.replica(partition);
         replica.put_off_closing(cx);
+    }
+
+    /// Whether this node is being drained, and so may soon be stopped.
+    pub fn is_leaving(&self) -> bool {
+        self.cx.directory.state_of(self.cx.me.node) != MemberState::Active
     }
 
     /// The incarnation under which the directory lists a node.

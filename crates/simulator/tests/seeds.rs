@@ -3,7 +3,7 @@
 
 use std::num::NonZero;
 
-use shardline_simulator::{Campaign, FIRST_HOT_SEED, scale};
+use shardline_simulator::{Campaign, FIRST_HOT_SEED, reports_during_moves, scale};
 
 const LEAST_SEEDS: u64 = 2000;
 const SEEDS_PER_CORE: u64 = 100;
@@ -63,6 +63,7 @@ const RARE_PATHS: &[&str] = &[
     "sting played out",
     "stream repaired",
     "takeover",
+    "view read after a move",
 ];
 
 #[test]
@@ -77,6 +78,13 @@ fn every_promise_holds_and_every_rare_path_runs() {
     assert!(campaign.failures.is_empty(), "{} seeds failed", campaign.failures.len());
     let missed: Vec<_> = RARE_PATHS.iter().filter(|path| campaign.counts.get(path) == 0).collect();
     assert!(missed.is_empty(), "never ran: {missed:?}");
+}
+
+#[test]
+fn reports_go_on_while_partitions_move() {
+    for seed in 0..3 {
+        reports_during_moves(12, seed).unwrap();
+    }
 }
 
 #[test]

@@ -96,6 +96,9 @@ pub(crate) struct Participant {
     /// Where its node was known to be at the attempt's first prepare, and what it has said since.
     heard: Option<(Incarnation, Moment)>,
     unopposed_since: Option<(Incarnation, Moment)>,
+    /// Who gave the latest answer, and the same once that is where a long read's view stays.
+    answered_by: Option<Peer>,
+    view_at: Option<Peer>,
     bounced: Option<Box<Work>>,
     heard_at: Time,
     chase_at: Time,
@@ -152,6 +155,12 @@ impl Attempt {
         (self.committed_catalog, self.catalog) = (catalog.clone(), catalog);
     }
 
+    /// Every partition has confirmed a long read's instant.
+    pub fn freeze(&mut self) {
+        self.frozen = true;
+        self.participants.values_mut().for_each(|it| it.view_at = it.answered_by);
+    }
+
     pub fn is_answered(&self, partition: PartitionId, step: u32) -> bool {
         self.participants.get(&partition).is_some_and(|participant| participant.answered > step)
     }
@@ -178,14 +187,14 @@ impl Attempt {
     /// Tells the participants that this attempt will not commit. Only a home's word binds those
     /// that have prepared.
     pub fn abandon(&self, replication: &mut Replication) {
-        for (&partition, _) in self.participants.iter().filter(|(_, p)| p.steps > 0) {
+        for (&partition, participant) in self.participants.iter().filter(|(_, p)| p.steps > 0) {
             let message = match self.home {
                 Some(home) => {
                     ToPrimary::Outcome { attempt: self.id, home, outcome: Outcome::Abort }
                 }
                 None => ToPrimary::Abandon(self.id),
             };
-            tell(replication, partition, message);
+            participant.tell(replication, partition, message);
         }
     }
 
@@ -341,7 +350,9 @@ impl Attempt {
             };
             let earned = (participant.heard_at - self.started_at).saturating_sub(QUICK);
             let patience = PATIENCE.min(patience + earned);
-            if now - participant.heard_at > patience + 2 * leeway + 4 * replication.lag(partition) {
+            if now - participant.heard_at > patience + 2 * leeway + 4 * replication.lag(partition)
+                || participant.has_lost_view(replication, partition)
+            {
                 return Some(partition);
             }
             participant.chase_at = now + PROBE + leeway;
@@ -350,7 +361,7 @@ impl Attempt {
                 None if !asks => {}
                 None => {
                     let probe = ToPrimary::Probe { attempt: self.id, step: participant.answered };
-                    tell(replication, partition, probe);
+                    participant.tell(replication, partition, probe);
                 }
             }
         }
@@ -359,11 +370,24 @@ impl Attempt {
 }
 
 impl Participant {
+    fn tell(&self, replication: &mut Replication, partition: PartitionId, message: ToPrimary) {
+        match self.view_at {
+            Some(peer) => replication.send(peer.node, &Message::For(partition, message)),
+            None => tell(replication, partition, message),
+        }
+    }
+
+    /// Whether its view is on a node that seems gone, and which the partition has already left.
+    fn has_lost_view(&self, replication: &mut Replication, partition: PartitionId) -> bool {
+        let left = self.view_at.filter(|&peer| peer != replication.route(partition).primary);
+        left.is_some_and(|peer| replication.is_gone(peer, self.heard_at))
+    }
+
     fn deliver(&mut self, replication: &mut Replication, partition: PartitionId, work: Work) {
         if work.step == 0 && replication.is_out_of_reach(partition) {
             self.hold(work, replication.now());
         } else {
-            tell(replication, partition, ToPrimary::Work(work));
+            self.tell(replication, partition, ToPrimary::Work(work));
         }
     }
 
@@ -439,6 +463,7 @@ impl State {
                 (participant.answered, participant.wrote, participant.heard_at) =
                     (step + 1, wrote, now);
                 participant.unopposed_since = Some((sender.incarnation, unopposed_since));
+                participant.answered_by = Some(sender);
                 attempt.unanswered -= 1;
                 attempt.answered_at = now;
                 if let Some(reply) = attempt.replies.get_mut(&(partition, step)) {

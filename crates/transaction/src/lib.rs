@@ -37,6 +37,7 @@ mod retry;
 mod state;
 mod tasks;
 mod txn;
+mod view;
 mod writes;
 
 pub use activity::{Activity, HotRow, InDoubt, LockWait};

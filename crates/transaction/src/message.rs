@@ -1,7 +1,8 @@
 //! What gateways, homes and participants say to each other.
 //!
 //! Homes and participants are named as partitions, never as nodes, so their duties follow a
-//! failover or a move. Work is sent at most once, and on any doubt the attempt is given up.
+//! failover or a move. Only a long read's view stays with its node.
+//! Work is sent at most once, and on any doubt the attempt is given up.
 //! Requests and outcomes are repeated until they are answered.
 
 use std::borrow::Cow;

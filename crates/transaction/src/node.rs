@@ -12,7 +12,7 @@ use shardline_replication::{
 };
 
 use crate::ids::AttemptId;
-use crate::message::{Message, Outcome, ToPrimary, ToRunner};
+use crate::message::{Message, Outcome, ToPrimary};
 use crate::participant::serve;
 use crate::primary::{Primary, Then};
 use crate::state::{Shared, State};
@@ -134,6 +134,9 @@ impl Node {
 
     fn handle_at_primary(&self, from: Peer, partition: PartitionId, message: ToPrimary) {
         let mut state = self.shared.state();
+        if let ToPrimary::Abandon(attempt) | ToPrimary::Outcome { attempt, .. } = message {
+            state.views.remove(&(partition, attempt));
+        }
         let leads = state.primaries.contains_key(&partition);
         if !leads {
             state.replication.redirect(from.node, partition);
@@ -278,6 +281,7 @@ impl Node {
         }
         if due(&self.tidied_at, TIDY) {
             state.prefetch_catalog();
+            state.chase_views();
             if std::mem::take(&mut state.catalogs.may_disagree) {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_mending()));
             }
@@ -408,22 +412,19 @@ impl State {
 
     /// Lets each partition that is about to move go as soon as only prepared branches are left.
     fn end_closings(&mut self) {
-        self.closing.retain(|&partition| {
-            let Some(primary) = self.primaries.get_mut(&partition) else { return false };
-            let readers = primary.long_reads_to_wait_for(&self.replication);
-            if !readers.is_empty() {
-                for (runner, attempt) in readers {
-                    let notice = Message::About(attempt, partition, ToRunner::HoldsUpMove);
-                    self.replication.send(runner, &notice);
-                }
+        let mut closing = std::mem::take(&mut self.closing);
+        closing.retain(|&partition| {
+            if self.long_reads_hold_up(partition) {
                 self.replication.put_off_closing(partition);
                 return false;
             }
+            let Some(primary) = self.primaries.get(&partition) else { return false };
             let quiet = primary.branches.values().all(|b| b.prepared.is_some() && b.task.is_none());
             if quiet {
                 self.replication.end_closing(partition);
             }
             !quiet
         });
+        self.closing = closing;
     }
 }

@@ -17,10 +17,10 @@ use crate::{Abort, Halt, Mode, Txn, catalog};
 pub(crate) const ASK_HOME: Duration = Duration::from_millis(40);
 /// Any other asks its runner when it has had no work for this long, and then ever less often.
 const ASK_RUNNER: Duration = Duration::from_millis(100);
-const ASK_RUNNER_AT_LEAST: Duration = Duration::from_secs(1);
+pub(crate) const ASK_RUNNER_AT_LEAST: Duration = Duration::from_secs(1);
 /// A branch that holds nobody up has this many times the leeway. Asking starts pings, and those of
 /// a few wide attempts are enough to swamp a big cluster that is already slow.
-const UNHURRIED: u32 = 20;
+pub(crate) const UNHURRIED: u32 = 20;
 
 fn lost(attempt: AttemptId, partition: PartitionId, step: u32) -> Message<'static> {
     let result = Err(Halt::Abort(Abort::Lost(partition)));
@@ -49,6 +49,7 @@ impl State {
             }
             _ => primary.branches.get_mut(&attempt),
         });
+        let branch = branch.or_else(|| self.views.get_mut(&(partition, attempt)));
         let Some(branch) = branch.filter(|b| b.steps == work.step && !b.is_sealed()) else {
             self.replication.count("locks lost");
             self.send(from.node, &lost(attempt, partition, work.step));
@@ -60,7 +61,11 @@ impl State {
         branch.steps += 1;
         (branch.movable, branch.retried) = (work.movable, work.retried);
         branch.queue.push_back(work);
-        (*branch.task.get_or_insert(task) == task).then_some(task)
+        let is_new = *branch.task.get_or_insert(task) == task;
+        if branch.is_frozen() && !self.primaries.contains_key(&partition) {
+            self.replication.count("view read after a move");
+        }
+        is_new.then_some(task)
     }
 
     pub fn on_probe(
@@ -79,6 +84,8 @@ impl State {
             let working = Message::About(attempt, partition, ToRunner::Working);
             let ticket = self.replication.confirm(partition, Position::default());
             primary.after(ticket, Then::Send(from, working));
+        } else if self.views.get(&(partition, attempt)).is_some_and(|view| view.task.is_some()) {
+            self.send(from, &Message::About(attempt, partition, ToRunner::Working));
         } else {
             self.send(from, &lost(attempt, partition, step));
         }
@@ -151,8 +158,8 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
         let (step, finish) = (work.step, work.finish);
         let mut result = txn.work(work, runner.node).await;
         let state =
-            txn.with_branch(|branch| (!branch.writes.is_empty(), branch.prepared.is_some()));
-        let (wrote, prepared) = state.unwrap_or_default();
+            txn.with_branch(|b| (!b.writes.is_empty(), b.prepared.is_some(), b.is_frozen()));
+        let (wrote, prepared, frozen) = state.unwrap_or_default();
         let unopposed_since = txn.with_primary(|primary, _| primary.unopposed_since(attempt));
         let unopposed_since = unopposed_since.unwrap_or(Moment::NEVER);
         let finish = match finish {
@@ -172,6 +179,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
         let done = ToRunner::Done { step, result: result.map(Bytes), wrote, unopposed_since };
         state.send(runner.node, &Message::About(attempt, partition, done));
         if over {
+            state.views.remove(&(partition, attempt));
             drop(state);
             // A branch that has prepared takes no more work, but only its home can end it.
             let _ = txn.with_primary(|primary, replication| {
@@ -182,6 +190,9 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
                 }
             });
             return;
+        }
+        if frozen {
+            state.detach(partition, attempt);
         }
     }
 }
@@ -229,14 +240,9 @@ impl Txn {
                     branch.writes.roll_back(mark);
                 }
             })?,
-            Op::Pin(spaces) => {
-                for space in spaces {
-                    let tree = self.scan(space, &[], None, Mode::Shared).await?;
-                    self.with_branch(|branch| branch.pinned.push((space, tree)))?;
-                }
-            }
+            Op::Pin(spaces) => self.pin(spaces).await?,
             Op::Thaw => self.with_primary(|primary, replication| {
-                primary.branches.entry(self.attempt).and_modify(|branch| branch.frozen = true);
+                self.branch(primary).pinned.get_or_insert_default().is_frozen = true;
                 primary.unlock(replication, self.attempt);
             })?,
             Op::LockCatalog => _ = self.lock_catalog(Mode::Exclusive).await?,
@@ -259,6 +265,9 @@ impl Txn {
 
     pub(crate) async fn finish(&self, finish: Finish) -> Result<(), Abort> {
         let attempt = self.attempt;
+        if finish == Finish::Nothing {
+            return self.with_branch(|_| ());
+        }
         if matches!(finish, Finish::Prepare { early: false, .. }) {
             self.save_slices().await?;
         }

@@ -9,7 +9,6 @@
 //! its confirmation waits for the last record that it saw.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -18,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{
     EpochNumber, Moment, NodeId, PartitionId, Peer, Position, Replication, Ticket, Time,
 };
-use shardline_store::{Batch, Rows, Space, Tree};
+use shardline_store::{Batch, Rows};
 
 use crate::activity::Meetings;
 use crate::crowds::Crowds;
@@ -30,15 +29,11 @@ use crate::locks::{Grant, LockTable, Owner, Target};
 use crate::message::{Message, ToRunner, Work};
 use crate::notes::Notes;
 use crate::retry::Chases;
+use crate::view::{Pinned, WaitingMove};
 use crate::writes::Writes;
 use crate::{Claim, Engine, Mode};
 
 const MOST_WAITING: usize = 50_000;
-/// A move would end a long read. One that has only just begun can start again, and one that has run
-/// for this long may never end.
-const WORTH_WAITING_FOR: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3600);
-/// A move that has not been tried for this long is no longer wanted.
-const MOVE_FORGOTTEN: Duration = Duration::from_secs(10);
 
 pub(crate) struct Primary {
     pub partition: PartitionId,
@@ -55,8 +50,7 @@ pub(crate) struct Primary {
     pub notes: Notes,
     pub glimpses: Vec<Glimpse>,
     waiting: Vec<(Ticket, Then)>,
-    /// When a move was first tried, and when last.
-    move_tried: Option<(Time, Time)>,
+    pub waiting_move: Option<WaitingMove>,
 }
 
 /// What to do when a ticket passes.
@@ -98,9 +92,8 @@ pub(crate) struct Branch {
     pub task: Option<u64>,
     /// For each op so far, how many writes came before it.
     pub marks: Vec<usize>,
-    pub pinned: Vec<(Space, Tree)>,
-    /// Whether it reads what it pinned, without locks.
-    pub frozen: bool,
+    /// Some from when it sets out to pin rows for a long read.
+    pub pinned: Option<Pinned>,
     /// Attempts that gave way to this one, and wait to hear that it has unlocked.
     pub parked: Vec<(NodeId, AttemptId)>,
     pub waker: Option<Waker>,
@@ -132,8 +125,7 @@ impl Branch {
             queue: VecDeque::new(),
             task: None,
             marks: Vec::new(),
-            pinned: Vec::new(),
-            frozen: false,
+            pinned: None,
             parked: Vec::new(),
             waker: None,
             waiting_since: now,
@@ -148,12 +140,6 @@ impl Branch {
     /// rows have gone into slices.
     pub fn is_sealed(&self) -> bool {
         self.prepared.is_some() && self.runner.is_none() || self.writes.slices > 0
-    }
-
-    /// What a long read pinned of a space, once it reads without locks.
-    pub fn frozen_tree(&self, space: Space) -> Option<&Tree> {
-        let pinned = self.pinned.iter().find(|(pinned, _)| self.frozen && *pinned == space);
-        pinned.map(|(_, tree)| tree)
     }
 
     pub fn wake(&mut self) {
@@ -207,7 +193,7 @@ impl Primary {
             notes: Notes::new(replication.moment()),
             glimpses: Vec::new(),
             waiting: Vec::new(),
-            move_tried: None,
+            waiting_move: None,
         }
     }
 
@@ -225,9 +211,7 @@ impl Primary {
     pub fn note_read(&mut self, attempt: AttemptId, key: Option<&Key>) -> &Branch {
         let written_at = key.map_or(self.tip, |key| self.notes.written_at(key));
         let branch = self.branches.get_mut(&attempt).expect("a reader has a branch");
-        if !branch.frozen {
-            branch.seen = branch.seen.max(written_at);
-        }
+        branch.seen = branch.seen.max(written_at);
         branch
     }
 
@@ -335,23 +319,6 @@ impl Primary {
         for (runner, parked) in parked {
             replication.send(runner, &Message::About(parked, self.partition, ToRunner::Wake));
         }
-    }
-
-    /// The long reads that a move should wait for, with the nodes that run them. Not those that
-    /// began after the move was first tried, or one after another could keep it waiting for ever.
-    pub fn long_reads_to_wait_for(
-        &mut self,
-        replication: &Replication,
-    ) -> Vec<(NodeId, AttemptId)> {
-        let (me, now) = (replication.me(), replication.now());
-        let tried = self.move_tried.filter(|&(_, last)| now - last < MOVE_FORGOTTEN);
-        let first = tried.map_or(now, |(first, _)| first);
-        self.move_tried = Some((first, now));
-        let long = self.branches.iter().filter(|(_, branch)| {
-            let began = branch.waiting_since;
-            branch.frozen && began <= first && WORTH_WAITING_FOR.contains(&(now - began))
-        });
-        long.map(|(&attempt, branch)| (branch.runner.unwrap_or(me).node, attempt)).collect()
     }
 
     /// Wakes everything that waits here, to find that the tenure is over.

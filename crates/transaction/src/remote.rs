@@ -237,7 +237,7 @@ impl Txn {
         self.everywhere(Op::Thaw, Finish::Confirm).await?;
         self.with_attempt(|attempt, replication| {
             replication.count("long read");
-            attempt.frozen = true;
+            attempt.freeze();
         })
     }
 

@@ -17,7 +17,8 @@ use crate::decision::Receipts;
 use crate::gateway::Gateway;
 use crate::ids::{Age, AttemptId};
 use crate::message::{Message, ToPrimary};
-use crate::primary::Primary;
+use crate::primary::{Branch, Primary};
+use crate::view::Views;
 
 const AGE_LAG: Duration = Duration::from_millis(100);
 
@@ -26,6 +27,7 @@ pub(crate) struct State {
     pub engine: Rc<dyn Engine>,
     /// The partitions that this node leads.
     pub primaries: FxHashMap<PartitionId, Primary>,
+    pub views: Views,
     /// The attempts that this node runs, as their home or as the gateway of a block.
     pub attempts: FxHashMap<AttemptId, Attempt>,
     pub gateway: Gateway,
@@ -53,6 +55,7 @@ impl State {
             replication,
             engine,
             primaries: FxHashMap::default(),
+            views: Views::default(),
             attempts: FxHashMap::default(),
             gateway: Gateway::default(),
             catalogs: Catalogs::default(),
@@ -71,6 +74,13 @@ impl State {
 
     pub fn now(&self) -> Time {
         self.replication.now()
+    }
+
+    /// An attempt's branch at a partition's primary, or the view that it has become.
+    pub fn branch(&mut self, partition: PartitionId, attempt: AttemptId) -> Option<&mut Branch> {
+        let primary = self.primaries.get_mut(&partition);
+        let branch = primary.and_then(|primary| primary.branches.get_mut(&attempt));
+        branch.or_else(|| self.views.get_mut(&(partition, attempt)))
     }
 
     /// A number that this incarnation has not used before.

@@ -113,8 +113,13 @@ impl Txn {
         }
     }
 
+    /// The same, for what a view can do as well.
     pub(crate) fn with_branch<T>(&self, act: impl FnOnce(&mut Branch) -> T) -> Result<T, Abort> {
-        self.with_primary(|primary, _| act(self.branch(primary)))
+        let state = &mut *self.shared.state();
+        match state.branch(self.partition(), self.attempt).filter(|it| it.task == self.task) {
+            Some(branch) => Ok(act(branch)),
+            None => Err(self.loss(state)),
+        }
     }
 
     pub(crate) fn branch<'a>(&self, primary: &'a mut Primary) -> &'a mut Branch {
@@ -124,13 +129,8 @@ impl Txn {
     async fn lock(&self, target: Target, mode: Mode) -> Result<(), Abort> {
         let queued = self.with_primary(|primary, replication| {
             let branch = self.branch(primary);
-            if branch.frozen {
-                // A long read can neither write nor look beyond what it pinned.
-                let pinned = branch.frozen_tree(target.start().space());
-                return pinned
-                    .filter(|_| mode == Mode::Shared)
-                    .map(|_| false)
-                    .ok_or(Abort::Canceled);
+            if branch.is_frozen() {
+                return Err(Abort::Canceled);
             }
             branch.locked_at = replication.moment();
             let (age, is_huge) =
@@ -169,10 +169,10 @@ impl Txn {
 
     /// Arranges to hold a crowded row's lock for as short a time as can be.
     async fn approach_crowd(&self) -> Result<(), Abort> {
-        match self.with_branch(|branch| (branch.frozen, branch.runner, branch.movable))? {
-            (true, ..) | (_, Some(_), false) => Ok(()),
-            (_, Some(_), true) => Err(Abort::Crowded(self.partition())),
-            (_, None, _) => {
+        match self.with_branch(|branch| (branch.runner, branch.movable))? {
+            (Some(_), false) => Ok(()),
+            (Some(_), true) => Err(Abort::Crowded(self.partition())),
+            (None, _) => {
                 // Preparing twice only holds the other locks longer. A retry must prepare first like any
                 // other attempt: one that locks the row across the network makes more retries.
                 let lead = self.as_lead();
@@ -245,9 +245,14 @@ impl Txn {
     /// Under `Mode::Escrow` the counters in the row may be changing: rely on one only by a claim.
     pub async fn get(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
         self.catch_up().await?;
+        let (frozen, lone_read) =
+            self.with_branch(|b| (b.frozen_tree(space, mode), b.lone_read))?;
+        if let Some(tree) = frozen? {
+            return Ok(tree.get(key).map(Row::from_slice));
+        }
         let key = Key::new(space, key);
         if mode == Mode::Shared
-            && self.with_branch(|branch| branch.lone_read)? == LoneRead::Expected
+            && lone_read == LoneRead::Expected
             && let Some(row) = Box::pin(self.glimpse(&key)).await?
         {
             return Ok(Some(row));
@@ -260,11 +265,7 @@ impl Txn {
         let engine = state.engine.clone();
         self.in_state(state, |primary, replication| {
             let rows = primary.rows(replication);
-            let branch = primary.note_read(self.attempt, Some(&key));
-            match branch.frozen_tree(space) {
-                Some(tree) => tree.get(key.bytes()).map(Row::from_slice),
-                None => branch.writes.read(rows, &key, &*engine),
-            }
+            primary.note_read(self.attempt, Some(&key)).writes.read(rows, &key, &*engine)
         })
     }
 
@@ -282,6 +283,9 @@ impl Txn {
         if from >= to {
             return Ok(Tree::default());
         }
+        if let Some(tree) = self.with_branch(|branch| branch.frozen_tree(space, mode))?? {
+            return Ok(tree);
+        }
         let range = match self.with_primary(|primary, _| primary.locks.range_count(self.attempt))? {
             ..MANY_RANGES => (from.clone(), to.clone()),
             _ => (Key::new(space, &[]), Key::end(space, None)),
@@ -291,11 +295,7 @@ impl Txn {
         let engine = state.engine.clone();
         self.in_state(state, |primary, replication| {
             let rows = primary.rows(replication);
-            let branch = primary.note_read(self.attempt, None);
-            match branch.frozen_tree(space) {
-                Some(tree) => tree.clone(),
-                None => branch.writes.view(rows, &from, &to, &*engine),
-            }
+            primary.note_read(self.attempt, None).writes.view(rows, &from, &to, &*engine)
         })
     }
 

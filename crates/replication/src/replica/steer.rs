@@ -153,7 +153,7 @@ impl Replica {
             && let Some((_, Phase::Closing { .. })) = course.step
         {
             cx.count("handover put off for a long read");
-            (course.step, course.rest_until) = (None, cx.now + REST);
+            (course.step, course.rest_until) = (None, cx.now + CLOSING);
         }
     }
 

@@ -126,7 +126,7 @@ impl Run<'_> {
                 self.write(to.0, to.1, Write::Add(Report::withdrawn(&self.seen)))?;
             }
             &Step::Alter { truncate } => self.alter(truncate),
-            Step::Pause | Step::Freeze | Step::Reserve(_) => {}
+            Step::Pause | Step::Sleep(_) | Step::Freeze | Step::Reserve(_) => {}
             Step::Sign(_) | Step::FileReceipt(_) | Step::CollectReceipts | Step::DropTables => {}
         }
         Ok(())

@@ -32,35 +32,39 @@ pub struct Phase {
 /// Founds a cluster of this size, lets it idle, loads it, kills a node, changes the catalog and adds
 /// a node, and then checks the history.
 pub fn scale(nodes: usize, seed: u64) -> Result<ScaleReport, Violation> {
-    let climate = Climate {
-        delay: millis(1),
-        sync: millis(1),
-        turn: micros(100),
-        drift: 1,
-        hints: 1.0,
-        checkpoint_bytes: 64 << 20,
-        chunk_bytes: 64 << 10,
-        crowd: 30,
-        swamping: 14_000,
-    };
-    let repertoire = Repertoire {
-        partitions: nodes as u32 * PARTITIONS_PER_NODE,
-        slots: 100,
-        motifs: vec![Motif::Transfer],
-        deferred: 0.4,
-        length: 1,
-        blocks: 0.0,
-        frozen: 0.0,
-        impatient: 0.0,
-        onlookers: false,
-    };
-    // The clients stay out of the first phases, and are woken by a rush.
-    let workload = Workload::new(repertoire, 1, seconds(100_000), millis(1));
-    let story = Story::new(World::new(Dice::new(seed), climate, workload));
+    let story = Story::of_large_cluster(nodes, seed);
     story.play(story.at_scale(nodes))
 }
 
 impl Story {
+    pub(super) fn of_large_cluster(nodes: usize, seed: u64) -> Story {
+        let climate = Climate {
+            delay: millis(1),
+            sync: millis(1),
+            turn: micros(100),
+            drift: 1,
+            hints: 1.0,
+            checkpoint_bytes: 64 << 20,
+            chunk_bytes: 64 << 10,
+            crowd: 30,
+            swamping: 14_000,
+        };
+        let repertoire = Repertoire {
+            partitions: nodes as u32 * PARTITIONS_PER_NODE,
+            slots: 100,
+            motifs: vec![Motif::Transfer],
+            deferred: 0.4,
+            length: 1,
+            blocks: 0.0,
+            frozen: 0.0,
+            impatient: 0.0,
+            onlookers: false,
+        };
+        // The clients stay out of the first phases, and are woken by a rush.
+        let workload = Workload::new(repertoire, 1, seconds(100_000), millis(1));
+        Story::new(World::new(Dice::new(seed), climate, workload))
+    }
+
     async fn at_scale(&self, nodes: usize) -> Result<ScaleReport, Violation> {
         let machines: Vec<usize> = (0..nodes).collect();
         let workload = &self.workload;

@@ -114,6 +114,7 @@ impl Run {
             Step::Try { steps, undo } => self.attempt(steps, *undo).await?,
             Step::Raise => return Err(self.fail(Fact::Raised)),
             Step::Pause => self.txn.pause().await?,
+            &Step::Sleep(span) => self.txn.sleep(span).await?,
             Step::Visit(visits) => self.visit(visits).await?,
             Step::Defer(partition, steps) => self.defer(*partition, steps).await?,
             &Step::Sweep { from, to } => {

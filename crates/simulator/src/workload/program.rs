@@ -4,6 +4,7 @@
 //! so hardly any two orders of the same transactions give the same reports.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardline_transaction::PartitionId;
@@ -70,6 +71,7 @@ pub enum Step {
     },
     Raise,
     Pause,
+    Sleep(Duration),
 
     // The steps below are not for a job that was sent on.
     /// Runs steps in several partitions at once.

@@ -1,0 +1,60 @@
+//! Long reads and moves must not starve each other, however many partitions are moving.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use shardline_transaction::PartitionId;
+
+use super::faults::Fault;
+use super::{PATIENCE, Story};
+use crate::Violation::{self, Stuck};
+use crate::dice::{millis, seconds};
+use crate::workload::program::{Step, Table};
+use crate::world::HostId;
+
+/// How long a report takes between fixing its instant and reading.
+const SCAN: Duration = millis(400);
+/// It may be begun again once, because its home has moved.
+const LIMIT: Duration = seconds(1);
+
+/// Runs overlapping reports while a node returns, and while a cluster of this size is doubled.
+pub fn reports_during_moves(nodes: usize, seed: u64) -> Result<(), Violation> {
+    let story = Story::of_large_cluster(nodes, seed);
+    story.world().climate.sync = millis(8);
+    story.play(async {
+        story.found(&(0..nodes).collect::<Vec<_>>()).await?;
+        story.inflict(Fault::Kill, &[HostId(nodes - 1)], seconds(2)).await;
+        story.report_until_whole("a return").await?;
+        (0..nodes).for_each(|_| story.add_node());
+        story.report_until_whole("a doubling").await?;
+        story.heal().await
+    })
+}
+
+impl Story {
+    async fn report_until_whole(&self, trouble: &str) -> Result<(), Violation> {
+        let (since, is_over) = (self.now(), Cell::new(false));
+        let moves = async {
+            let whole = self.until_whole(PATIENCE).await;
+            is_over.set(true);
+            whole
+        };
+        let partitions = self.workload.repertoire.partitions;
+        let report = self.workload.repertoire.everywhere(&[Step::Read(Table::Accounts, 0)]);
+        let reporter = async |gateway| {
+            while !is_over.get() {
+                self.sleep_between(millis(10), SCAN).await;
+                let home = PartitionId(self.dice.within(0..=partitions - 1));
+                let steps = vec![Step::Freeze, Step::Sleep(SCAN), report.clone()];
+                self.transact(gateway, home, steps, PATIENCE).await?;
+            }
+            Some(())
+        };
+        let (whole, reports) = join(moves, join_all([HostId(0), HostId(1)].map(reporter))).await;
+        tracing::info!("{trouble} took {:?}", self.now() - since);
+        whole?;
+        reports.into_iter().collect::<Option<()>>().ok_or(Stuck("a report never ended".into()))?;
+        self.check_service(trouble, since, &[], LIMIT)
+    }
+}

@@ -31,8 +31,22 @@ impl Story {
         self.audit().await.map(drop)
     }
 
+    /// Between faults, demands that no request or lock is left stuck. The next restart would hide it.
+    pub(super) async fn recover(&self) -> Result<(), Violation> {
+        self.repeat_declarations().await?;
+        self.until_whole(PATIENCE).await?;
+        let whole_at = self.now();
+        let left_over = |world: &World| {
+            let history = world.workload.history.borrow();
+            let entry = history.awaited().find(|entry| entry.began.0 < whole_at)?;
+            Some(format!("a client still awaits {entry}"))
+        };
+        self.wait_out(PATIENCE, left_over).await?;
+        self.must_commit(self.any_host(), vec![self.everywhere(&AUDIT)]).await.map(drop)
+    }
+
     /// Nodes that have since lost their disks or their last writes must hear them again.
-    pub(super) async fn repeat_declarations(&self) -> Result<(), Violation> {
+    async fn repeat_declarations(&self) -> Result<(), Violation> {
         let declared = self.declared.borrow().clone();
         for (host, state) in declared {
             self.declare(host, state).await?;
@@ -79,7 +93,6 @@ impl Story {
         }
         tracing::info!("fault: {holders:?} lose every copy of partition {partition}");
         self.count("every copy lost");
-        self.world().ledger = None;
         if self.dice.chance(0.5) {
             holders.iter().for_each(|&host| self.replace_disk(host, Contents::default()));
             holders.iter().for_each(|&host| self.world().start(host));
@@ -97,6 +110,7 @@ impl Story {
                 return Err(Wrong(format!("a partition with no copy left was served: {entry}")));
             }
         }
+        self.world().ledger = None;
         self.lose(&holders);
         for &host in &holders {
             self.declare(host, MemberState::LostWithData).await?;

@@ -10,8 +10,8 @@ use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{CopyState, NodeId};
 use strum::VariantArray;
 
+use super::Story;
 use super::faults::Fault;
-use super::{PATIENCE, Story};
 use crate::Violation;
 use crate::check::EntryId;
 use crate::dice::{millis, seconds};
@@ -60,8 +60,7 @@ struct Cast {
 impl Story {
     pub(super) async fn stings(&self) -> Result<(), Violation> {
         for _ in 0..self.dice.pick(&[0, 1, 2]) {
-            self.repeat_declarations().await?;
-            self.until_whole(PATIENCE).await?;
+            self.recover().await?;
             self.copy_disks();
             let sting = self.dice.pick(Sting::VARIANTS);
             tracing::info!("fault: {sting:?}");
@@ -78,8 +77,7 @@ impl Story {
     /// A lone founder's first disk comes back in an outage, and a new node joins through it:
     /// `doubt-solitude` and `no-newcomers`.
     pub(super) async fn mislead_newcomer(&self) -> Result<(), Violation> {
-        self.repeat_declarations().await?;
-        self.until_whole(PATIENCE).await?;
+        self.recover().await?;
         let founder = HostId(0);
         let first = self.old_disks.borrow().get(&founder).and_then(|all| all.first().cloned());
         let is_present = !self.world().hosts[founder.0].gone;

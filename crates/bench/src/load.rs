@@ -1,8 +1,10 @@
 //! Creating a workload's tables and filling them, with many `COPY`s at once.
 //!
 //! A row depends only on its number, so any connection of any copy of the benchmark can make any
-//! batch, and can make it again after a fault.
+//! batch, and can make it again after a fault. A `COPY` is one transaction, which prepares in every
+//! partition that it touches, so each batch is given the rows of as few partitions as possible.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -18,9 +20,12 @@ use tokio::task::JoinSet;
 
 use crate::Part;
 use crate::expression::{Constants, Expression, Scope, split_word};
+use crate::placement::partition_of;
 use crate::workload::Workload;
 
-const BATCH_ROWS: i64 = 20_000;
+/// Just few enough to be committed as one record.
+const BATCH_ROWS: usize = 4_000;
+const SMALL_TABLE_ROWS: i64 = 20_000;
 
 /// A table's first rows, numbered `:n` from 1.
 pub struct Table {
@@ -29,6 +34,8 @@ pub struct Table {
     /// A line of `COPY` text: each value with the text before it, and then the rest of the line.
     values: Vec<(String, Expression)>,
     line_end: String,
+    /// The distribution column, if it is a number.
+    key: Option<Expression>,
 }
 
 impl Table {
@@ -38,8 +45,13 @@ impl Table {
         rows: i64,
         columns: &IndexMap<String, String>,
         constants: &Constants,
+        distribute: &[String],
     ) -> Result<Self> {
         let scope = Scope::new(constants, &["n"]);
+        let key = distribution_column(name, distribute).and_then(|column| {
+            let template = columns.get(column)?.strip_prefix('{')?.strip_suffix('}')?;
+            Expression::parse(template, &scope).ok()
+        });
         let (names, templates): (Vec<_>, Vec<_>) = columns.clone().into_iter().unzip();
         let line = templates.join("\t") + "\n";
         let mut values = Vec::new();
@@ -50,17 +62,44 @@ impl Table {
             rest = after;
         }
         let copy = format!("COPY {name} ({}) FROM STDIN", names.join(", "));
-        Ok(Self { copy, rows, values, line_end: rest.to_owned() })
+        Ok(Self { copy, rows, values, line_end: rest.to_owned(), key })
     }
 
     fn is_small(&self) -> bool {
-        self.rows <= BATCH_ROWS
+        self.rows <= SMALL_TABLE_ROWS
     }
 
-    fn text(&self, batch: &Batch) -> Result<Bytes> {
-        let mut rng = SmallRng::seed_from_u64(batch.first as u64);
+    /// The numbers of one part's rows, in batches. Consecutive batches go to different partitions,
+    /// so that loaders keep all the nodes busy, and each partition gets its rows in order.
+    fn batches(&self, partitions: Option<usize>, part: Part) -> Result<Vec<Vec<i64>>> {
+        let mut rng = SmallRng::seed_from_u64(0);
+        let mut groups = BTreeMap::<usize, Vec<i64>>::new();
+        for n in 1..=self.rows {
+            let group = match self.key.as_ref().zip(partitions) {
+                Some((key, partitions)) => partition_of(key.evaluate(&[n], &mut rng)?, partitions),
+                None => n as usize / BATCH_ROWS,
+            };
+            if group % part.count == part.index {
+                groups.entry(group).or_default().push(n);
+            }
+        }
+        let pieces = groups.values().flat_map(|rows| rows.chunks(BATCH_ROWS).enumerate());
+        let mut pieces: Vec<_> = pieces.collect();
+        pieces.sort_by_key(|&(rank, _)| rank);
+        let mut batches = Vec::<Vec<i64>>::new();
+        for (_, piece) in pieces {
+            match batches.last_mut().filter(|last| last.len() + piece.len() <= BATCH_ROWS) {
+                Some(last) => last.extend(piece),
+                None => batches.push(piece.to_vec()),
+            }
+        }
+        Ok(batches)
+    }
+
+    fn text(&self, numbers: impl IntoIterator<Item = i64>) -> Result<Bytes> {
         let mut text = String::new();
-        for n in batch.first..batch.first + batch.rows {
+        for n in numbers {
+            let mut rng = SmallRng::seed_from_u64(n as u64);
             for (before, value) in &self.values {
                 write!(text, "{before}{}", value.evaluate(&[n], &mut rng)?)?;
             }
@@ -70,10 +109,22 @@ impl Table {
     }
 }
 
-struct Batch {
-    table: usize,
-    first: i64,
-    rows: i64,
+/// Finds it in a statement like `SELECT create_distributed_table('table', 'column')`.
+fn distribution_column<'a>(table: &str, distribute: &'a [String]) -> Option<&'a str> {
+    distribute.iter().find_map(|statement| {
+        let mut quoted = statement.split('\'').skip(1).step_by(2);
+        quoted.next().filter(|&name| name == table).and(quoted.next())
+    })
+}
+
+/// None if the server is PostgreSQL.
+async fn partition_count(cluster: &Cluster) -> Result<Option<usize>> {
+    let mut server = Patient::connect(cluster, 0).await?;
+    if !server.query("SELECT version()").await?.concat().concat().contains("Shardline") {
+        return Ok(None);
+    }
+    let count = server.query("SELECT count(*) FROM shardline_partitions").await?;
+    Ok(Some(count.concat().concat().parse()?))
 }
 
 /// How to create a workload's tables.
@@ -106,40 +157,37 @@ pub async fn create(cluster: &Cluster, workload: &Workload, creation: &Creation)
         )?;
     }
     // A small table may be a reference table, whose load would wait for and abort all the others.
-    for (index, table) in workload.tables.iter().enumerate().filter(|(_, table)| table.is_small()) {
-        let batch = Batch { table: index, first: 1, rows: table.rows };
-        server.copy_in(&table.copy, table.text(&batch)?).await?;
+    for table in workload.tables.iter().filter(|table| table.is_small()) {
+        server.copy_in(&table.copy, table.text(1..=table.rows)?).await?;
     }
     Ok(())
 }
 
 /// Loads this copy's part of the other tables.
 pub async fn fill(cluster: &Cluster, workload: &Arc<Workload>, part: Part) -> Result<()> {
-    let batches = workload.tables.iter().enumerate().filter(|(_, table)| !table.is_small());
-    let batches = batches.flat_map(|(table, Table { rows, .. })| {
-        let firsts = (1..=*rows).step_by(BATCH_ROWS as usize);
-        firsts.map(move |first| Batch { table, first, rows: BATCH_ROWS.min(rows + 1 - first) })
-    });
-    let batches: Arc<[Batch]> = batches.skip(part.index).step_by(part.count).collect();
-    let rows = batches.iter().map(|batch| batch.rows as u64).sum();
+    let (began, partitions) = (Instant::now(), partition_count(cluster).await?);
+    let mut batches = Vec::new();
+    for (index, table) in workload.tables.iter().enumerate().filter(|(_, table)| !table.is_small())
+    {
+        batches.extend(table.batches(partitions, part)?.into_iter().map(|rows| (index, rows)));
+    }
+    let batches = Arc::new(batches);
+    let rows = batches.iter().map(|(_, rows)| rows.len() as u64).sum();
     let style = ProgressStyle::with_template("loading {wide_bar} {human_pos} rows, {eta} left")?;
     let progress = ProgressBar::new(rows).with_style(style);
 
-    let began = Instant::now();
     let next = Arc::new(AtomicUsize::new(0));
-    // Each batch reaches every node, so many parts need few loaders each.
-    let fewest = (64 / part.count).clamp(1, 4);
-    let loader_count = (2 * cluster.node_count() / part.count).clamp(fewest, 32).min(batches.len());
+    let loader_count = (4 * cluster.node_count() / part.count).clamp(4, 64).min(batches.len());
     let mut loaders = JoinSet::new();
     for loader in 0..loader_count {
         let mut server = Patient::connect(cluster, part.index * loader_count + loader).await?;
         let (workload, batches) = (workload.clone(), batches.clone());
         let (next, progress) = (next.clone(), progress.clone());
         loaders.spawn(async move {
-            while let Some(batch) = batches.get(next.fetch_add(1, Ordering::Relaxed)) {
-                let table = &workload.tables[batch.table];
-                server.copy_in(&table.copy, table.text(batch)?).await?;
-                progress.inc(batch.rows as u64);
+            while let Some((table, rows)) = batches.get(next.fetch_add(1, Ordering::Relaxed)) {
+                let table = &workload.tables[*table];
+                server.copy_in(&table.copy, table.text(rows.iter().copied())?).await?;
+                progress.inc(rows.len() as u64);
             }
             anyhow::Ok(())
         });
@@ -152,4 +200,25 @@ pub async fn fill(cluster: &Cluster, workload: &Arc<Workload>, part: Part) -> Re
     let rate = HumanCount((rows as f64 / seconds) as u64);
     eprintln!("loaded {} rows in {seconds:.1} s ({rate} a second)", HumanCount(rows));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parts_load_each_row_once_in_batches_of_one_partition() {
+        let columns = IndexMap::from([("id".to_owned(), "{-:n}".to_owned())]);
+        let distribute = ["SELECT create_distributed_table('t', 'id')".to_owned()];
+        let table = Table::new("t", 50_000, &columns, &Constants::new(), &distribute).unwrap();
+        for partitions in [None, Some(7)] {
+            let part = |index| table.batches(partitions, Part { index, count: 3 }).unwrap();
+            let batches: Vec<_> = (0..3).flat_map(part).collect();
+            let mut rows = batches.concat();
+            rows.sort_unstable();
+            assert!(rows.into_iter().eq(1..=50_000));
+            let partition = |n: i64| partitions.map(|count| partition_of(-n, count));
+            assert!(batches.iter().all(|b| b.iter().all(|&n| partition(n) == partition(b[0]))));
+        }
+    }
 }

@@ -15,6 +15,10 @@ const QUERY: &str = "
       LEFT JOIN shardline_nodes b ON b.name = backup_node
      ORDER BY partition";
 
+pub fn partition_of(key: i64, partitions: usize) -> usize {
+    (xxh3_64(&key.to_le_bytes()) % partitions as u64) as usize
+}
+
 /// The SQL addresses of each partition's copies. There is at least one partition.
 pub struct Placement(Vec<Copies>);
 
@@ -34,7 +38,7 @@ impl Placement {
     }
 
     pub fn partition_of(&self, key: i64) -> usize {
-        (xxh3_64(&key.to_le_bytes()) % self.0.len() as u64) as usize
+        partition_of(key, self.0.len())
     }
 
     pub fn primary_of(&self, key: i64) -> Option<&str> {

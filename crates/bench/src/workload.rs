@@ -137,10 +137,11 @@ impl Workload {
         ensure!(manifest.keys.is_empty(), "[keys] names a script that [scripts] does not");
         ensure!(scripts.iter().any(|script| script.traits.share > 0), "no script has a share");
 
-        let tables = manifest.load.into_iter().map(|(name, entry)| {
-            Table::new(&name, constant(&entry.rows, &constants)?, &entry.columns, &constants)
-        });
         let statements = |name| files.read(name).map(|text| script::split_statements(&text));
+        let distribute = statements("distribute.sql").unwrap_or_default();
+        let tables = manifest.load.into_iter().map(|(name, TableEntry { rows, columns })| {
+            Table::new(&name, constant(&rows, &constants)?, &columns, &constants, &distribute)
+        });
         let fill = |sql: &String| {
             script::substitute(sql, |name| {
                 Ok(constant(&format!(":{name}"), &constants)?.to_string())
@@ -150,9 +151,9 @@ impl Workload {
             choice: choice.clone(),
             about: manifest.about,
             schema: statements("schema.sql")?,
-            distribute: statements("distribute.sql").unwrap_or_default(),
             functions: statements("functions.sql").unwrap_or_default(),
             tables: tables.collect::<Result<_>>()?,
+            distribute,
             scripts,
             groups,
             checks: statements("check.sql")?.iter().map(fill).collect::<Result<_>>()?,

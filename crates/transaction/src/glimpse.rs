@@ -19,6 +19,8 @@
 //! counts as freeing its key, so glimpses of two rows agree. Only a transaction that does nothing
 //! else may use one, since nothing keeps the row as it was.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashSet;
 use shardline_replication::PartitionId;
 
@@ -28,6 +30,11 @@ use crate::writes::Change;
 use crate::{Abort, Engine, Txn};
 
 const TRIES: u32 = 8;
+/// After a report or a failover no addition looks punctual until each home has heard from each
+/// node again, which takes longer in a bigger cluster. The lock costs more there too. So a reader
+/// pauses between tries, for longer the more additions it would hold up.
+const PAUSE_AN_ADDITION: Duration = Duration::from_micros(50);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// Each costs a little for every pending addition. Beyond this, readers share a lock instead.
 const MOST_AT_ONCE: usize = 32;
 
@@ -109,7 +116,7 @@ impl Txn {
 
     /// Reads a row that others are adding to, or returns None if it is better locked.
     pub(crate) async fn glimpse(&self, key: &Key) -> Result<Option<Row>, Abort> {
-        for _ in 0..TRIES {
+        for tries in 0..TRIES {
             // Nothing breaks a deadlock that runs through a glimpse, so the reader must hold nothing.
             if self.has_done_more()? || !self.begin_glimpse(key)? {
                 break;
@@ -120,6 +127,8 @@ impl Txn {
                 return Ok(Some(row));
             }
             self.shared.state().replication.count("glimpse spoilt");
+            let pending = self.with_primary(|p, _| p.locks.escrow_holders(key).count())?;
+            self.sleep((PAUSE_AN_ADDITION * pending as u32 * tries).min(LONGEST_PAUSE)).await?;
         }
         Ok(None)
     }

@@ -487,9 +487,8 @@ impl State {
                 participant.chase_at = Time::default();
             }
             let home = attempt.home.and_then(|home| self.primaries.get(&home));
-            let branch = home.and_then(|home| home.branches.get(&attempt.id));
-            let stuck = branch
-                .filter(|branch| !branch.parked.is_empty())
+            let stuck = home
+                .filter(|home| home.is_in_the_way(attempt.id))
                 .and_then(|_| attempt.stuck_on(&self.replication));
             stuck.inspect(|_| self.replication.count("stuck attempt gave way"));
             let given_up = stuck.or_else(|| attempt.chase(&mut self.replication));

@@ -207,6 +207,12 @@ impl Primary {
         self.notes.freed_at(self.locks.targets_of(attempt)).min(self.branches[&attempt].locked_at)
     }
 
+    /// Whether others have given way to a branch, or stand back for it.
+    pub fn is_in_the_way(&self, attempt: AttemptId) -> bool {
+        self.branches.get(&attempt).is_some_and(|branch| !branch.parked.is_empty())
+            || self.locks.keeps_back(attempt)
+    }
+
     /// Notes that a branch reads one key, or any number.
     pub fn note_read(&mut self, attempt: AttemptId, key: Option<&Key>) -> &Branch {
         let written_at = key.map_or(self.tip, |key| self.notes.written_at(key));

@@ -126,7 +126,15 @@ impl Txn {
         primary.branches.get_mut(&self.attempt).expect("the branch was just seen")
     }
 
+    /// Whether this is the attempt's home, and it has sent no work to any other partition.
+    fn is_only_here(&self) -> bool {
+        self.shared.state().attempts.get(&self.attempt).is_some_and(|attempt| {
+            attempt.home == self.here && attempt.participants.values().all(|p| p.steps == 0)
+        })
+    }
+
     async fn lock(&self, target: Target, mode: Mode) -> Result<(), Abort> {
+        let only_here = mode == Mode::Exclusive && self.is_only_here();
         let queued = self.with_primary(|primary, replication| {
             let branch = self.branch(primary);
             if branch.is_frozen() {
@@ -151,7 +159,10 @@ impl Txn {
                 ))),
                 false => target,
             };
-            let grant = primary.locks.acquire(owner, target, mode);
+            let grant = match only_here {
+                true => primary.locks.acquire_only_here(owner, target, mode),
+                false => primary.locks.acquire(owner, target, mode),
+            };
             if grant != Grant::Alone {
                 if grant == Grant::Queued && mode == Mode::Exclusive {
                     primary.crowds.count(&key, replication);

@@ -1,13 +1,14 @@
 //! The lock table of one partition: who holds each key or range, and who waits for it.
 //!
 //! Invariant: the granted requests that overlap are all shared, all escrow, or one owner's.
-//! Waiters are served in arrival order, so none starves. The only way to unlock is `release`, which
-//! frees all of an owner's locks; that makes the locking two-phase. Keys need not exist to be
-//! locked, and a range covers the keys that might be put in it, so there are no phantoms.
+//! Waiters are served in arrival order, but for `courtesy`, so none starves. The only way to unlock is
+//! `release`, which frees all of an owner's locks; that makes the locking two-phase. Keys need not
+//! exist to be locked, and a range covers the keys that might be put in it, so there are no phantoms.
 //!
 //! Nothing here blocks or reads a clock. Deadlocks can span partitions, so the caller breaks them,
 //! by asking whom a waiter is behind.
 
+mod courtesy;
 mod escrow;
 mod holders;
 #[cfg(test)]
@@ -51,6 +52,8 @@ struct Queue {
     waiters: VecDeque<Request>,
     /// For some of the columns on which the holders have claims.
     envelopes: Vec<Envelope>,
+    /// How many have passed those who stand back, since one of them last stepped up.
+    passes: u8,
 }
 
 struct RangeLock {
@@ -130,11 +133,28 @@ impl Queue {
     fn mode_of(&self, attempt: AttemptId) -> Option<Mode> {
         self.holders.get(attempt).map(|holder| holder.request.mode)
     }
+
+    fn place_of(&self, request: &Request) -> usize {
+        self.waiters.partition_point(|waiter| waiter.arrival < request.arrival)
+    }
+
+    fn enter(&mut self, request: Request) {
+        self.waiters.insert(self.place_of(&request), request);
+    }
 }
 
 impl LockTable {
     /// Grants a lock, or queues for it. An owner waits for one lock at a time.
-    pub fn acquire(&mut self, owner: Owner, target: Target, mut mode: Mode) -> Grant {
+    pub fn acquire(&mut self, owner: Owner, target: Target, mode: Mode) -> Grant {
+        self.request(owner, target, mode, false)
+    }
+
+    /// The same, for an owner that holds nothing in any other partition.
+    pub fn acquire_only_here(&mut self, owner: Owner, target: Target, mode: Mode) -> Grant {
+        self.request(owner, target, mode, true)
+    }
+
+    fn request(&mut self, owner: Owner, target: Target, mut mode: Mode, only_here: bool) -> Grant {
         let mut grant = Grant::Alone;
         let queue = match &target {
             Target::Key(key) => self.keys.get(key),
@@ -154,16 +174,15 @@ impl LockTable {
             return Grant::Alone;
         }
 
+        let lateness = if unopposed { 0 } else { self.make_way(owner, &target, mode, only_here) };
         self.arrivals += 1;
-        let request = Request { owner, mode, arrival: self.arrivals };
+        let request = Request { owner, mode, arrival: self.arrivals + lateness };
         if unopposed || self.blockers(&target, &request).next().is_none() {
             self.grant(target, request);
             return grant;
         }
         match &target {
-            Target::Key(key) => {
-                self.keys.entry(key.clone()).or_default().waiters.push_back(request)
-            }
+            Target::Key(key) => self.keys.entry(key.clone()).or_default().enter(request),
             Target::Range(_) => {
                 self.ranges.push(RangeLock { target: target.clone(), request, granted: false });
             }
@@ -185,6 +204,9 @@ impl LockTable {
         if mode == Mode::Shared && !self.keys.contains_key(&key) {
             self.owners.entry(owner.attempt).or_default().shares_catalog = Some(owner.age);
             return Grant::Alone;
+        }
+        if mode == Mode::Exclusive {
+            self.step_all_up();
         }
         let sharers = self.owners.iter_mut().filter_map(|(&attempt, holdings)| {
             Some(Owner { attempt, age: holdings.shares_catalog.take()? })
@@ -286,6 +308,9 @@ impl LockTable {
     /// An owner that this waiter is behind and that is no younger. Every deadlock has such a waiter.
     pub fn elder_ahead_of(&self, attempt: AttemptId) -> Option<AttemptId> {
         let (target, request) = self.owners.get(&attempt)?.wanted.as_deref()?;
+        if request.stands_back() {
+            return None;
+        }
         let elder = self.blockers(target, request).find(|other| other.age <= request.owner.age);
         elder.map(|owner| owner.attempt)
     }
@@ -388,8 +413,7 @@ impl LockTable {
         match &target {
             Target::Key(key) => {
                 let queue = self.keys.get_mut(key).expect("a waiter is in its key's queue");
-                let place = queue.waiters.iter().position(|w| w.arrival == request.arrival);
-                queue.waiters.remove(place.expect("a waiter is in its key's queue"));
+                queue.waiters.remove(queue.place_of(&request));
             }
             Target::Range(_) => {
                 self.ranges.retain(|range| range.request.arrival != request.arrival)

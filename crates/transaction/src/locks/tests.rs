@@ -1,6 +1,7 @@
 //! Runs the scripts in `testdata/locks`. Each is a series of commands, `---`, and what they print.
 //!
 //!     acquire t1 apple shared      owners are as old as their numbers; `a..c` is a range
+//!     begin t1 apple exclusive     the same, for an owner that holds nothing elsewhere
 //!     claim t1 apple 10 -4 0..20   on a counter that is now 10: add -4, and stay within 0..=20
 //!     elder t1                     whom t1 would give way to
 //!     release t1
@@ -28,12 +29,13 @@ fn key(text: &str) -> Key {
 
 fn run(table: &mut LockTable, command: &str, out: &mut String) -> std::fmt::Result {
     match command.split_whitespace().collect::<Vec<_>>()[..] {
-        ["acquire", who, what, mode] => {
+        [verb @ ("acquire" | "begin"), who, what, mode] => {
             let range = what.split_once("..").map(|(from, to)| Box::new((key(from), key(to))));
             let modes = [Mode::Shared, Mode::Escrow, Mode::Exclusive];
             let mode = modes.into_iter().find(|m| format!("{m:?}").eq_ignore_ascii_case(mode));
             let target = range.map_or(Target::Key(key(what)), Target::Range);
-            let waits = table.acquire(owner(who), target, mode.unwrap()) == Grant::Queued;
+            let waits =
+                table.request(owner(who), target, mode.unwrap(), verb == "begin") == Grant::Queued;
             writeln!(out, "{who} {} {what}", if waits { "waits for" } else { "holds" })
         }
         ["claim", who, what, value, delta, bounds] => {
@@ -70,4 +72,16 @@ fn scripts() {
         }
         assert!(table.keys.is_empty() && table.ranges.is_empty(), "{} leaks", path.display());
     }
+}
+
+#[test]
+fn one_who_stands_back_is_not_passed_for_ever() {
+    let (mut table, apple) = (LockTable::default(), Target::Key(key("apple")));
+    let numbered = |number| owner(&format!("t{number}"));
+    table.acquire(numbered(1), apple.clone(), Mode::Exclusive);
+    table.acquire_only_here(numbered(0), apple.clone(), Mode::Exclusive);
+    assert!((1..100).any(|holder| {
+        table.acquire(numbered(holder + 1), apple.clone(), Mode::Exclusive);
+        table.release(numbered(holder).attempt) == [numbered(0).attempt]
+    }));
 }

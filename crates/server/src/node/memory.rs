@@ -8,10 +8,11 @@ use std::cell::Cell;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use rustix::thread::disable_transparent_huge_pages;
 use shardline_replication::WriteNumber;
 use shardline_transaction::Node;
 use tracing::{info, warn};
+
+use super::huge_pages;
 
 /// Huge pages and a stock of free memory make a big node faster, but would double a small one.
 pub const SMALL: u64 = 48 << 20;
@@ -22,17 +23,6 @@ const CALM_AGAIN: u32 = 25;
 /// One that has been busy waits longer, since its next burst would pay for every page again.
 const CALM_ONCE_GROWN: u32 = 50;
 const LARGE: u64 = 512 << 20;
-
-/// Call it before starting threads, each of which would take a huge page or two at once. Child
-/// processes inherit it.
-pub fn start_small() {
-    allow_huge_pages(false);
-}
-
-pub fn allow_huge_pages(allow: bool) {
-    // Where the kernel has no such switch, its own choice stands.
-    let _ = disable_transparent_huge_pages(!allow);
-}
 
 pub struct MemoryWatch {
     pub limit: u64,
@@ -94,13 +84,13 @@ impl MemoryWatch {
         let calm = if is_calm { last.calm.wrapping_add(1) } else { 0 };
         self.last.set(Sighting { resident, written, calm });
         if resident > SMALL && is_writing && !self.has_grown.replace(true) {
-            allow_huge_pages(true);
+            huge_pages::take_up();
         } else if calm % CALM_AGAIN == CALM_CHECKS
             && resident < LARGE
             && (calm > CALM_ONCE_GROWN || !self.has_grown.get())
         {
             self.has_grown.set(false);
-            allow_huge_pages(false);
+            huge_pages::allow(false);
             crate::allocator::give_back();
         }
     }

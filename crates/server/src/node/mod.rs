@@ -8,6 +8,7 @@ mod args;
 mod directory;
 mod disk;
 mod driver;
+mod huge_pages;
 mod memory;
 mod processors;
 mod replay;
@@ -31,7 +32,7 @@ use tracing::{error, info, warn};
 
 pub use args::Args;
 pub use directory::Directory;
-pub use memory::start_small;
+pub use huge_pages::start_small;
 
 use crate::certs::NodeCredentials;
 use crate::peers::Peers;

@@ -10,7 +10,7 @@ use std::thread;
 use shardline_replication::{Malformed, Recovery};
 use shardline_wal::{Error, Log, Route};
 
-use super::memory;
+use super::{huge_pages, memory};
 
 const MOST_THREADS: usize = 8;
 const BUNDLE_BYTES: usize = 1 << 20;
@@ -51,7 +51,7 @@ pub fn open(
             bundle.lengths.push(write.len());
             if bundle.bytes.len() >= BUNDLE_BYTES {
                 read += bundle.bytes.len() as u64;
-                memory::allow_huge_pages(read > memory::SMALL);
+                huge_pages::allow(read > memory::SMALL);
                 send(std::mem::take(&mut bundle));
             }
         });

@@ -14,24 +14,26 @@ use mimalloc::MiMalloc;
 
 const STEP: usize = 16;
 const LARGEST: usize = 4096;
-const DEPTH: u32 = 96;
+const DEPTH: usize = 119;
 
-/// Freed blocks of one size, each holding the address of the next.
+/// Freed blocks of one size. They are not chained through themselves, since many have left the
+/// cache, and whoever took one would wait to learn where the next is.
 struct Stack {
-    top: Cell<*mut u8>,
-    room: Cell<u32>,
+    height: Cell<usize>,
+    blocks: [Cell<*mut u8>; DEPTH],
 }
 
 thread_local! {
-    static STACKS: [Stack; LARGEST / STEP] =
-        const { [const { Stack { top: Cell::new(ptr::null_mut()), room: Cell::new(0) } }; _] };
+    static STACKS: Cell<&'static [Stack]> = const { Cell::new(&[]) };
 }
 
 pub struct Allocator;
 
 /// Gives the calling thread stacks. It must live as long as the process, or their blocks are lost.
 pub fn reuse_on_this_thread() {
-    STACKS.with(|stacks| stacks.iter().for_each(|stack| stack.room.set(DEPTH)));
+    let empty =
+        |_| Stack { height: Cell::new(0), blocks: [const { Cell::new(ptr::null_mut()) }; _] };
+    STACKS.set((0..LARGEST / STEP).map(empty).collect::<Vec<_>>().leak());
 }
 
 /// Returns the calling thread's spare memory to the system.
@@ -58,34 +60,31 @@ fn block_layout(size: usize) -> Layout {
 }
 
 #[inline]
+fn stack_of(size: usize) -> Option<&'static Stack> {
+    STACKS.get().get(size / STEP - 1)
+}
+
+#[inline]
 fn pop(size: usize) -> Option<*mut u8> {
-    STACKS.with(|stacks| {
-        let Stack { top, room } = &stacks[size / STEP - 1];
-        let block = Some(top.get()).filter(|block| !block.is_null())?;
-        // SAFETY: `push` wrote an address there, and the block has been the stack's since.
-        top.set(unsafe { block.cast::<*mut u8>().read() });
-        room.set(room.get() + 1);
-        Some(block)
-    })
+    let Stack { height, blocks } = stack_of(size)?;
+    let top = blocks.get(height.get().wrapping_sub(1))?;
+    height.update(|height| height - 1);
+    Some(top.get())
 }
 
 /// # Safety
 /// The block must have `block_layout(size)`, and be the caller's to give up.
 #[inline]
 unsafe fn push(block: *mut u8, size: usize) {
-    STACKS.with(|stacks| {
-        let Stack { top, room } = &stacks[size / STEP - 1];
-        // SAFETY: every block is large enough for an address, and aligned for one.
-        unsafe {
-            match room.get().checked_sub(1) {
-                Some(left) => {
-                    room.set(left);
-                    block.cast::<*mut u8>().write(top.replace(block));
-                }
-                None => MiMalloc.dealloc(block, block_layout(size)),
-            }
-        }
-    });
+    if let Some(Stack { height, blocks }) = stack_of(size)
+        && let Some(top) = blocks.get(height.get())
+    {
+        top.set(block);
+        height.update(|height| height + 1);
+    } else {
+        // SAFETY: as the caller has promised.
+        unsafe { MiMalloc.dealloc(block, block_layout(size)) };
+    }
 }
 
 // SAFETY: every block comes from mimalloc, is at least as large and as aligned as was asked, and is

@@ -1,13 +1,16 @@
 //! A client's stream of bytes, cut into messages.
 
+use std::cell::RefCell;
+use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
+use std::mem::MaybeUninit;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
 use shardline_value::{SqlError, SqlState};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
@@ -16,11 +19,17 @@ use super::{Frame, violation};
 /// The longest message from a client that has not logged in.
 const STRANGER_MESSAGE_MAX: usize = 10_000;
 const MESSAGE_MAX: usize = 64 << 20;
-/// The buffer grows as bytes arrive, never because a header announces them.
-const READ_SIZE: usize = 8 << 10;
+const READ_SIZE: usize = 64 << 10;
 const WRITE_SIZE: usize = 256 << 10;
 /// How much is read ahead of a running statement.
 const READ_AHEAD_MAX: usize = 256 << 10;
+
+thread_local! {
+    /// All connections read into this, which stays in the cache. Each keeps only the bytes that it
+    /// has yet to handle, and never makes room because a header announces more.
+    static READ_BUFFER: RefCell<Box<[MaybeUninit<u8>]>> =
+        RefCell::new(Box::new_uninit_slice(READ_SIZE));
+}
 
 /// Why a connection ends.
 pub enum Closed {
@@ -120,8 +129,8 @@ impl Socket {
         }
         self.input.advance(header_length);
         let body = self.input.split_to(length).freeze();
-        if length > READ_AHEAD_MAX {
-            // Lets the big buffer go with the message.
+        if self.input.is_empty() || length > READ_AHEAD_MAX {
+            // Lets the buffer go with the message.
             self.input = BytesMut::from(&self.input[..]);
         }
         Ok(Some(body))
@@ -130,14 +139,20 @@ impl Socket {
     /// Waits for more bytes. Dropping the future loses none.
     pub async fn fill(&mut self) -> Result<(), Closed> {
         if !self.ended {
-            if self.input.capacity() - self.input.len() < READ_SIZE / 8 {
-                self.input.reserve(READ_SIZE);
-            }
-            let read = self.stream.read_buf(&mut self.input).await.unwrap_or(0);
+            let read = poll_fn(|cx| self.poll_read(cx)).await.unwrap_or(0);
             shardline_fiber::step(read);
             self.ended = read == 0;
         }
         if self.ended { Err(Closed::Gone) } else { Ok(()) }
+    }
+
+    fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            let mut bytes = ReadBuf::uninit(buffer);
+            ready!(Pin::new(&mut self.stream).poll_read(cx, &mut bytes))?;
+            self.input.extend_from_slice(bytes.filled());
+            Poll::Ready(Ok(bytes.filled().len()))
+        })
     }
 
     /// Ready once the client has hung up. It costs no system call while the client is quiet.

@@ -2,11 +2,10 @@
 //!
 //! Child `i` holds the keys from separator `i - 1`, inclusive, to separator `i`, exclusive.
 
-use std::sync::Arc;
-
 use arrayvec::ArrayVec;
+use triomphe::Arc;
 
-use super::{Node, Sibling, search};
+use super::{MAX_PREFIX, Node, Sibling, search};
 
 const MAX_CHILDREN: usize = 62;
 /// A leaf can split in three, and the branch is split only after it has taken them in.
@@ -21,7 +20,7 @@ pub struct Branch {
 /// Sorted keys, packed for searching rather than for changing, which is far rarer.
 #[derive(Clone, Default)]
 struct Separators {
-    prefix_len: usize,
+    prefix: ArrayVec<u8, MAX_PREFIX>,
     heads: ArrayVec<u64, CAPACITY>,
     /// The keys, end to end.
     bytes: Vec<u8>,
@@ -58,11 +57,6 @@ impl Branch {
     pub fn route(&self, key: &[u8]) -> usize {
         search::warm(&self.children, |child| matches!(child, Node::Leaf(_)));
         self.separators.find(key).map_or_else(|index| index, |index| index + 1)
-    }
-
-    /// Whether `key` belongs in the last child.
-    pub fn ends_with(&self, key: &[u8]) -> bool {
-        self.len() < 2 || self.separators.get(self.len() - 2) <= key
     }
 
     /// The child in which the keys just below `key` belong.
@@ -152,7 +146,7 @@ impl Separators {
 
     #[inline]
     fn find(&self, key: &[u8]) -> Result<usize, usize> {
-        let suffix = search::strip_prefix(key, &self.bytes[..self.prefix_len], self.heads.len())?;
+        let suffix = search::strip_prefix(key, &self.prefix, self.heads.len())?;
         search::find(&self.heads, |&head| head, search::head(suffix), |at| self.get(at).cmp(key))
     }
 
@@ -170,8 +164,9 @@ impl Separators {
 
     fn find_heads(&mut self) {
         let last = self.ends.len().checked_sub(1);
-        self.prefix_len = last.map_or(0, |last| search::common_prefix(self.get(0), self.get(last)));
-        self.heads = self.iter().map(|key| search::head(&key[self.prefix_len..])).collect();
+        let shared = last.map_or(0, |last| search::common_prefix(self.get(0), self.get(last)));
+        self.prefix = self.bytes.iter().take(shared.min(MAX_PREFIX)).copied().collect();
+        self.heads = self.iter().map(|key| search::head(&key[self.prefix.len()..])).collect();
     }
 }
 

@@ -10,16 +10,15 @@
 //! repacked into another size, which also drops dead cells. A row too large for any page has a leaf
 //! to itself, of exactly its size, so it is never copied on account of its neighbours.
 
-use std::sync::Arc;
+use triomphe::Arc;
 
-use super::{Node, Sibling, search};
+use super::{MAX_PREFIX, Node, Sibling, search};
 use crate::varint;
 
-/// The reference counts in front of a page. With them, its size is one that allocators have.
-const COUNTS: usize = 16;
-const MIN_PAGE: usize = 128 - COUNTS;
-const MAX_PAGE: usize = 4096 - COUNTS;
-const MAX_PREFIX: usize = 64;
+/// The reference count in front of a page. With it, its size is one that allocators have.
+const COUNT: usize = 8;
+const MIN_PAGE: usize = 128 - COUNT;
+const MAX_PAGE: usize = 4096 - COUNT;
 
 // The header's fields, by offset; each takes two bytes.
 const LEN: usize = 0;
@@ -81,24 +80,24 @@ impl Leaf {
         see: impl FnOnce(Option<&[u8]>),
     ) -> Vec<Sibling> {
         let row = (key, value);
-        let is_appending = is_last && self.row(self.len() - 1).0 < key;
-        let place = if is_appending { Err(self.len()) } else { self.find(key) };
+        let place = self.find(key);
+        let is_appending = is_last && place == Err(self.len());
         let old = place.ok().map(|index| self.row(index).1);
         see(old);
         match place {
             Ok(index) if old.is_some_and(|old| old.len() == value.len()) => {
                 let cell = cell_of(&self.slots()[index]);
-                write_cell(&mut Arc::make_mut(&mut self.0)[cell..], row);
+                write_cell(&mut self.page_mut()[cell..], row);
             }
             Ok(index) if self.has_room(row) => {
-                let page = Arc::make_mut(&mut self.0);
+                let page = self.page_mut();
                 remove_row(page, index);
                 insert_row(page, index, row);
                 self.shrink_if_half_empty();
             }
             Ok(index) => return self.repack(index..index + 1, row, false),
             Err(index) if self.has_room(row) && key.starts_with(self.prefix()) => {
-                insert_row(Arc::make_mut(&mut self.0), index, row);
+                insert_row(self.page_mut(), index, row);
             }
             Err(index) if self.content() > MAX_CONTENT && self.len() == 1 => {
                 return vec![self.put_beside_large_row(row, index == 0)];
@@ -112,9 +111,9 @@ impl Leaf {
         let Ok(index) = self.find(key) else { return };
         see(self.row(index).1);
         if self.len() == 1 {
-            *self = Leaf(Arc::new([0; HEADER]));
+            *self = Leaf(Arc::from(&[0; HEADER][..]));
         } else {
-            remove_row(Arc::make_mut(&mut self.0), index);
+            remove_row(self.page_mut(), index);
             self.shrink_if_half_empty();
         }
     }
@@ -186,7 +185,7 @@ impl Leaf {
         };
 
         let mut leaf = Leaf(std::iter::repeat_n(0, page_len).collect());
-        let page = Arc::make_mut(&mut leaf.0);
+        let page = leaf.page_mut();
         page[HEADER..][..prefix_len].copy_from_slice(&first[..prefix_len]);
         let mut cell = page_len;
         for (index, &row) in rows.iter().enumerate() {
@@ -199,6 +198,14 @@ impl Leaf {
         set_field(page, PREFIX_LEN, prefix_len);
         set_field(page, CELLS_START, cell);
         leaf
+    }
+
+    /// Copies the page first, if another tree has it too.
+    fn page_mut(&mut self) -> &mut [u8] {
+        if !self.0.is_unique() {
+            self.0 = Arc::from(&self.0[..]);
+        }
+        Arc::get_mut(&mut self.0).expect("it is not shared")
     }
 
     fn rows(&self) -> impl Iterator<Item = Row<'_>> {
@@ -245,8 +252,8 @@ fn shortest_separator(left: &[u8], right: &[u8]) -> Vec<u8> {
 
 /// Rounds up to one of four sizes in each doubling, as allocators do.
 fn page_size(needed: usize) -> usize {
-    let allocation = needed.clamp(MIN_PAGE, MAX_PAGE) + COUNTS;
-    allocation.next_multiple_of(allocation.next_power_of_two() / 8) - COUNTS
+    let allocation = needed.clamp(MIN_PAGE, MAX_PAGE) + COUNT;
+    allocation.next_multiple_of(allocation.next_power_of_two() / 8) - COUNT
 }
 
 fn insert_row(page: &mut [u8], index: usize, row: Row) {

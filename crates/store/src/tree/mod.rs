@@ -11,16 +11,19 @@ mod leaf;
 mod range;
 mod search;
 
+use std::sync::LazyLock;
 use std::sync::mpsc::{Sender, channel};
-use std::sync::{Arc, LazyLock};
 use std::{fmt, thread};
 
 use branch::Branch;
 use leaf::Leaf;
 pub use range::Range;
+// With no weak references, a write sees that a node is not shared by a plain load.
+use triomphe::Arc;
 
 /// A small row's share of slots, free room and branches, as measured after random inserts.
 const ROW_OVERHEAD: usize = 16;
+const MAX_PREFIX: usize = 64;
 const LARGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Default)]
@@ -127,8 +130,8 @@ impl Tree {
 }
 
 impl Node {
-    /// `is_last` says that no node at this depth holds higher keys. Appending to such a node needs
-    /// no search, and leaves it full instead of halving it, since more appends are likely to follow.
+    /// `is_last` says that no node at this depth holds higher keys. Appending to such a node leaves
+    /// it full instead of halving it, since more appends are likely to follow.
     fn put(
         &mut self,
         key: &[u8],
@@ -140,8 +143,8 @@ impl Node {
             Node::Leaf(leaf) => leaf.put(key, value, is_last, see),
             Node::Branch(branch) => {
                 let branch = Arc::make_mut(branch);
-                let is_last = is_last && branch.ends_with(key);
-                let index = if is_last { branch.len() - 1 } else { branch.route(key) };
+                let index = branch.route(key);
+                let is_last = is_last && index == branch.len() - 1;
                 let siblings = branch.child_mut(index).put(key, value, is_last, see);
                 if siblings.is_empty() {
                     return siblings;
@@ -168,8 +171,7 @@ impl Node {
 
 impl Drop for Tree {
     fn drop(&mut self) {
-        let is_sole =
-            |root: &mut Node| matches!(root, Node::Branch(b) if Arc::strong_count(b) == 1);
+        let is_sole = |root: &mut Node| matches!(root, Node::Branch(b) if b.is_unique());
         if self.bytes() > LARGE_BYTES
             && let Some(root) = self.root.take_if(is_sole)
         {

@@ -8,8 +8,9 @@ BINARY  := target/release/shardline
 
 .PHONY: build demo stop test build-checker lint packages
 
+# Makes a faster binary than `cargo build --release`, which works too.
 build: packages
-	cargo build --release --locked
+	scripts/build
 
 # Starts a fresh cluster, runs Kestrel's payments on it, and leaves it running to be explored.
 demo: build stop

@@ -66,7 +66,7 @@ Each addition was tried on a bug, planted at 9f5ee25 or 57f46c6.
 | Work does not check which catalog it was planned for | `--beside schema` | 37 errors that could not be true. |
 | One partition in eight ignores `ROLLBACK TO` | `--beside savepoints` | Caught at once. |
 | A block of a sequence is saved as one number | `--beside sequences` | 1,052 repeats. |
-| A block of a sequence is used before it is saved | `--beside sequences` | **Missed**, in three runs of 30 to 60 s. Perhaps it is hidden because the statement that draws waits for a backup too. |
+| A block of a sequence is used before it is saved | `--beside sequences` | Missed in three runs of 30 to 60 s, which led to `kill-unheard`: see below. |
 | A node believes a disk which says that it is the whole cluster | `--founders 1`, `first-disk-in-outage` | Lost writes, under four headings. |
 | The log is dropped before the oldest copies are restated | `kill-all`, `--checkpoint-bytes 256KiB` | Missed with small tables, probably since the log goes only by whole segments. With `--beside bulk`, 28 partitions did not come back. |
 | The log's `fdatasync` is left out | separate machines, `--no-direct-io`, power cut of all | 3,399 acknowledged transactions were lost, and the cluster with them. |
@@ -74,6 +74,30 @@ Each addition was tried on a bug, planted at 9f5ee25 or 57f46c6.
 I had expected readers that keep to one row to catch the unconfirmed read in any cut. They did not, presumably
 because a node that is cut off gives up its partitions about as soon as the others take them. A node that
 sleeps through its replacement, and wakes with nobody to tell it, answers for a while.
+
+## A third reading
+
+Still unchecked under faults were `COPY`, cancellation, foreign keys, unique indexes, rights and frozen views. The
+last two fit the editions. Copies and canceled inserts have no order to keep, so they are only counted
+([`deliveries.rs`](../crates/checker/src/deliveries.rs)). Constraints need races and true errors, so a few related rows
+get 32 requests and a search of every order ([`families.rs`](../crates/checker/src/families.rs)).
+
+Each bug was planted at 369e08f, and met 35 s of kills, cuts, a lonely waking and an old disk.
+
+| Planted bug | Result |
+|---|---|
+| Each piece of a big `COPY` commits by itself | 232 sightings of refused copies, and 44 of partial ones |
+| A cancel is answered without waiting for the outcome | 1,850 sightings of canceled inserts |
+| The same, only when the home has been silent for 0.2 s | 51 |
+| An insert looks for a duplicate before it has the lock | 12 families with no order |
+| A foreign key does not lock its parent | 2 families. Missed while every reference had an index, whose entry lies beside the parent and did the lock's work. |
+| A login trusts its node's own catalog | 3 old passwords accepted. Missed in the run before. |
+| Rights are cached for a second | 156 revoked rights used. At first 1, and then none: revokes went in blocks, and 17 of 18 failed. |
+| A frozen view reads the live rows | 51 mixed reports |
+| A block of a sequence is used before it is saved | 30 repeats in nine `kill-unheard`s. Missed in a run with two. |
+
+The last needs a primary that still reaches the client's node but not its own backup, and that dies before the backup
+misses it. No fault did that, since a kill on one machine loses nothing that was sent.
 
 ## Mistakes of the checker's own
 

@@ -119,6 +119,10 @@ survived 10,000 seeds, and got stings of their own. And one mutant failed in a w
 its rule. Its shifted draws had met a real bug: a new node that joined through
 [a doubted old disk](old-disks.md) was taken to vouch for it. So read *how* a mutant dies.
 
+A second reader found that the stings had weakened the storms. They came before the demand that nothing is left stuck,
+and their power cuts wiped what it looked for. Nothing was hiding there, in 16,000 seeds without stings. The demand
+now comes before each sting as well.
+
 The last of the nine, `drain`, is no safety rule. A handover that does not wait for the log leaves a new copy short of
 records, as every takeover does, and such a copy may not lead. With `--hasty` the model allows it, and finds
 nothing in all 735,719 states of two proposals, all 4,252,903 with an empty disk, and 20 million random steps.

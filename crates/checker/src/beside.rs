@@ -18,7 +18,7 @@ use crate::editions::{Beside, CLERK, SCHEMA, Subject, VISITOR};
 use crate::families::{self, DEEDS_A_FAMILY, Deed};
 use crate::history::{Act, Aside, Line, Outcome, now};
 use crate::record::{PATIENCE, Recorder};
-use crate::wire::{Connection, Failure, SUPERUSER};
+use crate::wire::{Connection, Failure};
 
 /// Long enough that some reads are sent to a paused node after it has been replaced.
 const BETWEEN_READS_MS: Range<u64> = 0..1500;
@@ -43,15 +43,14 @@ pub(crate) struct Progress {
 
 /// What one client does again and again.
 struct Errand<'a> {
-    /// Also its password, if it needs one.
-    user: &'static str,
+    is_clerk: bool,
     pause_ms: Range<u64>,
     act: Box<dyn Fn() -> Act + Send + 'a>,
 }
 
 impl<'a> Errand<'a> {
     fn new(pause_ms: Range<u64>, act: impl Fn() -> Act + Send + 'a) -> Self {
-        Errand { user: SUPERUSER, pause_ms, act: Box::new(act) }
+        Errand { is_clerk: false, pause_ms, act: Box::new(act) }
     }
 }
 
@@ -124,7 +123,7 @@ impl Recorder {
                 let log_in = || Act::LogIn {
                     edition: password.load(Relaxed) - fastrand::i64(0..RECENT_PASSWORDS),
                 };
-                errands.push(Errand { user: CLERK, ..Errand::new(BETWEEN_TRESPASSES_MS, pry) });
+                errands.push(Errand { is_clerk: true, ..Errand::new(BETWEEN_TRESPASSES_MS, pry) });
                 errands.push(Errand::new(BETWEEN_TRESPASSES_MS, log_in));
             }
         }
@@ -196,10 +195,13 @@ impl Recorder {
         Ok(())
     }
 
-    fn repeat(&self, node: usize, Errand { user, pause_ms, act }: Errand) -> Result<()> {
+    fn repeat(&self, node: usize, Errand { is_clerk, pause_ms, act }: Errand) -> Result<()> {
         while !self.is_stopping() {
-            let Ok(mut connection) = Connection::log_in(&self.nodes[node], user, user, PATIENCE)
-            else {
+            let opened = match is_clerk {
+                true => Connection::log_in(&self.nodes[node], CLERK, CLERK, PATIENCE),
+                false => Connection::open(&self.nodes[node], PATIENCE),
+            };
+            let Ok(mut connection) = opened else {
                 sleep(Duration::from_millis(300));
                 continue;
             };

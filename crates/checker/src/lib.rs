@@ -19,6 +19,7 @@ mod plan;
 pub mod record;
 pub mod reread;
 mod saboteur;
+mod socket;
 pub mod statements;
 pub mod trial;
 pub mod waits;

@@ -2,7 +2,7 @@
 //! whether an error or a broken connection came first.
 
 use std::collections::HashMap;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
@@ -16,8 +16,9 @@ use rustix::net::sockopt;
 use serde::{Deserialize, Serialize};
 
 use crate::history::Answer;
+use crate::socket::Socket;
 
-pub const SUPERUSER: &str = "shardline";
+const SUPERUSER: &str = "shardline";
 const BIGINT: u32 = 20;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -54,7 +55,7 @@ impl Canceler {
 }
 
 pub struct Connection {
-    stream: TcpStream,
+    socket: Socket,
     canceler: Canceler,
     input: BytesMut,
     output: BytesMut,
@@ -65,9 +66,11 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Connects as `shardline`. The connection breaks when the server is silent for `patience`.
+    /// Connects as `shardline`, with `PGPASSWORD` if it is asked for one. The connection breaks when
+    /// the server is silent for `patience`.
     pub fn open(address: &str, patience: Duration) -> Result<Connection, Failure> {
-        Connection::log_in(address, SUPERUSER, "", patience)
+        let password = std::env::var("PGPASSWORD").unwrap_or_default();
+        Connection::log_in(address, SUPERUSER, &password, patience)
     }
 
     pub fn log_in(
@@ -76,6 +79,7 @@ impl Connection {
         password: &str,
         patience: Duration,
     ) -> Result<Connection, Failure> {
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
         let address = address.to_socket_addrs()?.next().ok_or(io::Error::other("no address"))?;
         let stream = TcpStream::connect_timeout(&address, CONNECT_PATIENCE)?;
         stream.set_nodelay(true)?;
@@ -85,7 +89,7 @@ impl Connection {
         stream.set_read_timeout(Some(patience))?;
         stream.set_write_timeout(Some(patience))?;
         let mut connection = Connection {
-            stream,
+            socket: Socket::negotiate(stream, host)?,
             canceler: Canceler { address, process: 0, secret: 0 },
             input: BytesMut::new(),
             output: BytesMut::new(),
@@ -103,7 +107,7 @@ impl Connection {
     fn authenticate(&mut self, password: &str) -> Result<(), Failure> {
         let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
         loop {
-            self.stream.write_all(&self.output.split())?;
+            self.socket.send(&self.output.split())?;
             match self.receive()? {
                 Message::AuthenticationSasl(_) => frontend::sasl_initial_response(
                     SCRAM_SHA_256,
@@ -128,9 +132,9 @@ impl Connection {
     /// False once it has failed, or the server has closed it while it was idle.
     pub fn is_open(&self) -> bool {
         let idle = || {
-            self.stream.set_nonblocking(true)?;
-            let peeked = self.stream.peek(&mut [0]);
-            self.stream.set_nonblocking(false)?;
+            self.socket.tcp.set_nonblocking(true)?;
+            let peeked = self.socket.tcp.peek(&mut [0]);
+            self.socket.tcp.set_nonblocking(false)?;
             io::Result::Ok(peeked.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock))
         };
         !self.broken && idle().unwrap_or(false)
@@ -153,8 +157,8 @@ impl Connection {
             CopyEnd::Fail => frontend::copy_fail("the client gave up", &mut self.output)?,
             CopyEnd::HangUp => {
                 self.broken = true;
-                self.stream.write_all(&self.output.split())?;
-                self.stream.shutdown(Shutdown::Write)?;
+                self.socket.send(&self.output.split())?;
+                self.socket.tcp.shutdown(Shutdown::Write)?;
             }
         }
         self.exchange().map(drop)
@@ -203,7 +207,7 @@ impl Connection {
     }
 
     fn send_and_receive(&mut self, error: &mut Option<Failure>) -> io::Result<Vec<Answer>> {
-        self.stream.write_all(&self.output.split())?;
+        self.socket.send(&self.output.split())?;
         let (mut answers, mut rows) = (Vec::new(), Vec::new());
         loop {
             match self.receive()? {
@@ -237,7 +241,7 @@ impl Connection {
                 return Ok(message);
             }
             let mut chunk = [0; 8192];
-            match self.stream.read(&mut chunk) {
+            match self.socket.read(&mut chunk) {
                 Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Ok(length) => self.input.extend_from_slice(&chunk[..length]),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}

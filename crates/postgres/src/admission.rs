@@ -3,9 +3,9 @@
 //! Past a point, more transactions at once only fight over locks and finish later. So they wait
 //! here first, in arrival order and holding nothing, and are refused if the wait grows hopeless.
 //!
-//! A place lapses after one or two `PERIOD`s, though its transaction goes on. Whatever runs that
-//! long is waiting for something other than this node, such as a dead partition or a lock, and
-//! must not keep out the transactions that could finish.
+//! A place lapses after one or two periods, though its transaction goes on. A period is a few times
+//! what transactions have lately taken. Whatever runs that long is waiting for something other than
+//! this node, such as a dead partition or a lock, and must not keep out those that could finish.
 //!
 //! But those who wait for one hot row would then all get in, and thousands of them serve fewer than a
 //! hundred do. So each home has a door of its own, in front. Its places lapse only while nothing
@@ -20,7 +20,8 @@ use shardline_transaction::PartitionId;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout, timeout_at};
 
-const PERIOD: Duration = Duration::from_millis(100);
+const PERIOD_MIN: Duration = Duration::from_millis(10);
+const PERIOD_MAX: Duration = Duration::from_millis(100);
 /// The queue needs no other bound, since a connection has at most one transaction in it.
 pub const WAIT_MAX: Duration = Duration::from_secs(1);
 
@@ -50,6 +51,8 @@ pub struct Admission {
     door: Door,
     places: usize,
     period: Cell<Period>,
+    /// How long places have lately been held.
+    usual_stay: Cell<Duration>,
     /// Fair, so it is the queue. Only its holder watches for a free place.
     head: Mutex<()>,
     freed: Notify,
@@ -70,6 +73,7 @@ struct Period {
 pub struct Place<'a> {
     admission: &'a Admission,
     period: u64,
+    taken_at: Instant,
     _running: Counted<'a>,
 }
 
@@ -84,6 +88,7 @@ impl Admission {
                 held: [0, 0],
                 has_any_finished: false,
             }),
+            usual_stay: Cell::new(PERIOD_MAX),
             head: Mutex::new(()),
             freed: Notify::new(),
             running: Cell::new(0),
@@ -130,7 +135,11 @@ impl Admission {
             if !(self.door == Door::Home && period.has_any_finished) {
                 (period.number, period.held) = (period.number + 1, [0, period.held[0]]);
             }
-            (period.end, period.has_any_finished) = (now + PERIOD, false);
+            let length = match self.door {
+                Door::Node => (4 * self.usual_stay.get()).clamp(PERIOD_MIN, PERIOD_MAX),
+                Door::Home => PERIOD_MAX,
+            };
+            (period.end, period.has_any_finished) = (now + length, false);
         }
         let free = period.held[0] + period.held[1] < self.places;
         period.held[0] += usize::from(free);
@@ -138,6 +147,7 @@ impl Admission {
         free.then(|| Place {
             admission: self,
             period: period.number,
+            taken_at: now,
             _running: Counted::new(&self.running),
         })
     }
@@ -145,6 +155,8 @@ impl Admission {
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
+        let stay = self.taken_at.elapsed().min(PERIOD_MAX);
+        self.admission.usual_stay.update(|usual| (usual * 63 + stay) / 64);
         let mut period = self.admission.period.get();
         period.has_any_finished = true;
         self.admission.period.set(period);
@@ -202,7 +214,15 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn stuck_transactions_do_not_keep_others_out() {
         let waits = rush(&Admission::new(2), 3, Duration::from_secs(60)).await;
-        assert_eq!(waits[2], Some(2 * PERIOD));
+        assert_eq!(waits[2], Some(2 * PERIOD_MAX));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn where_transactions_are_quick_stuck_ones_are_passed_soon() {
+        let admission = Admission::new(2);
+        rush(&admission, 1000, Duration::from_millis(1)).await;
+        let waits = rush(&admission, 3, Duration::from_secs(60)).await;
+        assert!(waits[2].is_some_and(|wait| wait <= 2 * PERIOD_MIN));
     }
 
     #[tokio::test(start_paused = true)]
@@ -217,7 +237,7 @@ mod tests {
         assert_eq!(inside.await.into_iter().max(), Some(HOME_PLACES as u64));
 
         let waits = rush(&door, HOME_PLACES + 1, Duration::from_secs(60)).await;
-        assert!(waits[HOME_PLACES].is_some_and(|wait| wait <= 3 * PERIOD));
+        assert!(waits[HOME_PLACES].is_some_and(|wait| wait <= 3 * PERIOD_MAX));
     }
 
     #[tokio::test(start_paused = true)]

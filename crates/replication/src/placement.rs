@@ -1,6 +1,6 @@
 //! Which nodes should hold a partition.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -23,13 +23,18 @@ pub struct Host<'a> {
 
 /// Places the partitions of a new cluster. There is at least one host.
 ///
-/// The hosts stand in a ring. Each keeps half its backups on either side, with the other side as
-/// arbiter. So it replicates with just two nodes, and if it dies those two close the ring.
+/// The hosts stand in a ring. Each keeps its backups on the nearest two on either side, with the
+/// other side as arbiter. So it replicates with four nodes, and if it dies each gets a quarter of its work.
 pub fn first_placements(hosts: &[Host], partitions: u32) -> Vec<Placement> {
     let ring = interleave_machines(hosts);
+    // With two machines, every second node is on the same one.
+    let machines = hosts.iter().map(|host| host.machine).collect::<BTreeSet<_>>().len();
+    let widest = if ring.len() > 4 && machines > 2 { 2 } else { 1 };
     let on_ring = |partition: usize| {
         let (lap, seat) = (partition / ring.len(), partition % ring.len());
-        let mut sides = [1, ring.len() - 1].map(|step| Some(ring[(seat + step) % ring.len()]));
+        let reach = 1 + lap / 2 % widest;
+        let mut sides =
+            [reach, ring.len() - reach].map(|step| Some(ring[(seat + step) % ring.len()]));
         sides.rotate_left(lap % 2);
         let [backup, arbiter] = sides;
         Shard { placement: Placement { primary: ring[seat], backup, arbiter }, load: 0 }

@@ -12,7 +12,7 @@ use super::nodes::{Band, Node, Nodes, PerNode};
 use super::pairs::{Move, Pairs};
 
 const TOLERANCE: f64 = 0.10;
-const MAX_PARTNERS: usize = 4;
+const MAX_PARTNERS: usize = 6;
 /// A copy can be passed on from node to node without making new partners, but each step is a copy.
 const MAX_CHAIN: usize = 3;
 
@@ -81,7 +81,8 @@ impl<'a> Planner<'a> {
         let bands = nodes.each(|node| Band::around(shares[node], TOLERANCE));
         let max_shared = nodes.each(|node| match nodes.count_apart(node) {
             1 => partitions,
-            _ => (bands[node].high * 2).div_ceil(3),
+            2..8 => (bands[node].high * 2).div_ceil(3),
+            _ => bands[node].high.div_ceil(3),
         });
         Planner { nodes, bands, max_shared, pairs: Pairs::new(nodes) }
     }

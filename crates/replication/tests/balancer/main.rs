@@ -140,14 +140,14 @@ proptest! {
 }
 
 #[test]
-fn a_new_cluster_is_exactly_even_with_two_partners_a_node() {
-    for (nodes, machines) in [(4, 4), (16, 16), (16, 4), (32, 2)] {
+fn a_new_cluster_is_exactly_even_with_few_partners_a_node() {
+    for (nodes, machines, partners) in [(4, 4, 2), (8, 8, 4), (16, 16, 4), (16, 4, 4), (32, 2, 2)] {
         let cluster = Cluster::new((0..nodes).map(|node| node * machines / nodes), 256);
         assert_safe(&cluster);
         assert!(cluster.primaries().values().all(|&count| count == 256 / nodes));
         assert!(cluster.copies().values().all(|&count| count == 512 / nodes));
-        assert!(cluster.neighbours(false).values().all(|&count| count == 2));
-        assert!(cluster.neighbours(true).values().all(|&count| count <= 4));
+        assert!(cluster.neighbours(false).values().all(|&count| count == partners));
+        assert!(cluster.neighbours(true).values().all(|&count| count <= 6));
     }
 }
 
@@ -167,8 +167,8 @@ fn resizing_moves_little_more_than_it_must_and_keeps_partners_few() {
             made += cluster.balance().copies;
             ideal += 2 * partitions * step[0].abs_diff(step[1]) / step[0].max(step[1]);
             assert_safe(&cluster);
-            assert!(cluster.neighbours(false).values().all(|&count| count <= 4));
-            assert!(cluster.neighbours(true).values().all(|&count| count <= 16));
+            assert!(cluster.neighbours(false).values().all(|&count| count <= 6));
+            assert!(cluster.neighbours(true).values().all(|&count| count <= 24));
         }
         assert_even(&cluster);
         assert!(made <= ideal * 5 / 4, "{made} copies where {ideal} would do");

@@ -14,6 +14,7 @@ use crate::history::History;
 use crate::image::Cutter;
 use crate::log::{Bookmark, Entry};
 use crate::replica::Replicas;
+use crate::transfer::slice_bytes;
 use crate::{PartitionId, Time};
 
 /// A piece is written whenever as much other log has been, so a checkpoint keeps up with any load
@@ -39,10 +40,6 @@ pub(crate) struct Checkpointer {
     rows: Option<(PartitionId, Bookmark, Cutter)>,
     wrote_at: Time,
     wrote_at_bytes: u64,
-}
-
-fn piece_bytes(cx: &Context) -> usize {
-    cx.config.chunk_bytes / 4
 }
 
 impl Checkpointer {
@@ -89,7 +86,7 @@ impl Checkpointer {
         if self.is_idle() {
             return Time::NEVER;
         }
-        let (start, piece) = (cx.log.bytes(), piece_bytes(cx) as u64);
+        let (start, piece) = (cx.log.bytes(), slice_bytes(cx) as u64);
         if cx.now < self.wrote_at + PACE && start - self.wrote_at_bytes < piece {
             return self.wrote_at + PACE;
         }
@@ -109,7 +106,7 @@ impl Checkpointer {
             return false;
         }
         if let Some((partition, bookmark, cutter)) = &mut self.rows {
-            let chunk = cutter.next(piece_bytes(cx)).expect("the last chunk ends the image");
+            let chunk = cutter.next(slice_bytes(cx)).expect("the last chunk ends the image");
             let last = chunk.last;
             cx.log.append(&Entry::Chunk(*partition, chunk));
             if let Some(replica) = replicas.get_mut(partition).filter(|_| last) {

@@ -30,6 +30,8 @@ pub(crate) struct Context {
     /// For each partition, the latest epoch known to hold. The node acts in no other.
     pub routes: Vec<Epoch>,
     pub solitude: Solitude,
+    /// Writes and reads a second, in all the partitions that it leads.
+    pub load: u32,
     pub moment: Moment,
     /// The moment at which each node sent its last message for the layer above.
     pub heard: FxHashMap<NodeId, (Incarnation, Moment)>,
@@ -48,6 +50,7 @@ impl Context {
             solitude: Solitude::new(&config, &directory, now),
             rng: fastrand::Rng::with_seed(config.incarnation.0),
             routes: directory.settled().to_vec(),
+            load: 0,
             moment: Moment::default(),
             heard: FxHashMap::default(),
             liveness: Liveness::default(),

@@ -187,19 +187,61 @@ impl History {
 
     /// Pins the rows as of the floor, or as of `wanted` if that is later.
     pub fn pin(&self, wanted: Stamp) -> Option<(Stamp, Rows)> {
-        let stamp = if wanted.position < self.floor { self.floor() } else { wanted };
-        let mut rows = self.rows.clone().filter(|_| self.contains(stamp))?;
-        let later = self.tail.range(self.count_through(stamp.position)..).chain(&self.held);
-        later.rev().for_each(|record| rows.undo(&record.undo));
-        Some((stamp, rows))
+        let mut pinned = self.pin_tip()?;
+        self.rewind(&mut pinned, wanted, usize::MAX).map(|_| pinned)
+    }
+
+    pub fn pin_tip(&self) -> Option<(Stamp, Rows)> {
+        let mut rows = self.rows.clone()?;
+        self.held.iter().rev().for_each(|record| rows.undo(&record.undo));
+        Some((self.tip(), rows))
+    }
+
+    /// Takes pinned rows back by about so many bytes of records, towards where `pin` would have them.
+    /// Returns whether they are there, or None if this copy no longer has the way.
+    pub fn rewind(
+        &self,
+        (at, rows): &mut (Stamp, Rows),
+        wanted: Stamp,
+        mut bytes: usize,
+    ) -> Option<bool> {
+        let goal = if wanted.position < self.floor { self.floor() } else { wanted };
+        (self.is_complete() && self.contains(goal) && self.contains(*at)).then_some(())?;
+        while at.position > goal.position && bytes > 0 {
+            let record = &self.tail[self.count_through(at.position) - 1];
+            rows.undo(&record.undo);
+            bytes = bytes.saturating_sub(record.batch.len() + 1);
+            *at = self.stamp_at(Position(at.position.0 - 1))?;
+        }
+        Some(at.position <= goal.position)
     }
 
     /// Completes the copy with the rows as of one of its records.
-    pub fn install(&mut self, stamp: Stamp, mut rows: Rows) {
-        assert!(!self.is_complete() && self.contains(stamp));
-        self.floor = stamp.position;
+    pub fn install(&mut self, stamp: Stamp, rows: Rows) {
+        self.catch_up(stamp, &mut (stamp, rows), usize::MAX).expect("it is one of its records");
+    }
+
+    /// The same in slices: brings rows that were as of `stamp` on by about so many bytes of records.
+    /// Returns whether the copy has taken them, or None if it has dropped a record that they show.
+    pub fn catch_up(
+        &mut self,
+        stamp: Stamp,
+        (at, rows): &mut (Stamp, Rows),
+        mut bytes: usize,
+    ) -> Option<bool> {
+        assert!(!self.is_complete());
+        self.contains(*at).then_some(())?;
+        let done = self.count_through(at.position);
+        for record in self.tail.range_mut(done..) {
+            if bytes == 0 {
+                return Some(false);
+            }
+            record.undo = rows.apply_with_undo(&record.batch);
+            bytes = bytes.saturating_sub(record.batch.len() + 1);
+            *at = Stamp { epoch: record.epoch, position: Position(at.position.0 + 1) };
+        }
+        (self.floor, self.rows) = (stamp.position, Some(std::mem::take(rows)));
         self.forget_through(stamp.position);
-        self.tail.iter_mut().for_each(|record| record.undo = rows.apply_with_undo(&record.batch));
-        self.rows = Some(rows);
+        Some(true)
     }
 }

@@ -54,12 +54,14 @@ impl Cutter {
     }
 }
 
-/// Puts chunks together again.
+/// Puts chunks together again, and then applies the records that have come since they were cut.
 #[derive(Default)]
 pub(crate) struct Assembly {
     image: u64,
     next: u64,
-    rows: Rows,
+    rows: (Stamp, Rows),
+    /// The last chunk, once it has come, and how long the tail was at the last slice.
+    last: Option<(Chunk<'static>, u64)>,
 }
 
 impl Assembly {
@@ -67,30 +69,48 @@ impl Assembly {
         self.next > 0
     }
 
+    pub fn is_catching_up(&self) -> bool {
+        self.last.is_some()
+    }
+
     pub fn bytes(&self) -> u64 {
-        self.rows.bytes() as u64
+        self.rows.1.bytes() as u64
     }
 
     pub fn has(&self, chunk: &Chunk) -> bool {
         chunk.image == self.image && chunk.index < self.next
     }
 
-    /// Takes the next chunk, or the first of another image. The last one completes the copy.
-    pub fn take(&mut self, chunk: &Chunk, history: &mut History) -> bool {
+    /// Takes the next chunk, or the first of another image.
+    pub fn take(&mut self, chunk: &Chunk, history: &History) -> bool {
         if history.is_complete() || !history.contains(chunk.stamp) {
             return false;
         }
         if chunk.index == 0 {
-            *self = Assembly { image: chunk.image, ..Assembly::default() };
+            let rows = (chunk.stamp, Rows::default());
+            *self = Assembly { image: chunk.image, rows, ..Assembly::default() };
         }
-        if (chunk.image, chunk.index) != (self.image, self.next) {
+        if (chunk.image, chunk.index) != (self.image, self.next) || self.is_catching_up() {
             return false;
         }
-        self.rows.apply(&chunk.rows);
+        self.rows.1.apply(&chunk.rows);
         self.next += 1;
         if chunk.last {
-            history.install(chunk.stamp, std::mem::take(self).rows);
+            let chunk = Chunk { rows: Cow::Owned(chunk.rows.to_vec()), ..*chunk };
+            self.last = Some((chunk, history.tail_bytes()));
         }
         true
+    }
+
+    /// Gains about so many bytes on the tail. If that completes the copy, it returns the last chunk,
+    /// which belongs in the log only now: a log that has it is of a complete copy.
+    pub fn catch_up(&mut self, history: &mut History, bytes: usize) -> Option<Chunk<'static>> {
+        let (last, tail_bytes) = self.last.as_mut()?;
+        let before = std::mem::replace(tail_bytes, history.tail_bytes());
+        let bytes = bytes.saturating_add(tail_bytes.saturating_sub(before) as usize);
+        match history.catch_up(last.stamp, &mut self.rows, bytes) {
+            Some(false) => None,
+            outcome => std::mem::take(self).last.zip(outcome).map(|((last, _), _)| last),
+        }
     }
 }

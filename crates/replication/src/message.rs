@@ -115,6 +115,8 @@ pub(crate) enum Topic<'a> {
     ChunkSynced {
         image: u64,
         index: u64,
+        /// How busy the receiver is; see `Context::load`.
+        load: u32,
     },
 
     Propose {

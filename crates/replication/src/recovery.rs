@@ -119,6 +119,7 @@ impl Recovered {
             Entry::Chunk(_, chunk) => {
                 if let Some(history) = &mut self.history {
                     self.assembly.take(&chunk, history);
+                    self.assembly.catch_up(history, usize::MAX);
                 }
                 if chunk.last {
                     self.history_stated = self.image_began;

@@ -1,6 +1,6 @@
 //! All of a node's replicas behind one front: what the driver feeds, and what transactions use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shardline_store::{Batch, Rows};
@@ -43,6 +43,8 @@ pub struct Replication {
     checkpointer: Checkpointer,
     /// Partitions with records or reads from this turn.
     dirty: Vec<PartitionId>,
+    /// Those whose rows have come, and are being brought up to date.
+    catching_up: BTreeSet<PartitionId>,
     pub(crate) warned_at: Time,
     ticked_at: Time,
     tick_at: Time,
@@ -62,6 +64,7 @@ impl Replication {
             transfers: Transfers::default(),
             checkpointer: Checkpointer::new(directory_stated),
             dirty: Vec::new(),
+            catching_up: BTreeSet::new(),
             warned_at: now,
             ticked_at: now,
             tick_at: now,
@@ -219,12 +222,14 @@ impl Replication {
             Topic::WantRows { base } => {
                 self.transfers.on_want(partition, from.node, base, self.cx.now)
             }
-            Topic::ChunkSynced { image, index } => {
-                self.transfers.on_synced(image, index, self.cx.now)
+            Topic::ChunkSynced { image, index, load } => {
+                self.transfers.on_synced(image, index, load, self.cx.now)
             }
             topic => {
-                if matches!(topic, Topic::Move(_)) {
-                    self.tick_soon();
+                match &topic {
+                    Topic::Move(_) => self.tick_soon(),
+                    Topic::Chunk(chunk) if chunk.last => _ = self.catching_up.insert(partition),
+                    _ => {}
                 }
                 let (replica, cx) = self.replica(partition);
                 replica.handle(cx, from, topic);
@@ -262,8 +267,12 @@ impl Replication {
         if self.cx.now >= self.tick_at {
             self.tick();
         }
+        self.catching_up.retain(|partition| {
+            self.replicas.get_mut(partition).is_some_and(|replica| replica.catch_up(&mut self.cx))
+        });
         let history_of = |partition| self.replicas.get(&partition)?.history.as_ref();
-        let more_rows = self.transfers.turn(&mut self.cx, history_of);
+        let more_rows =
+            self.transfers.turn(&mut self.cx, history_of) || !self.catching_up.is_empty();
         let chunk_at = self.checkpointer.turn(&mut self.cx, &mut self.replicas);
         let gathered_at = self.funnels.turn(&mut self.cx);
         if more_rows { self.cx.now } else { self.tick_at.min(chunk_at).min(gathered_at) }

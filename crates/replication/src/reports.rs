@@ -61,8 +61,10 @@ impl Replication {
         if elapsed < interval {
             return false;
         }
+        self.cx.load = 0;
         for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
             leader.load.sample(elapsed);
+            self.cx.load = self.cx.load.saturating_add(leader.load.rate);
         }
         let superior = superior(&self.cx);
         (self.reports.sent_at, self.reports.superior) = (now, Some(superior));

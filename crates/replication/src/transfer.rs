@@ -1,8 +1,14 @@
 //! Sends rows to the copies that ask for them, a few partitions and a few chunks at a time, so that
-//! rebuilding a node never crowds payments off the disk or the network.
+//! rebuilding a node never crowds payments off the processor, the disk or the network.
+//!
+//! An image is of the rows as they were at the floor, which stands still until it has arrived. So the
+//! sender first undoes all that came since, and the receiver applies it again. For a busy partition
+//! that is seconds of work, and both do it in slices.
 
 use std::collections::VecDeque;
 use std::time::Duration;
+
+use shardline_store::Rows;
 
 use crate::context::Context;
 use crate::history::History;
@@ -12,6 +18,8 @@ use crate::{NodeId, PartitionId, Stamp, Time};
 
 /// In place of a chunk's index: the receiver wants no more of the image.
 pub(crate) const ENOUGH: u64 = u64::MAX;
+/// Taking rows costs more than sending them, so a receiver that is busier than this gets them slowly.
+pub(crate) const EASY_LOAD: u32 = 3000;
 
 const AT_ONCE: usize = 2;
 /// Shared by the transfers under way. It sets their speed: this much for each round trip and sync.
@@ -21,9 +29,14 @@ const GIVE_UP: Duration = Duration::from_secs(2);
 /// A copy asks several times in this long for as long as it wants the rows.
 const WANT_LIFE: Duration = Duration::from_millis(500);
 
+/// As much as payments hardly notice in one turn.
+pub(crate) fn slice_bytes(cx: &Context) -> usize {
+    cx.config.chunk_bytes / 4
+}
+
 #[derive(Default)]
 pub(crate) struct Transfers {
-    waiting: VecDeque<Want>,
+    waiting: Vec<Want>,
     active: Vec<Transfer>,
 }
 
@@ -35,32 +48,39 @@ struct Want {
 }
 
 struct Transfer {
-    partition: PartitionId,
-    to: NodeId,
-    cutter: Cutter,
+    want: Want,
+    source: Source,
     unsynced: VecDeque<Chunk<'static>>,
     sent_bytes: u64,
+    /// The receiver's, once it has said.
+    load: u32,
     progress_at: Time,
     resend_at: Time,
 }
 
+enum Source {
+    Rewinding((Stamp, Rows)),
+    Cutting(Cutter),
+}
+
 impl Transfers {
     pub fn on_want(&mut self, partition: PartitionId, to: NodeId, base: Stamp, at: Time) {
+        let is_same = |other: &Want| (other.partition, other.to) == (partition, to);
         let want = Want { partition, to, base, at };
-        if let Some(old) = self.waiting.iter_mut().find(|w| (w.partition, w.to) == (partition, to))
-        {
+        if let Some(old) = self.waiting.iter_mut().find(|other| is_same(other)) {
             *old = want;
-        } else if self.active.iter().all(|t| (t.partition, t.to) != (partition, to)) {
-            self.waiting.push_back(want);
+        } else if !self.active.iter().any(|transfer| is_same(&transfer.want)) {
+            self.waiting.push(want);
         }
     }
 
-    pub fn on_synced(&mut self, image: u64, index: u64, now: Time) {
+    pub fn on_synced(&mut self, image: u64, index: u64, load: u32, now: Time) {
         self.active.retain_mut(|transfer| {
             let mut finished = false;
             let covered = |chunk: &mut Chunk| chunk.image == image && chunk.index <= index;
             while let Some(chunk) = transfer.unsynced.pop_front_if(covered) {
-                (transfer.progress_at, transfer.resend_at) = (now, now + RESEND);
+                (transfer.load, transfer.progress_at, transfer.resend_at) =
+                    (load, now, now + RESEND);
                 finished |= chunk.last || index == ENOUGH;
             }
             !finished
@@ -68,43 +88,72 @@ impl Transfers {
     }
 
     pub fn sent_bytes(&self, partition: PartitionId) -> u64 {
-        self.active.iter().filter(|t| t.partition == partition).map(|t| t.sent_bytes).sum()
+        self.active.iter().filter(|t| t.want.partition == partition).map(|t| t.sent_bytes).sum()
     }
 
-    /// Sends at most a chunk of each transfer. Returns whether more could go at once.
+    /// Does a little of each transfer. Returns whether more could be done at once.
     pub fn turn<'a>(
         &mut self,
         cx: &mut Context,
         history_of: impl Fn(PartitionId) -> Option<&'a History>,
     ) -> bool {
-        self.active.retain(|transfer| cx.now - transfer.progress_at < GIVE_UP);
+        // The busiest first, since both ends keep all that it writes until they are done.
+        let tail = |want: &Want| history_of(want.partition).map(History::tail_bytes);
         while self.active.len() < AT_ONCE
-            && let Some(Want { partition, to, base, at }) = self.waiting.pop_front()
+            && let Some(next) =
+                (0..self.waiting.len()).rev().max_by_key(|&i| tail(&self.waiting[i]))
         {
-            let history = history_of(partition).filter(|_| cx.now - at < WANT_LIFE);
-            self.active.extend(history.and_then(|h| h.pin(base)).map(|pinned| {
-                let (cutter, unsynced) = (Cutter::new(cx.rng.u64(..), pinned), VecDeque::new());
-                let (progress_at, resend_at) = (cx.now, cx.now + RESEND);
-                Transfer { partition, to, cutter, unsynced, sent_bytes: 0, progress_at, resend_at }
+            let want = self.waiting.remove(next);
+            let history = history_of(want.partition).filter(|_| cx.now - want.at < WANT_LIFE);
+            self.active.extend(history.and_then(History::pin_tip).map(|pinned| Transfer {
+                want,
+                source: Source::Rewinding(pinned),
+                unsynced: VecDeque::new(),
+                sent_bytes: 0,
+                load: u32::MAX,
+                progress_at: cx.now,
+                resend_at: cx.now + RESEND,
             }));
         }
-        let (mut more, window) = (false, WINDOW_CHUNKS / self.active.len().max(1));
-        for transfer in &mut self.active {
-            let mut first = transfer.unsynced.len();
-            if cx.now >= transfer.resend_at {
-                (first, transfer.resend_at) = (0, cx.now + RESEND);
-            }
-            if transfer.unsynced.len() < window
-                && let Some(chunk) = transfer.cutter.next(cx.config.chunk_bytes)
-            {
-                transfer.sent_bytes += chunk.rows.len() as u64;
-                transfer.unsynced.push_back(chunk);
-                more = true;
-            }
-            for chunk in transfer.unsynced.range(first..) {
-                cx.tell(transfer.to, transfer.partition, Topic::Chunk(chunk.borrowed()));
-            }
-        }
+        let (mut more, share) = (false, WINDOW_CHUNKS / self.active.len().max(1));
+        self.active.retain_mut(|transfer| {
+            let stepped = transfer.step(cx, history_of(transfer.want.partition), share);
+            more |= stepped == Some(true);
+            stepped.is_some() && cx.now - transfer.progress_at < GIVE_UP
+        });
         more
+    }
+}
+
+impl Transfer {
+    /// Returns whether it got on, or None if it never will.
+    fn step(&mut self, cx: &mut Context, history: Option<&History>, chunks: usize) -> Option<bool> {
+        let cutter = match &mut self.source {
+            Source::Cutting(cutter) => cutter,
+            Source::Rewinding(pinned) => {
+                if history?.rewind(pinned, self.want.base, slice_bytes(cx))? {
+                    self.source =
+                        Source::Cutting(Cutter::new(cx.rng.u64(..), std::mem::take(pinned)));
+                }
+                (self.progress_at, self.resend_at) = (cx.now, cx.now + RESEND);
+                return Some(true);
+            }
+        };
+        let ease = (f64::from(EASY_LOAD) / f64::from(self.load)).min(1.0).powi(2);
+        let window = ((chunks * cx.config.chunk_bytes) as f64 * ease) as usize;
+        let bytes = window.clamp(slice_bytes(cx), cx.config.chunk_bytes);
+        let mut first = self.unsynced.len();
+        if cx.now >= self.resend_at {
+            (first, self.resend_at) = (0, cx.now + RESEND);
+        }
+        let has_room = self.unsynced.len() < (window / bytes).max(1);
+        let chunk = has_room.then(|| cutter.next(bytes)).flatten();
+        self.sent_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.len() as u64);
+        let got_on = chunk.is_some();
+        self.unsynced.extend(chunk);
+        for chunk in self.unsynced.range(first..) {
+            cx.tell(self.want.to, self.want.partition, Topic::Chunk(chunk.borrowed()));
+        }
+        Some(got_on)
     }
 }

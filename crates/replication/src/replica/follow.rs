@@ -11,11 +11,13 @@ use crate::context::Context;
 use crate::image::{Assembly, Chunk};
 use crate::log::{Entry, Run};
 use crate::message::Topic;
-use crate::transfer::ENOUGH;
+use crate::transfer::{EASY_LOAD, ENOUGH, slice_bytes};
 use crate::{Epoch, EpochNumber, NodeId, Peer, Stamp};
 
 /// An image that has made no progress for this long is given up.
 const IMAGE_PATIENCE: Duration = Duration::from_secs(2);
+/// A busy node that has just become a backup first helps with the work that the failure held up.
+const BACKLOG: Duration = Duration::from_millis(700);
 
 #[derive(Clone, Copy)]
 pub(super) struct Following {
@@ -118,7 +120,11 @@ impl Replica {
             self.assembly = Assembly::default();
         }
         // A reunion asks more nodes than the primary, and must not lose its turn to this.
-        if let Some(Following { epoch, .. }) = self.following.filter(|_| !self.is_fetching()) {
+        if let Some(Following { epoch, .. }) = self.following.filter(|_| !self.is_fetching())
+            && !(cx.load > EASY_LOAD
+                && epoch.backup == Some(cx.me)
+                && cx.now - self.entered_at < BACKLOG)
+        {
             self.ask_nodes_for_rows(cx, &[epoch.primary.node]);
         }
     }
@@ -137,8 +143,8 @@ impl Replica {
 
     /// The sender has few transfers under way, so one that is of no use must be told so at once.
     pub(super) fn on_chunk(&mut self, cx: &mut Context, from: Peer, chunk: Chunk) {
-        let (partition, image, index) = (self.partition, chunk.image, chunk.index);
-        let enough = Topic::ChunkSynced { image, index: ENOUGH };
+        let (partition, image, index, load) = (self.partition, chunk.image, chunk.index, cx.load);
+        let enough = Topic::ChunkSynced { image, index: ENOUGH, load };
         let Some(history) = self.history.as_mut().filter(|history| !history.is_complete()) else {
             return cx.tell_when_synced(from.node, partition, enough);
         };
@@ -155,14 +161,25 @@ impl Replica {
                 }
                 return;
             }
-            let last = chunk.last;
-            cx.log.append(&Entry::Chunk(partition, chunk));
-            (self.rows_at, self.needed_at) = (cx.now, cx.now);
-            if last {
-                cx.count("rows copied");
-                self.vouch(cx);
+            if !chunk.last {
+                cx.log.append(&Entry::Chunk(partition, chunk));
             }
+            (self.rows_at, self.needed_at) = (cx.now, cx.now);
         }
-        cx.tell_when_synced(from.node, partition, Topic::ChunkSynced { image, index });
+        cx.tell_when_synced(from.node, partition, Topic::ChunkSynced { image, index, load });
+    }
+
+    /// Applies a slice of the records that came while the rows did. Returns whether there are more.
+    pub fn catch_up(&mut self, cx: &mut Context) -> bool {
+        let Some(history) = self.history.as_mut().filter(|_| self.assembly.is_catching_up()) else {
+            return false;
+        };
+        (self.rows_at, self.needed_at) = (cx.now, cx.now);
+        if let Some(last) = self.assembly.catch_up(history, slice_bytes(cx)) {
+            cx.log.append(&Entry::Chunk(self.partition, last));
+            cx.count("rows copied");
+            self.vouch(cx);
+        }
+        self.assembly.is_catching_up()
     }
 }

@@ -128,7 +128,7 @@ impl Block {
             });
         }
         // Until the client has seen a result, an attempt that fails can be made again unseen.
-        let (first, mut retries) = (self.txn.is_none(), Retries::default());
+        let (first, mut retries) = (self.txn.is_none(), Retries::new(self.age));
         loop {
             let txn = self.txn.clone().filter(|_| !first).unwrap_or_else(|| self.open(&retries));
             self.txn = Some(txn.clone());

@@ -54,10 +54,11 @@ impl Pending {
         self.tries_out += 1;
         self.chase_at = replication.now() + POLL;
         tell(replication, self.home, ToPrimary::Request(Cow::Borrowed(&self.request)));
+        self.request.held_up = true;
     }
 
     fn send_later(&mut self, now: Time) {
-        self.unsent = true;
+        (self.unsent, self.request.held_up) = (true, true);
         self.chase_at = now + ((now - self.heard_at) / 8).clamp(RESEND, POLL);
     }
 
@@ -153,9 +154,12 @@ impl State {
 
 impl Shared {
     pub fn request(&self, home: PartitionId, body: Body) -> Request {
-        let state = &mut *self.state();
-        let age = state.new_age();
-        Request { shared: self.clone(), number: state.start_request(home, body, age, false) }
+        let age = self.state().new_age();
+        self.request_aged(home, body, age)
+    }
+
+    pub fn request_aged(&self, home: PartitionId, body: Body, age: Age) -> Request {
+        Request { shared: self.clone(), number: self.state().start_request(home, body, age, false) }
     }
 }
 
@@ -164,7 +168,7 @@ impl State {
         let (number, now) = (self.next_number(), self.now());
         let (free, count) = self.gateway.slots.entry(home).or_default();
         let slot = free.pop().unwrap_or_else(|| std::mem::replace(count, *count + 1));
-        let (try_number, epoch, canceled) = Default::default();
+        let (try_number, epoch, canceled, held_up) = Default::default();
         let mut pending = Pending {
             home,
             request: message::Request {
@@ -175,6 +179,7 @@ impl State {
                 age,
                 canceled,
                 moved,
+                held_up,
                 body,
             },
             tries_out: 0,

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_replication::{
-    EpochNumber, Incarnation, NodeId, PartitionId, Peer, Replication, Time,
+    EpochNumber, Incarnation, NodeId, PartitionId, Peer, Position, Replication, Time,
 };
 use shardline_store::Batch;
 
@@ -74,6 +74,7 @@ pub(crate) struct Errand {
     age: Age,
     moved: bool,
     is_first_try: bool,
+    is_held_up: bool,
 }
 
 type Ending = (Result<Vec<u8>, Failure>, Decided);
@@ -124,6 +125,7 @@ impl Shared {
             age,
             moved,
             is_first_try: try_number == 1,
+            is_held_up: request.held_up || state.replication.is_faltering(home),
         })
     }
 }
@@ -209,12 +211,34 @@ impl Errand {
     pub async fn run(self, body: Body) -> Option<()> {
         let (result, Decided { ticket, recorded }) = match (self.recorded_reply()?, body) {
             (Some(reply), _) => self.ending(Ok(reply), true)?,
-            (None, Body::Run(job)) => self.run_job(Some(job.0)).await?,
+            (None, Body::Run(job)) => {
+                if self.is_held_up {
+                    Box::pin(self.wait_for_turn()).await?;
+                }
+                self.run_job(Some(job.0)).await?
+            }
+            (None, Body::Knock) => {
+                Box::pin(self.wait_for_turn()).await?;
+                return self.answer(Ok(Vec::new()), false);
+            }
             (None, Body::MendCatalog) => Box::pin(self.run_job(None)).await?,
             (None, Body::Commit(handoff)) => Box::pin(self.commit_block(*handoff)).await?,
             (None, Body::Reserve { counter, count }) => self.reserve(counter, count)?,
         };
         self.shared.passed(self.home, ticket).await.ok()?;
+        self.answer(result, recorded)
+    }
+
+    /// Waits, with no lock held, until the partition can save again and older work has gone on.
+    async fn wait_for_turn(&self) -> Option<()> {
+        let ticket =
+            self.with_home(|_, replication| replication.confirm(self.home, Position::default()))?;
+        self.shared.passed(self.home, ticket).await.ok()?;
+        self.shared.wait_in_backlog(self.age).await;
+        Some(())
+    }
+
+    fn answer(&self, result: Result<Vec<u8>, Failure>, recorded: bool) -> Option<()> {
         self.with_home(|primary, replication| {
             primary.slots.running.remove(&self.slot);
             let (_, try_number) = primary.slots.seen[&self.slot];
@@ -258,7 +282,7 @@ impl Errand {
 
     /// Runs an engine's job, or else mends the catalog.
     async fn run_job(&self, job: Option<Vec<u8>>) -> Option<Ending> {
-        let mut retries = Retries::default();
+        let mut retries = Retries::new(self.age);
         loop {
             let id = self.shared.state().new_attempt_id();
             let why = if self.adopt(id)? {

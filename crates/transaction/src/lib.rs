@@ -14,6 +14,7 @@
 
 mod activity;
 mod attempt;
+mod backlog;
 mod bulk;
 mod catalog;
 mod client;

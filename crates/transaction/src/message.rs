@@ -175,6 +175,8 @@ pub(crate) struct Request {
     pub canceled: bool,
     /// Whether it has been moved to this home for a crowded row.
     pub moved: bool,
+    /// Whether it has had to wait for its home, or is being sent again; see `backlog`.
+    pub held_up: bool,
     pub body: Body,
 }
 
@@ -182,8 +184,13 @@ pub(crate) struct Request {
 pub(crate) enum Body {
     Run(Bytes),
     Commit(Box<Handoff>),
-    Reserve { counter: u64, count: u64 },
+    Reserve {
+        counter: u64,
+        count: u64,
+    },
     MendCatalog,
+    /// Does nothing, but is answered only when the partition can save, and has time for more work.
+    Knock,
 }
 
 /// A block, passed from its gateway to the partition that is to coordinate its commit.

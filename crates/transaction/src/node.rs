@@ -243,7 +243,8 @@ impl Node {
         state.driver = driver;
         self.was_idle.set(state.is_idle());
         let chase_at = if self.was_idle.get() { Time::NEVER } else { self.chased_at.get() + CHASE };
-        if state.paused.is_empty() { next.min(state.next_alarm()).min(chase_at) } else { now }
+        let next = next.min(state.next_alarm()).min(chase_at).min(state.backlog.next_release());
+        if state.paused.is_empty() { next.max(now) } else { now }
     }
 
     fn run_ready(&self) {
@@ -268,6 +269,8 @@ impl Node {
             state.gateway.restart_waits(now);
             state.attempts.values_mut().for_each(|attempt| attempt.restart_waits(now));
         }
+        let newborn = state.new_age();
+        state.backlog.release(newborn, now);
         if let Some(waker) = state.paused.pop_front() {
             state.resumed += 1;
             waker.wake();

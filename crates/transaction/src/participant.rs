@@ -42,8 +42,11 @@ impl State {
             self.send(from.node, &Message::About(attempt, partition, ToRunner::Bounced(work)));
             return None;
         }
+        let prepares = matches!(work.finish, Finish::Prepare { .. });
         let branch = self.primaries.get_mut(&partition).and_then(|primary| match work.step {
             0 if primary.branches.contains_key(&attempt) => None,
+            // Its vote would be long in coming. It had better wait for that without its locks.
+            0 if prepares && !work.retried && self.replication.is_faltering(partition) => None,
             0 => {
                 Some(primary.branches.entry(attempt).or_insert_with(|| Branch::new(work.age, now)))
             }

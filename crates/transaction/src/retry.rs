@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shardline_replication::{PartitionId, Replication, Time};
 
-use crate::ids::AttemptId;
+use crate::ids::{Age, AttemptId};
 use crate::message::Body;
 use crate::state::Shared;
 use crate::{Abort, Failure};
@@ -13,6 +13,8 @@ use crate::{Abort, Failure};
 const PARKED: Duration = Duration::from_millis(100);
 /// How long a partition may be away before its clients get an error.
 pub(crate) const GIVE_UP: Duration = Duration::from_secs(10);
+/// Meanwhile it is tried again this often, which is when a cancellation is noticed.
+const KNOCKING: Duration = Duration::from_secs(1);
 
 /// A catalog that proves stale this often is not just changing: the partitions disagree.
 const MEND_AFTER: u32 = 10;
@@ -38,13 +40,19 @@ impl Chases {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Retries {
     pub count: u32,
     pub timeouts: u32,
     pub misjudged: bool,
     stale: u32,
+    age: Age,
     losing_since: Option<Time>,
+}
+
+impl Retries {
+    pub fn new(age: Age) -> Retries {
+        Retries { count: 0, timeouts: 0, misjudged: false, stale: 0, age, losing_since: None }
+    }
 }
 
 impl Shared {
@@ -90,20 +98,7 @@ impl Shared {
         }
         match why {
             Abort::Canceled | Abort::Crowded(_) => Err(Failure::Aborted(why)),
-            Abort::Lost(partition) => loop {
-                let now = self.state().now();
-                let waited = now - *retries.losing_since.get_or_insert(now);
-                if waited > GIVE_UP {
-                    let missing = self.state().replication.silent_nodes(partition);
-                    return Err(Failure::Unavailable { partition, missing });
-                }
-                self.state().replication.seek(partition);
-                self.sleep((waited / 8).clamp(Duration::from_millis(1), Duration::from_millis(20)))
-                    .await;
-                if !self.state().replication.is_out_of_reach(partition) {
-                    return Ok(());
-                }
-            },
+            Abort::Lost(partition) => self.wait_for(partition, retries).await,
             Abort::StaleCatalog if retries.stale.is_multiple_of(MEND_AFTER) => {
                 // If it fails, the next attempts will find that out.
                 _ = self.request(PartitionId::SYSTEM, Body::MendCatalog).await;
@@ -115,5 +110,19 @@ impl Shared {
             }
             Abort::Conflict | Abort::StaleCatalog | Abort::Misjudged => Ok(()),
         }
+    }
+
+    /// Waits until a partition that was lost is back, and has reached this transaction in its backlog.
+    async fn wait_for(&self, partition: PartitionId, retries: &mut Retries) -> Result<(), Failure> {
+        let now = self.state().now();
+        let waited = now - *retries.losing_since.get_or_insert(now);
+        if waited > GIVE_UP {
+            let missing = self.state().replication.silent_nodes(partition);
+            return Err(Failure::Unavailable { partition, missing });
+        }
+        self.sleep((waited / 8).min(Duration::from_millis(20))).await;
+        // Whatever comes of it, the next attempt finds out the rest.
+        self.timeout(KNOCKING, self.request_aged(partition, Body::Knock, retries.age)).await;
+        Ok(())
     }
 }

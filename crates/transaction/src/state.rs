@@ -3,6 +3,7 @@
 use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use shardline_replication::{NodeId, PartitionId, Replication, Time};
 
 use crate::Engine;
 use crate::attempt::Attempt;
+use crate::backlog::Backlog;
 use crate::catalog::Catalogs;
 use crate::decision::Receipts;
 use crate::gateway::Gateway;
@@ -33,6 +35,7 @@ pub(crate) struct State {
     pub gateway: Gateway,
     pub catalogs: Catalogs,
     pub receipts: Receipts,
+    pub backlog: Backlog,
     /// Partitions that wait for their transactions to finish before they move.
     pub closing: Vec<PartitionId>,
     pub memory_is_short: bool,
@@ -60,6 +63,7 @@ impl State {
             gateway: Gateway::default(),
             catalogs: Catalogs::default(),
             receipts: Receipts::default(),
+            backlog: Backlog::default(),
             closing: Vec::new(),
             memory_is_short: false,
             driver: None,
@@ -184,6 +188,16 @@ impl Shared {
                 None
             }
             result => Some(result),
+        })
+        .await
+    }
+
+    /// Gives up on a future after a while.
+    pub async fn timeout<F: Future>(&self, limit: Duration, future: F) -> Option<F::Output> {
+        let (mut future, mut late) = (pin!(future), pin!(self.sleep(limit)));
+        poll_fn(|cx| match future.as_mut().poll(cx) {
+            Poll::Ready(output) => Poll::Ready(Some(output)),
+            Poll::Pending => late.as_mut().poll(cx).map(|()| None),
         })
         .await
     }

@@ -28,13 +28,12 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    /// Lets some go on. `newborn` is the age of a transaction that begins now.
-    pub fn release(&mut self, newborn: Age, now: Time) {
+    /// Lets some go on.
+    pub fn release(&mut self, age_clock: u64, now: Time) {
         if now < self.release_at {
             return;
         }
-        let is_old =
-            |age: Age| Duration::from_micros(newborn.micros.saturating_sub(age.micros)) > OLD;
+        let is_old = |age: Age| Duration::from_micros(age_clock.saturating_sub(age.micros)) > OLD;
         let mut released = 0;
         while let Some(next) = self.waiting.first_entry()
             && (released < A_TURN || is_old(next.key().0))

@@ -130,6 +130,9 @@ impl Block {
         // Until the client has seen a result, an attempt that fails can be made again unseen.
         let (first, mut retries) = (self.txn.is_none(), Retries::new(self.age));
         loop {
+            if first {
+                self.age = self.shared.state().date(self.age);
+            }
             let txn = self.txn.clone().filter(|_| !first).unwrap_or_else(|| self.open(&retries));
             self.txn = Some(txn.clone());
             let guard = Guard(&self.shared, txn.attempt);

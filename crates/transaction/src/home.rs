@@ -90,8 +90,9 @@ impl Shared {
         let state = &mut *self.state();
         let Request { number, try_number, canceled, age, moved, .. } = *request;
         state.compare_ages(gateway.node, age);
+        let finishing = matches!(request.body, Body::Commit(_));
+        let age = if finishing { age } else { state.date(age) };
         let tenure = state.replication.tenure(home).filter(|&(first, latest)| {
-            let finishing = matches!(request.body, Body::Commit(_));
             (first..=latest).contains(&request.epoch)
                 && (finishing || state.replication.accepts_work(home))
         });

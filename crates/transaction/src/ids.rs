@@ -57,6 +57,16 @@ pub struct Age {
     pub(crate) tie: u32,
 }
 
+impl Age {
+    /// A node that has just started does not know the time. So that it cannot push ahead of
+    /// everybody, its ages count from here, until one that knows replaces them.
+    pub(crate) const UNDATED: u64 = 1 << 62;
+
+    pub(crate) fn is_dated(self) -> bool {
+        self.micros < Age::UNDATED
+    }
+}
+
 pub type Row = SmallVec<[u8; 64]>;
 
 /// A space and a key within it, packed so that keys order by space first.

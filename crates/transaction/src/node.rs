@@ -269,8 +269,7 @@ impl Node {
             state.gateway.restart_waits(now);
             state.attempts.values_mut().for_each(|attempt| attempt.restart_waits(now));
         }
-        let newborn = state.new_age();
-        state.backlog.release(newborn, now);
+        state.backlog.release(state.age_clock(), now);
         if let Some(waker) = state.paused.pop_front() {
             state.resumed += 1;
             waker.wake();

@@ -48,7 +48,7 @@ pub(crate) struct State {
     numbers: u64,
     /// Ages run on this node's clock, moved up to the latest age that it has seen. So all nodes
     /// stay close without trusting a wall clock, and a jump cannot starve anyone.
-    age_offset: u64,
+    age_offset: Option<u64>,
     last_age: u64,
 }
 
@@ -71,7 +71,7 @@ impl State {
             resumed: 0,
             alarms: BTreeMap::new(),
             numbers: 0,
-            age_offset: 0,
+            age_offset: None,
             last_age: 0,
         }
     }
@@ -93,26 +93,41 @@ impl State {
         self.numbers
     }
 
+    /// The time by which ages go.
+    pub fn age_clock(&self) -> u64 {
+        self.now().0.saturating_add(self.age_offset.unwrap_or(0))
+    }
+
     pub fn new_age(&mut self) -> Age {
-        self.last_age =
-            self.now().0.saturating_add(self.age_offset).max(self.last_age.saturating_add(1));
-        Age { micros: self.last_age, tie: self.replication.me().incarnation.0 as u32 }
+        let tie = self.replication.me().incarnation.0 as u32;
+        if self.age_offset.is_none() && self.primaries.is_empty() {
+            return Age { micros: Age::UNDATED + self.next_number(), tie };
+        }
+        self.last_age = self.age_clock().max(self.last_age + 1);
+        Age { micros: self.last_age, tie }
+    }
+
+    /// For a transaction that holds no locks.
+    pub fn date(&mut self, age: Age) -> Age {
+        if age.is_dated() { age } else { self.new_age() }
     }
 
     /// A gateway that leads no partition sees no ages but its own. If its clock lags, its
     /// transactions would win every conflict, so it is told.
     pub fn compare_ages(&mut self, from: NodeId, age: Age) {
         self.observe(age);
-        let latest = self.now().0.saturating_add(self.age_offset);
-        if latest.saturating_sub(age.micros) > AGE_LAG.as_micros() as u64
+        let lag = self.age_clock().saturating_sub(age.micros);
+        if (!age.is_dated() || lag > AGE_LAG.as_micros() as u64)
             && from != self.replication.me().node
         {
-            self.send(from, &Message::LatestAge(Age { micros: latest, ..age }));
+            self.send(from, &Message::LatestAge(Age { micros: self.age_clock(), ..age }));
         }
     }
 
     pub fn observe(&mut self, age: Age) {
-        self.age_offset = self.age_offset.max(age.micros.saturating_sub(self.now().0));
+        if age.is_dated() {
+            self.age_offset = self.age_offset.max(Some(age.micros.saturating_sub(self.now().0)));
+        }
     }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {

@@ -24,6 +24,8 @@ use crate::workload::Workload;
 use crate::{Part, books, report};
 
 const CONNECTING_AT_ONCE: usize = 8;
+/// For a script with a rate of its own, so that one slow answer does not lower that rate.
+const CLIENTS_AN_EXTRA: usize = 4;
 
 /// The load to offer.
 #[derive(Clone, Debug, clap::Args)]
@@ -192,7 +194,7 @@ impl Driver {
         let scripts = self.workload.scripts.iter().enumerate().filter(|_| self.runs_extras);
         let extras: Vec<_> = scripts.filter_map(|(i, s)| Some((i, s.traits.rate?))).collect();
         // A closed channel means that another thread has failed, and its error is the one told.
-        let clients = match self.connect(extras.len()).await {
+        let clients = match self.connect(extras.len() * CLIENTS_AN_EXTRA).await {
             Ok(clients) => clients,
             Err(error) => return connected.send(Err(error)).or(Ok(())),
         };
@@ -207,14 +209,14 @@ impl Driver {
             surge.rate *= driver.rate / f64::from(driver.load.rate);
         }
         let mix = Rc::new(Schedule::new(start, end, driver.rate, surge)?);
+        let extras = extras.into_iter().map(|(script, rate)| {
+            Ok((Rc::new(Schedule::new(start, end, rate, None)?), Some(script)))
+        });
+        let extras = extras.collect::<Result<Vec<_>>>()?;
         let mut running = JoinSet::new();
         for (position, client) in clients.into_iter().enumerate() {
-            let (schedule, only) = match extras.get(position) {
-                Some(&(script, rate)) => {
-                    (Rc::new(Schedule::new(start, end, rate, None)?), Some(script))
-                }
-                None => (mix.clone(), None),
-            };
+            let (schedule, only) =
+                extras.get(position / CLIENTS_AN_EXTRA).cloned().unwrap_or((mix.clone(), None));
             running.spawn_local(driver.clone().serve(client, schedule, only, start));
         }
         while let Some(finished) = running.join_next().await {

@@ -63,7 +63,7 @@ struct TableEntry {
 pub struct Traits {
     /// Its weight in the mix.
     pub share: u32,
-    /// Or how often a second it runs beside the mix, on a connection of its own.
+    /// Or how often a second it runs beside the mix, on connections of its own.
     pub rate: Option<f64>,
     /// The line of the `stored` query that each commit raises by one.
     pub stores: Option<String>,

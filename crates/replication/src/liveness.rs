@@ -32,6 +32,8 @@ pub(crate) struct Liveness {
     links: FxHashMap<NodeId, Link>,
     /// How long echoes have lately taken, from all peers.
     usual_echo: Duration,
+    /// How many nodes were watched at the last tick only because they were being waited for.
+    glances: usize,
 }
 
 #[derive(Default)]
@@ -69,6 +71,10 @@ impl Liveness {
         link.glanced_at = Some(now);
     }
 
+    pub fn glances(&self) -> usize {
+        self.glances
+    }
+
     pub fn is_watched(&self, node: NodeId) -> bool {
         self.links.contains_key(&node)
     }
@@ -85,6 +91,7 @@ impl Liveness {
             let span = if link.awaited_since.is_some() { WATCH } else { GLANCE + link.lag };
             now < link.watched_until || link.glanced_at.is_some_and(|at| now - at < span)
         });
+        self.glances = self.links.values().filter(|link| link.watched_until <= now).count();
         // Pings leave on common beats, so that an idle node wakes as seldom as it can.
         let beat = PING_INTERVAL.as_micros() as u64;
         let due = self.links.iter_mut().filter(|(_, link)| link.ping_at <= now);

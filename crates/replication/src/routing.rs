@@ -17,6 +17,10 @@ const ASK_FOR_OTHERS: Duration = Duration::from_millis(100);
 const SHAKEN: Duration = Duration::from_secs(1);
 /// A detour is given up this long after it was last offered or used by the other end.
 const DETOUR: Duration = Duration::from_secs(2);
+/// One failure makes answers late from about this many nodes. Each few more make a node more patient.
+const LATE_BY_A_FAILURE: usize = 8;
+const LATE_FOR_A_CHASE: usize = 4;
+const MOST_CHASES_SKIPPED: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct Routing {
@@ -111,6 +115,14 @@ impl Replication {
     /// How much longer than usual a partition's answers may take, because the way there is jammed.
     pub fn lag(&self, partition: PartitionId) -> Duration {
         self.cx.liveness.lag(self.route(partition).primary.node)
+    }
+
+    /// How many times to let an overdue answer pass before looking into it. When answers are late
+    /// from all over a large cluster, it is only slow, and pinging them all would make it slower.
+    pub fn chases_to_skip(&self, partition: PartitionId) -> u32 {
+        let excess = self.cx.liveness.glances().saturating_sub(LATE_BY_A_FAILURE);
+        let chases = (excess / LATE_FOR_A_CHASE).min(MOST_CHASES_SKIPPED);
+        if self.is_shaky(partition) { 0 } else { chases as u32 }
     }
 
     /// Called while an answer from a partition is overdue: looks for a new primary, or a detour.

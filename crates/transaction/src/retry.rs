@@ -29,8 +29,11 @@ pub(crate) struct Chases {
 impl Chases {
     /// Looks for the partition's primary, and returns whether to ask it again.
     pub fn should_ask(&mut self, replication: &mut Replication, partition: PartitionId) -> bool {
-        replication.seek(partition);
         self.count += 1;
+        if self.count <= replication.chases_to_skip(partition) {
+            return false;
+        }
+        replication.seek(partition);
         let asks = (self.count.is_multiple_of(3) || replication.is_shaky(partition))
             && replication.now() - self.asked_at >= 2 * replication.lag(partition);
         if asks {

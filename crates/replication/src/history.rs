@@ -206,7 +206,9 @@ impl History {
         mut bytes: usize,
     ) -> Option<bool> {
         let goal = if wanted.position < self.floor { self.floor() } else { wanted };
-        (self.is_complete() && self.contains(goal) && self.contains(*at)).then_some(())?;
+        // A busy partition may meanwhile have saved and forgotten the record that they have reached.
+        let is_ours = self.contains(*at) || at.epoch == self.base.epoch && *at < self.base;
+        (self.is_complete() && self.contains(goal) && is_ours).then_some(())?;
         while at.position > goal.position && bytes > 0 {
             let record = &self.tail[self.count_through(at.position) - 1];
             rows.undo(&record.undo);
@@ -243,5 +245,54 @@ impl History {
         (self.floor, self.rows) = (stamp.position, Some(std::mem::take(rows)));
         self.forget_through(stamp.position);
         Some(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardline_store::{Batch, Space};
+
+    use super::*;
+
+    /// Appends records that each overwrite one row with their position.
+    fn write(history: &mut History, epoch: u64, records: u64) {
+        for _ in 0..records {
+            let mut batch = Batch::new();
+            batch.put(Space(0), &[], &[history.tip().position.0 as u8 + 1]);
+            history.hold(batch.into_bytes());
+            history.stamp_held(EpochNumber(epoch));
+        }
+    }
+
+    /// Rows that have been rewound from the tenth record to the ninth.
+    fn half_rewound() -> (History, (Stamp, Rows)) {
+        let mut history = History::new(Stamp::default(), Some(Rows::default()));
+        write(&mut history, 1, 10);
+        let mut pinned = history.pin_tip().unwrap();
+        assert_eq!(history.rewind(&mut pinned, Stamp::default(), 1), Some(false));
+        (history, pinned)
+    }
+
+    fn save_and_forget(history: &mut History) {
+        history.raise_floor(history.tip().position);
+        history.forget_through(history.tip().position);
+    }
+
+    #[test]
+    fn rows_that_the_floor_has_passed_need_no_more_rewinding() {
+        let (mut history, mut pinned) = half_rewound();
+        save_and_forget(&mut history);
+        assert_eq!(history.rewind(&mut pinned, Stamp::default(), 1), Some(true));
+        assert_eq!((pinned.0.position, pinned.1.get(Space(0), &[])), (Position(9), Some(&[9][..])));
+    }
+
+    #[test]
+    fn rows_that_show_a_dropped_record_are_of_no_use() {
+        let (mut history, mut pinned) = half_rewound();
+        history.truncate(Position(5));
+        write(&mut history, 2, 10);
+        assert_eq!(history.rewind(&mut pinned, Stamp::default(), 1), None);
+        save_and_forget(&mut history);
+        assert_eq!(history.rewind(&mut pinned, Stamp::default(), 1), None);
     }
 }

@@ -67,8 +67,12 @@ impl Replication {
 
     /// Whether a peer that was heard from at `since` seems gone. Asking starts a watch on it.
     pub fn is_gone(&mut self, peer: Peer, since: Time) -> bool {
-        self.cx.glance(peer.node) != Some(peer)
-            && self.cx.liveness.is_gone(peer, since, self.cx.now)
+        self.cx.glance(peer.node) != Some(peer) && self.is_seen_gone(peer, since)
+    }
+
+    /// The same, going only by a watch that is already kept.
+    pub fn is_seen_gone(&self, peer: Peer, since: Time) -> bool {
+        self.cx.liveness.is_gone(peer, since, self.cx.now)
     }
 
     /// Tells a node that sent to the wrong primary what this one knows.

@@ -3,7 +3,7 @@
 
 use std::num::NonZero;
 
-use shardline_simulator::{Campaign, FIRST_HOT_SEED, reports_during_moves, scale};
+use shardline_simulator::{Campaign, FIRST_HOT_SEED, report_orphaned, reports_during_moves, scale};
 
 const LEAST_SEEDS: u64 = 2000;
 const SEEDS_PER_CORE: u64 = 100;
@@ -84,6 +84,13 @@ fn every_promise_holds_and_every_rare_path_runs() {
 fn reports_go_on_while_partitions_move() {
     for seed in 0..3 {
         reports_during_moves(12, seed).unwrap();
+    }
+}
+
+#[test]
+fn a_report_whose_runner_is_lost_does_not_hold_up_a_drain() {
+    for seed in 0..3 {
+        report_orphaned(12, seed).unwrap();
     }
 }
 

@@ -86,7 +86,8 @@ impl State {
         self.views.retain(|&(partition, attempt), view| {
             let Some(runner) = view.runner else { return false };
             if now < view.ask_at + ASK_RUNNER_AT_LEAST + UNHURRIED * view.leeway {
-                return true;
+                // The watch that the last question began may be over before the next.
+                return !replication.is_seen_gone(runner, view.since);
             }
             view.ask_at = now;
             replication.send(runner.node, &Message::About(attempt, partition, ToRunner::IsRunning));

@@ -88,7 +88,7 @@ impl Story {
     }
 
     /// Sets a member's state, and waits until all agree on it and the cluster is whole without it.
-    async fn reach_state(
+    pub(super) async fn reach_state(
         &self,
         host: HostId,
         state: MemberState,

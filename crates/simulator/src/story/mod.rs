@@ -26,7 +26,7 @@ use futures::channel::oneshot;
 use futures::future::{join, join_all};
 use plan::Theme;
 pub use plan::{FIRST_HOT_SEED, Plan};
-pub use reports::reports_during_moves;
+pub use reports::{report_orphaned, reports_during_moves};
 pub use scale::{ScaleReport, scale};
 use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{MemberState, Status};

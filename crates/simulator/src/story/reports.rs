@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use shardline_transaction::PartitionId;
+use shardline_transaction::replication::MemberState;
 
 use super::faults::Fault;
 use super::{PATIENCE, Story};
@@ -29,6 +30,23 @@ pub fn reports_during_moves(nodes: usize, seed: u64) -> Result<(), Violation> {
         (0..nodes).for_each(|_| story.add_node());
         story.report_until_whole("a doubling").await?;
         story.heal().await
+    })
+}
+
+/// A report's runner is lost for good, and a node that it has left views on is then drained.
+pub fn report_orphaned(nodes: usize, seed: u64) -> Result<(), Violation> {
+    // The more partitions a report spans, the less often its views ask after it.
+    let story = Story::of_large_cluster(8 * nodes, seed);
+    story.play(async {
+        story.found(&(0..nodes).collect::<Vec<_>>()).await?;
+        let home = PartitionId(1);
+        let primary = story.world().nodes().next().map(|node| node.placements()[home.index()]);
+        let runner = story.world().host_of(primary.expect("there is a node").primary);
+        story.transact(runner, home, vec![Step::Freeze, Step::Sleep(PATIENCE)], SCAN).await;
+        story.lose(&[runner]);
+        story.declare(runner, MemberState::Lost).await?;
+        let stranger = HostId((runner.0 + nodes / 2) % nodes);
+        story.reach_state(stranger, MemberState::Draining, PATIENCE).await
     })
 }
 

@@ -21,6 +21,12 @@ const BETWEEN_TURNS: Duration = Duration::from_micros(500);
 /// Whatever is this old goes on at once, whoever has to wait for it, to finish within its second.
 const OLD: Duration = Duration::from_millis(750);
 
+impl Age {
+    pub(crate) fn is_old(self, age_clock: u64) -> bool {
+        Duration::from_micros(age_clock.saturating_sub(self.micros)) > OLD
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Backlog {
     waiting: BTreeMap<(Age, u64), Waker>,
@@ -33,10 +39,9 @@ impl Backlog {
         if now < self.release_at {
             return;
         }
-        let is_old = |age: Age| Duration::from_micros(age_clock.saturating_sub(age.micros)) > OLD;
         let mut released = 0;
         while let Some(next) = self.waiting.first_entry()
-            && (released < A_TURN || is_old(next.key().0))
+            && (released < A_TURN || next.key().0.is_old(age_clock))
         {
             next.remove().wake();
             released += 1;

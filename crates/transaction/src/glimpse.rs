@@ -32,7 +32,8 @@ use crate::{Abort, Engine, Txn};
 const TRIES: u32 = 8;
 /// After a report or a failover no addition looks punctual until each home has heard from each
 /// node again, which takes longer in a bigger cluster. The lock costs more there too. So a reader
-/// pauses between tries, for longer the more additions it would hold up.
+/// pauses between tries, for longer the more additions it would hold up, unless its second is
+/// nearly over.
 const PAUSE_AN_ADDITION: Duration = Duration::from_micros(50);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// Each costs a little for every pending addition. Beyond this, readers share a lock instead.
@@ -127,8 +128,10 @@ impl Txn {
                 return Ok(Some(row));
             }
             self.shared.state().replication.count("glimpse spoilt");
-            let pending = self.with_primary(|p, _| p.locks.escrow_holders(key).count())?;
-            self.sleep((PAUSE_AN_ADDITION * pending as u32 * tries).min(LONGEST_PAUSE)).await?;
+            if !self.with_branch(|branch| branch.age)?.is_old(self.shared.state().age_clock()) {
+                let pending = self.with_primary(|p, _| p.locks.escrow_holders(key).count())?;
+                self.sleep((PAUSE_AN_ADDITION * pending as u32 * tries).min(LONGEST_PAUSE)).await?;
+            }
         }
         Ok(None)
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use crate::detour::Detours;
 use crate::directory::{Directory, News};
 use crate::liveness::Liveness;
 use crate::log::{Entry, Log};
@@ -26,6 +27,7 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub liveness: Liveness,
     pub pacer: Pacer,
+    pub detours: Detours,
     pub directory: Directory,
     /// For each partition, the latest epoch known to hold. The node acts in no other.
     pub routes: Vec<Epoch>,
@@ -55,6 +57,7 @@ impl Context {
             heard: FxHashMap::default(),
             liveness: Liveness::default(),
             pacer: Pacer::default(),
+            detours: Detours::default(),
             events: VecDeque::new(),
             counts: FxHashMap::default(),
             gated: VecDeque::new(),
@@ -86,7 +89,12 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {
-        self.outbox.push(to, Kind::Replication, |bytes| encode(message, bytes));
+        // Nobody waits for rows, and they would jam the third node's ways too.
+        let is_urgent = matches!(message, Message::About(_, it) if !matches!(it, Topic::Chunk(_)));
+        match self.detours.get(&to).filter(|detour| detour.is_quicker && is_urgent) {
+            Some(detour) => self.relay(detour.via, to, false, message),
+            None => self.outbox.push(to, Kind::Replication, |bytes| encode(message, bytes)),
+        }
     }
 
     pub fn tell(&mut self, to: NodeId, partition: PartitionId, topic: Topic) {

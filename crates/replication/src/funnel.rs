@@ -60,6 +60,7 @@ fn is_unfit(cx: &Context, hub: NodeId) -> bool {
         || cx.liveness.overdue(hub, cx.now).is_some()
         || cx.liveness.pace(hub) == Some(Pace::Slow)
         || cx.outpaces(hub)
+        || cx.detours.contains_key(&hub)
 }
 
 impl Funnels {

@@ -33,7 +33,7 @@ impl Replication {
         }
         let own_stall = cx.log.stall(cx.now).max(cx.pacer.worst_sync());
         cx.liveness.on_pong(from, sent.min(cx.now), disk_stall, own_stall, cx.now);
-        self.routing.on_direct_echo(from.node);
+        cx.on_direct_echo(from.node);
         if self.cx.liveness.is_disk_in_doubt(from.node) {
             self.tick_soon();
         }

@@ -19,7 +19,7 @@ const SILENCE: Duration = Duration::from_millis(600);
 /// A peer is picked for a role only if it has echoed this lately.
 const FRESH: Duration = Duration::from_millis(350);
 /// A ping is late after this long, and a few times what echoes have been taking.
-const LATE: Duration = Duration::from_millis(30);
+pub(crate) const LATE: Duration = Duration::from_millis(30);
 /// An echo that takes this long was most likely lost once on the way.
 const RESENT: Duration = Duration::from_millis(150);
 const DISK_STALL: Duration = Duration::from_millis(600);
@@ -47,6 +47,7 @@ struct Link {
     awaited_since: Option<Time>,
     /// Who answered the latest ping to be answered, and when that ping was sent.
     echo: Option<(Incarnation, Time)>,
+    echo_took: Duration,
     resent_at: Option<Time>,
     pace: Option<Pace>,
     /// Added to every wait for it, since a jammed way is only made worse by asking and failing over.
@@ -124,7 +125,7 @@ impl Liveness {
     ) {
         let Some(link) = self.links.get_mut(&from.node) else { return };
         if link.echo.is_none_or(|(_, latest)| latest <= sent) {
-            link.echo = Some((from.incarnation, sent));
+            (link.echo, link.echo_took) = (Some((from.incarnation, sent)), now - sent);
             link.awaited_since = (sent < link.pinged_at).then_some(link.pinged_at);
             if now - sent > RESENT {
                 link.resent_at = Some(now);
@@ -152,6 +153,10 @@ impl Liveness {
 
     pub fn lag(&self, node: NodeId) -> Duration {
         self.links.get(&node).map_or(Duration::ZERO, |link| link.lag)
+    }
+
+    pub fn last_echo_took(&self, node: NodeId) -> Duration {
+        self.links.get(&node).map_or(Duration::ZERO, |link| link.echo_took)
     }
 
     pub fn is_any_slow(&self) -> bool {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::detour::Scout;
 use crate::directory::{News, Summary};
 use crate::image::Chunk;
 use crate::log::Run;
@@ -36,6 +37,8 @@ pub(crate) enum Message<'a> {
     },
     /// From a hub, to a caller that had better go straight.
     NoWayTo(NodeId),
+    /// Races a ping, by way of a third node.
+    Scout(Scout),
     About(PartitionId, #[serde(borrow)] Topic<'a>),
 
     /// To the steward or a deputy, which answers with its digest.

@@ -13,7 +13,7 @@ pub(crate) enum Kind {
     Replication,
     /// For the layer above.
     Upper,
-    /// An `Envelope`, then an upper message, on its way through a third node.
+    /// An `Envelope`, then a message, on its way through a third node.
     Relayed,
     /// A `Label`, then an upper message, on its way through a hub.
     Funneled,
@@ -23,6 +23,8 @@ pub(crate) enum Kind {
 pub(crate) struct Envelope {
     pub from: Peer,
     pub to: NodeId,
+    /// Whether the message is for the layer above.
+    pub is_upper: bool,
 }
 
 /// One message of a packet, still encoded.

@@ -1,4 +1,4 @@
-//! Whether this node's own disk or network has become slow, though it still answers.
+//! Whether this node's own disk, network or processor has become slow, though it still answers.
 //!
 //! Each node judges only itself and tells the others, so that all have one view of it, and a node
 //! that meets it for the first time need not find out afresh. Nobody acts on the word *slow* but a
@@ -16,17 +16,23 @@ use crate::Time;
 /// A node is slow when its syncs average this long, or its echoes this much longer than they can be.
 const SLOW_SYNC: Duration = Duration::from_millis(100);
 const SLOW_ECHO: Duration = Duration::from_millis(40);
-/// It is quick when both are this many times less.
+/// Or when it is kept from running for this much of each second.
+const SLOW_ABSENCE: Duration = Duration::from_millis(200);
+/// It is quick when all are this many times less.
 const GAP: u32 = 3;
 /// How many times the lateness of its own timers is put down to its being busy.
 const BUSY: u32 = 8;
 
-/// Averages are over about this long.
-const MEMORY: Duration = Duration::from_secs(3);
-/// No sample stands for more time than this, or for more than `WORST` times its limit. So one long
-/// stall does not make a node slow; it takes three.
-const SAMPLE: Duration = Duration::from_millis(300);
+/// Averages are over about this long. A disk gets longer, since well ones have their slow spells.
+const MEMORY: Duration = Duration::from_millis(1500);
+const DISK_MEMORY: Duration = Duration::from_secs(3);
+/// No sample stands for more than a tenth of that, or for more than `WORST` times its limit. So one
+/// long stall does not make a node slow; it takes three.
 const WORST: u32 = 5;
+/// The most that one late timer counts for, and how often a disk in doubt is tried.
+const SAMPLE: Duration = Duration::from_millis(300);
+/// A way that lagged is still held against this node for so long after its last echo.
+const GRUDGE: Duration = Duration::from_secs(3);
 /// Older evidence says nothing about the present.
 const STALE: Duration = Duration::from_secs(1);
 /// A node that has been slow soon has no work by which to tell, so it tests itself for this long.
@@ -54,6 +60,9 @@ pub(crate) struct Pacer {
     ways: FxHashMap<String, Way>,
     echoes: Average,
     lateness: Average,
+    /// The share of the time that it is being kept from running, and the same of a second on average.
+    pub starvation: f32,
+    absence: Average,
 }
 
 struct Way {
@@ -72,7 +81,11 @@ struct Average {
 
 impl Average {
     fn add(&mut self, sample: Duration, now: Time) {
-        let (weight, whole) = ((now - self.at).min(SAMPLE).as_micros(), MEMORY.as_micros());
+        self.add_over(MEMORY, sample, now);
+    }
+
+    fn add_over(&mut self, memory: Duration, sample: Duration, now: Time) {
+        let (weight, whole) = ((now - self.at).min(memory / 10).as_micros(), memory.as_micros());
         let sum = sample.as_nanos() * weight + self.value.as_nanos() * (whole - weight);
         *self = Average { value: Duration::from_nanos((sum / whole) as u64), at: now };
     }
@@ -100,8 +113,12 @@ impl Pacer {
 
     /// Whether to keep in touch with a few machines, for the sake of the echoes.
     pub fn wants_echoes(&self, now: Time) -> bool {
-        let lags = |way: &Way| now - way.excess.at < MEMORY && way.excess.value >= SLOW_ECHO / GAP;
+        let lags = |way: &Way| now - way.excess.at < GRUDGE && way.excess.value >= SLOW_ECHO / GAP;
         self.is_convalescent(now) || self.ways.values().any(lags)
+    }
+
+    pub fn is_ailing(&self, now: Time) -> bool {
+        self.pace != Pace::Quick && self.is_convalescent(now)
     }
 
     fn is_convalescent(&self, now: Time) -> bool {
@@ -125,7 +142,7 @@ impl Pacer {
         if took >= self.worst_sync.1 / 2 || now - self.worst_sync.0 > STALE {
             self.worst_sync = self.last_sync;
         }
-        self.syncs.add(took.min(WORST * SLOW_SYNC), now);
+        self.syncs.add_over(DISK_MEMORY, took.min(WORST * SLOW_SYNC), now);
     }
 
     /// Takes an echo from another machine, and returns how much longer than usual its answers may
@@ -145,7 +162,7 @@ impl Pacer {
     /// end may be to blame.
     fn best_way(&self, age: Duration, now: Time) -> Option<Duration> {
         let is_used = |way: &&Way| {
-            let patience = if way.excess.value < SLOW_ECHO / GAP { STALE } else { MEMORY };
+            let patience = if way.excess.value < SLOW_ECHO / GAP { STALE } else { GRUDGE };
             now - way.excess.at < patience && now - way.since >= age
         };
         // A way that lagged and then fell silent has not become better.
@@ -160,8 +177,9 @@ impl Pacer {
     /// Takes a tick that came this late, and how long the oldest write has waited.
     pub fn tick(&mut self, late: Duration, stall: Duration, now: Time) {
         self.lateness.add(late.min(SAMPLE), now);
+        self.absence.add(Duration::from_secs_f32(self.starvation), now);
         if stall.is_zero() && now - self.last_sync.0 > STALE {
-            self.syncs.add(Duration::ZERO, now);
+            self.syncs.add_over(DISK_MEMORY, Duration::ZERO, now);
         }
         // New ways would keep the best low until they had been measured, so old ones come first.
         match self.best_way(2 * STALE, now).or_else(|| self.best_way(Duration::ZERO, now)) {
@@ -169,19 +187,29 @@ impl Pacer {
             None => self.echoes.add(Duration::ZERO, now),
         }
 
-        let (syncs, echoes, busy) =
-            (self.syncs.value, self.echoes.value, BUSY * self.lateness.value);
-        self.pace = if syncs > SLOW_SYNC + busy || echoes > SLOW_ECHO + busy {
-            if !self.is_convalescent(now) {
-                tracing::warn!(?syncs, ?echoes, "this node's disk or network is slow");
-            }
-            self.slow_at = Some(now);
-            Pace::Slow
-        } else if syncs < SLOW_SYNC / GAP && echoes < SLOW_ECHO / GAP {
-            Pace::Quick
-        } else {
-            Pace::Middling
-        };
+        let [syncs, echoes, absence, late] =
+            [self.syncs, self.echoes, self.absence, self.lateness].map(|average| average.value);
+        let busy = BUSY * late;
+        self.pace =
+            if syncs > SLOW_SYNC + busy || echoes > SLOW_ECHO + busy || absence > SLOW_ABSENCE {
+                if !self.is_convalescent(now) {
+                    tracing::warn!(
+                        ?syncs,
+                        ?echoes,
+                        ?absence,
+                        "this node's disk, network or processor is slow"
+                    );
+                }
+                self.slow_at = Some(now);
+                Pace::Slow
+            } else if syncs < SLOW_SYNC / GAP
+                && echoes < SLOW_ECHO / GAP
+                && absence < SLOW_ABSENCE / GAP
+            {
+                Pace::Quick
+            } else {
+                Pace::Middling
+            };
     }
 }
 
@@ -211,6 +239,15 @@ mod tests {
     fn lasting_delay_on_every_way_is_slow_until_it_ends() {
         let mut pacer = settled();
         assert_eq!(after(&mut pacer, 20, [200, 200], 0), Pace::Slow);
+        assert_eq!(after(&mut pacer, 100, [1, 1], 0), Pace::Quick);
+    }
+
+    #[test]
+    fn being_kept_from_running_is_slow_however_late_the_timers_are() {
+        let mut pacer = settled();
+        pacer.starvation = 0.7;
+        assert_eq!(after(&mut pacer, 10, [40, 40], 40), Pace::Slow);
+        pacer.starvation = 0.0;
         assert_eq!(after(&mut pacer, 100, [1, 1], 0), Pace::Quick);
     }
 

@@ -14,6 +14,7 @@ use crate::log::Log;
 use crate::membership::Membership;
 use crate::message::{Message, Topic};
 use crate::network::{Frame, Kind};
+use crate::pace::Pace;
 use crate::recovery::{Recovered, Recovery};
 use crate::replica::{Leader, Replica, Replicas};
 use crate::reports::Reports;
@@ -161,7 +162,16 @@ impl Replication {
                 self.funnels.on_straight(from.node);
                 return Ok(Some((from, frame.body)));
             }
-            Kind::Relayed => return self.on_relayed(from, frame.body),
+            Kind::Relayed => {
+                let Some((envelope, body)) = self.cx.on_relayed(from.node, frame.body)? else {
+                    return Ok(None);
+                };
+                return match envelope.is_upper {
+                    true => Ok(Some((envelope.from, body))),
+                    false => self
+                        .receive(envelope.from, Frame { kind: Kind::Replication, body, ..frame }),
+                };
+            }
             Kind::Funneled => return self.funnels.on_funneled(&mut self.cx, from.node, frame.body),
         }
         match postcard::from_bytes(frame.body).map_err(|_| Malformed)? {
@@ -181,6 +191,7 @@ impl Replication {
             }
             Message::Digest(digest) if fellow => self.on_digest(from.node, digest),
             Message::Report(report) if fellow => self.on_report(from.node, report),
+            Message::Scout(scout) => self.cx.on_scout(from.node, scout),
             Message::NoWayTo(to) => self.funnels.on_no_way(from.node, to),
             Message::WantReport if fellow => self.report_to(from.node),
             Message::Invitation { hub, rate } if fellow => {
@@ -251,6 +262,19 @@ impl Replication {
         self.cx.release_gated();
     }
 
+    pub fn set_starvation(&mut self, share: f32) {
+        self.cx.pacer.starvation = share.clamp(0.0, 1.0);
+    }
+
+    /// Whether this node has found itself slow, and has not yet recovered.
+    pub fn is_ailing(&self) -> bool {
+        self.cx.pacer.is_ailing(self.cx.now)
+    }
+
+    pub fn is_quick(&self) -> bool {
+        self.cx.pacer.pace() == Pace::Quick
+    }
+
     pub(crate) fn tick_soon(&mut self) {
         self.tick_at = self.tick_at.min(self.cx.now.max(self.ticked_at + BUSY_TICK));
     }
@@ -294,12 +318,14 @@ impl Replication {
         self.gossip();
         self.warn_of_stall();
         self.routing.expire(now);
+        self.cx.detours.retain(|_, detour| now < detour.until);
         self.funnels.tick(&mut self.cx);
         if self.cx.directory.cluster().is_some() {
             self.checkpointer.consider(&mut self.cx, &self.replicas);
         }
         for node in self.cx.liveness.tick(now) {
             self.cx.send(node, &Message::Ping { sent: now });
+            self.cx.consider_scouting(node);
         }
         let beat = PING_INTERVAL.as_micros() as u64;
         let hurried = busy || self.cx.liveness.is_uneasy(now);

@@ -8,15 +8,14 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use crate::message::Topic;
-use crate::network::{Envelope, Kind, encode};
-use crate::{Epoch, EpochNumber, Malformed, NodeId, PartitionId, Peer, Replication, Time};
+use crate::network::{Kind, encode};
+use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, Replication, Time};
 
 const ASK_AGAIN: Duration = Duration::from_millis(20);
 const ASK_ANYWAY: Duration = Duration::from_millis(300);
 const ASK_FOR_OTHERS: Duration = Duration::from_millis(100);
 const SHAKEN: Duration = Duration::from_secs(1);
-/// A detour is given up this long after it was last offered or used by the other end.
-const DETOUR: Duration = Duration::from_secs(2);
+const ASKING_FORGOTTEN: Duration = Duration::from_secs(2);
 /// One failure makes answers late from about this many nodes. Each few more make a node more patient.
 const LATE_BY_A_FAILURE: usize = 8;
 const LATE_FOR_A_CHASE: usize = 4;
@@ -24,21 +23,14 @@ const MOST_CHASES_SKIPPED: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct Routing {
-    /// For nodes that cannot be reached directly: through whom, and until when.
-    detours: FxHashMap<NodeId, (NodeId, Time)>,
     asked_at: FxHashMap<PartitionId, Time>,
     /// Nodes whose connection has just broken, or that have just become a primary.
     pub shaken_at: FxHashMap<NodeId, Time>,
 }
 
 impl Routing {
-    pub fn on_direct_echo(&mut self, from: NodeId) {
-        self.detours.remove(&from);
-    }
-
     pub fn expire(&mut self, now: Time) {
-        self.detours.retain(|_, (_, until)| now < *until);
-        self.asked_at.retain(|_, at| now - *at < DETOUR);
+        self.asked_at.retain(|_, at| now - *at < ASKING_FORGOTTEN);
         self.shaken_at.retain(|_, at| now - *at < SHAKEN);
     }
 }
@@ -51,12 +43,10 @@ impl Replication {
 
     /// Sends a message of the layer above, at most once.
     pub fn send(&mut self, to: NodeId, message: &impl Serialize) {
-        match self.routing.detours.get(&to) {
+        match self.cx.detours.get(&to).copied() {
+            Some(detour) => self.cx.relay(detour.via, to, true, message),
             None if self.funnels.send(&mut self.cx, to, message) => {}
             None => self.cx.outbox.push(to, Kind::Upper, |bytes| encode(message, bytes)),
-            Some(&(via, _)) => self.cx.outbox.push(via, Kind::Relayed, |bytes| {
-                encode(&(Envelope { from: self.cx.me, to }, message), bytes);
-            }),
         }
     }
 
@@ -87,7 +77,7 @@ impl Replication {
 
     /// Whether a watched node does not hear this one by any way, whatever it may still be sending.
     pub fn is_deaf(&self, node: NodeId) -> bool {
-        self.cx.liveness.is_quiet(node, self.cx.now) && !self.routing.detours.contains_key(&node)
+        self.cx.liveness.is_quiet(node, self.cx.now) && !self.cx.detours.contains_key(&node)
     }
 
     /// The names of a partition's nodes that do not answer.
@@ -103,7 +93,7 @@ impl Replication {
     pub fn is_shaky(&self, partition: PartitionId) -> bool {
         let primary = self.route(partition).primary.node;
         self.routing.shaken_at.contains_key(&primary)
-            || self.routing.detours.contains_key(&primary)
+            || self.cx.detours.contains_key(&primary)
             || self.cx.liveness.is_quiet(primary, self.cx.now)
             || self.cx.liveness.is_disk_stalled(primary)
             || self.cx.liveness.overdue(primary, self.cx.now).is_some()
@@ -113,12 +103,13 @@ impl Replication {
     pub fn is_faltering(&self, partition: PartitionId) -> bool {
         let is_late = |node| self.cx.liveness.overdue(node, self.cx.now).is_some();
         let mut copies = self.route(partition).copies().map(|peer| peer.node);
-        copies.any(|node| is_late(node) && !self.routing.detours.contains_key(&node))
+        copies.any(|node| is_late(node) && !self.cx.detours.contains_key(&node))
     }
 
     /// How much longer than usual a partition's answers may take, because the way there is jammed.
     pub fn lag(&self, partition: PartitionId) -> Duration {
-        self.cx.liveness.lag(self.route(partition).primary.node)
+        let primary = self.route(partition).primary.node;
+        self.cx.liveness.lag(self.cx.detours.get(&primary).map_or(primary, |detour| detour.via))
     }
 
     /// How many times to let an overdue answer pass before looking into it. When answers are late
@@ -154,7 +145,7 @@ impl Replication {
         if epoch.nodes().filter(is_silent).count() >= others.min(2) {
             // Two nodes can go on without the third, which may be cut off from them as this one is.
             asked.extend(cx.spare(&[me]).map(|neighbour| neighbour.node));
-            asked.extend(self.routing.detours.values().map(|&(via, _)| via).chain([steward]));
+            asked.extend(cx.detours.values().map(|detour| detour.via).chain([steward]));
         }
         for node in asked {
             cx.tell(node, partition, Topic::Where { known: epoch.number, primary: epoch.primary });
@@ -210,27 +201,7 @@ impl Replication {
         let needed = overdue.is_some_and(|owed| silence < owed);
         // A detour doubles the packets, which is no cure for a jam.
         if route.number == epoch && needed && self.cx.liveness.lag(via).is_zero() {
-            self.routing.detours.insert(route.primary.node, (via, now + DETOUR));
+            self.cx.take_detour(route.primary.node, via);
         }
-    }
-
-    /// Passes a relayed message on, or returns it with its first sender if it is for this node.
-    pub(crate) fn on_relayed<'a>(
-        &mut self,
-        via: Peer,
-        body: &'a [u8],
-    ) -> Result<Option<(Peer, &'a [u8])>, Malformed> {
-        let (Envelope { from, to }, message) =
-            postcard::take_from_bytes(body).map_err(|_| Malformed)?;
-        if to != self.cx.me.node {
-            self.cx.count("message relayed");
-            self.cx.outbox.push(to, Kind::Relayed, |bytes| bytes.extend_from_slice(body));
-            return Ok(None);
-        }
-        // Replies go back the same way, unless this node's own pings get through.
-        if self.cx.glance(from.node).is_none() {
-            self.routing.detours.insert(from.node, (via.node, self.cx.now + DETOUR));
-        }
-        Ok(Some((from, message)))
     }
 }

@@ -60,9 +60,11 @@ const RARE_PATHS: &[&str] = &[
     "slice applied",
     "slice swept",
     "slow node relieved",
+    "slow way avoided",
     "sting played out",
     "stream repaired",
     "takeover",
+    "tardy branch ended",
     "view read after a move",
 ];
 

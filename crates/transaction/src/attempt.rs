@@ -272,21 +272,19 @@ impl Attempt {
         (participant.heard_at, participant.chase_at) =
             (replication.now(), replication.now() + PROBE + leeway(breadth));
         if self.aborted.is_none() {
-            participant.deliver(
-                replication,
-                partition,
-                Work {
-                    attempt,
-                    age,
-                    step,
-                    catalog,
-                    movable,
-                    retried,
-                    breadth: breadth as u32,
-                    ops,
-                    finish,
-                },
-            );
+            let work = Work {
+                attempt,
+                age,
+                step,
+                catalog,
+                movable,
+                retried,
+                is_tardy: replication.is_ailing(),
+                breadth: breadth as u32,
+                ops,
+                finish,
+            };
+            participant.deliver(replication, partition, work);
         }
         step
     }

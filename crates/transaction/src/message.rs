@@ -222,6 +222,8 @@ pub(crate) struct Work {
     pub movable: bool,
     /// See `Branch::retried`.
     pub retried: bool,
+    /// See `Branch::is_tardy`.
+    pub is_tardy: bool,
     /// How many participants the attempt has, for `leeway`.
     pub breadth: u32,
     pub ops: Vec<Op>,

@@ -324,6 +324,11 @@ impl Node {
         self.shared.state().memory_is_short = short;
     }
 
+    /// The share of the time for which something other than its own work keeps it from running.
+    pub fn set_starvation(&self, share: f32) {
+        self.shared.state().replication.set_starvation(share);
+    }
+
     pub fn status(&self) -> Status {
         self.shared.state().replication.status()
     }

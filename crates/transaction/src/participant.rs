@@ -63,6 +63,7 @@ impl State {
         branch.ask_at = now + ASK_RUNNER;
         branch.steps += 1;
         (branch.movable, branch.retried) = (work.movable, work.retried);
+        branch.is_tardy = work.is_tardy;
         branch.queue.push_back(work);
         let is_new = *branch.task.get_or_insert(task) == task;
         if branch.is_frozen() && !self.primaries.contains_key(&partition) {
@@ -104,6 +105,22 @@ impl State {
 }
 
 impl Primary {
+    /// Ends the branches that a waiter is behind, if they are run from a slow machine and have
+    /// promised nothing. Its partitions can be taken from such a machine, but not its clients.
+    pub fn push_past_tardy(&mut self, replication: &mut Replication, waiter: AttemptId) {
+        if self.branches[&waiter].is_tardy || !replication.is_quick() {
+            return;
+        }
+        let may_end = |attempt: &AttemptId| {
+            let Branch { is_tardy, prepared, runner, .. } = &self.branches[attempt];
+            *is_tardy && prepared.is_none() && runner.is_some()
+        };
+        for attempt in self.locks.all_ahead_of(waiter).filter(may_end).collect::<Vec<_>>() {
+            replication.count("tardy branch ended");
+            self.abort(replication, attempt);
+        }
+    }
+
     /// Chases the branches that have waited too long for their runners or their homes.
     pub fn chase_branches(&mut self, replication: &mut Replication) {
         let (now, mut orphans) = (replication.now(), Vec::new());

@@ -72,6 +72,8 @@ pub(crate) struct Branch {
     pub movable: bool,
     /// Whether its transaction has been aborted before, and can be tried again unseen.
     pub retried: bool,
+    /// Whether its runner says that it is slow, and so would hold its locks for long.
+    pub is_tardy: bool,
     pub writes: Writes,
     /// The last record that it may have read.
     pub seen: Position,
@@ -114,6 +116,7 @@ impl Branch {
             runner: None,
             movable: false,
             retried: false,
+            is_tardy: false,
             writes: Writes::default(),
             seen: Position::default(),
             prepared: None,

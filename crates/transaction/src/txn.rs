@@ -221,6 +221,7 @@ impl Txn {
                 return granted.map(|_| ());
             }
             self.with_primary(|primary, replication| {
+                primary.push_past_tardy(replication, me);
                 // A queue that moves is no deadlock, however long it is.
                 let first = primary.locks.first_ahead_of(me);
                 let waited = replication.now() - self.branch(primary).waiting_since;

@@ -20,6 +20,7 @@ use tokio::time::sleep_until;
 
 use super::disk::Disk;
 use super::memory::MemoryWatch;
+use super::starvation::StarvationWatch;
 use crate::peers::{self, Endpoint, Peers};
 
 /// The node's steady clock.
@@ -77,14 +78,22 @@ impl Driver {
         self.bell.wake_by_ref();
     }
 
-    pub async fn run(&self, peers: &Rc<Peers>, disk: &Disk, memory: &MemoryWatch) -> Infallible {
+    pub async fn run(
+        &self,
+        peers: &Rc<Peers>,
+        disk: &Disk,
+        memory: &MemoryWatch,
+        mut starvation: StarvationWatch,
+    ) -> Infallible {
         let node = &self.node;
         let mut synced = WriteNumber(0);
         let mut next_chores = Instant::now();
+        let mut due = next_chores;
         let mut timer = pin!(sleep_until(next_chores.into()));
         loop {
             let instant = Instant::now();
             let now = self.clock.time(instant);
+            starvation.on_turn(instant - due);
             if disk.synced() > synced {
                 synced = disk.synced();
                 node.synced(now, synced);
@@ -100,19 +109,21 @@ impl Driver {
                 peers.send(instant, packet);
             }
             if instant >= next_chores {
+                node.set_starvation(starvation.check(instant - next_chores + peers::TEND_EVERY));
                 next_chores = instant + peers::TEND_EVERY;
                 peers.tend(instant);
                 memory.check(node, synced);
             }
 
             let pause: Duration = (next_turn - now).min(next_chores - instant);
+            due = instant + pause;
             if pause.is_zero() {
                 // This also looks at the sockets, so that a long job cannot starve them.
                 tokio::task::yield_now().await;
                 continue;
             }
             // A timer that rings too soon costs a spare turn; setting it every turn costs more.
-            let deadline = (instant + pause).into();
+            let deadline = due.into();
             if timer.is_elapsed() || deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
             }

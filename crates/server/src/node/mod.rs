@@ -12,6 +12,7 @@ mod huge_pages;
 mod memory;
 mod processors;
 mod replay;
+mod starvation;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
@@ -42,6 +43,7 @@ use disk::Disk;
 use driver::{Clock, Driver};
 use memory::MemoryWatch;
 use processors::Processors;
+use starvation::StarvationWatch;
 
 /// SQL is parsed, planned and run by recursion. Only the pages that it reaches take memory.
 const STACK_BYTES: usize = 512 << 20;
@@ -152,8 +154,11 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
              be an old copy; waiting for them. If they are gone for good, leave them out"
         );
     }
+    let starvation = StarvationWatch::new(args.nodes_on_disk > 1);
     // As a task, so that it queues behind the input and does not run ahead of it.
-    let turns = async move { server.driver.run(&server.peers, &server.disk, &server.memory).await };
+    let turns = async move {
+        server.driver.run(&server.peers, &server.disk, &server.memory, starvation).await
+    };
     Ok(spawn_local(turns).await?)
 }
 

@@ -64,6 +64,7 @@ impl Story {
         match self.dice.below(8) {
             0 => self.slow_machine().await,
             1 => self.slow_cluster().await,
+            2 => self.hindered_machine().await,
             _ => Ok(()),
         }
     }

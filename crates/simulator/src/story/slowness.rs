@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use futures::future::join;
+
 use super::service::TARGET;
 use super::{PATIENCE, Story};
 use crate::Violation::{self, Stuck};
@@ -24,12 +26,67 @@ impl Story {
             true => self.make_lossy(&victims, span),
             false => self.throttle(&victims, self.dice.span(millis(200), millis(600)), span),
         }
+        self.do_without(trouble, &victims, since, span).await
+    }
+
+    /// Troubles that only show in the time that a machine takes to answer, whatever its clients send.
+    pub(super) async fn hindered_machine(&self) -> Result<(), Violation> {
+        let victim = self.any_host();
+        let victims = self.world().machine_of(victim);
+        let (since, span) = (self.now(), self.dice.span(seconds(8), seconds(15)));
+        match self.dice.below(3) {
+            0 => {
+                self.make_lossy(&victims, span);
+                self.do_without("LossyMachine with blocks", &victims, since, span).await
+            }
+            1 => {
+                let verdict = self.do_without("StarvedMachine", &victims, since, span);
+                join(self.starve(&victims, span), verdict).await.1
+            }
+            _ => {
+                let mut others = self.world().present();
+                others.retain(|host| !victims.contains(host));
+                let other = self.world().machine_of(self.dice.pick(&others));
+                let delay = Effect::Lags(self.dice.span(millis(25), millis(100)));
+                self.obstruct_both_ways(&victims, &other, delay, since + span);
+                self.do_without("SlowLink", &[], since, span).await
+            }
+        }
+    }
+
+    /// Lets hosts run for a tenth of the time, and tells them so as the server would.
+    async fn starve(&self, hosts: &[HostId], span: Duration) {
+        tracing::info!("fault: {hosts:?} are starved for {span:?}");
+        let until = self.now() + span;
+        let tell = |share| {
+            for &host in hosts {
+                self.world().command(host, |node| node.set_starvation(share));
+            }
+        };
+        let told_at = self.now() + millis(400);
+        while self.now() < until {
+            tell(if self.now() < told_at { 0.0 } else { 0.7 });
+            let pause = self.dice.span(millis(30), millis(60));
+            hosts.iter().for_each(|&host| self.world().pause(host, pause));
+            self.sleep(pause + millis(5)).await;
+        }
+        tell(0.0);
+    }
+
+    /// Demands that the others soon stop suffering from a trouble that has just begun.
+    async fn do_without(
+        &self,
+        trouble: &str,
+        victims: &[HostId],
+        since: Duration,
+        span: Duration,
+    ) -> Result<(), Violation> {
         self.keep_busy(NOTICE).await;
         let takeovers = self.takeovers();
         self.keep_busy(span - NOTICE).await;
         self.until_whole(PATIENCE).await?;
-        self.check_service(&format!("{trouble}, at first"), since, &victims, NOTICE)?;
-        self.check_service(&format!("{trouble}, later"), since + NOTICE, &victims, TARGET)?;
+        self.check_service(&format!("{trouble}, at first"), since, victims, NOTICE)?;
+        self.check_service(&format!("{trouble}, later"), since + NOTICE, victims, TARGET)?;
         match self.takeovers() - takeovers {
             0 => Ok(()),
             more => Err(Stuck(format!("{more} takeovers long after a machine became slow"))),

@@ -305,6 +305,13 @@ impl LockTable {
         holder.or_else(|| self.blockers(target, request).next()).map(|owner| owner.attempt)
     }
 
+    /// Every owner that this waiter is behind, some more than once.
+    pub fn all_ahead_of(&self, attempt: AttemptId) -> impl Iterator<Item = AttemptId> {
+        let wanted = self.owners.get(&attempt).and_then(|holdings| holdings.wanted.as_deref());
+        let ahead = wanted.into_iter().flat_map(|(target, request)| self.blockers(target, request));
+        ahead.map(|owner| owner.attempt)
+    }
+
     /// An owner that this waiter is behind and that is no younger. Every deadlock has such a waiter.
     pub fn elder_ahead_of(&self, attempt: AttemptId) -> Option<AttemptId> {
         let (target, request) = self.owners.get(&attempt)?.wanted.as_deref()?;

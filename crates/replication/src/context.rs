@@ -175,6 +175,14 @@ impl Context {
         self.outpaces(node) && self.liveness.pace(node) == Some(Pace::Slow)
     }
 
+    /// Whether a node is silent, but this one's own network is in doubt: it hears worse than a
+    /// witness does, or that one's echoes have been held up in the same time.
+    pub fn may_only_seem_silent(&self, node: NodeId, witness: NodeId) -> bool {
+        let is_worse = self.pacer.hears_badly() && self.liveness.pace(witness) == Some(Pace::Quick);
+        self.liveness.is_silent(node, self.now)
+            && (is_worse || self.liveness.was_held_up(witness, self.now))
+    }
+
     /// Whether it falls to this node to call a reunion, because an epoch's copies are lost for good.
     pub fn is_heir(&self, epoch: &Epoch) -> bool {
         let is_lost = |peer: &Peer| self.directory.state_of(peer.node).is_lost();

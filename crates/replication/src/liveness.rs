@@ -191,10 +191,13 @@ impl Liveness {
             || link.silence(now).min(now - since) > SILENCE + link.lag
     }
 
-    /// Whether a node is silent, but a witness's echoes have been held up in the same time.
-    pub fn may_only_seem_silent(&self, node: NodeId, witness: NodeId, now: Time) -> bool {
-        let resent_at = self.links.get(&witness).and_then(|link| link.resent_at);
-        self.silence(node, now) > SILENCE && resent_at.is_some_and(|at| now - at < SILENCE)
+    pub fn is_silent(&self, node: NodeId, now: Time) -> bool {
+        self.silence(node, now) > SILENCE
+    }
+
+    /// Whether one of a node's echoes has been held up, in the time that makes a silence.
+    pub fn was_held_up(&self, node: NodeId, now: Time) -> bool {
+        self.links.get(&node).and_then(|link| link.resent_at).is_some_and(|at| now - at < SILENCE)
     }
 
     pub fn is_disk_stalled(&self, node: NodeId) -> bool {

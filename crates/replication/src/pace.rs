@@ -117,6 +117,11 @@ impl Pacer {
         self.is_convalescent(now) || self.ways.values().any(lags)
     }
 
+    /// Whether every way has begun to lag, by more than this node's being busy explains.
+    pub fn hears_badly(&self) -> bool {
+        self.echoes.value > SLOW_ECHO / GAP + BUSY * self.lateness.value
+    }
+
     pub fn is_ailing(&self, now: Time) -> bool {
         self.pace != Pace::Quick && self.is_convalescent(now)
     }

@@ -172,7 +172,7 @@ impl Replica {
         if course.step.is_none() && cx.now >= course.rest_until {
             let Epoch { primary, backup, .. } = leader.epoch;
             let rescue = lost_arbiter.zip(backup).and_then(|(lost, partner)| {
-                if cx.liveness.may_only_seem_silent(lost.node, partner.node, cx.now) {
+                if cx.may_only_seem_silent(lost.node, partner.node) {
                     return None;
                 }
                 let arbiter = choose_arbiter(cx, &[primary.node, partner.node], &[Some(lost.node)]);

@@ -94,8 +94,8 @@ impl Replica {
         });
         let fresh = cx.liveness.answered_since(arbiter.node, doubted_at) == Some(arbiter);
         // If this node's own network is bad, its partner only seems silent, and is the better primary.
-        let defers = cx.now - doubted_at < DEFERENCE
-            && cx.liveness.may_only_seem_silent(partner.node, arbiter.node, cx.now);
+        let defers =
+            cx.now - doubted_at < DEFERENCE && cx.may_only_seem_silent(partner.node, arbiter.node);
         if fresh && !defers && cx.live(arbiter.node).is_some() {
             cx.count("takeover");
             if cx.shuns(partner.node) {

@@ -295,4 +295,16 @@ mod tests {
         save_and_forget(&mut history);
         assert_eq!(history.rewind(&mut pinned, Stamp::default(), 1), None);
     }
+
+    #[test]
+    fn rows_that_have_caught_up_with_a_dropped_record_are_of_no_use() {
+        let (base, mut history) = (Stamp::default(), History::new(Stamp::default(), None));
+        let records = |epoch| std::iter::repeat_n((EpochNumber(epoch), &[][..]), 10);
+        history.extend(base, records(1)).unwrap();
+        let mut rows = (base, Rows::default());
+        assert_eq!(history.catch_up(base, &mut rows, 1), Some(false));
+        history.extend(base, records(2)).unwrap();
+        assert_eq!(history.catch_up(base, &mut rows, usize::MAX), None);
+        assert!(!history.is_complete());
+    }
 }

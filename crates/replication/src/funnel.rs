@@ -61,6 +61,7 @@ fn is_unfit(cx: &Context, hub: NodeId) -> bool {
         || cx.liveness.pace(hub) == Some(Pace::Slow)
         || cx.outpaces(hub)
         || cx.detours.contains_key(&hub)
+        || !cx.suits(hub, &[])
 }
 
 impl Funnels {

@@ -288,10 +288,10 @@ impl Driver {
                 tally.apart.record(wait);
             }
         }
-        if report.apart {
-            interval.apart.record(wait);
+        let apart = report.apart.then_some(&mut interval.apart);
+        for groups in apart.into_iter().chain([&mut interval.groups]) {
+            groups.resize_with(self.workload.groups.len(), Waits::default);
+            script.groups.iter().for_each(|&group| groups[group].record(wait));
         }
-        interval.groups.resize_with(self.workload.groups.len(), Waits::default);
-        script.groups.iter().for_each(|&group| interval.groups[group].record(wait));
     }
 }

@@ -73,7 +73,7 @@ pub fn finish(
         "rate": record.rate,
         "tps": (groups[0].count() as f64 / record.seconds).round() as u64,
     });
-    add_groups(&mut result, workload, &groups, &tally.apart);
+    add_groups(&mut result, workload, &groups, std::slice::from_ref(&tally.apart));
     let more = [
         ("client_retries", tally.total(|o| o.retries)),
         ("reconnects", tally.reconnects),
@@ -116,8 +116,10 @@ fn percentiles(waits: &Waits) -> Value {
     })
 }
 
-fn add_groups(object: &mut Value, workload: &Workload, groups: &[Waits], apart: &Waits) {
-    let groups = workload.groups.iter().map(String::as_str).zip(groups).chain([("apart", apart)]);
+fn add_groups(object: &mut Value, workload: &Workload, groups: &[Waits], apart: &[Waits]) {
+    let by_group = workload.groups.iter().skip(1).map(|group| format!("apart_{group}"));
+    let apart = ["apart".into()].into_iter().chain(by_group).zip(apart);
+    let groups = workload.groups.iter().cloned().zip(groups).chain(apart);
     for (name, waits) in groups.filter(|(_, waits)| waits.count() > 0) {
         object[format!("{name}_ms")] = percentiles(waits);
     }

@@ -86,16 +86,17 @@ pub struct Outcomes {
 pub struct Interval {
     /// For each of the workload's groups.
     pub groups: Vec<Waits>,
-    /// Of those that had no need of the node that `--apart-from` names.
-    pub apart: Waits,
+    /// The same, of those that had no need of the node that `--apart-from` names.
+    pub apart: Vec<Waits>,
     pub failed: u64,
 }
 
 impl Interval {
     pub fn add(&mut self, other: &Self) {
-        self.groups.resize_with(self.groups.len().max(other.groups.len()), Waits::default);
-        self.groups.iter_mut().zip(&other.groups).for_each(|(ours, theirs)| ours.add(theirs));
-        self.apart.add(&other.apart);
+        for (ours, theirs) in [(&mut self.groups, &other.groups), (&mut self.apart, &other.apart)] {
+            ours.resize_with(ours.len().max(theirs.len()), Waits::default);
+            ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| ours.add(theirs));
+        }
         self.failed += other.failed;
     }
 }
@@ -103,7 +104,7 @@ impl Interval {
 #[derive(Deserialize, Serialize)]
 pub struct Tally {
     pub scripts: Vec<Outcomes>,
-    /// As in an `Interval`, but for the whole run after its warm-up.
+    /// As in an `Interval`, but for all groups together, and the whole run after its warm-up.
     pub apart: Waits,
     pub timeline: BTreeMap<u64, Interval>,
     /// Transactions that fell due but were never sent, because the run ended far behind.

@@ -128,8 +128,7 @@ impl Checkpointer {
                 self.directory = bookmark;
             }
             Some(Subject::Replica(partition)) => {
-                // The first chunks of a copy that is half received cannot be written again.
-                let replica = replicas.get_mut(&partition).filter(|r| !r.assembly.is_under_way());
+                let replica = replicas.get_mut(&partition).filter(|r| r.can_restate());
                 let Some(replica) = replica else { return true };
                 match replica.restate(cx) {
                     Some(cutter) => self.rows = Some((partition, bookmark, cutter)),

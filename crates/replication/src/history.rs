@@ -12,6 +12,8 @@ use shardline_store::{Rows, Undo};
 
 use crate::{EpochNumber, Position, Stamp};
 
+const LONG_TAIL_BYTES: u64 = 4 << 20;
+
 #[derive(Clone)]
 pub struct History {
     /// None until an image has arrived. The tail is then kept, but not applied.
@@ -53,6 +55,11 @@ impl History {
 
     pub fn tail_bytes(&self) -> u64 {
         self.tail_bytes as u64
+    }
+
+    /// Whether the tail has become a burden on memory, and on whoever must go through it.
+    pub fn has_long_tail(&self) -> bool {
+        self.tail_bytes() > LONG_TAIL_BYTES.max(self.bytes() / 16)
     }
 
     pub fn base(&self) -> Stamp {

@@ -18,7 +18,8 @@ use crate::{NodeId, PartitionId, Stamp, Time};
 
 /// In place of a chunk's index: the receiver wants no more of the image.
 pub(crate) const ENOUGH: u64 = u64::MAX;
-/// Taking rows costs more than sending them, so a receiver that is busier than this gets them slowly.
+/// Taking rows costs more than sending them, so a receiver that is busier than this gets them slowly,
+/// for as long as the records that pile up meanwhile can be afforded.
 pub(crate) const EASY_LOAD: u32 = 3000;
 
 const AT_ONCE: usize = 2;
@@ -139,7 +140,10 @@ impl Transfer {
                 return Some(true);
             }
         };
-        let ease = (f64::from(EASY_LOAD) / f64::from(self.load)).min(1.0).powi(2);
+        let ease = match history.is_some_and(History::has_long_tail) {
+            true => 1.0,
+            false => (f64::from(EASY_LOAD) / f64::from(self.load)).min(1.0).powi(2),
+        };
         let window = ((chunks * cx.config.chunk_bytes) as f64 * ease) as usize;
         let bytes = window.clamp(slice_bytes(cx), cx.config.chunk_bytes);
         let mut first = self.unsynced.len();

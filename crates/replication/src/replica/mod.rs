@@ -199,6 +199,14 @@ impl Replica {
         }
     }
 
+    /// The first chunks of a copy that is half received cannot be written again. And what a primary
+    /// has kept for a new backup can be too much for one turn, but will soon be gone.
+    pub fn can_restate(&self) -> bool {
+        let is_filling = self.leader.as_ref().is_some_and(|it| it.has_begun() && !it.is_settled());
+        !self.assembly.is_under_way()
+            && !(is_filling && self.history.as_ref().is_some_and(History::has_long_tail))
+    }
+
     /// Logs all but the rows again, for a checkpoint, and returns the rows to be logged after it.
     pub fn restate(&self, cx: &mut Context) -> Option<Cutter> {
         self.log_standing(cx);

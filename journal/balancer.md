@@ -21,7 +21,8 @@ little, but gives a node about as many partners as it has copies.
 
 **Improve the placement that exists.** Built. It is a pure function in three steps: pairs of holders
 by count alone, then which of the two is primary by load, then arbiters. A new cluster starts as a
-ring, with two partners and four heartbeat peers a node.
+ring, with four partners and six heartbeat peers a node. It had two partners, until we saw
+[what they inherit in a failure](the-second-after-a-failure.md).
 
 Two constants decide what it costs. Copies made, at 16 partitions for each of the final nodes:
 
@@ -30,9 +31,10 @@ Two constants decide what it costs. Copies made, at 16 partitions for each of th
 | what an exactly even share needs | | 4,373 | 6,200 | 31 | |
 | none | 4 | 13,931 | 18,283 | 48 | 6 |
 | 5% | 4 | 6,761 | 9,807 | 100 | 4 |
-| **10%** | **4** | **4,577** | **6,028** | **35** | **4** |
+| 10% | 4 | 4,577 | 6,028 | 35 | 4 |
 | 10% | 3 | 5,425 | 6,693 | 44 | 3 |
 | 10% | any | 4,024 | 5,997 | 29 | 7 |
+| **10%, from a ring with four** | **6** | **4,153** | **5,987** | **29** | **6** |
 
 A narrow band is dear because a new node must then take a little from many nodes, and its surplus
 partners have to be parted again, by further copies. Four partners cost 14% more than no limit at
@@ -56,24 +58,24 @@ inside the band.
 
 | Change | Copies made | For an exactly even share | Primaries | Copies | Partners | Peers | Slowest plan |
 |---|---|---|---|---|---|---|---|
-| 16 new | 0 | 0 | 16, 16, 16 | 32, 32, 32 | 2, 2, 2 | 4, 4, 4 | 62µs |
-| 8 to 12 | 156 | 170 | 20, 21, 23 | 39, 43, 46 | 2, 3, 3 | 4, 6, 7 | 182µs |
-| 8 to 12 to 8 | 322 | 340 | 30, 32, 34 | 61, 62, 70 | 2, 3, 3 | 4, 5, 5 | 175µs |
-| 1 to 16, singly | 1158 | 1214 | 15, 16, 17 | 29, 32, 35 | 2, 4, 4 | 3, 7, 9 | 201µs |
-| 16 to 3, singly | 837 | 788 | 79, 85, 92 | 156, 178, 178 | 2, 2, 2 | 2, 2, 2 | 165µs |
-| 200 to 205 | 184 | 156 | 15, 16, 16 | 29, 32, 32 | 2, 2, 4 | 4, 4, 12 | 2ms |
-| 100 to 200, singly | 4577 | 4373 | 15, 16, 17 | 29, 32, 35 | 2, 4, 4 | 3, 8, 13 | 2ms |
-| 200, 100 replaced singly | 6028 | 6200 | 15, 16, 17 | 29, 32, 35 | 2, 3, 4 | 3, 6, 13 | 2ms |
-| 1000 to 1001 | 35 | 31 | 15, 16, 17 | 29, 32, 33 | 2, 2, 4 | 4, 4, 12 | 8ms |
-| 500 to 1000 | 14611 | 16000 | 15, 16, 17 | 29, 31, 35 | 2, 3, 4 | 2, 6, 10 | 31ms |
-| 1000 to 500 | 16000 | 16000 | 30, 32, 34 | 60, 62, 70 | 2, 2, 4 | 2, 4, 8 | 15ms |
-| 3 to 1000 | 31901 | 31904 | 14, 17, 18 | 29, 33, 35 | 2, 2, 4 | 3, 4, 12 | 120ms |
-| 1 to 1000 | 31971 | 31968 | 15, 16, 17 | 29, 32, 35 | 2, 2, 4 | 2, 4, 8 | 719ms |
-| 16, after a takeover | 12 |  | 16, 17, 18 | 32, 35, 37 | 2, 2, 2 | 3, 4, 4 | 114µs |
-| 1000, after a takeover | 20 |  | 16, 16, 17 | 32, 32, 35 | 2, 2, 2 | 3, 4, 4 | 7ms |
-| 16, one partition 12 times as busy | 0 |  | 9, 16, 17 | 32, 32, 32 | 2, 2, 2 | 4, 4, 4 | 74µs |
-| 1000, loads by Zipf's law | 0 |  | 1, 17, 20 | 32, 32, 32 | 2, 2, 2 | 4, 4, 4 | 10ms |
-| 800 + 100 on two machines, 100 join on a third | 8313 |  | 15, 16, 17 | 18, 20, 88 | 2, 2, 15 | 2, 2, 26 | 58ms |
+| 16 new | 0 | 0 | 16, 16, 16 | 32, 32, 32 | 4, 4, 4 | 6, 6, 6 | 67µs |
+| 8 to 12 | 156 | 170 | 20, 22, 23 | 39, 43, 46 | 3, 5, 6 | 6, 8, 9 | 225µs |
+| 8 to 12 to 8 | 326 | 340 | 30, 32, 34 | 63, 64, 65 | 3, 3, 5 | 6, 7, 7 | 254µs |
+| 1 to 16, singly | 1129 | 1214 | 15, 16, 17 | 29, 31, 35 | 3, 4, 5 | 6, 8, 10 | 136µs |
+| 16 to 3, singly | 793 | 788 | 79, 85, 92 | 167, 172, 173 | 2, 2, 2 | 2, 2, 2 | 137µs |
+| 200 to 205 | 145 | 156 | 15, 16, 16 | 29, 32, 32 | 3, 4, 5 | 6, 6, 14 | 2ms |
+| 100 to 200, singly | 4153 | 4373 | 15, 16, 17 | 29, 32, 35 | 3, 5, 6 | 4, 11, 23 | 2ms |
+| 200, 100 replaced singly | 5987 | 6200 | 15, 16, 17 | 29, 32, 35 | 3, 4, 6 | 5, 9, 17 | 2ms |
+| 1000 to 1001 | 29 | 31 | 15, 16, 17 | 29, 32, 32 | 3, 4, 5 | 6, 6, 14 | 10ms |
+| 500 to 1000 | 14523 | 16000 | 15, 16, 17 | 29, 33, 35 | 3, 5, 6 | 3, 9, 15 | 39ms |
+| 1000 to 500 | 16000 | 16000 | 30, 32, 34 | 62, 63, 70 | 3, 3, 5 | 3, 5, 9 | 15ms |
+| 3 to 1000 | 31895 | 31904 | 14, 17, 18 | 29, 32, 35 | 3, 3, 6 | 3, 5, 19 | 224ms |
+| 1 to 1000 | 31969 | 31968 | 15, 16, 17 | 29, 32, 35 | 3, 3, 6 | 4, 6, 10 | 2s |
+| 16, after a takeover | 6 |  | 16, 17, 18 | 32, 33, 37 | 3, 4, 4 | 5, 6, 7 | 107µs |
+| 1000, after a takeover | 14 |  | 16, 16, 17 | 32, 32, 35 | 3, 4, 4 | 5, 6, 7 | 7ms |
+| 16, one partition 12 times as busy | 0 |  | 9, 16, 17 | 32, 32, 32 | 4, 4, 4 | 6, 6, 6 | 71µs |
+| 1000, loads by Zipf's law | 0 |  | 1, 18, 20 | 32, 32, 32 | 4, 4, 4 | 6, 6, 6 | 9ms |
+| 800 + 100 on two machines, 100 join on a third | 7815 |  | 15, 16, 17 | 18, 20, 88 | 3, 3, 20 | 3, 3, 47 | 47ms |
 
 The property tests (`crates/replication/tests/balancer`) passed 40,000 random histories each.
 

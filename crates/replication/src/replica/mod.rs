@@ -203,8 +203,8 @@ impl Replica {
     /// has kept for a new backup can be too much for one turn, but will soon be gone.
     pub fn can_restate(&self) -> bool {
         let is_filling = self.leader.as_ref().is_some_and(|it| it.has_begun() && !it.is_settled());
-        !self.assembly.is_under_way()
-            && !(is_filling && self.history.as_ref().is_some_and(History::has_long_tail))
+        let is_too_much = is_filling && self.history.as_ref().is_some_and(History::has_long_tail);
+        !self.assembly.is_under_way() && !is_too_much
     }
 
     /// Logs all but the rows again, for a checkpoint, and returns the rows to be logged after it.

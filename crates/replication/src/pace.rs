@@ -117,9 +117,10 @@ impl Pacer {
         self.is_convalescent(now) || self.ways.values().any(lags)
     }
 
-    /// Whether every way has begun to lag, by more than this node's being busy explains.
+    /// Whether every way has begun to lag, by more than this node's being busy explains. It takes
+    /// twice what ends being quick, so that jitter which all share does not set one apart by chance.
     pub fn hears_badly(&self) -> bool {
-        self.echoes.value > SLOW_ECHO / GAP + BUSY * self.lateness.value
+        self.echoes.value > 2 * SLOW_ECHO / GAP + BUSY * self.lateness.value
     }
 
     pub fn is_ailing(&self, now: Time) -> bool {
@@ -245,6 +246,15 @@ mod tests {
         let mut pacer = settled();
         assert_eq!(after(&mut pacer, 20, [200, 200], 0), Pace::Slow);
         assert_eq!(after(&mut pacer, 100, [1, 1], 0), Pace::Quick);
+    }
+
+    #[test]
+    fn only_just_failing_to_be_quick_is_not_hearing_badly() {
+        let mut pacer = settled();
+        assert_eq!(after(&mut pacer, 100, [20, 20], 0), Pace::Middling);
+        assert!(!pacer.hears_badly());
+        after(&mut pacer, 100, [35, 35], 0);
+        assert!(pacer.hears_badly());
     }
 
     #[test]

@@ -12,7 +12,6 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::liveness::LATE;
 use crate::message::Message;
 use crate::network::{Envelope, Kind, encode};
 use crate::pace::Pace;
@@ -22,6 +21,8 @@ use crate::{Malformed, NodeId, Time};
 /// scout last won.
 const AROUND_A_CUT: Duration = Duration::from_secs(2);
 const AROUND_A_DELAY: Duration = Duration::from_millis(600);
+/// Among noisy machines, a scout now and then wins by chance.
+const WINS: u32 = 3;
 
 pub(crate) type Detours = FxHashMap<NodeId, Detour>;
 
@@ -83,7 +84,7 @@ impl Context {
 
     /// Goes with each ping. Where either end is itself hindered, more packets would not help.
     pub fn consider_scouting(&mut self, to: NodeId) {
-        if self.liveness.last_echo_took(to) > LATE
+        if self.liveness.was_last_echo_late(to)
             && self.liveness.pace(to) == Some(Pace::Quick)
             && !self.liveness.is_quiet(to, self.now)
             && self.pacer.pace() == Pace::Quick
@@ -98,9 +99,7 @@ impl Context {
     pub fn on_scout(&mut self, from: NodeId, scout @ Scout { sent, via, is_back }: Scout) {
         if !is_back {
             self.relay(via, from, false, &Message::Scout(Scout { is_back: true, ..scout }));
-        } else if self.liveness.answered_since(from, sent).is_none()
-            && 2 * (self.now - sent) < self.liveness.last_echo_took(from)
-        {
+        } else if self.liveness.on_scout(from, sent, self.now) >= WINS {
             self.count("slow way avoided");
             self.liveness.watch(from, self.now);
             let until = self.now + AROUND_A_DELAY;

@@ -19,7 +19,7 @@ const SILENCE: Duration = Duration::from_millis(600);
 /// A peer is picked for a role only if it has echoed this lately.
 const FRESH: Duration = Duration::from_millis(350);
 /// A ping is late after this long, and a few times what echoes have been taking.
-pub(crate) const LATE: Duration = Duration::from_millis(30);
+const LATE: Duration = Duration::from_millis(30);
 /// An echo that takes this long was most likely lost once on the way.
 const RESENT: Duration = Duration::from_millis(150);
 const DISK_STALL: Duration = Duration::from_millis(600);
@@ -48,6 +48,8 @@ struct Link {
     /// Who answered the latest ping to be answered, and when that ping was sent.
     echo: Option<(Incarnation, Time)>,
     echo_took: Duration,
+    /// How many pings in a row have been beaten by a scout.
+    beaten: u32,
     resent_at: Option<Time>,
     pace: Option<Pace>,
     /// Added to every wait for it, since a jammed way is only made worse by asking and failing over.
@@ -127,7 +129,9 @@ impl Liveness {
         if link.echo.is_none_or(|(_, latest)| latest <= sent) {
             (link.echo, link.echo_took) = (Some((from.incarnation, sent)), now - sent);
             link.awaited_since = (sent < link.pinged_at).then_some(link.pinged_at);
-            if now - sent > RESENT {
+            if now - sent <= LATE {
+                link.beaten = 0;
+            } else if now - sent > RESENT {
                 link.resent_at = Some(now);
             }
             self.usual_echo = (self.usual_echo * 15 + (now - sent).min(FRESH)) / 16;
@@ -155,8 +159,17 @@ impl Liveness {
         self.links.get(&node).map_or(Duration::ZERO, |link| link.lag)
     }
 
-    pub fn last_echo_took(&self, node: NodeId) -> Duration {
-        self.links.get(&node).map_or(Duration::ZERO, |link| link.echo_took)
+    pub fn was_last_echo_late(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.echo_took > LATE)
+    }
+
+    /// Takes a scout that left with a ping, and returns how many in a row have won by far.
+    pub fn on_scout(&mut self, node: NodeId, sent: Time, now: Time) -> u32 {
+        let Some(link) = self.links.get_mut(&node) else { return 0 };
+        let is_first = link.echo.is_some_and(|(_, latest)| latest < sent);
+        let wins = is_first && 2 * (now - sent) < link.echo_took;
+        link.beaten = if wins { link.beaten.saturating_add(1) } else { 0 };
+        link.beaten
     }
 
     pub fn is_any_slow(&self) -> bool {

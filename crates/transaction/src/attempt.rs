@@ -31,8 +31,8 @@ const PATIENCE_IN_THE_WAY: Duration = Duration::from_millis(10);
 const TIMES_OUT_OF_THE_WAY: u32 = 8;
 /// An attempt that has run for longer than this has more to lose, and adds the excess to its patience.
 const QUICK: Duration = Duration::from_secs(1);
-/// A block that has read nothing for this long loses its pinned view to a move that waits for it.
-const IDLE_READER: Duration = Duration::from_secs(10);
+/// A block that has done nothing for this long is ended by a move that waits for it.
+const IDLE_BLOCK: Duration = Duration::from_secs(10);
 
 /// The time that one node may take to get round so many participants. Every wait in their attempt
 /// is that much longer. Otherwise thousands of them ask why it is slow, and keep it from ever ending.
@@ -441,8 +441,8 @@ impl State {
             }
             (ToRunner::Stale(version), _) => attempt.named_catalog = Some((version, from)),
             (ToRunner::HoldsUpMove, _) => {
-                if attempt.is_between_steps && now - attempt.answered_at > IDLE_READER {
-                    self.replication.count("idle reader ended for a move");
+                if attempt.is_between_steps && now - attempt.answered_at > IDLE_BLOCK {
+                    self.replication.count("idle block ended for a move");
                     self.abort(id, Abort::Lost(partition));
                 }
             }

@@ -18,6 +18,7 @@ mod backlog;
 mod bulk;
 mod catalog;
 mod client;
+mod closing;
 mod commit;
 mod crowds;
 mod decision;

@@ -125,7 +125,7 @@ pub(crate) enum ToRunner {
     Wake,
     /// From a branch that has heard nothing for a while.
     IsRunning,
-    /// The partition is to move, and waits for the attempt to end its long read.
+    /// The partition is to move, and waits for the attempt to end.
     HoldsUpMove,
 }
 

@@ -416,22 +416,4 @@ impl State {
             }
         }
     }
-
-    /// Lets each partition that is about to move go as soon as only prepared branches are left.
-    fn end_closings(&mut self) {
-        let mut closing = std::mem::take(&mut self.closing);
-        closing.retain(|&partition| {
-            if self.long_reads_hold_up(partition) {
-                self.replication.put_off_closing(partition);
-                return false;
-            }
-            let Some(primary) = self.primaries.get(&partition) else { return false };
-            let quiet = primary.branches.values().all(|b| b.prepared.is_some() && b.task.is_none());
-            if quiet {
-                self.replication.end_closing(partition);
-            }
-            !quiet
-        });
-        self.closing = closing;
-    }
 }

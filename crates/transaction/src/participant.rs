@@ -66,7 +66,7 @@ impl State {
         branch.is_tardy = work.is_tardy;
         branch.queue.push_back(work);
         let is_new = *branch.task.get_or_insert(task) == task;
-        if branch.is_frozen() && !self.primaries.contains_key(&partition) {
+        if branch.frozen && !self.primaries.contains_key(&partition) {
             self.replication.count("view read after a move");
         }
         is_new.then_some(task)
@@ -177,8 +177,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
     while let Ok(Some((work, runner))) = next(&txn) {
         let (step, finish) = (work.step, work.finish);
         let mut result = txn.work(work, runner.node).await;
-        let state =
-            txn.with_branch(|b| (!b.writes.is_empty(), b.prepared.is_some(), b.is_frozen()));
+        let state = txn.with_branch(|b| (!b.writes.is_empty(), b.prepared.is_some(), b.frozen));
         let (wrote, prepared, frozen) = state.unwrap_or_default();
         let unopposed_since = txn.with_primary(|primary, _| primary.unopposed_since(attempt));
         let unopposed_since = unopposed_since.unwrap_or(Moment::NEVER);
@@ -260,9 +259,14 @@ impl Txn {
                     branch.writes.roll_back(mark);
                 }
             })?,
-            Op::Pin(spaces) => self.pin(spaces).await?,
+            Op::Pin(spaces) => {
+                for space in spaces {
+                    let tree = self.scan(space, &[], None, Mode::Shared).await?;
+                    self.with_branch(|branch| branch.pinned.push((space, tree)))?;
+                }
+            }
             Op::Thaw => self.with_primary(|primary, replication| {
-                self.branch(primary).pinned.get_or_insert_default().is_frozen = true;
+                self.branch(primary).frozen = true;
                 primary.unlock(replication, self.attempt);
             })?,
             Op::LockCatalog => _ = self.lock_catalog(Mode::Exclusive).await?,

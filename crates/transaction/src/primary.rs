@@ -17,9 +17,10 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{
     EpochNumber, Moment, NodeId, PartitionId, Peer, Position, Replication, Ticket, Time,
 };
-use shardline_store::{Batch, Rows};
+use shardline_store::{Batch, Rows, Space, Tree};
 
 use crate::activity::Meetings;
+use crate::closing::WaitingMove;
 use crate::crowds::Crowds;
 use crate::decision::Decisions;
 use crate::glimpse::{Glimpse, LoneRead};
@@ -29,7 +30,6 @@ use crate::locks::{Grant, LockTable, Owner, Target};
 use crate::message::{Message, ToRunner, Work};
 use crate::notes::Notes;
 use crate::retry::Chases;
-use crate::view::{Pinned, WaitingMove};
 use crate::writes::Writes;
 use crate::{Claim, Engine, Mode};
 
@@ -94,8 +94,9 @@ pub(crate) struct Branch {
     pub task: Option<u64>,
     /// For each op so far, how many writes came before it.
     pub marks: Vec<usize>,
-    /// Some from when it sets out to pin rows for a long read.
-    pub pinned: Option<Pinned>,
+    pub pinned: Vec<(Space, Tree)>,
+    /// Whether it reads what it pinned, without locks.
+    pub frozen: bool,
     /// Attempts that gave way to this one, and wait to hear that it has unlocked.
     pub parked: Vec<(NodeId, AttemptId)>,
     pub waker: Option<Waker>,
@@ -128,7 +129,8 @@ impl Branch {
             queue: VecDeque::new(),
             task: None,
             marks: Vec::new(),
-            pinned: None,
+            pinned: Vec::new(),
+            frozen: false,
             parked: Vec::new(),
             waker: None,
             waiting_since: now,

@@ -137,7 +137,7 @@ impl Txn {
         let only_here = mode == Mode::Exclusive && self.is_only_here();
         let queued = self.with_primary(|primary, replication| {
             let branch = self.branch(primary);
-            if branch.is_frozen() {
+            if branch.frozen {
                 return Err(Abort::Canceled);
             }
             branch.locked_at = replication.moment();

@@ -152,7 +152,7 @@ impl Replica {
         if let Some(course) = self.leader.as_mut().and_then(|leader| leader.course.as_mut())
             && let Some((_, Phase::Closing { .. })) = course.step
         {
-            cx.count("handover put off for a long read");
+            cx.count("handover put off for a transaction");
             (course.step, course.rest_until) = (None, cx.now + CLOSING);
         }
     }

@@ -1,4 +1,4 @@
-//! Long reads and moves must not starve each other, however many partitions are moving.
+//! Long reads, with locks or without, and moves must not starve each other, however many partitions are moving.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -60,16 +60,18 @@ impl Story {
         };
         let partitions = self.workload.repertoire.partitions;
         let report = self.workload.repertoire.everywhere(&[Step::Read(Table::Accounts, 0)]);
-        let reporter = async |gateway| {
+        let reporter = async |(gateway, first): (HostId, Step)| {
             while !is_over.get() {
                 self.sleep_between(millis(10), SCAN).await;
                 let home = PartitionId(self.dice.within(0..=partitions - 1));
-                let steps = vec![Step::Freeze, Step::Sleep(SCAN), report.clone()];
+                let steps = vec![first.clone(), Step::Sleep(SCAN), report.clone()];
                 self.transact(gateway, home, steps, PATIENCE).await?;
             }
             Some(())
         };
-        let (whole, reports) = join(moves, join_all([HostId(0), HostId(1)].map(reporter))).await;
+        let kinds =
+            [(HostId(0), Step::Freeze), (HostId(1), Step::Freeze), (HostId(2), report.clone())];
+        let (whole, reports) = join(moves, join_all(kinds.map(reporter))).await;
         tracing::info!("{trouble} took {:?}", self.now() - since);
         whole?;
         reports.into_iter().collect::<Option<()>>().ok_or(Stuck("a report never ended".into()))?;

@@ -57,3 +57,30 @@ comparison with an older commit, made for another reason, then showed a loss, an
 The longer grace gave *more* aborts. A true deadlock sits for all of it, holding two busy wallets, and those who queue
 behind it meanwhile hold others. So it is 5 ms again. The waits that it was meant for were behind readers of the hot row,
 and [those no longer block anybody](reading-a-hot-row.md).
+
+## Standing back
+
+On 200 machines each of Kestrel's households gets 88 transfers a second among four wallets. A small model of that said
+that all is well at 1.4 ms a hop, and that at 1.8 the household collapses, with over a hundred aborts for each commit. Real machines
+agreed. Once a queue forms at each wallet, whoever is next takes its first lock, and then stands at the back of another queue
+with it. Nearly every grant makes a deadlock, and all who are behind give way and come back together.
+
+| In the model, with 1.8 ms a hop | p50 / p99 of a transfer, ms | Aborts a commit |
+|---|---|---|
+| In order of arrival | collapses | over 100 |
+| A longer grace behind a holder that has prepared | collapses | over 100 |
+| In order of age, and one who holds nothing never gives way | collapses | 2.3 |
+| **One who holds nothing stands back** | 43 / 219 | 0.48 |
+| The same, and a certain deadlock of two is broken at once | 39 / 203 | 0.45 |
+| Locks taken in a fixed order, which SQL does not allow us | 40 / 202 | 0 |
+
+So a waiter that holds nothing lets those who hold other locks go first ([`courtesy.rs`](../crates/transaction/src/locks/courtesy.rs)).
+On 12 machines, in turn, the cluster served 10,800 to 13,200 a second of 13,200, against 3,600 to 4,800
+([the runs](../docs/benchmarks.md#the-busy-households-at-their-200-machine-rate)). Breaking deadlocks of two at once was built too. With delayed links
+on one machine it gave a household 0 to 5% more, and we left it out.
+
+**What failed.** At first a waiter stepped up again only after 100 ms at the front. On the counter that is held across the network, some
+then waited for the whole run. Now all step up once six who passed them are waiting, since that is a bottleneck and not a knot.
+And we had argued that nobody waits for one who holds nothing. But it shares the catalog's lock, so it could
+deadlock with a change of the schema until that ran out of patience. Ten of 19,200 seeds failed, and none once
+they stepped up for that too.

@@ -1,7 +1,7 @@
 # What 12 and 50 machines say about 200
 
 **The plan** was Kestrel on 12, 50 and 200 machines. We got 12, then 46 for five minutes, and 55 at the very end.
-Other requests, ten minutes apart, were refused. So we asked those machines the questions that 200 would have
+Other requests, ten minutes apart, were refused, and on a second attempt no more than 13 were to be had. So we asked those machines the questions that 200 would have
 answered, sometimes with many nodes on each. The runs are in [the benchmarks](../docs/benchmarks.md#separate-machines).
 
 ## Where a payment's time goes
@@ -25,6 +25,8 @@ node, a payment took 10.7 ms. A node's thread used a third of a core, and the tu
 | The same for 0.15 ms | 17.8, 26.9, 24.8 in those turns | Dropped |
 | No core ever idles, to spare all wake-ups | 49 ms, and the bare trip 3.0 ms | Dropped |
 | Holding back TCP's acknowledgements between nodes | About a tenth fewer packets with 48 nodes; no shorter waits | Dropped |
+| The node at real-time priority | 22.8, 17.4, 20.4, 34.6 ms against 17.3, 19.2, 26.5, 23.6 in turn | Dropped |
+| The node and the load pinned to one core, or two | 20.6, 23.9 and 25.2, 32.3 against 28.8, 20.0 | Dropped |
 | Coordinating at the gateway | 6% ([round-trips.md](round-trips.md)) | Dropped |
 
 **Wrong guesses.** We blamed wake-ups from idle, and the first run with spinning agreed. But these machines
@@ -60,18 +62,35 @@ few payments are in flight. There were four causes.
 After those, the load that had failed held on 50 machines, with the books right and a p99 of 95 ms. The row's node
 took 18,200 claims a second with 24,700 packets and 41% of a core, and 2% of glimpses were spoilt.
 
+## Four doubts about 200, and what came of them
+
+**Riders who meet were the real one.** Kestrel's 50 busy households do not grow with the cluster. Given their
+200-machine rate on 12 machines, they took every client's connection within seconds, and the cluster served a third of its load.
+A waiter that holds nothing now [stands back](deadlocks.md#standing-back), which ends the collapse, but not the limit below.
+
+**Loading.** Every batch of a `COPY` prepared in all 3,264 partitions, for six rows in each. The loader now sorts its rows
+by partition, and 204 nodes on 12 machines load in 1 s instead of 20. The server cannot do that for a client, since a `COPY`
+is one transaction; [the clients' guide](../docs/clients.md#going-straight-to-the-home) says what to do.
+
+**The read.** With 199 peers nearly all glimpses had been spoilt. We suspected that homes hear too seldom from each node. That
+was half right: what matters is having heard *since the last report*, which frees every key at once, and each run begins with one.
+With 204 nodes and only fares, 9 tries of 12 were spoilt from the 4th second on, and 1 of 12 from the 20th. On 200 machines two nodes speak about 20
+times a second, so such a spell should last a few tenths of a second. Eight tries in a row fitted inside it and ended in the lock, so a
+reader now pauses between tries, for longer the more payments it would hold up. The argument for glimpses did not change.
+
+**A jam fed itself, through pings.** An answer that is 40 ms late starts a watch on its node. With 11 peers that is nothing, but with
+203 a slow spell had every node ping dozens, and ask three more where each partition was. A node that is already
+waiting for many now [lets a few chases pass](../crates/replication/src/routing.rs), unless that partition shows signs of failing. In turn, 204 nodes
+sent 202,000 and 194,000 packets a second against 323,000 and 263,000, and their p99 halved. Offered more than they could do, they served
+25,000 a second with no failure and no takeover.
+
 ## What we still doubt at 200
 
-- **The read.** With 63 peers 1% of glimpses were spoilt. With 199, nearly all were, and the read fell back to
-  the lock. A glimpse relies on having heard lately from each partition, and in that imitation two nodes spoke a
-  tenth as often as they would on 200 machines. It also had few riders, who met more often. We do not know which
-  it was, or whether real machines would escape.
-- **Riders who meet.** Kestrel's 50 busy households do not grow with the cluster. Aborts by conflict were under one a
-  second on 12 machines and 300 on 50, and at 200 each household gets four times the transfers again. The grace
-  before giving way also changed between those two runs.
-- **A jam still feeds itself.** When 18 nodes shared a saturated machine, the cluster committed 800 a second where
-  it had just done 12,400, and took over from nodes that were alive. It recovered when the load stopped.
-- **Loading.** Every batch of a `COPY` prepares in all 3,200 partitions. That jammed the shared machines in half
-  of our tries. A loader that sorted its rows by partition would avoid it.
+- **The households have little room.** A transfer holds one wallet for two hops and a save, and the other for two hops and two saves.
+  In a model with 2 ms a hop, four wallets then take 92 to 107 transfers a second under any rule for waiting that we tried, even with locks taken
+  in order, and they are offered 88. Only shorter holds would help: votes straight from the backups, or
+  letting the next transfer start from a wallet's undecided balance. Neither was built.
 - **The slowest machine sets the tail**, and among 200 one is always being robbed by its host. With half of one
   machine's time stolen, the p99 of all 12 was two to four times that of the quietest run.
+- **The busiest merchant's node** would get about 13,000 messages a second from 199 peers, which is just too few to
+  start a [funnel](funnels.md). That is arithmetic; no run had it.

@@ -3,12 +3,12 @@
 //! ```text
 //! | header | prefix | slots → |   free   | ← cells |
 //! slot: the key's head (4 bytes), where its cell starts (2 bytes); in order of key
-//! cell: key length, value length, key, value; in no order
+//! cell: key length, value length, key, value; in no order, and with no gaps
 //! ```
 //!
 //! A page is only as large as its rows need. When it runs out of room or falls half empty it is
-//! repacked into another size, which also drops dead cells. A row too large for any page has a leaf
-//! to itself, of exactly its size, so it is never copied on account of its neighbours.
+//! copied to another size. A row too large for any page has a leaf to itself, of exactly its size,
+//! so it is never copied on account of its neighbours.
 
 use triomphe::Arc;
 
@@ -24,8 +24,7 @@ const MAX_PAGE: usize = 4096 - COUNT;
 const LEN: usize = 0;
 const PREFIX_LEN: usize = 2;
 const CELLS_START: usize = 4;
-const DEAD_BYTES: usize = 6;
-const HEADER: usize = 8;
+const HEADER: usize = 6;
 
 const SLOT: usize = 6;
 /// The most that the slots and cells of a leaf with several rows can take.
@@ -37,7 +36,7 @@ type Slot = [u8; SLOT];
 #[derive(Clone)]
 pub struct Leaf(Arc<[u8]>);
 
-/// How much room to leave in a repacked page.
+/// How much room to leave in a new page.
 #[derive(Clone, Copy)]
 enum Spare {
     Little,
@@ -84,24 +83,26 @@ impl Leaf {
         let is_appending = is_last && place == Err(self.len());
         let old = place.ok().map(|index| self.row(index).1);
         see(old);
+        let is_large = self.content() > MAX_CONTENT;
+        let content = self.content() + size(row) - old.map_or(0, |old| size((key, old)));
+        let stays = !is_large && content <= MAX_CONTENT && key.starts_with(self.prefix());
         match place {
             Ok(index) if old.is_some_and(|old| old.len() == value.len()) => {
                 let cell = cell_of(&self.slots()[index]);
                 write_cell(&mut self.page_mut()[cell..], row);
             }
-            Ok(index) if self.has_room(row) => {
-                let page = self.page_mut();
-                remove_row(page, index);
-                insert_row(page, index, row);
+            Ok(index) if stays => {
+                remove_row(self.page_mut(), index);
+                self.grow(content, Spare::Little);
+                insert_row(self.page_mut(), index, row);
                 self.shrink_if_half_empty();
             }
             Ok(index) => return self.repack(index..index + 1, row, false),
-            Err(index) if self.has_room(row) && key.starts_with(self.prefix()) => {
+            Err(index) if stays => {
+                self.grow(content, if is_appending { Spare::Plenty } else { Spare::Little });
                 insert_row(self.page_mut(), index, row);
             }
-            Err(index) if self.content() > MAX_CONTENT && self.len() == 1 => {
-                return vec![self.put_beside_large_row(row, index == 0)];
-            }
+            Err(index) if is_large => return vec![self.put_beside_large_row(row, index == 0)],
             Err(index) => return self.repack(index..index, row, is_appending),
         }
         Vec::new()
@@ -167,27 +168,48 @@ impl Leaf {
         Sibling { separator, node: Node::Leaf(right) }
     }
 
+    fn grow(&mut self, content: usize, spare: Spare) {
+        if slot_start(&self.0, 0) + content > self.0.len() {
+            self.resize(content, spare);
+        }
+    }
+
     fn shrink_if_half_empty(&mut self) {
         if self.0.len() > 2 * page_size(HEADER + MAX_PREFIX + self.content()) {
-            *self = Leaf::pack(&self.rows().collect::<Vec<_>>(), Spare::Little);
+            self.resize(self.content(), Spare::Little);
         }
+    }
+
+    /// Moves to a page with room for this much content.
+    fn resize(&mut self, content: usize, spare: Spare) {
+        let mut leaf = Leaf::blank(slot_start(&self.0, 0) + content, spare);
+        let page = leaf.page_mut();
+        let (slots_end, from) = (slot_start(&self.0, self.len()), field(&self.0, CELLS_START));
+        let to = from + page.len() - self.0.len();
+        page[..slots_end].copy_from_slice(&self.0[..slots_end]);
+        page[to..].copy_from_slice(&self.0[from..]);
+        move_cells(page, |cell| cell - from + to);
+        set_field(page, CELLS_START, to);
+        *self = leaf;
+    }
+
+    fn blank(needed: usize, spare: Spare) -> Leaf {
+        let page_len = match spare {
+            _ if needed > MAX_PAGE => needed,
+            Spare::Little => page_size(needed + needed / 32),
+            Spare::Plenty => page_size(needed * 8),
+        };
+        Leaf(std::iter::repeat_n(0, page_len).collect())
     }
 
     fn pack(rows: &[Row], spare: Spare) -> Leaf {
         let (first, last) = (rows[0].0, rows[rows.len() - 1].0);
         // Heads lose little by starting a byte early, and many more new keys then share the prefix.
         let prefix_len = search::common_prefix(first, last).saturating_sub(1).min(MAX_PREFIX);
-        let needed = HEADER + prefix_len + total_size(rows);
-        let page_len = match spare {
-            _ if needed > MAX_PAGE => needed,
-            Spare::Little => page_size(needed + needed / 32),
-            Spare::Plenty => page_size(needed * 8),
-        };
-
-        let mut leaf = Leaf(std::iter::repeat_n(0, page_len).collect());
+        let mut leaf = Leaf::blank(HEADER + prefix_len + total_size(rows), spare);
         let page = leaf.page_mut();
         page[HEADER..][..prefix_len].copy_from_slice(&first[..prefix_len]);
-        let mut cell = page_len;
+        let mut cell = page.len();
         for (index, &row) in rows.iter().enumerate() {
             cell -= cell_size(row);
             write_cell(&mut page[cell..], row);
@@ -220,15 +242,9 @@ impl Leaf {
         self.0[slot_start(&self.0, 0)..slot_start(&self.0, self.len())].as_chunks().0
     }
 
-    /// The bytes in slots and live cells.
+    /// The bytes in slots and cells.
     fn content(&self) -> usize {
-        let cells = self.0.len() - field(&self.0, CELLS_START) - field(&self.0, DEAD_BYTES);
-        self.len() * SLOT + cells
-    }
-
-    fn has_room(&self, row: Row) -> bool {
-        let free = field(&self.0, CELLS_START) - slot_start(&self.0, self.len());
-        size(row) <= free && self.content() + size(row) <= MAX_CONTENT
+        self.len() * SLOT + self.0.len() - field(&self.0, CELLS_START)
     }
 }
 
@@ -268,14 +284,26 @@ fn insert_row(page: &mut [u8], index: usize, row: Row) {
     set_field(page, CELLS_START, cell);
 }
 
+/// Closes the gap at once. A row whose length keeps changing comes to lie first, so little moves.
 fn remove_row(page: &mut [u8], index: usize) {
-    let len = field(page, LEN);
+    let (len, first) = (field(page, LEN), field(page, CELLS_START));
     let (start, end) = (slot_start(page, index), slot_start(page, len));
-    let cell = cell_of(&page[start..].as_chunks().0[0]);
-    let dead = field(page, DEAD_BYTES) + cell_size(read_cell(&page[cell..]));
+    let removed = cell_of(&page[start..].as_chunks().0[0]);
+    let gap = cell_size(read_cell(&page[removed..]));
     page.copy_within(start + SLOT..end, start);
+    page.copy_within(first..removed, first + gap);
     set_field(page, LEN, len - 1);
-    set_field(page, DEAD_BYTES, dead);
+    set_field(page, CELLS_START, first + gap);
+    move_cells(page, |cell| if cell < removed { cell + gap } else { cell });
+}
+
+/// Tells every slot where its cell has gone.
+fn move_cells(page: &mut [u8], moved: impl Fn(usize) -> usize) {
+    let slots = slot_start(page, 0)..slot_start(page, field(page, LEN));
+    for slot in page[slots].as_chunks_mut::<SLOT>().0 {
+        let cell = moved(cell_of(slot));
+        set_field(slot, SLOT - 2, cell);
+    }
 }
 
 fn field(page: &[u8], at: usize) -> usize {

@@ -87,16 +87,23 @@ unsafe fn push(block: *mut u8, size: usize) {
     }
 }
 
+/// # Safety
+/// The layout's size must not be zero.
+unsafe fn fresh(layout: Layout) -> *mut u8 {
+    // SAFETY: as the caller has promised.
+    let block = unsafe { MiMalloc.alloc(layout) };
+    crate::huge_pages::reach(block.addr() + layout.size());
+    block
+}
+
 // SAFETY: every block comes from mimalloc, is at least as large and as aligned as was asked, and is
 // at any time either in use or on one stack.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         match block_size(layout) {
-            Some(size) => {
-                pop(size).unwrap_or_else(|| unsafe { MiMalloc.alloc(block_layout(size)) })
-            }
-            None => unsafe { MiMalloc.alloc(layout) },
+            Some(size) => pop(size).unwrap_or_else(|| unsafe { fresh(block_layout(size)) }),
+            None => unsafe { fresh(layout) },
         }
     }
 

@@ -4,6 +4,7 @@ mod allocator;
 mod certs;
 mod cluster;
 mod http;
+mod huge_pages;
 mod node;
 mod peers;
 mod ports;

@@ -151,7 +151,7 @@ impl Local {
     /// Makes sure that these nodes run and answer, starting any that do not.
     pub fn start(&self, api: &Api, indexes: &BTreeSet<u16>, deadline: Deadline) -> Result<()> {
         // A node takes its first huge pages before it can say that it wants none.
-        crate::node::start_small();
+        crate::huge_pages::start_small();
         let mut children: Vec<(u16, Child)> = Vec::new();
         let mut waiting: Vec<u16> = indexes.iter().copied().collect();
         deadline.wait("starting nodes", || {

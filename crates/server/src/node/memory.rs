@@ -12,7 +12,7 @@ use shardline_replication::WriteNumber;
 use shardline_transaction::Node;
 use tracing::{info, warn};
 
-use super::huge_pages;
+use crate::huge_pages;
 
 /// Huge pages and a stock of free memory make a big node faster, but would double a small one.
 pub const SMALL: u64 = 48 << 20;

@@ -8,7 +8,6 @@ mod args;
 mod directory;
 mod disk;
 mod driver;
-mod huge_pages;
 mod memory;
 mod processors;
 mod replay;
@@ -33,11 +32,10 @@ use tracing::{error, info, warn};
 
 pub use args::Args;
 pub use directory::Directory;
-pub use huge_pages::start_small;
 
 use crate::certs::NodeCredentials;
 use crate::peers::Peers;
-use crate::{http, ports};
+use crate::{http, huge_pages, ports};
 use args::LogFormat;
 use disk::Disk;
 use driver::{Clock, Driver};
@@ -49,7 +47,7 @@ use starvation::StarvationWatch;
 const STACK_BYTES: usize = 512 << 20;
 
 pub fn run(args: Args) -> ExitCode {
-    start_small();
+    huge_pages::start_small();
     let log = tracing_subscriber::fmt()
         .with_max_level(args.log_level)
         .with_writer(std::io::stderr)

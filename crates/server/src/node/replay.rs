@@ -10,7 +10,8 @@ use std::thread;
 use shardline_replication::{Malformed, Recovery};
 use shardline_wal::{Error, Log, Route};
 
-use super::{huge_pages, memory};
+use super::memory;
+use crate::huge_pages;
 
 const MOST_THREADS: usize = 8;
 const BUNDLE_BYTES: usize = 1 << 20;

@@ -1,0 +1,114 @@
+//! Puts a node's heap on huge pages, once it is big enough to afford them.
+//!
+//! A transaction touches a few hundred scattered cache lines, and in a virtual machine a miss costs
+//! twice as much on a small page. Allowing huge pages helps only the memory that is touched from then
+//! on. But the busiest memory (connections, plans, lock tables, the tops of trees) was touched first,
+//! so that is moved. And the first touch of a huge page can take milliseconds, in which the node
+//! would answer nobody, so another thread touches each before the allocator gets there.
+//!
+//! All of this is only for speed, and a kernel that cannot do it is left alone.
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::{fs, ptr, thread};
+
+use rustix::thread::disable_transparent_huge_pages;
+
+const PAGE: usize = 2 << 20;
+const PAGES_AHEAD: usize = 2;
+// From Linux 5.14 and 6.1. Not every C library names them.
+const MADV_POPULATE_WRITE: libc::c_int = 23;
+const MADV_COLLAPSE: libc::c_int = 25;
+
+enum Chore {
+    MoveHeap,
+    TouchFrom(usize),
+}
+
+/// The node's end of the thread that does the chores.
+struct Scout {
+    chores: SyncSender<Chore>,
+    /// Pages that the allocator has reached, by number. It fills several parts of the heap at once.
+    reached: [Cell<usize>; 4096],
+}
+
+thread_local! {
+    static SCOUT: Cell<Option<&'static Scout>> = const { Cell::new(None) };
+}
+
+/// Call it before starting threads, each of which would take a huge page or two at once. Child
+/// processes inherit it.
+pub fn start_small() {
+    allow(false);
+}
+
+pub fn allow(allow: bool) {
+    _ = disable_transparent_huge_pages(!allow);
+}
+
+/// Allows huge pages, moves the heap onto them, and keeps ahead of the calling thread from now on.
+pub fn take_up() {
+    allow(true);
+    let scout = SCOUT.get().unwrap_or_else(start_scout);
+    SCOUT.set(Some(scout));
+    scout.reached.iter().for_each(|page| page.set(0));
+    _ = scout.chores.try_send(Chore::MoveHeap);
+}
+
+/// For the allocator, which has handed out the memory up to this address. It does not allocate.
+#[inline]
+pub fn reach(address: usize) {
+    let page = address / PAGE;
+    if let Some(Scout { chores, reached }) = SCOUT.get()
+        && reached[page % reached.len()].replace(page) != page
+    {
+        _ = chores.try_send(Chore::TouchFrom((page + 1) * PAGE));
+    }
+}
+
+fn start_scout() -> &'static Scout {
+    let (chores, queue) = sync_channel(64);
+    let work = || queue.into_iter().for_each(do_chore);
+    _ = thread::Builder::new().name("huge pages".into()).spawn(work);
+    Box::leak(Box::new(Scout { chores, reached: [const { Cell::new(0) }; _] }))
+}
+
+fn do_chore(chore: Chore) {
+    let advise = |range: Range<usize>, advice| {
+        // SAFETY: neither advice changes a byte, whatever is mapped there by now.
+        unsafe { libc::madvise(ptr::without_provenance_mut(range.start), range.len(), advice) };
+    };
+    match chore {
+        Chore::MoveHeap => {
+            let smaps = fs::read_to_string("/proc/self/smaps").unwrap_or_default();
+            meant_to_be_huge(&smaps).for_each(|range| advise(range, MADV_COLLAPSE));
+        }
+        Chore::TouchFrom(start) => advise(start..start + PAGES_AHEAD * PAGE, MADV_POPULATE_WRITE),
+    }
+}
+
+/// The mappings for which the allocator has asked for huge pages.
+fn meant_to_be_huge(smaps: &str) -> impl Iterator<Item = Range<usize>> {
+    let mut mapping = None;
+    smaps.lines().filter_map(move |line| {
+        let mut words = line.split(' ');
+        let first = words.next()?;
+        if let Some((start, end)) = first.split_once('-') {
+            let address = |hex| usize::from_str_radix(hex, 16).ok();
+            mapping = Some(address(start)?..address(end)?);
+        }
+        mapping.take_if(|_| first == "VmFlags:" && words.any(|flag| flag == "hg"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_the_mappings_that_asked_are_moved() {
+        let smaps = "1000-2000 rw-p 00000000 00:00 0\nRss: 4 kB\nVmFlags: rd wr\n\
+                     a000-f000 rw-p 00000000 00:00 0\nRss: 4 kB\nVmFlags: rd wr hg \n";
+        assert!(super::meant_to_be_huge(smaps).eq(std::iter::once(0xa000..0xf000)));
+    }
+}

@@ -16,6 +16,7 @@ mod workers;
 
 use std::cell::Cell;
 use std::future::poll_fn;
+use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -72,10 +73,10 @@ thread_local! {
 
 /// Awaits a future, which may stop in the middle of a poll for as long as `pause` takes.
 pub async fn run<F: Future + 'static>(
-    future: F,
+    future: Pin<Box<F>>,
     mut pause: impl AsyncFnMut(Pause) -> Option<Interrupt>,
 ) -> F::Output {
-    let mut idle = Some(Box::pin(future));
+    let mut idle = Some(future);
     loop {
         let mut stop = poll_fn(|cx| {
             let (mut future, waker) =

@@ -39,7 +39,7 @@ fn a_loop_that_waits_for_its_own_thread_ends() {
             step(1);
         }
     };
-    let mut task = pin!(run(spin, one_turn));
+    let mut task = pin!(run(Box::pin(spin), one_turn));
     assert!(poll(task.as_mut()).is_pending());
     go_on.set(true);
     assert!(poll(task).is_ready());
@@ -48,7 +48,7 @@ fn a_loop_that_waits_for_its_own_thread_ends() {
 #[test]
 fn a_call_that_is_set_aside_does_not_block_the_thread() {
     let (sender, receiver) = mpsc::channel();
-    let mut task = pin!(run(async { aside(move || receiver.recv()) }, one_turn));
+    let mut task = pin!(run(Box::pin(async { aside(move || receiver.recv()) }), one_turn));
     assert!(poll(task.as_mut()).is_pending());
     sender.send(7).unwrap();
     let output = std::iter::repeat_with(|| poll(task.as_mut())).find(Poll::is_ready);
@@ -57,8 +57,9 @@ fn a_call_that_is_set_aside_does_not_block_the_thread() {
 
 #[test]
 fn an_interrupt_reaches_only_its_own_fiber() {
-    let inner = run(async { until_interrupted() }, async |_| Some(Interrupt::OutOfMemory));
-    let outer = run(async { (inner.await, interrupt()) }, one_turn);
+    let inner =
+        run(Box::pin(async { until_interrupted() }), async |_| Some(Interrupt::OutOfMemory));
+    let outer = run(Box::pin(async { (inner.await, interrupt()) }), one_turn);
     assert_eq!(poll(pin!(outer)), Poll::Ready((Interrupt::OutOfMemory, None)));
     assert_eq!(interrupt(), None);
 }
@@ -71,6 +72,6 @@ fn a_task_that_is_dropped_in_a_pause_is_told_and_frees_what_it_held() {
         held.set(Some(until_interrupted()));
         pending::<()>().await;
     };
-    assert!(poll(pin!(run(endless, one_turn))).is_pending());
+    assert!(poll(pin!(run(Box::pin(endless), one_turn))).is_pending());
     assert_eq!((told.get(), Rc::strong_count(&told)), (Some(Interrupt::Unwanted), 1));
 }

@@ -105,7 +105,7 @@ pub async fn serve(stream: TcpStream, frontend: Rc<Frontend>) {
         client.rest(pause.rest).await;
         pause.verdict(client.memory_is_short())
     };
-    shardline_fiber::run(converse(stream, frontend), pause).await;
+    shardline_fiber::run(Box::pin(converse(stream, frontend)), pause).await;
 }
 
 async fn converse(stream: TcpStream, frontend: Rc<Frontend>) {

@@ -186,7 +186,7 @@ impl SqlEngine {
 
 impl Engine for SqlEngine {
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
-        let job = execute::run_job(self.clone(), txn.clone(), job);
+        let job = Box::pin(execute::run_job(self.clone(), txn.clone(), job));
         Box::pin(async move {
             let mut aborted = None;
             let pause = async |pause: Pause| {

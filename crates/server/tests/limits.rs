@@ -85,6 +85,22 @@ fn a_reference_table_is_not_written_in_one_huge_transaction() {
 }
 
 #[test]
+fn a_row_that_would_silence_its_node_is_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = create_table(&cluster);
+    client.batch_execute("INSERT INTO t VALUES (1, repeat('x', 16000000))").unwrap();
+    for sql in [
+        "INSERT INTO t VALUES (2, repeat('x', 17000000))",
+        "INSERT INTO t SELECT id + 1, filler || filler FROM t",
+        "UPDATE t SET filler = filler || filler WHERE id = 1",
+        "UPDATE t SET filler = filler || filler",
+    ] {
+        let refused = client.batch_execute(sql).unwrap_err();
+        assert_eq!(refused.code(), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED), "{sql}");
+    }
+}
+
+#[test]
 fn very_many_rows_commit_in_one_partition_and_outlive_a_restart() {
     let cluster = Cluster::start(3);
     let mut client = cluster.connect(0);

@@ -26,6 +26,18 @@ const MOST_ACCESSES_A_JOB: usize = 16 << 10;
 /// Every node takes in a change of the catalog at once, and more would make them seem dead.
 const MOST_REFERENCE_ROWS: usize = 400_000;
 const MOST_REFERENCE_BYTES: usize = 32 << 20;
+/// A row is copied, sent and synced in one piece. One of twice this size keeps a link or a disk of
+/// 125 MB/s silent for so long that its node is taken for dead.
+const MOST_ROW_BYTES: usize = 16 << 20;
+
+/// Takes the size of a row or an index entry, with its key.
+pub(super) fn check_size(bytes: usize) -> Result<()> {
+    if bytes <= MOST_ROW_BYTES {
+        return Ok(());
+    }
+    let message = format!("row is too big: size {bytes}, maximum size {MOST_ROW_BYTES}");
+    Err(error!(PROGRAM_LIMIT_EXCEEDED, "{message}").with_hint("Store the value in several rows."))
+}
 /// An access costs about as much as reading this many rows of a scan.
 pub(super) const ROWS_AN_ACCESS: usize = 8;
 
@@ -240,6 +252,7 @@ impl Run {
             let answer = verb.answer(self.txn.get(space, &key, mode).await?.as_deref());
             match verb {
                 Verb::Insert(row) | Verb::Put(row) if answer == Answer::Done => {
+                    check_size(key.len() + row.len())?;
                     self.txn.put(space, &key, &row)
                 }
                 Verb::Delete => self.txn.delete(space, &key),

@@ -6,7 +6,7 @@
 use shardline_transaction::Mode;
 use shardline_value::{Result, SqlError, Value};
 
-use super::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb};
+use super::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb, check_size};
 use super::operators::Seen;
 use super::{Buffer, Flow, Frame, Row, Run, ShortRow, Sink, breathe};
 use crate::catalog::{ForeignKey, Index, Relation};
@@ -129,6 +129,7 @@ impl Run {
         relation.append_key(&row, &mut bytes);
         let key_length = bytes.len();
         relation.append_row(&row, &mut bytes);
+        check_size(bytes.len())?;
         let (key, stored) = bytes.split_at(key_length);
         if self.txn.get(table.space, key, Mode::Exclusive).await?.is_some() {
             return Err(self.violation(&relation, &row, Guard::Key).into());
@@ -209,9 +210,11 @@ impl Run {
             self.check_row(frame, relation, new)?;
             let mut stored = Vec::with_capacity(64);
             relation.append_row(new, &mut stored);
+            let spot = Spot::of_row(self, relation, new);
+            check_size(spot.key.len() + stored.len())?;
             let verb =
                 if change.alters(&table.key) { Verb::Insert(stored) } else { Verb::Put(stored) };
-            edits.push(Spot::of_row(self, relation, new), verb, new, Guard::Key);
+            edits.push(spot, verb, new, Guard::Key);
             indexes()
                 .filter(|index| moves_entry(change, index))
                 .for_each(|i| self.add_entry(relation, i, new, &mut edits));

@@ -18,7 +18,7 @@ use crate::pace::Pace;
 use crate::recovery::{Recovered, Recovery};
 use crate::replica::{Leader, Replica, Replicas};
 use crate::reports::Reports;
-use crate::routing::Routing;
+use crate::routing::{Routing, SHAKEN_BY_BREAK, SHAKEN_BY_CHANGE};
 use crate::steward::Steward;
 use crate::transfer::Transfers;
 use crate::{
@@ -132,7 +132,7 @@ impl Replication {
             self.tick_soon();
         }
         if epoch.primary != known.primary {
-            self.routing.shaken_at.insert(epoch.primary.node, self.cx.now);
+            self.routing.shake(epoch.primary.node, self.cx.now + SHAKEN_BY_CHANGE);
             self.cx.events.push_back(Event::Rerouted(partition));
         }
     }
@@ -252,7 +252,7 @@ impl Replication {
     pub fn link_broken(&mut self, node: NodeId) {
         self.cx.liveness.on_broken(node, self.cx.now);
         self.funnels.on_broken(node);
-        self.routing.shaken_at.insert(node, self.cx.now);
+        self.routing.shake(node, self.cx.now + SHAKEN_BY_BREAK);
         self.tick_soon();
     }
 

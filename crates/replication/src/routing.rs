@@ -14,7 +14,9 @@ use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, Replication, Time};
 const ASK_AGAIN: Duration = Duration::from_millis(20);
 const ASK_ANYWAY: Duration = Duration::from_millis(300);
 const ASK_FOR_OTHERS: Duration = Duration::from_millis(100);
-const SHAKEN: Duration = Duration::from_secs(1);
+/// For how long lost messages are suspected. A new primary has a backlog, and more questions hinder it.
+pub(crate) const SHAKEN_BY_BREAK: Duration = Duration::from_secs(1);
+pub(crate) const SHAKEN_BY_CHANGE: Duration = Duration::from_millis(60);
 const ASKING_FORGOTTEN: Duration = Duration::from_secs(2);
 /// One failure makes answers late from about this many nodes. Each few more make a node more patient.
 const LATE_BY_A_FAILURE: usize = 8;
@@ -25,13 +27,18 @@ const MOST_CHASES_SKIPPED: usize = 6;
 pub(crate) struct Routing {
     asked_at: FxHashMap<PartitionId, Time>,
     /// Nodes whose connection has just broken, or that have just become a primary.
-    pub shaken_at: FxHashMap<NodeId, Time>,
+    shaken_until: FxHashMap<NodeId, Time>,
 }
 
 impl Routing {
+    pub fn shake(&mut self, node: NodeId, until: Time) {
+        let known = self.shaken_until.entry(node).or_default();
+        *known = until.max(*known);
+    }
+
     pub fn expire(&mut self, now: Time) {
         self.asked_at.retain(|_, at| now - *at < ASKING_FORGOTTEN);
-        self.shaken_at.retain(|_, at| now - *at < SHAKEN);
+        self.shaken_until.retain(|_, until| now < *until);
     }
 }
 
@@ -92,7 +99,7 @@ impl Replication {
     /// late answer most likely means a busy node, and asking after it would only make that worse.
     pub fn is_shaky(&self, partition: PartitionId) -> bool {
         let primary = self.route(partition).primary.node;
-        self.routing.shaken_at.contains_key(&primary)
+        self.routing.shaken_until.get(&primary).is_some_and(|&until| self.cx.now < until)
             || self.cx.detours.contains_key(&primary)
             || self.cx.liveness.is_quiet(primary, self.cx.now)
             || self.cx.liveness.is_disk_stalled(primary)

@@ -55,6 +55,7 @@ impl Backlog {
 }
 
 impl Shared {
+    /// Returns when it is the turn of a transaction of this age.
     pub async fn wait_in_backlog(&self, age: Age) {
         let mut place = None;
         let released = self.until(|state, waker| {

@@ -1,7 +1,6 @@
 //! The part of a transaction that reaches other partitions.
 
-use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -182,13 +181,8 @@ impl Txn {
         let timeouts = self.with_attempt(|attempt, _| attempt.timeouts)?;
         let extension = PATIENCE_A_TRY * timeouts.min(50);
         let limit = patience + PATIENCE_A_PARTITION * self.partition_count() + extension;
-        let (mut locked, mut late) =
-            (pin!(self.everywhere(op, Finish::Nothing)), pin!(self.shared.sleep(limit)));
-        let race = poll_fn(|cx| match locked.as_mut().poll(cx) {
-            Poll::Ready(result) => Poll::Ready(Some(result)),
-            Poll::Pending => late.as_mut().poll(cx).map(|()| None),
-        });
-        if let Some(result) = race.await {
+        if let Some(result) = self.shared.timeout(limit, self.everywhere(op, Finish::Nothing)).await
+        {
             return result;
         }
         self.shared.state().replication.count("locks everywhere given up");

@@ -37,7 +37,8 @@ The ring with two partners is on main up to `369e08f`.
 
 **The backlog** ([`backlog.rs`](../crates/transaction/src/backlog.rs)) is kept by the node that took over, since only it knows how busy it
 is. A window at each sender would do nothing on 200 nodes, where each has less than one transaction waiting for a partition. A schedule that
-replays the outage would make everybody wait 0.6 s even in an idle cluster. Neither was built.
+replays the outage would make everybody wait 0.6 s even in an idle cluster. Neither was built. But a fixed pace is too slow for a hot
+partition, so that schedule is the floor: nobody is kept more than a quarter longer than the oldest was.
 
 A transaction that lost a *participant* used to poll for it, and then start again whatever the crowd. Now it *knocks*: it sends an empty
 request, which waits in that partition's backlog like any other. That also tells it what polling could not, that a primary whose backup

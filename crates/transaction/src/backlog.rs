@@ -4,6 +4,8 @@
 //! together it would all finish last, the oldest too, and everybody else would queue behind it. So
 //! it waits here, holding no locks, and a little joins each turn, oldest first. Work that was never
 //! held up does not pass through here at all.
+//!
+//! However large the backlog, nobody is kept much longer than the failure itself kept the oldest.
 
 use std::collections::BTreeMap;
 use std::task::Waker;
@@ -18,12 +20,16 @@ use crate::state::Shared;
 const A_TURN: usize = 3;
 /// An idle node's turns are too short to go by, since much of the work lands on others.
 const BETWEEN_TURNS: Duration = Duration::from_micros(500);
-/// Whatever is this old goes on at once, whoever has to wait for it, to finish within its second.
+/// Whatever is this old must go on at once, whoever has to wait for it, to finish within its second.
 const OLD: Duration = Duration::from_millis(750);
 
 impl Age {
+    fn elapsed(self, age_clock: u64) -> Duration {
+        Duration::from_micros(age_clock.saturating_sub(self.micros))
+    }
+
     pub(crate) fn is_old(self, age_clock: u64) -> bool {
-        Duration::from_micros(age_clock.saturating_sub(self.micros)) > OLD
+        self.elapsed(age_clock) > OLD
     }
 }
 
@@ -31,9 +37,17 @@ impl Age {
 pub(crate) struct Backlog {
     waiting: BTreeMap<(Age, u64), Waker>,
     release_at: Time,
+    /// Those who are older than this wait no longer.
+    limit: Duration,
 }
 
 impl Backlog {
+    fn join(&mut self, place: (Age, u64), waker: &Waker, age_clock: u64) {
+        let earlier = if self.waiting.is_empty() { Duration::ZERO } else { self.limit };
+        self.limit = (place.0.elapsed(age_clock) * 5 / 4).max(earlier).min(OLD);
+        self.waiting.insert(place, waker.clone());
+    }
+
     /// Lets some go on.
     pub fn release(&mut self, age_clock: u64, now: Time) {
         if now < self.release_at {
@@ -41,7 +55,7 @@ impl Backlog {
         }
         let mut released = 0;
         while let Some(next) = self.waiting.first_entry()
-            && (released < A_TURN || next.key().0.is_old(age_clock))
+            && (released < A_TURN || next.key().0.elapsed(age_clock) > self.limit)
         {
             next.remove().wake();
             released += 1;
@@ -62,11 +76,42 @@ impl Shared {
             let place = *place.get_or_insert_with(|| {
                 let place = (age, state.next_number());
                 state.replication.count("waited in the backlog");
-                state.backlog.waiting.insert(place, waker.clone());
+                state.backlog.join(place, waker, state.age_clock());
                 place
             });
             (!state.backlog.waiting.contains_key(&place)).then_some(())
         });
         released.await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The longest wait in ms, if so many are held up evenly over an outage, and turns take 1 ms.
+    fn longest_wait(count: u64, outage_ms: u64) -> u64 {
+        let (mut backlog, end) = (Backlog::default(), outage_ms * 1000);
+        for number in 0..count {
+            backlog.join(
+                (Age { micros: number * end / count, tie: 0 }, number),
+                Waker::noop(),
+                end,
+            );
+        }
+        let (mut now, mut longest) = (end, Duration::ZERO);
+        while let Some(((oldest, _), _)) = backlog.waiting.first_key_value() {
+            longest = longest.max(oldest.elapsed(now));
+            backlog.release(now, Time(now));
+            now += 1000;
+        }
+        longest.as_millis() as u64
+    }
+
+    #[test]
+    fn nobody_waits_much_longer_than_the_outage() {
+        assert_eq!(longest_wait(1000, 600), 600);
+        assert!((750..=751).contains(&longest_wait(100_000, 600)));
+        assert!((50..=51).contains(&longest_wait(100_000, 40)));
     }
 }

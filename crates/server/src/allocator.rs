@@ -92,7 +92,7 @@ unsafe fn push(block: *mut u8, size: usize) {
 unsafe fn fresh(layout: Layout) -> *mut u8 {
     // SAFETY: as the caller has promised.
     let block = unsafe { MiMalloc.alloc(layout) };
-    crate::huge_pages::reach(block.addr() + layout.size());
+    crate::huge_pages::reach(block.addr(), layout.size());
     block
 }
 

@@ -18,6 +18,8 @@ use rustix::thread::disable_transparent_huge_pages;
 
 const PAGE: usize = 2 << 20;
 const PAGES_AHEAD: usize = 2;
+/// A larger block says little about where the next will be.
+const LARGEST_SIGN: usize = 64 << 10;
 // From Linux 5.14 and 6.1. Not every C library names them.
 const MADV_POPULATE_WRITE: libc::c_int = 23;
 const MADV_COLLAPSE: libc::c_int = 25;
@@ -57,11 +59,12 @@ pub fn take_up() {
     _ = scout.chores.try_send(Chore::MoveHeap);
 }
 
-/// For the allocator, which has handed out the memory up to this address. It does not allocate.
+/// For the allocator, which has handed out this block. It does not allocate.
 #[inline]
-pub fn reach(address: usize) {
+pub fn reach(address: usize, size: usize) {
     let page = address / PAGE;
     if let Some(Scout { chores, reached }) = SCOUT.get()
+        && size <= LARGEST_SIGN
         && reached[page % reached.len()].replace(page) != page
     {
         _ = chores.try_send(Chore::TouchFrom((page + 1) * PAGE));

@@ -485,9 +485,9 @@ impl State {
                 participant.chase_at = Time::default();
             }
             let home = attempt.home.and_then(|home| self.primaries.get(&home));
-            let stuck = home
-                .filter(|home| home.is_in_the_way(attempt.id))
-                .and_then(|_| attempt.stuck_on(&self.replication));
+            // In this order, since the second looks at every lock that the attempt holds.
+            let stuck = attempt.stuck_on(&self.replication);
+            let stuck = stuck.filter(|_| home.is_some_and(|home| home.is_in_the_way(attempt.id)));
             stuck.inspect(|_| self.replication.count("stuck attempt gave way"));
             let given_up = stuck.or_else(|| attempt.chase(&mut self.replication));
             lost.extend(given_up.map(|partition| (attempt.id, partition)));

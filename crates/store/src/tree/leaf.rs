@@ -62,6 +62,11 @@ impl Leaf {
         read_cell(&self.0[cell_of(&self.slots()[index])..])
     }
 
+    /// For a scan, which will read all the cells, and not in the order in which they lie.
+    pub fn warm(&self) {
+        search::warm(&self.0[..self.0.len().min(MAX_PAGE)], |&byte| byte);
+    }
+
     /// The index of `key`, or else the index that it would get.
     #[inline]
     pub fn find(&self, key: &[u8]) -> Result<usize, usize> {

@@ -55,6 +55,7 @@ impl<'a> Iterator for Range<'a> {
                 return Some(front.leaf.row(front.index - 1));
             }
             *front = Cursor::forwards(ends.root, front.edge?);
+            front.leaf.warm();
         }
         None
     }
@@ -71,6 +72,7 @@ impl DoubleEndedIterator for Range<'_> {
                 return Some(back.leaf.row(back.index));
             }
             *back = Cursor::backwards(ends.root, Some(back.edge?));
+            back.leaf.warm();
         }
         None
     }

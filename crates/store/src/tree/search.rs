@@ -44,6 +44,10 @@ pub fn find<Entry>(
     head: u64,
     compare: impl Fn(usize) -> Ordering,
 ) -> Result<usize, usize> {
+    // Loading an image only ever appends.
+    if entries.last().is_some_and(|last| head_of(last) < head) {
+        return Err(entries.len());
+    }
     // Two scans, not a bisection: no load here waits for another, so their cache misses overlap.
     let is_below = |entry: &&Entry| head_of(entry) < head;
     let lines = entries.as_chunks::<STRIDE>().0;

@@ -107,5 +107,5 @@ with the older commit, the peak has not moved.
 **The sending thread** was our best hope, since a quarter of a node's time is in `send` and twelve cores were idle. But each hand-over
 is a wake-up, the two threads were often put on one processor, and the node's own time in user code rose by a tenth or more.
 
-**Next:** a profile-guided build, and fewer allocations and futures in a payment. We decided against Unix sockets or shared memory
+[A later entry](processor-time.md) has what came next. We decided against Unix sockets or shared memory
 between local nodes, since it would flatter this benchmark and do nothing for 200 machines.

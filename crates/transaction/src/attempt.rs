@@ -29,6 +29,8 @@ const PATIENCE_WHEN_AWAY: Duration = Duration::from_millis(30);
 /// It lets go even sooner of a row that others want, though only so often, in case the doubt is wrong.
 const PATIENCE_IN_THE_WAY: Duration = Duration::from_millis(10);
 const TIMES_OUT_OF_THE_WAY: u32 = 8;
+/// Over a way that lags by this much it holds its locks for long, whichever end is to blame.
+const TARDY: Duration = Duration::from_millis(100);
 /// An attempt that has run for longer than this has more to lose, and adds the excess to its patience.
 const QUICK: Duration = Duration::from_secs(1);
 /// A block that has done nothing for this long is ended by a move that waits for it.
@@ -279,7 +281,7 @@ impl Attempt {
                 catalog,
                 movable,
                 retried,
-                is_tardy: replication.is_ailing(),
+                is_tardy: replication.is_ailing() || replication.lag(partition) > TARDY,
                 breadth: breadth as u32,
                 ops,
                 finish,

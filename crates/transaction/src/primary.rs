@@ -72,7 +72,7 @@ pub(crate) struct Branch {
     pub movable: bool,
     /// Whether its transaction has been aborted before, and can be tried again unseen.
     pub retried: bool,
-    /// Whether its runner says that it is slow, and so would hold its locks for long.
+    /// Whether its runner says that it or its way here is slow, and so would hold its locks for long.
     pub is_tardy: bool,
     pub writes: Writes,
     /// The last record that it may have read.

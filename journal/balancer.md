@@ -101,7 +101,7 @@ spells before, between and after. The highest were mostly before, straight after
 it moved at 306 MB/s with the same 512 KiB in flight, and at 491 with 2 MiB. We kept 512 KiB: it meets the target,
 and on a slow network a wider window is a longer queue in front of every payment's records.
 
-**Long reads.** A move ends the views that are pinned on its primary, so it waits for reports and backups. That let
+**Long reads.** A drain waits for reports and backups, and any move for [older transactions](long-waits.md). That let
 an idle block hold up a drain for an hour. A partition cannot tell an idle reader from one that is busy elsewhere,
 so it tells the reader's node that it is waiting, and that node ends a block which has read nothing for 10 s. Nor
 does a move wait for reads that began after it was first tried, or overlapping reports would stop it for good.

@@ -235,7 +235,7 @@ Clients of the spared nodes saw no error but the conflicts of `BEGIN … COMMIT`
 Both waits over a second at a return were sums over all partitions, while those were moving back. At
 f4f6fc3 the slow disk was taken over from in under a second, and the lossy machine in about 2 s. Waits stayed
 long after that, perhaps because its own clients went on taking locks across its bad network. Both backups
-restored into one node with the books right.
+restored into one node with the books right. [long-waits.md](long-waits.md) follows these waits up.
 
 Three attempts showed less than they were meant to, through faults of the script. Kestrel did not start beside the
 dbdd37f run. One run never began: some nodes were emptied and started while the last cluster still ran, so they

@@ -40,7 +40,8 @@ runs on a quiet machine, on which fresh memory is slow to touch. None caused a f
 | One row of results with 500 MB | 2.9; 1.2 in another run | 378; 109 |
 
 The last four lines are what is left: many branches that wake in one turn, and single copies of something
-huge. On a machine that was busy with other work, the 60 MB and 500 MB cases did cause failovers.
+huge. On a machine that was busy with other work, the 60 MB and 500 MB cases did cause failovers. Rows are
+now [limited to 16 MiB](long-waits.md#a-huge-row), so the script stores smaller ones.
 
 ## What we had not expected
 

@@ -27,6 +27,17 @@ for 4 s. That doubles with each relapse, up to 32 s. Nobody is put on probation 
 
 **A jam is not made worse.** Polls, detours and suspicion all wait longer on a way whose echoes lag.
 
+**Short of processor time** ([`starvation.rs`](../crates/server/src/node/starvation.rs)). Late timers alone cannot tell a
+starved node from a busy one. So the time that its thread has run is taken off its lateness, and it is slow if over a
+fifth of each second is left.
+
+**Its clients stay with it**, and their blocks hold locks across its network. So its work says that it is *tardy*, and a
+waiter on a quick node ends such a branch unless it has prepared. Refusing its blocks outright would fail those that
+are in nobody's way too.
+
+**One slow link gets a detour** ([`detour.rs`](../crates/replication/src/detour.rs)), since neither end deserves a takeover.
+After a late echo, pings are raced by scouts through a third node. After three wins, records and transactions go that way.
+
 ## Measured
 
 Four processes on one busy machine, Kestrel at 3,000 a second through the three healthy nodes, and the fault
@@ -40,7 +51,7 @@ for 25 s. Syncs were delayed by a preloaded `fdatasync`, and packets dropped by 
 | One node loses 30% | under 1 s | 0.6 s | the same |
 | All four disks, 500 ms a sync | never | 24 s, as the load queued | none |
 
-The simulator's figures are in [docs/testing.md](../docs/testing.md#the-long-run). Its network is harsher
+[long-waits.md](long-waits.md#slow-machines-and-links) has later runs. The simulator's figures are in [docs/testing.md](../docs/testing.md#the-long-run). Its network is harsher
 than loopback: each loss costs a whole time-out of 200 ms.
 
 ## What went wrong on the way
@@ -55,10 +66,18 @@ than loopback: each loss costs a whole time-out of 200 ms.
   lagged a little and then fell silent. Each delayed the verdict by seconds in about 1 case in 200.
 - A disk that became slow while its node only read was found by the first client to write. I first had the
   test write at once, which a review refused. Such a node now syncs once a second.
+- **Detours first went by an echo's excess over its best.** A way that was first used while it was slow then passed for a
+  long one, in 6 of 840 simulated cases. A race needs no history. But one win was too few: 204 nodes on noisy machines
+  won 34 races a second by chance.
+- Records were at first relayed round cuts too, and 3 partial cuts in about 2,000 then cost 1.0 to 2.2 s.
+- **A lossy node with one way silent and one slow does not know whom to blame.** Counting silent ways against it made well
+  nodes slow whenever they stopped watching others. So work is also tardy if just its own way lags.
 
 ## Limits
 
 - It takes three machines, of which two are quick.
-- Too little processor time is not noticed, nor one slow way between two otherwise well machines.
-- A `BEGIN … COMMIT` sent to a node with a bad network still holds its locks for as long as that takes.
+- Nodes that share a machine do not count the time that they queue for its processors. A node held to a quota is
+  starved only if it waits for longer than it runs.
+- A `BEGIN … COMMIT` sent to a slow node loses its conflicts, and may do so for as long as the node is slow.
+- A lossy machine costs the others about 2 s before it is found out.
 - A disk that is slow only under load gets its roles back after each term, and loses them again.

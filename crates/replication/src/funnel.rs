@@ -43,6 +43,8 @@ pub(crate) struct Funnels {
     rate: u32,
     /// This node's own hubs, while it is swamped.
     hubs: Vec<NodeId>,
+    /// The ways that it has given its callers.
+    invited: FxHashMap<NodeId, Way>,
     ways: FxHashMap<NodeId, Way>,
     /// As a hub: for each swamped node, when its next packet may leave, and what waits for that.
     gathered: FxHashMap<NodeId, (Time, Vec<Vec<u8>>)>,
@@ -64,6 +66,12 @@ fn is_unfit(cx: &Context, hub: NodeId) -> bool {
         || !cx.suits(hub, &[])
 }
 
+/// A node that has restarted on an empty disk echoes, but passes nothing on until it has joined again.
+fn can_be_hub(cx: &mut Context, node: NodeId) -> bool {
+    let listed = cx.directory.members().get(&node).map(|member| member.incarnation);
+    cx.live(node).is_some_and(|peer| Some(peer.incarnation) == listed) && !is_unfit(cx, node)
+}
+
 impl Funnels {
     /// An answer from a node is overdue. Returns the hub to keep an eye on, if it is reached by one.
     pub fn doubt(&mut self, to: NodeId) -> Option<NodeId> {
@@ -78,9 +86,9 @@ impl Funnels {
         }
     }
 
-    /// A hub says that it cannot get through to a node.
-    pub fn on_no_way(&mut self, hub: NodeId, to: NodeId) {
-        self.forget(to, |way| way.hub == hub);
+    /// A hub says that it cannot get through to a node, or that node has lost the hub.
+    pub fn on_no_way(&mut self, from: NodeId, to: NodeId) {
+        self.forget(to, |way| way.hub == from || to == from);
     }
 
     /// Sends a message through a hub, and returns false if it is to go straight instead.
@@ -159,7 +167,17 @@ impl Funnels {
         self.ways.retain(|_, way| cx.now < way.until);
         self.gathered.retain(|_, (due, bodies)| !bodies.is_empty() || cx.now < *due + WINDOW);
         let hubs = self.hubs.len();
-        self.hubs.retain(|&hub| cx.live(hub).is_some() && !is_unfit(cx, hub));
+        self.hubs.retain(|&hub| can_be_hub(cx, hub));
+        // A caller that only answers this node waits for nothing, and would never doubt its hub.
+        self.invited.retain(|_, way| cx.now < way.until);
+        self.invited.retain(|&caller, way| {
+            let stands = self.hubs.contains(&way.hub) || can_be_hub(cx, way.hub);
+            if !stands {
+                cx.count("invitation withdrawn");
+                cx.send(caller, &Message::NoWayTo(cx.me.node));
+            }
+            stands
+        });
         let elapsed = cx.now - self.counted_at;
         if elapsed < WINDOW && self.hubs.len() == hubs {
             return;
@@ -194,13 +212,15 @@ impl Funnels {
         others.retain(|&node| cx.suits(node, &[me]));
         others.sort_by_key(|&node| (backups.contains(&node), rank(node, me)));
         others.truncate(2 * cx.config.hubs);
-        others.retain(|&node| cx.live(node).is_some() && !is_unfit(cx, node));
+        others.retain(|&node| can_be_hub(cx, node));
         others.truncate(cx.config.hubs);
         self.hubs = others;
 
         for &caller in self.callers.keys().filter(|caller| !self.hubs.contains(caller)) {
             if let Some(&hub) = self.hubs.iter().min_by_key(|&&hub| rank(hub, caller)) {
                 cx.send(caller, &Message::Invitation { hub, rate: self.rate });
+                self.invited
+                    .insert(caller, Way { hub, is_inward: true, until: cx.now + INVITATION });
             }
         }
     }

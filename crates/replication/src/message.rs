@@ -35,7 +35,7 @@ pub(crate) enum Message<'a> {
         hub: NodeId,
         rate: u32,
     },
-    /// From a hub, to a caller that had better go straight.
+    /// From a hub or the swamped node itself, to a caller that had better go straight.
     NoWayTo(NodeId),
     /// Races a ping, by way of a third node.
     Scout(Scout),

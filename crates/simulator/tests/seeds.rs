@@ -34,6 +34,7 @@ const RARE_PATHS: &[&str] = &[
     "handover to a learner",
     "handover to an arbiter",
     "handover to the backup",
+    "invitation withdrawn",
     "locks everywhere given up",
     "locks lost",
     "long read",

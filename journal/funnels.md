@@ -30,6 +30,8 @@ With 64 nodes on 12 machines, the row's node alone on one, and no reads:
 
 **Wrong guesses.** We first meant hubs to pass messages on at once, and count on their turns to batch. But a hub turns
 every 100 µs, so nothing would have been merged; it has to wait. And the first version trusted a hub for as long as it
-answered pings. In the simulator, a hub that was cut off only from the hot node made a payment wait 1.25 s.
+answered pings. In the simulator, a hub that was cut off only from the hot node made a payment wait 1.25 s. Much later,
+one seed in 160,000 found two more such holes: callers did not watch their hub unless they were themselves waiting, and a hub
+that came back with an empty disk answered pings before it would pass anything on.
 
 **The next limit** is that one thread, at perhaps 35,000 fares a second. Beyond that the row must be split after all.

@@ -266,6 +266,12 @@ impl Replication {
         self.cx.pacer.starvation = share.clamp(0.0, 1.0);
     }
 
+    /// How many machines have an active node.
+    pub fn machine_count(&self) -> usize {
+        let active = self.cx.directory.members().values().filter(|member| member.is_active());
+        active.map(|member| &member.profile.machine).collect::<BTreeSet<_>>().len()
+    }
+
     /// Whether this node has found itself slow, and has not yet recovered.
     pub fn is_ailing(&self) -> bool {
         self.cx.pacer.is_ailing(self.cx.now)

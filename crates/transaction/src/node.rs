@@ -329,6 +329,10 @@ impl Node {
         self.shared.state().replication.set_starvation(share);
     }
 
+    pub fn machine_count(&self) -> usize {
+        self.shared.state().replication.machine_count()
+    }
+
     pub fn status(&self) -> Status {
         self.shared.state().replication.status()
     }

@@ -109,7 +109,7 @@ impl Driver {
                 peers.send(instant, packet);
             }
             if instant >= next_chores {
-                node.set_starvation(starvation.check(instant - next_chores + peers::TEND_EVERY));
+                starvation.check(node, instant - next_chores + peers::TEND_EVERY);
                 next_chores = instant + peers::TEND_EVERY;
                 peers.tend(instant);
                 memory.check(node, synced);

@@ -12,6 +12,7 @@ mod memory;
 mod processors;
 mod replay;
 mod starvation;
+mod theft;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;

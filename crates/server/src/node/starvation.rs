@@ -7,8 +7,14 @@
 use std::fs;
 use std::time::Duration;
 
+use shardline_transaction::Node;
+
+use super::theft::TheftWatch;
+
 /// A shorter delay is ordinary.
 const LATE: Duration = Duration::from_millis(10);
+/// A robbed machine still does its work, only later. Fewer than this many would miss it too much.
+const MACHINES_TO_SPARE_ONE: usize = 20;
 
 pub struct StarvationWatch {
     shares_machine: bool,
@@ -16,11 +22,13 @@ pub struct StarvationWatch {
     lateness: Duration,
     /// The thread's excuses at the last check. They are looked up only while it is late.
     excused: Option<Duration>,
+    theft: TheftWatch,
 }
 
 impl StarvationWatch {
     pub fn new(shares_machine: bool) -> StarvationWatch {
-        StarvationWatch { shares_machine, lateness: Duration::ZERO, excused: None }
+        let theft = TheftWatch::default();
+        StarvationWatch { shares_machine, lateness: Duration::ZERO, excused: None, theft }
     }
 
     pub fn on_turn(&mut self, late: Duration) {
@@ -29,8 +37,15 @@ impl StarvationWatch {
         }
     }
 
+    pub fn check(&mut self, node: &Node, elapsed: Duration) {
+        let stolen = if self.shares_machine { 0.0 } else { self.theft.check(elapsed) };
+        let kept_waiting = self.kept_waiting(elapsed);
+        let is_spared = stolen > kept_waiting && node.machine_count() >= MACHINES_TO_SPARE_ONE;
+        node.set_starvation(if is_spared { stolen } else { kept_waiting });
+    }
+
     /// The share of the time since the last check for which the calling thread was kept waiting.
-    pub fn check(&mut self, elapsed: Duration) -> f32 {
+    fn kept_waiting(&mut self, elapsed: Duration) -> f32 {
         let lateness = std::mem::take(&mut self.lateness);
         let excused = if lateness.is_zero() { None } else { self.excuses() };
         let Some((then, now)) = std::mem::replace(&mut self.excused, excused).zip(excused) else {

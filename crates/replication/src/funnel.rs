@@ -64,19 +64,12 @@ fn is_unfit(cx: &Context, hub: NodeId) -> bool {
         || cx.outpaces(hub)
         || cx.detours.contains_key(&hub)
         || !cx.suits(hub, &[])
-        || has_yet_to_join(cx, hub)
 }
 
 /// A node that has restarted on an empty disk echoes, but passes nothing on until it has joined again.
 fn can_be_hub(cx: &mut Context, node: NodeId) -> bool {
     let listed = cx.directory.members().get(&node).map(|member| member.incarnation);
     cx.live(node).is_some_and(|peer| Some(peer.incarnation) == listed) && !is_unfit(cx, node)
-}
-
-/// A node that has come back with an empty disk answers pings, but passes nothing on.
-fn has_yet_to_join(cx: &Context, node: NodeId) -> bool {
-    let listed = cx.directory.members().get(&node).map(|member| member.incarnation);
-    cx.liveness.live(node, cx.now).is_some_and(|peer| Some(peer.incarnation) != listed)
 }
 
 impl Funnels {
@@ -144,10 +137,8 @@ impl Funnels {
     }
 
     /// Where all nodes are as busy as each other, passing messages on would only add to their work.
-    pub fn on_invitation(&mut self, cx: &mut Context, from: NodeId, hub: NodeId, their_rate: u32) {
+    pub fn on_invitation(&mut self, cx: &Context, from: NodeId, hub: NodeId, their_rate: u32) {
         if self.rate < their_rate / 2 && hub != from && hub != cx.me.node {
-            // Nobody asks after a lost answer but its receiver, who cannot tell which way it took.
-            cx.liveness.watch(hub, cx.now);
             self.ways.insert(from, Way { hub, is_inward: true, until: cx.now + INVITATION });
         }
     }

@@ -195,7 +195,7 @@ impl Replication {
             Message::NoWayTo(to) => self.funnels.on_no_way(from.node, to),
             Message::WantReport if fellow => self.report_to(from.node),
             Message::Invitation { hub, rate } if fellow => {
-                self.funnels.on_invitation(&mut self.cx, from.node, hub, rate);
+                self.funnels.on_invitation(&self.cx, from.node, hub, rate);
             }
             Message::About(partition, topic) if fellow => self.on_topic(from, partition, topic)?,
             Message::Summary { .. }

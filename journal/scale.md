@@ -1,8 +1,8 @@
-# What 12 and 50 machines say about 200
+# From 12 machines to 200
 
-**The plan** was Kestrel on 12, 50 and 200 machines. We got 12, then 46 for five minutes, and 55 at the very end.
-Other requests, ten minutes apart, were refused, and on a second attempt no more than 13 were to be had. So we asked those machines the questions that 200 would have
-answered, sometimes with many nodes on each. The runs are in [the benchmarks](../docs/benchmarks.md#separate-machines).
+**The plan** was Kestrel on 12, 50 and 200 machines. For hours we had only 12, and at times 38 to 80, so we asked those the
+questions that 200 would answer, sometimes with many nodes on each. The 200 came for eight minutes at the very end.
+The runs are in [the benchmarks](../docs/benchmarks.md#separate-machines).
 
 ## Where a payment's time goes
 
@@ -84,13 +84,30 @@ waiting for many now [lets a few chases pass](../crates/replication/src/routing.
 sent 202,000 and 194,000 packets a second against 323,000 and 263,000, and their p99 halved. Offered more than they could do, they served
 25,000 a second with no failure and no takeover.
 
-## What we still doubt at 200
+## One robbed machine
 
-- **The households have little room.** A transfer holds one wallet for two hops and a save, and the other for two hops and two saves.
-  In a model with 2 ms a hop, four wallets then take 92 to 107 transfers a second under any rule for waiting that we tried, even with locks taken
-  in order, and they are offered 88. Only shorter holds would help: votes straight from the backups, or
-  letting the next transfer start from a wallet's undecided balance. Neither was built.
-- **The slowest machine sets the tail**, and among 200 one is always being robbed by its host. With half of one
-  machine's time stolen, the p99 of all 12 was two to four times that of the quietest run.
-- **The busiest merchant's node** would get about 13,000 messages a second from 199 peers, which is just too few to
-  start a [funnel](funnels.md). That is arithmetic; no run had it.
+On 38 machines the p99 was 135 to 161 ms. One had 55% of its time stolen and a bare round trip of 10 to 22 ms, and it was the
+settlement row's backup. It was [slow](slow-machines.md) by none of our measures, since no one turn or echo was late enough. Drained by hand, it left a p99 of 51 and 76.
+So a node now reads the stolen time itself, and above 45% calls itself slow ([`theft.rs`](../crates/server/src/node/theft.rs)). In turn, that gave 72 against 153.
+On 80 machines it gave 105 against 360, but 141 against 105 with the direct client. A machine at 36% can be nearly as bad, and is kept. Clusters of
+under 20 machines do not do this: there one or two were above 45% for most of the time, and each is missed more.
+
+## What broke on 200 machines
+
+Founding, loading, the packets a transaction, the glimpses and the books were all as on 80. Two things were not, and **neither is fixed**.
+
+**The households have too little room.** A transfer holds one wallet for two hops and a save, and the other for two hops and two saves.
+In a model with 2 ms a hop, four wallets then take 92 to 107 transfers a second under any rule for waiting that we tried, even with locks taken
+in order. They are offered 88, and among 200 machines some households always have a slower one. Those fall behind even at 53. Each late
+transfer keeps a client's connection, and after 8 s there were too few left for anybody else. Three things could help, and none was built:
+
+- Shorter holds: votes straight from the backups, or letting the next transfer start from a wallet's undecided balance.
+- Putting partitions that are locked together on one quick node.
+- Refusing a transaction at once when its row's queue is already seconds long, so that only those households suffer.
+
+**The settlement row's node was taken for dead**, within 8 s of the load's start, in three of the four runs at 220,000. We had done nothing to it. In
+steady service, behind its [hubs](funnels.md), its thread used 47% of a core. Once the cluster was well again after 5 s. Twice the successor was
+taken over from too, and in the one of those runs that we have figures for, 95,000 messages a second were relayed and the load never recovered. We think that
+this machine cannot take 199 peers' packets for even the moment that a funnel needs to form; that a jammed node then drops its hubs, because their echoes seem
+late; and that detours go round the hubs as well. A successor starts with no hubs at all. These are guesses from the logs and the code. With 79 peers and the same
+rate of fares it did not happen. A real failure of that node at this size has not been tried, and we expect the same of it.

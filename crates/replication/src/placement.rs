@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Shard, plan};
 
+/// How far round the ring a backup and an arbiter are from their primary, in turn.
+const STEPS: [[isize; 2]; 4] = [[1, -1], [-1, 1], [2, 1], [-2, -1]];
+
 /// Three nodes on three machines, or as many as the cluster has machines.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
 pub struct Placement {
@@ -23,20 +26,18 @@ pub struct Host<'a> {
 
 /// Places the partitions of a new cluster. There is at least one host.
 ///
-/// The hosts stand in a ring. Each keeps its backups on the nearest two on either side, with the
-/// other side as arbiter. So it replicates with four nodes, and if it dies each gets a quarter of its work.
+/// The hosts stand in a ring. Each keeps its backups on the nearest two on either side, so if it dies
+/// each of those gets a quarter of its primaries. Arbiters are near enough to need no other heartbeats.
 pub fn first_placements(hosts: &[Host], partitions: u32) -> Vec<Placement> {
     let ring = interleave_machines(hosts);
     // With two machines, every second node is on the same one.
     let machines = hosts.iter().map(|host| host.machine).collect::<BTreeSet<_>>().len();
-    let widest = if ring.len() > 4 && machines > 2 { 2 } else { 1 };
+    let steps = if ring.len() > 4 && machines > 2 { &STEPS[..] } else { &STEPS[..2] };
     let on_ring = |partition: usize| {
         let (lap, seat) = (partition / ring.len(), partition % ring.len());
-        let reach = 1 + lap / 2 % widest;
-        let mut sides =
-            [reach, ring.len() - reach].map(|step| Some(ring[(seat + step) % ring.len()]));
-        sides.rotate_left(lap % 2);
-        let [backup, arbiter] = sides;
+        let at =
+            |step: &isize| ring[(seat as isize + step).rem_euclid(ring.len() as isize) as usize];
+        let [backup, arbiter] = steps[lap % steps.len()].each_ref().map(at).map(Some);
         Shard { placement: Placement { primary: ring[seat], backup, arbiter }, load: 0 }
     };
     // Where machines are few or uneven, neighbours may share one. The balancer mends that.

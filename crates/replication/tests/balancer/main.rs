@@ -147,7 +147,7 @@ fn a_new_cluster_is_exactly_even_with_few_partners_a_node() {
         assert!(cluster.primaries().values().all(|&count| count == 256 / nodes));
         assert!(cluster.copies().values().all(|&count| count == 512 / nodes));
         assert!(cluster.neighbours(false).values().all(|&count| count == partners));
-        assert!(cluster.neighbours(true).values().all(|&count| count <= 6));
+        assert!(cluster.neighbours(true).values().all(|&count| count <= 4));
     }
 }
 

@@ -74,6 +74,10 @@ impl Liveness {
         link.glanced_at = Some(now);
     }
 
+    pub fn usual_echo(&self) -> Duration {
+        self.usual_echo
+    }
+
     pub fn glances(&self) -> usize {
         self.glances
     }

@@ -21,6 +21,8 @@ const ASKING_FORGOTTEN: Duration = Duration::from_secs(2);
 /// One failure makes answers late from about this many nodes. Each few more make a node more patient.
 const LATE_BY_A_FAILURE: usize = 8;
 const LATE_FOR_A_CHASE: usize = 4;
+/// A commit takes several echoes, so where all are this slow, one chase later is still early.
+const ECHO_FOR_A_CHASE: Duration = Duration::from_millis(5);
 const MOST_CHASES_SKIPPED: usize = 6;
 
 #[derive(Default)]
@@ -123,7 +125,8 @@ impl Replication {
     /// from all over a large cluster, it is only slow, and pinging them all would make it slower.
     pub fn chases_to_skip(&self, partition: PartitionId) -> u32 {
         let excess = self.cx.liveness.glances().saturating_sub(LATE_BY_A_FAILURE);
-        let chases = (excess / LATE_FOR_A_CHASE).min(MOST_CHASES_SKIPPED);
+        let by_echoes = self.cx.liveness.usual_echo().div_duration_f32(ECHO_FOR_A_CHASE) as usize;
+        let chases = (excess / LATE_FOR_A_CHASE).max(by_echoes).min(MOST_CHASES_SKIPPED);
         if self.is_shaky(partition) { 0 } else { chases as u32 }
     }
 

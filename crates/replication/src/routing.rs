@@ -23,6 +23,8 @@ const LATE_BY_A_FAILURE: usize = 8;
 const LATE_FOR_A_CHASE: usize = 4;
 /// A commit takes several echoes, so where all are this slow, one chase later is still early.
 const ECHO_FOR_A_CHASE: Duration = Duration::from_millis(5);
+/// That delays the finding of a cut, which is not worth it among fewer nodes than this.
+const MANY_TO_PING: usize = 100;
 const MOST_CHASES_SKIPPED: usize = 6;
 
 #[derive(Default)]
@@ -125,7 +127,10 @@ impl Replication {
     /// from all over a large cluster, it is only slow, and pinging them all would make it slower.
     pub fn chases_to_skip(&self, partition: PartitionId) -> u32 {
         let excess = self.cx.liveness.glances().saturating_sub(LATE_BY_A_FAILURE);
-        let by_echoes = self.cx.liveness.usual_echo().div_duration_f32(ECHO_FOR_A_CHASE) as usize;
+        let by_echoes = match self.cx.directory.members().len() {
+            ..MANY_TO_PING => 0,
+            _ => self.cx.liveness.usual_echo().div_duration_f32(ECHO_FOR_A_CHASE) as usize,
+        };
         let chases = (excess / LATE_FOR_A_CHASE).max(by_echoes).min(MOST_CHASES_SKIPPED);
         if self.is_shaky(partition) { 0 } else { chases as u32 }
     }

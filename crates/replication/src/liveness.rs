@@ -32,6 +32,8 @@ pub(crate) struct Liveness {
     links: FxHashMap<NodeId, Link>,
     /// How long echoes have lately taken, from all peers.
     usual_echo: Duration,
+    /// The mean of each peer's latest. Unlike that, it forgets at once the echoes that a cut held back.
+    latest_echoes: Duration,
     /// How many nodes were watched at the last tick only because they were being waited for.
     glances: usize,
 }
@@ -74,8 +76,8 @@ impl Liveness {
         link.glanced_at = Some(now);
     }
 
-    pub fn usual_echo(&self) -> Duration {
-        self.usual_echo
+    pub fn latest_echoes(&self) -> Duration {
+        self.latest_echoes
     }
 
     pub fn glances(&self) -> usize {
@@ -99,6 +101,9 @@ impl Liveness {
             now < link.watched_until || link.glanced_at.is_some_and(|at| now - at < span)
         });
         self.glances = self.links.values().filter(|link| link.watched_until <= now).count();
+        let heard = self.links.values().filter(|link| link.echo.is_some());
+        let took: Duration = heard.clone().map(|link| link.echo_took.min(FRESH)).sum();
+        self.latest_echoes = took / heard.count().max(1) as u32;
         // Pings leave on common beats, so that an idle node wakes as seldom as it can.
         let beat = PING_INTERVAL.as_micros() as u64;
         let due = self.links.iter_mut().filter(|(_, link)| link.ping_at <= now);
@@ -263,5 +268,25 @@ impl Liveness {
 impl Link {
     fn silence(&self, now: Time) -> Duration {
         now - self.echo.map_or(self.watched_since, |(_, sent)| sent.max(self.watched_since))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn echoes_that_a_cut_held_back_are_forgotten_with_the_next_prompt_one() {
+        let (peer, at) =
+            (Peer { node: NodeId(1), incarnation: Incarnation(1) }, |ms: u64| Time(ms * 1000));
+        let mut liveness = Liveness::default();
+        liveness.watch(peer.node, at(0));
+        let mut echo = |sent, now| {
+            liveness.on_pong(peer, at(sent), Duration::ZERO, Duration::ZERO, at(now));
+            liveness.tick(at(now));
+            liveness.latest_echoes().as_millis()
+        };
+        assert_eq!([0, 200, 400, 600].map(|sent| echo(sent, 650)), [350, 350, 250, 50]);
+        assert_eq!(echo(700, 701), 1);
     }
 }

@@ -129,7 +129,7 @@ impl Replication {
         let excess = self.cx.liveness.glances().saturating_sub(LATE_BY_A_FAILURE);
         let by_echoes = match self.cx.directory.members().len() {
             ..MANY_TO_PING => 0,
-            _ => self.cx.liveness.usual_echo().div_duration_f32(ECHO_FOR_A_CHASE) as usize,
+            _ => self.cx.liveness.latest_echoes().div_duration_f32(ECHO_FOR_A_CHASE) as usize,
         };
         let chases = (excess / LATE_FOR_A_CHASE).max(by_echoes).min(MOST_CHASES_SKIPPED);
         if self.is_shaky(partition) { 0 } else { chases as u32 }

@@ -72,6 +72,8 @@ impl Cluster {
     pub fn new(target: &Target) -> Result<Self> {
         let mut login = Config::new();
         login.user(&target.user).dbname(&target.database).ssl_mode(SslMode::Disable);
+        // A machine that lost its power, and is back, takes new logins but never closes the old ones.
+        login.keepalives_idle(CHECK_EVERY);
         if let Ok(password) = std::env::var("PGPASSWORD") {
             login.password(password);
         }

@@ -130,6 +130,9 @@ nothing in all 735,719 states of two proposals, all 4,252,903 with an empty disk
 ## What is still open
 
 - The margin on waits is a matter of measurement, not of proof. Read the tail after any change to the protocols.
+- Under heavy contention an old transaction can still queue behind younger ones, and then give way to an older, several
+  times over. Seed 152838 missed the half second that way at 7dd9aad. Queues in order of age are untried.
+- No sting holds up a backup's confirmation across a takeover, so the mutant `confirm-afresh` is caught only by a unit test.
 - A cluster's only disk has nobody to correct it, so the story never restores an old copy of one.
 - The simulated log keeps the real one's promise and no less. Torn and damaged files are tested in
   `crates/wal`.

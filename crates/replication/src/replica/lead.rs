@@ -380,3 +380,36 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Incarnation, NodeId};
+
+    #[test]
+    fn a_read_is_not_confirmed_by_a_round_that_was_already_under_way() {
+        let primary = Peer { node: NodeId(1), incarnation: Incarnation(1) };
+        let (number, inherits) = Default::default();
+        let epoch = Epoch { number, primary, backup: None, arbiter: None, inherits };
+        let mut leader = Leader {
+            since: number,
+            epoch,
+            load: Load::default(),
+            course: None,
+            backup: None,
+            learner: None,
+            saved: inherits,
+            synced: inherits,
+            round_wanted: 0,
+            round_sent: 0,
+            round_sent_at: Time(0),
+            round_confirmed: 0,
+            retain_until: Time(0),
+        };
+        let before = leader.confirmation(Position::default());
+        leader.round_sent = leader.round_wanted;
+        let after = leader.confirmation(Position::default());
+        leader.round_confirmed = leader.round_sent;
+        assert!(leader.has_passed(before) && !leader.has_passed(after));
+    }
+}

@@ -104,6 +104,17 @@ The price is that a disk which really stalls is noticed 5 ms later for each node
 participants off a list one by one, which is now a search. And a node whose only branches belong to such an attempt
 no longer wakes 200 times a second.
 
+## A jam after a kill
+
+With four partners a node, a kill and a count of all wallets left 1,000 nodes jammed for as long as the load went on: a p99 of 439 and 1,217 ms, where it had been 46.
+The counts showed nearly every participant asking after its outcome, and the machine was out of processor time. Each late answer starts pings, and those make the next late.
+
+We blamed the two extra heartbeat peers, and moved the arbiters so that there are four again. It still jammed. The rule that [lets chases pass](scale.md) counts the nodes that
+*one* node waits for, and here each waited for only one or two. So a node now also waits longer when its echoes are slow. In the next run the p99 was back under 60 ms within 2 s.
+
+The first version of that applied to clusters of any size, and went by a moving average. The echoes that a cut holds back arrive all at once and raised it, and three seeds in
+100,000 then waited just over their second. It now goes by each peer's latest echo, and only among a hundred nodes or more.
+
 ## Still open
 
 - A node that has coordinated schema changes or served the console keeps 40 to 75 MB. Closing its thousand idle

@@ -21,7 +21,7 @@ little, but gives a node about as many partners as it has copies.
 
 **Improve the placement that exists.** Built. It is a pure function in three steps: pairs of holders
 by count alone, then which of the two is primary by load, then arbiters. A new cluster starts as a
-ring, with four partners and six heartbeat peers a node. It had two partners, until we saw
+ring, with four partners a node, which are also its only heartbeat peers. It had two partners, until we saw
 [what they inherit in a failure](the-second-after-a-failure.md).
 
 Two constants decide what it costs. Copies made, at 16 partitions for each of the final nodes:
@@ -58,24 +58,24 @@ inside the band.
 
 | Change | Copies made | For an exactly even share | Primaries | Copies | Partners | Peers | Slowest plan |
 |---|---|---|---|---|---|---|---|
-| 16 new | 0 | 0 | 16, 16, 16 | 32, 32, 32 | 4, 4, 4 | 6, 6, 6 | 67µs |
-| 8 to 12 | 156 | 170 | 20, 22, 23 | 39, 43, 46 | 3, 5, 6 | 6, 8, 9 | 225µs |
-| 8 to 12 to 8 | 326 | 340 | 30, 32, 34 | 63, 64, 65 | 3, 3, 5 | 6, 7, 7 | 254µs |
-| 1 to 16, singly | 1129 | 1214 | 15, 16, 17 | 29, 31, 35 | 3, 4, 5 | 6, 8, 10 | 136µs |
-| 16 to 3, singly | 793 | 788 | 79, 85, 92 | 167, 172, 173 | 2, 2, 2 | 2, 2, 2 | 137µs |
-| 200 to 205 | 145 | 156 | 15, 16, 16 | 29, 32, 32 | 3, 4, 5 | 6, 6, 14 | 2ms |
-| 100 to 200, singly | 4153 | 4373 | 15, 16, 17 | 29, 32, 35 | 3, 5, 6 | 4, 11, 23 | 2ms |
-| 200, 100 replaced singly | 5987 | 6200 | 15, 16, 17 | 29, 32, 35 | 3, 4, 6 | 5, 9, 17 | 2ms |
-| 1000 to 1001 | 29 | 31 | 15, 16, 17 | 29, 32, 32 | 3, 4, 5 | 6, 6, 14 | 10ms |
-| 500 to 1000 | 14523 | 16000 | 15, 16, 17 | 29, 33, 35 | 3, 5, 6 | 3, 9, 15 | 39ms |
-| 1000 to 500 | 16000 | 16000 | 30, 32, 34 | 62, 63, 70 | 3, 3, 5 | 3, 5, 9 | 15ms |
-| 3 to 1000 | 31895 | 31904 | 14, 17, 18 | 29, 32, 35 | 3, 3, 6 | 3, 5, 19 | 224ms |
+| 16 new | 0 | 0 | 16, 16, 16 | 32, 32, 32 | 4, 4, 4 | 4, 4, 4 | 111µs |
+| 8 to 12 | 156 | 170 | 20, 22, 23 | 39, 43, 46 | 3, 5, 6 | 7, 7, 9 | 363µs |
+| 8 to 12 to 8 | 326 | 340 | 30, 32, 34 | 63, 64, 65 | 3, 3, 5 | 5, 7, 7 | 378µs |
+| 1 to 16, singly | 1129 | 1214 | 15, 16, 17 | 29, 31, 35 | 3, 4, 5 | 6, 8, 10 | 235µs |
+| 16 to 3, singly | 793 | 788 | 79, 85, 92 | 167, 172, 173 | 2, 2, 2 | 2, 2, 2 | 194µs |
+| 200 to 205 | 145 | 156 | 15, 16, 16 | 29, 32, 32 | 3, 4, 5 | 4, 4, 15 | 2ms |
+| 100 to 200, singly | 4153 | 4373 | 15, 16, 17 | 29, 32, 35 | 3, 5, 6 | 4, 10, 22 | 3ms |
+| 200, 100 replaced singly | 5987 | 6200 | 15, 16, 17 | 29, 32, 35 | 3, 4, 6 | 4, 8, 17 | 4ms |
+| 1000 to 1001 | 29 | 31 | 15, 16, 17 | 29, 32, 32 | 3, 4, 5 | 4, 4, 14 | 12ms |
+| 500 to 1000 | 14523 | 16000 | 15, 16, 17 | 29, 33, 35 | 3, 5, 6 | 3, 8, 15 | 58ms |
+| 1000 to 500 | 16000 | 16000 | 30, 32, 34 | 62, 63, 70 | 3, 3, 5 | 3, 5, 8 | 20ms |
+| 3 to 1000 | 31895 | 31904 | 14, 17, 18 | 29, 32, 35 | 3, 3, 6 | 3, 5, 19 | 238ms |
 | 1 to 1000 | 31969 | 31968 | 15, 16, 17 | 29, 32, 35 | 3, 3, 6 | 4, 6, 10 | 2s |
-| 16, after a takeover | 6 |  | 16, 17, 18 | 32, 33, 37 | 3, 4, 4 | 5, 6, 7 | 107µs |
-| 1000, after a takeover | 14 |  | 16, 16, 17 | 32, 32, 35 | 3, 4, 4 | 5, 6, 7 | 7ms |
-| 16, one partition 12 times as busy | 0 |  | 9, 16, 17 | 32, 32, 32 | 4, 4, 4 | 6, 6, 6 | 71µs |
-| 1000, loads by Zipf's law | 0 |  | 1, 18, 20 | 32, 32, 32 | 4, 4, 4 | 6, 6, 6 | 9ms |
-| 800 + 100 on two machines, 100 join on a third | 7815 |  | 15, 16, 17 | 18, 20, 88 | 3, 3, 20 | 3, 3, 47 | 47ms |
+| 16, after a takeover | 14 |  | 16, 17, 18 | 32, 34, 37 | 3, 4, 4 | 3, 4, 5 | 111µs |
+| 1000, after a takeover | 20 |  | 16, 16, 17 | 32, 32, 35 | 3, 4, 5 | 4, 4, 6 | 6ms |
+| 16, one partition 12 times as busy | 0 |  | 9, 16, 17 | 32, 32, 32 | 4, 4, 4 | 4, 4, 4 | 73µs |
+| 1000, loads by Zipf's law | 0 |  | 1, 18, 20 | 32, 32, 32 | 4, 4, 4 | 4, 4, 4 | 8ms |
+| 800 + 100 on two machines, 100 join on a third | 7815 |  | 15, 16, 17 | 18, 20, 88 | 3, 3, 20 | 3, 3, 47 | 46ms |
 
 The property tests (`crates/replication/tests/balancer`) passed 40,000 random histories each.
 

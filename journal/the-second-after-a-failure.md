@@ -48,6 +48,10 @@ died can save again. And a partition whose backup is late with an echo starts no
 payments filled them all. We had meant to free a place on word that its node was silent, which needs news from two layers down and from the home. But
 the gateway can see enough by itself: a place now lapses after a few times what the others are taking.
 
+**What is left.** The nodes that took over still run near their limit for half a second, so the others' p99 is up to three times the usual, not two
+([the figures](../docs/benchmarks.md#a-node-fails-at-half-of-the-peak)). Next we would try six or eight partners, with a pace that the cluster shares. We blamed a
+spike after a kill on the floor under the pace, but raising that floor to 0.3 s changed nothing in three runs each.
+
 ## Copying rows
 
 The last spike was the rebuild. It is the receiver that pays, so it now says how busy it is, and the sender narrows its window to suit.

@@ -119,29 +119,8 @@ misses it. No fault did that, since a kill on one machine loses nothing that was
 
 ## Runs on one machine
 
-The machine had 32 cores and a load average of 13 to 150 from other work.
-
-| Commit | Nodes | Faults | Acknowledged | Verdict |
-|---|---|---|---|---|
-| 4abcff2 | 5, 4, 3 | all 20 kinds of the time, 100 s each | 234,716 | held (see the first mistake above) |
-| ced1706 | 5, 4 | all kinds; then mostly disks and flapping cuts; 200 s each | 413,802 | held |
-| 2046d88 | 6 | single kills, pauses and cuts, 240 s | 342,648 | held, and no wait reached 1 s |
-| 7365514 | 3, 4, 5 | storms, and kills during moves, 200 s each | 268,289 | held |
-| 4668eff | 4, 3 | all kinds; then storms and moves; 240 s each | 342,175 | held; four waits of 1.0-1.9 s, at a load average of 150 |
-| 7903172 | 5, 4 | the same | 380,619 | held |
-| 97a4e4e | 3, 5 | the operator's procedures | - | **`cluster add` hung**, see below |
-| b8441f1 | 6, 3 | all kinds but `replace`; then storms and `forget`; 270 s each | 395,771 | held; one wait of 1.2 s after a one-way cut |
-| cbee73c | 5, 3 | all 25 kinds; then `replace` and storms | 353,009 | held |
-| 93acd21 | 5, 6 | all 25 kinds, 130 s and 300 s | 478,137 | held, and no wait after a single fault reached 1 s |
-| 5b2b48d | 5 | all 25 kinds, as in `make test` | 155,566 | held |
-| 53a593a | 1 grown to 5; 5 | kills, cuts, a slow node and first disks under `--hot`; then kills and moves with bulk writes; small checkpoints | 121,224 | held |
-| 57f46c6 | 5 | ten kinds and storms, with all the work beside and small checkpoints, 120 s | 106,788 | held |
-| 57f46c6 | 5 | `--hot`, ten kinds | 308,760 | no wrong answer, but **not whole again in 90 s**, see below |
-| 551e04d | 5; 1 grown to 5; 2 grown to 3 | the two runs of `make test`; then disks and storms with `--no-direct-io` | 240,291 | held; waits of 1.3-1.4 s after two cuts, on a machine busy with other work |
-| 2e86991 | 5 | the run that had failed, unchanged; the three that were traced | 352,009 | held, and whole within 8 s of each round of pauses |
-| 57965cf | 1 grown to 5; 2 grown to 6; 4 | all 29 kinds with all the work beside; storms and first disks under `--hot`; kills with bulk writes | 369,591 | held; waits of 1.3 s beside a starved node, and of 1.0 s at a return |
-| dbdd37f | 5; 1 grown to 5 | the two runs of `make test` | 211,702 | held |
-| f4f6fc3 | 5; 1 grown to 5 | the same | 262,104 | held; one wait of 1.8 s as a node returned among bulk writes |
+The machine had 32 cores and a load average of 13 to 150 from other work. From 4abcff2 to 4a4c602 there were dozens of runs, on 1 to 6 nodes, of up to 480,000 acknowledged transactions
+each. None gave a wrong answer. Two failed in other ways.
 
 **The first bug found.** With a member dead, `cluster add` never returned, although the new node had its
 share of the partitions. That is the documented way to replace a machine under a new name. No data
@@ -153,94 +132,57 @@ dropped the first chunk without a word, so each stale request held one of two sl
 waited behind up to 230 requests. Six runs of such pauses passed, though two rebuilds in them were some 8 s late; in
 three more, with tracing, one took over 70 s. It was fixed in 2e86991.
 
-Backups were checked by hand at 97a4e4e. Five were taken under Kestrel's load, with a node killed just
-after each began. All five restored into a smaller cluster with the books right.
+One run at 3368734 had a wait of 21 s, and took 77 s to be whole. A thousand other nodes were starving the machine just
+then, at a load average of 380. The same run at a load average of 40 had no wait over 1.1 s.
 
-## Runs on separate machines
+## Earlier runs on separate machines
 
-Six servers and one client, virtual machines of 2 cores each, about 2 ms apart.
+Six or seven servers and a client, about 2 ms apart. Every promise held in each. The waits are the longest on spared nodes.
 
-**ced1706, 330 s, 151,275 acknowledged: every promise held.** Clients of the spared nodes saw no
-error but the conflicts of `BEGIN … COMMIT`.
+| Commit | Acknowledged | Power cut, pause or cut | A return | Slow disk | 10% loss and 20-50 ms of delay |
+|---|---|---|---|---|---|
+| ced1706 | 151,275 | 0.96 s | **1.49 s** | **7.0 s** | **3.8 s** |
+| 7edbcd4 | 117,425 | **1.05 s** | | | |
+| 93acd21 | 123,080 | 1.00 s | | **4.8 s** | **6.1 s** |
+| dbdd37f | 179,911 | 0.87 s | **1.31 s** | 0.92 s | 1.93 s |
+| f4f6fc3 | 333,169 | 0.82 s | **1.06 s** | 0.90 s | 2.39 s |
 
-| Fault | Longest wait on the other nodes |
-|---|---|
-| none | 0.42 s |
-| power cut of one machine (3 times; once as a node joined, once with two nodes on it) | 0.69-0.79 s |
-| the first of those machines returns | 1.49 s, for a sum over all partitions |
-| pause | 0.70 s |
-| full cut; one-way cut, each way; partial cut | 0.79; 0.81, 0.77; 0.96 s |
-| clock set an hour forward, then back | 0.44 s |
-| empty disk; old disk | 0.73; 0.82 s |
-| add a node; drain one; kill the drained one | 0.48; 0.45; 1.06 s |
-| split into halves for 6 s | all 6 s, as expected with two copies |
-| power cut of all (4 times: plain, with slow disks, during a cut, and with one disk emptied) | until they were started |
-| **10% loss and 20-50 ms of delay on one machine** | **3.8 s; throughput fell from about 650 to 104 a second** |
-| **one disk slowed to 10 operations a second** | **7.0 s; throughput fell to 89 a second** |
+At first a node that was slow but not silent was never replaced; see [slow-machines.md](slow-machines.md). The waits at a
+return were sums over all partitions, while those were moving back; see [long-waits.md](long-waits.md).
 
-The last two are misses: a node that was slow but not silent was never replaced.
+## The last check
 
-**7edbcd4, 300 s, 117,425 acknowledged, beside Kestrel at 3,000 a second: every promise held.** There
-were 45 random faults, about 4 s apart: power cuts of one machine and of all, pauses, cuts and empty
-disks. Kestrel ran 869,375 transactions, none failed, and its books were right. The longest wait
-after a fault on one machine was 0.39-1.05 s, and three were over 1 s.
+Six servers, a seventh that joins, and a client: virtual machines of 4 cores each, with `--no-direct-io`. Kestrel ran
+beside each load, with audits. 4a4c602 was built without a profile or link-time optimisation. The one later change to a
+node, a635cd9, acts only in clusters of 100 nodes or more.
 
-**93acd21, the repeat after the last change to the protocols: 195 s, 123,080 acknowledged, beside
-Kestrel at 3,000 a second. Every promise held.** Kestrel ran 568,870 transactions, none failed, and
-its books were right.
-
-| What the README and `docs/` promise | Faults | Result |
-|---|---|---|
-| The eight promises of `promises.md` | all of those below | held |
-| A dead machine costs about a second | power cut of one (3 times); pause; full, one-way and partial cuts | longest waits 0.49-1.00; 0.83; 0.73, 0.72, 0.77 s (0.25 s with no fault); no errors |
-| After an outage, starting the nodes is enough | power cut of all: plain, during a cut, and with an emptied node returning first; a split into halves | held |
-| A node with a bad disk catches up | empty disk; old disk | 0.35; 0.24 s |
-| Nodes on one machine never share a partition | power cut of a machine with two nodes | failed over in 0.87 s |
-| Nodes join and leave while it serves | a join; a drain and restart | no errors |
-| No answer depends on a clock | an hour forward, then back | held, 0.25 s |
-| A slow node is not replaced (a stated limit) | 10% loss; a disk at 10 operations a second | still so: waits of 6.1 and 4.8 s, and a fifth of the throughput |
-
-Those runs did not try a full disk, sequences, savepoints or changes of schema.
-
-## The last check, on separate machines
-
-Six servers, a seventh that joins, and one client: virtual machines of 4 cores each. f4f6fc3 has the last
-change to the database.
-
-| Commit | Load | Faults | Acknowledged | Verdict |
+| Commit | Load | Faults | Acknowledged | Kestrel |
 |---|---|---|---|---|
-| 9f5ee25 | `--hot`, all the work beside, `--no-direct-io`, small checkpoints; 85 s | growth from one node, a power cut, a cut, a pause, a power cut of all with the first disk put back | 61,330 | held |
-| dbdd37f | the usual, with beacons, savepoints and sequences; 250 s | the table below | 179,911 | held |
-| f4f6fc3 | the same, beside Kestrel at 3,000 a second | the table below | 138,083 | held. Kestrel ran 751,166 transactions, none failed, and its books were right. |
-| f4f6fc3 | `--hot`, all the work beside, `--no-direct-io`, small checkpoints; 175 s | growth from one node; waking alone; power cuts of one machine, also during a join, during a removal and with a slow disk; two of all, after which a first disk and an empty one returned first | 163,412 | held, through 66 bulk writes and 65 changes of schema. No wait on a spared node was over 0.91 s. |
-| f4f6fc3 | the usual, with beacons and bulk writes; 60 s | a full disk | 31,674 | held. The node stopped within about a second, said why, and caught up afterwards. The longest wait was 1.6 s. |
+| e2fb1ad | the usual, with all the work beside but `bulk`, `schema`, `rights` and `reports`; 315 s | one at a time, as in [the table of waits](../docs/promises.md#the-last-check); jumps of a clock; a split into halves; a power cut of all | 189,809 | books right, but **it hung** |
+| 4a4c602 | the same | the same | 159,678 | 912,532 |
+| 4a4c602 | all the work beside, small checkpoints; 205 s | growth from one node; a full disk; waking alone; power cuts of one machine during a join, a removal, a slow disk and a one-way cut; two of all, after which a first disk and an empty one returned first | 61,260 | 370,140 |
+| 4a4c602 | `--hot`, all but `bulk`, TLS and passwords; 140 s | waking alone; a kill, a power cut, a cut, an old disk, a join; a power cut of all with an empty disk | 89,837 | 259,965 |
 
-Clients of the spared nodes saw no error but the conflicts of `BEGIN … COMMIT`.
+Every promise held in each, no node panicked, and no payment of Kestrel's failed at 4a4c602. After a fault on one machine,
+clients of the others saw no error but conflicts, except in the growth below. In the last run no wait was over 0.79 s. It
+turned away a client without TLS, a wrong password, a call without the token, and a node of another authority. On one machine,
+4a4c602 also held through all 30 faults, for 173,894 transactions.
 
-| Fault | Longest wait on the other nodes, dbdd37f | f4f6fc3, beside Kestrel |
-|---|---|---|
-| none | 0.34 s | 0.51 s |
-| kill; power cut | 0.31; 0.65 s | 0.18; 0.17 s |
-| pause | 0.69 s | 0.80 s |
-| full cut; one-way cut, each way; partial cut | 0.87; 0.86, 0.76; 0.78 s | 0.82; 0.67, 0.79; 0.37 s |
-| **the node returns from any of those** | **1.31 s** | **1.06 s** |
-| clock set an hour forward, then back | 0.35 s | 0.28 s |
-| empty disk; old disk | 0.47; 0.41 s | 0.43; 0.44 s |
-| one disk slowed to 10 operations a second: the first 5 s; the next | 0.92; 0.33 s | 0.78; 0.33 s |
-| **10% loss and 20-50 ms of delay on one machine: the first 5 s; the next** | **1.93**; 0.73 s | **2.39; 1.89 s** |
-| add a node; remove one | 0.52; 0.34 s | 0.72; 0.42 s |
-| a kill during a backup | 0.23 s | 0.44 s |
-| power cut of all; split into halves | until it ended | until it ended |
+**The misses.**
 
-Both waits over a second at a return were sums over all partitions, while those were moving back. At
-f4f6fc3 the slow disk was taken over from in under a second, and the lossy machine in about 2 s. Waits stayed
-long after that, perhaps because its own clients went on taking locks across its bad network. Both backups
-restored into one node with the books right. [long-waits.md](long-waits.md) follows these waits up.
+- **Growth from one node to six**, among bulk writes, changes of schema and reports, had 93 partitions still to move after a
+  minute. Transactions waited up to 10.4 s, and two reports timed out after 20 s. At f4f6fc3, without reports or changes of rights, no
+  wait in such a run was over 0.91 s. A move now waits for every older transaction, which is the suspect; the cause was not traced.
+- **Later in that run**, which was always among bulk writes, the longest waits were 2.7 s after the disk filled, 1.5 s after a
+  power cut, and 2.6 s at a return. The full node stopped within 2 s, said why, and caught up.
+- **One scan waited 1.24 s** after a full cut. Nothing else waited a second then.
+- **The tools could hang.** `bench --audit` waited for ever on a machine that had lost power for 4 s. It looked for signs of life on a
+  new connection every 5 s, and found them. `backup` did the same when tried. Since cb2196f they use TCP keep-alive, and
+  in the same trial the new `backup` started again.
+- **A backup takes about 3 s a table** under this load, however small the table, since it asks 256 partitions in turn. Any
+  failover starts it again. Two were still unfinished when all the power was cut 30 s later, and gave up. Two others, of 50 and 73 s,
+  each outlasted a kill, and restored into one node with the books right.
 
-Three attempts showed less than they were meant to, through faults of the script. Kestrel did not start beside the
-dbdd37f run. One run never began: some nodes were emptied and started while the last cluster still ran, so they
-joined it, and it rightly refused the partitions that had lost both copies. And the 175 s run also filled a disk, but
-its node needed no new segment in those 12 s; hence the run of its own. The 175 s run's later faults came up to 4 s
-after their noted times, so only its longest wait is given.
+In the run with the growth, the load ended before the second power cut of all, so only Kestrel and the closing reads met that one.
 
 [`promises.md`](../docs/promises.md#promises-that-it-does-not-check) lists what is still not checked from outside.

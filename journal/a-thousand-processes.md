@@ -113,7 +113,7 @@ We blamed the two extra heartbeat peers, and moved the arbiters so that there ar
 *one* node waits for, and here each waited for only one or two. So a node now also waits longer when its echoes are slow. In the next run the p99 was back under 60 ms within 2 s.
 
 The first version of that applied to clusters of any size, and went by a moving average. The echoes that a cut holds back arrive all at once and raised it, and three seeds in
-100,000 then waited just over their second. It now goes by each peer's latest echo, and only among a hundred nodes or more.
+100,000 then waited just over their second. It now goes by each peer's latest echo, and only among a hundred nodes or more. With that, on a quiet host, the p99 after the kill was 12 ms.
 
 ## Still open
 

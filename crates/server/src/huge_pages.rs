@@ -30,14 +30,14 @@ enum Chore {
 }
 
 /// The node's end of the thread that does the chores.
-struct Scout {
+struct Toucher {
     chores: SyncSender<Chore>,
     /// Pages that the allocator has reached, by number. It fills several parts of the heap at once.
     reached: [Cell<usize>; 4096],
 }
 
 thread_local! {
-    static SCOUT: Cell<Option<&'static Scout>> = const { Cell::new(None) };
+    static TOUCHER: Cell<Option<&'static Toucher>> = const { Cell::new(None) };
 }
 
 /// Call it before starting threads, each of which would take a huge page or two at once. Child
@@ -53,17 +53,17 @@ pub fn allow(allow: bool) {
 /// Allows huge pages, moves the heap onto them, and keeps ahead of the calling thread from now on.
 pub fn take_up() {
     allow(true);
-    let scout = SCOUT.get().unwrap_or_else(start_scout);
-    SCOUT.set(Some(scout));
-    scout.reached.iter().for_each(|page| page.set(0));
-    _ = scout.chores.try_send(Chore::MoveHeap);
+    let toucher = TOUCHER.get().unwrap_or_else(start_toucher);
+    TOUCHER.set(Some(toucher));
+    toucher.reached.iter().for_each(|page| page.set(0));
+    _ = toucher.chores.try_send(Chore::MoveHeap);
 }
 
 /// For the allocator, which has handed out this block. It does not allocate.
 #[inline]
 pub fn reach(address: usize, size: usize) {
     let page = address / PAGE;
-    if let Some(Scout { chores, reached }) = SCOUT.get()
+    if let Some(Toucher { chores, reached }) = TOUCHER.get()
         && size <= LARGEST_SIGN
         && reached[page % reached.len()].replace(page) != page
     {
@@ -71,11 +71,11 @@ pub fn reach(address: usize, size: usize) {
     }
 }
 
-fn start_scout() -> &'static Scout {
+fn start_toucher() -> &'static Toucher {
     let (chores, queue) = sync_channel(64);
     let work = || queue.into_iter().for_each(do_chore);
     _ = thread::Builder::new().name("huge pages".into()).spawn(work);
-    Box::leak(Box::new(Scout { chores, reached: [const { Cell::new(0) }; _] }))
+    Box::leak(Box::new(Toucher { chores, reached: [const { Cell::new(0) }; _] }))
 }
 
 fn do_chore(chore: Chore) {

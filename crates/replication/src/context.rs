@@ -35,8 +35,8 @@ pub(crate) struct Context {
     /// Writes and reads a second, in all the partitions that it leads.
     pub load: u32,
     pub moment: Moment,
-    /// The moment at which each node sent its last message for the layer above.
-    pub heard: FxHashMap<NodeId, (Incarnation, Moment)>,
+    /// The moment at which each node sent its last message for the layer above, and when that came.
+    pub heard: FxHashMap<NodeId, (Incarnation, Moment, Time)>,
     pub events: VecDeque<Event>,
     pub counts: FxHashMap<&'static str, u64>,
     /// Messages that vouch for something in the log, each with the write that it waits for.
@@ -74,6 +74,12 @@ impl Context {
     pub fn next_moment(&mut self) -> Moment {
         self.moment.0 += 1;
         self.moment
+    }
+
+    /// Takes note of a message for the layer above. Returns whether it is the first of its packet.
+    pub fn hear(&mut self, from: Peer, sent: Moment) -> bool {
+        let last = self.heard.insert(from.node, (from.incarnation, sent, self.now));
+        last.is_none_or(|(_, moment, _)| moment != sent)
     }
 
     pub fn count(&mut self, what: &'static str) {

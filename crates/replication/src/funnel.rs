@@ -5,11 +5,15 @@
 //! few *hubs*, and invites its callers to reach it through them. A hub gathers messages for a moment
 //! and passes them on in one packet, and the answers go back the same way.
 //!
+//! A node needs its hubs most when it is furthest behind, or has just taken over. So it is the callers
+//! who keep the funnel up. They watch their own hub, stay with it while the swamped node is as slow
+//! to answer everybody else, and take it along to that node's successor.
+//!
 //! It only changes the way that messages take. They may be lost or overtaken, as on any other.
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -18,9 +22,10 @@ use crate::network::{Kind, encode};
 use crate::pace::Pace;
 use crate::{Malformed, Moment, NodeId, Peer, Time};
 
-/// How often callers are counted and invited. An invitation lapses if two are missed.
+/// How often callers are counted and invited.
 const WINDOW: Duration = Duration::from_millis(300);
-const INVITATION: Duration = Duration::from_millis(750);
+/// An invitation outlasts a stall, or a failover.
+const INVITATION: Duration = Duration::from_secs(3);
 /// A hub sends at most one packet inwards in this long.
 const GATHERING: Duration = Duration::from_micros(700);
 /// With fewer callers for each hub than this, a funnel would merge too little to be worth two hops.
@@ -37,14 +42,14 @@ pub(crate) struct Label {
 
 #[derive(Default)]
 pub(crate) struct Funnels {
-    /// How many messages each node has sent since `counted_at`, and all of them a second before that.
-    callers: FxHashMap<NodeId, u32>,
+    /// Who has called since `counted_at`, in how many packets but for the hubs, and how many a second
+    /// there were before that.
+    callers: FxHashSet<NodeId>,
+    calls: u32,
     counted_at: Time,
     rate: u32,
     /// This node's own hubs, while it is swamped.
     hubs: Vec<NodeId>,
-    /// The ways that it has given its callers.
-    invited: FxHashMap<NodeId, Way>,
     ways: FxHashMap<NodeId, Way>,
     /// As a hub: for each swamped node, when its next packet may leave, and what waits for that.
     gathered: FxHashMap<NodeId, (Time, Vec<Vec<u8>>)>,
@@ -57,8 +62,12 @@ struct Way {
     until: Time,
 }
 
-fn is_unfit(cx: &Context, hub: NodeId) -> bool {
-    cx.liveness.is_quiet(hub, cx.now)
+/// Whether anything is known against a hub. Asking starts a watch on it.
+fn is_unfit(cx: &mut Context, hub: NodeId) -> bool {
+    // A node that has restarted on an empty disk echoes, but passes nothing on until it has joined again.
+    let listed = cx.directory.members().get(&hub).map(|member| member.incarnation);
+    cx.live(hub).is_some_and(|peer| Some(peer.incarnation) != listed)
+        || cx.liveness.is_quiet(hub, cx.now)
         || cx.liveness.overdue(hub, cx.now).is_some()
         || cx.liveness.pace(hub) == Some(Pace::Slow)
         || cx.outpaces(hub)
@@ -66,44 +75,57 @@ fn is_unfit(cx: &Context, hub: NodeId) -> bool {
         || !cx.suits(hub, &[])
 }
 
-/// A node that has restarted on an empty disk echoes, but passes nothing on until it has joined again.
-fn can_be_hub(cx: &mut Context, node: NodeId) -> bool {
-    let listed = cx.directory.members().get(&node).map(|member| member.incarnation);
-    cx.live(node).is_some_and(|peer| Some(peer.incarnation) == listed) && !is_unfit(cx, node)
-}
-
 impl Funnels {
-    /// An answer from a node is overdue. Returns the hub to keep an eye on, if it is reached by one.
-    pub fn doubt(&mut self, to: NodeId) -> Option<NodeId> {
+    /// An answer from a node is overdue.
+    pub fn doubt(&mut self, to: NodeId) {
         // A way out costs nothing to give up: the caller's next message brings it back.
         self.forget(to, |way| !way.is_inward);
-        self.ways.get(&to).map(|way| way.hub)
     }
 
-    fn forget(&mut self, to: NodeId, is_meant: impl Fn(&Way) -> bool) {
-        if self.ways.get(&to).is_some_and(is_meant) {
-            self.ways.remove(&to);
+    fn forget(&mut self, to: NodeId, is_meant: impl Fn(&Way) -> bool) -> bool {
+        self.ways.get(&to).is_some_and(is_meant) && self.ways.remove(&to).is_some()
+    }
+
+    /// A hub says that a node owes it an echo. Returns whether that hub has been given up.
+    pub fn on_no_way(&mut self, cx: &mut Context, hub: NodeId, to: NodeId, owed: Duration) -> bool {
+        cx.glance(to);
+        let is_cut_off = cx.liveness.has_answered_during(to, owed, cx.now)
+            && self.forget(to, |way| way.hub == hub);
+        if is_cut_off {
+            cx.count("hub given up");
         }
+        is_cut_off
     }
 
-    /// A hub says that it cannot get through to a node, or that node has lost the hub.
-    pub fn on_no_way(&mut self, from: NodeId, to: NodeId) {
-        self.forget(to, |way| way.hub == from || to == from);
+    /// A partition has passed from one node to another, and may be the one that swamped it.
+    pub fn on_succession(&mut self, cx: &Context, from: NodeId, to: NodeId) {
+        let way = self.ways.get(&from).filter(|way| way.is_inward && way.hub != to);
+        if let Some(&way) = way.filter(|_| to != cx.me.node) {
+            self.ways.entry(to).or_insert(Way { until: cx.now + INVITATION, ..way });
+        }
     }
 
     /// Sends a message through a hub, and returns false if it is to go straight instead.
     pub fn send(&mut self, cx: &mut Context, to: NodeId, message: &impl Serialize) -> bool {
-        let way = self.ways.get(&to).filter(|way| !is_unfit(cx, way.hub));
-        let Some(&Way { hub, is_inward, .. }) = way else { return false };
+        let Some(&Way { hub, is_inward, .. }) = self.ways.get(&to) else { return false };
+        // A way out has just been shown to work, by what came in on it.
+        if is_unfit(cx, hub) || is_inward && cx.live(hub).is_none() {
+            return false;
+        }
         let label = Label { from: cx.me, sent: cx.next_moment(), to, is_inward };
         cx.outbox.push(hub, Kind::Funneled, |bytes| encode(&(label, message), bytes));
         true
     }
 
     pub fn on_straight(&mut self, from: NodeId) {
-        *self.callers.entry(from).or_default() += 1;
+        self.count(from);
         // A caller that has stopped using its hub may have found it out of reach.
         self.forget(from, |way| !way.is_inward);
+    }
+
+    fn count(&mut self, caller: NodeId) {
+        self.callers.insert(caller);
+        self.calls = self.calls.saturating_add(1);
     }
 
     /// Passes a message on, or returns it with its first sender if it is for this node.
@@ -116,8 +138,8 @@ impl Funnels {
         let (Label { from, sent, to, is_inward }, message) =
             postcard::take_from_bytes(body).map_err(|_| Malformed)?;
         if to == cx.me.node {
-            cx.heard.insert(from.node, (from.incarnation, sent));
-            *self.callers.entry(from.node).or_default() += 1;
+            cx.hear(from, sent);
+            self.count(from.node);
             if is_inward {
                 self.ways.insert(from.node, Way { hub, is_inward: false, until: cx.now + WINDOW });
             }
@@ -126,8 +148,8 @@ impl Funnels {
         if is_inward {
             cx.count("message funneled");
             cx.liveness.watch(to, cx.now);
-            if cx.liveness.overdue(to, cx.now).is_some() {
-                cx.send(from.node, &Message::NoWayTo(to));
+            if let Some(owed) = cx.liveness.overdue(to, cx.now) {
+                cx.send(from.node, &Message::NoWayTo { node: to, owed });
             }
             self.gathered.entry(to).or_default().1.push(body.to_vec());
         } else {
@@ -144,7 +166,7 @@ impl Funnels {
     }
 
     pub fn on_broken(&mut self, node: NodeId) {
-        self.ways.retain(|&to, way| way.hub != node && to != node);
+        self.ways.retain(|_, way| way.hub != node);
     }
 
     /// Sends what has been gathered for long enough, and returns when more will have been.
@@ -166,38 +188,28 @@ impl Funnels {
     pub fn tick(&mut self, cx: &mut Context) {
         self.ways.retain(|_, way| cx.now < way.until);
         self.gathered.retain(|_, (due, bodies)| !bodies.is_empty() || cx.now < *due + WINDOW);
-        let hubs = self.hubs.len();
-        self.hubs.retain(|&hub| can_be_hub(cx, hub));
-        // A caller that only answers this node waits for nothing, and would never doubt its hub.
-        self.invited.retain(|_, way| cx.now < way.until);
-        self.invited.retain(|&caller, way| {
-            let stands = self.hubs.contains(&way.hub) || can_be_hub(cx, way.hub);
-            if !stands {
-                cx.count("invitation withdrawn");
-                cx.send(caller, &Message::NoWayTo(cx.me.node));
-            }
-            stands
-        });
-        let elapsed = cx.now - self.counted_at;
-        if elapsed < WINDOW && self.hubs.len() == hubs {
-            return;
-        }
-        self.callers.remove(&cx.me.node);
-        if elapsed >= WINDOW {
-            let count: u32 = self.callers.values().sum();
-            self.rate = (f64::from(count) / elapsed.as_secs_f64()) as u32;
+        for way in self.ways.values().filter(|way| way.is_inward) {
+            cx.liveness.watch(way.hub, cx.now);
         }
         // Once swamped it stays so for longer, since each change of way reorders some messages.
-        let limit = if hubs == 0 { cx.config.swamping } else { cx.config.swamping / 3 * 2 };
+        let swamping = cx.config.swamping;
+        let limit = if self.hubs.is_empty() { swamping } else { swamping / 3 * 2 };
+        let elapsed = cx.now - self.counted_at;
+        let rate = |span: Duration| (f64::from(self.calls) / span.as_secs_f64()) as u32;
+        // A flood that begins does not wait for the end of the window.
+        let has_begun = self.hubs.is_empty() && rate(WINDOW) > limit && elapsed >= WINDOW / 3;
+        if elapsed < WINDOW && !has_begun {
+            return;
+        }
+        self.rate = rate(elapsed);
+        self.callers.remove(&cx.me.node);
         if self.rate > limit && self.callers.len() >= CALLERS_A_HUB * cx.config.hubs {
             self.invite(cx);
         } else {
             self.hubs.clear();
         }
-        if elapsed >= WINDOW {
-            self.counted_at = cx.now;
-            self.callers.clear();
-        }
+        (self.counted_at, self.calls) = (cx.now, 0);
+        self.callers.clear();
     }
 
     fn invite(&mut self, cx: &mut Context) {
@@ -212,15 +224,14 @@ impl Funnels {
         others.retain(|&node| cx.suits(node, &[me]));
         others.sort_by_key(|&node| (backups.contains(&node), rank(node, me)));
         others.truncate(2 * cx.config.hubs);
-        others.retain(|&node| can_be_hub(cx, node));
+        // If most seem unfit, the trouble is here, and fewer hubs would only have more to do.
+        others.sort_by_cached_key(|&node| is_unfit(cx, node));
         others.truncate(cx.config.hubs);
         self.hubs = others;
 
-        for &caller in self.callers.keys().filter(|caller| !self.hubs.contains(caller)) {
+        for &caller in self.callers.iter().filter(|caller| !self.hubs.contains(caller)) {
             if let Some(&hub) = self.hubs.iter().min_by_key(|&&hub| rank(hub, caller)) {
                 cx.send(caller, &Message::Invitation { hub, rate: self.rate });
-                self.invited
-                    .insert(caller, Way { hub, is_inward: true, until: cx.now + INVITATION });
             }
         }
     }

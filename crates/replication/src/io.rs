@@ -19,7 +19,7 @@ pub struct Config {
     pub chunk_bytes: usize,
     /// How many transactions must queue for a row in a tenth of a second for it to count as crowded.
     pub crowd: u32,
-    /// How many messages a second swamp a node, and through how many hubs it then takes them.
+    /// How many packets a second swamp a node, and through how many hubs it then takes them.
     pub swamping: u32,
     pub hubs: usize,
     /// With more nodes than this, they report to the balancer through deputies.

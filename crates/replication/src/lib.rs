@@ -19,6 +19,7 @@
 mod balancer;
 mod checkpoint;
 mod context;
+mod curiosity;
 mod detour;
 mod directory;
 mod epoch;

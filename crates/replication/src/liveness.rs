@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use crate::curiosity::{AT_ONCE, Curiosity, INTEREST};
 use crate::pace::Pace;
 use crate::{Incarnation, NodeId, Peer, Time};
 
 pub(crate) const PING_INTERVAL: Duration = Duration::from_millis(100);
 const WATCH: Duration = Duration::from_secs(2);
-/// A node that is only being waited for is let go this soon, if it answers.
-const GLANCE: Duration = Duration::from_millis(150);
 /// Long enough for a busy machine's hiccups, short enough to fail over within a second.
 const SILENCE: Duration = Duration::from_millis(600);
 /// A peer is picked for a role only if it has echoed this lately.
@@ -32,8 +31,7 @@ pub(crate) struct Liveness {
     links: FxHashMap<NodeId, Link>,
     /// How long echoes have lately taken, from all peers.
     usual_echo: Duration,
-    /// The mean of each peer's latest. Unlike that, it forgets at once the echoes that a cut held back.
-    latest_echoes: Duration,
+    curiosity: Curiosity,
     /// How many nodes were watched at the last tick only because they were being waited for.
     glances: usize,
 }
@@ -69,19 +67,20 @@ impl Liveness {
         link.watched_until = now + WATCH;
     }
 
-    /// Watches a node for as long as it is asked after, or owes an echo. When answers are late all
-    /// over a large cluster, full watches would have every node ping every other.
+    /// Watches a node while it is asked after, once its turn comes. Among many, one that answers is
+    /// soon let go, to make room.
     pub fn glance(&mut self, node: NodeId, now: Time) {
+        let stays = self.glances <= AT_ONCE || self.overdue(node, now).is_some();
+        match self.links.get_mut(&node) {
+            Some(link) if stays || now < link.watched_until => link.glanced_at = Some(now),
+            None if self.curiosity.admit(node, now) => self.begin_glance(node, now),
+            _ => {}
+        }
+    }
+
+    fn begin_glance(&mut self, node: NodeId, now: Time) {
         let link = self.links.entry(node).or_insert(Link { watched_since: now, ..Link::default() });
         link.glanced_at = Some(now);
-    }
-
-    pub fn latest_echoes(&self) -> Duration {
-        self.latest_echoes
-    }
-
-    pub fn glances(&self) -> usize {
-        self.glances
     }
 
     pub fn is_watched(&self, node: NodeId) -> bool {
@@ -95,15 +94,15 @@ impl Liveness {
     }
 
     /// Returns the nodes to ping now.
-    pub fn tick(&mut self, now: Time) -> Vec<NodeId> {
+    pub fn tick(&mut self, now: Time, heard_at: impl Fn(NodeId) -> Time) -> Vec<NodeId> {
+        for node in self.curiosity.tick(now, heard_at) {
+            self.begin_glance(node, now);
+        }
         self.links.retain(|_, link| {
-            let span = if link.awaited_since.is_some() { WATCH } else { GLANCE + link.lag };
+            let span = if link.awaited_since.is_some() { WATCH } else { INTEREST + link.lag };
             now < link.watched_until || link.glanced_at.is_some_and(|at| now - at < span)
         });
         self.glances = self.links.values().filter(|link| link.watched_until <= now).count();
-        let heard = self.links.values().filter(|link| link.echo.is_some());
-        let took: Duration = heard.clone().map(|link| link.echo_took.min(FRESH)).sum();
-        self.latest_echoes = took / heard.count().max(1) as u32;
         // Pings leave on common beats, so that an idle node wakes as seldom as it can.
         let beat = PING_INTERVAL.as_micros() as u64;
         let due = self.links.iter_mut().filter(|(_, link)| link.ping_at <= now);
@@ -202,15 +201,22 @@ impl Liveness {
 
     /// Whether a watched peer, known to have been alive at `since`, seems gone.
     pub fn is_gone(&self, peer: Peer, since: Time, now: Time) -> bool {
-        let Some(link) = self.links.get(&peer.node) else { return false };
+        self.why_gone(peer, since, now).is_some()
+    }
+
+    pub fn why_gone(&self, peer: Peer, since: Time, now: Time) -> Option<&'static str> {
+        let link = self.links.get(&peer.node)?;
         let replaced = link.echo.is_some_and(|(by, sent)| by != peer.incarnation && sent >= since);
         let refused = link.broken.is_some_and(|(broke, again)| {
             now - broke.max(since) >= if again { REDIAL_REFUSED } else { REDIAL_SILENT }
         });
-        replaced
-            || refused
-            || link.disk_stalled
-            || link.silence(now).min(now - since) > SILENCE + link.lag
+        let signs = [
+            (replaced, "it has restarted"),
+            (refused, "its connection broke"),
+            (link.disk_stalled, "its disk has stalled"),
+            (link.silence(now).min(now - since) > SILENCE + link.lag, "it is silent"),
+        ];
+        signs.into_iter().find_map(|(holds, why)| holds.then_some(why))
     }
 
     pub fn is_silent(&self, node: NodeId, now: Time) -> bool {
@@ -244,6 +250,12 @@ impl Liveness {
         (owed > FRESH.min(LATE + 4 * self.usual_echo) + self.lag(node)).then_some(owed)
     }
 
+    /// Whether a node has answered this one while it left another unanswered for this long. One that
+    /// is merely slow keeps all about equally waiting.
+    pub fn has_answered_during(&self, node: NodeId, owed: Duration, now: Time) -> bool {
+        self.live(node, now).is_some() && is_overtaken(owed, self.silence(node, now))
+    }
+
     /// How long ago a node is last known to have been running.
     pub fn silence(&self, node: NodeId, now: Time) -> Duration {
         self.links.get(&node).map_or(Duration::MAX, |link| link.silence(now))
@@ -265,28 +277,14 @@ impl Liveness {
     }
 }
 
+/// Whether a ping that is `owed` for so long has been overtaken by far, by one that was sent
+/// `silence` ago and answered.
+pub(crate) fn is_overtaken(owed: Duration, silence: Duration) -> bool {
+    silence < owed / 2
+}
+
 impl Link {
     fn silence(&self, now: Time) -> Duration {
         now - self.echo.map_or(self.watched_since, |(_, sent)| sent.max(self.watched_since))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn echoes_that_a_cut_held_back_are_forgotten_with_the_next_prompt_one() {
-        let (peer, at) =
-            (Peer { node: NodeId(1), incarnation: Incarnation(1) }, |ms: u64| Time(ms * 1000));
-        let mut liveness = Liveness::default();
-        liveness.watch(peer.node, at(0));
-        let mut echo = |sent, now| {
-            liveness.on_pong(peer, at(sent), Duration::ZERO, Duration::ZERO, at(now));
-            liveness.tick(at(now));
-            liveness.latest_echoes().as_millis()
-        };
-        assert_eq!([0, 200, 400, 600].map(|sent| echo(sent, 650)), [350, 350, 250, 50]);
-        assert_eq!(echo(700, 701), 1);
     }
 }

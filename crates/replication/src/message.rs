@@ -30,13 +30,16 @@ pub(crate) enum Message<'a> {
     TryDisk {
         stall: Duration,
     },
-    /// The sender gets this many messages a second, and would rather have them through a hub.
+    /// The sender gets this many packets a second, and would rather have them through a hub.
     Invitation {
         hub: NodeId,
         rate: u32,
     },
-    /// From a hub or the swamped node itself, to a caller that had better go straight.
-    NoWayTo(NodeId),
+    /// From a hub to a caller: the swamped node has owed it an echo for this long.
+    NoWayTo {
+        node: NodeId,
+        owed: Duration,
+    },
     /// Races a ping, by way of a third node.
     Scout(Scout),
     About(PartitionId, #[serde(borrow)] Topic<'a>),
@@ -127,7 +130,8 @@ pub(crate) enum Topic<'a> {
         proposal: Box<Epoch>,
     },
     Holds(Box<Epoch>),
-    /// From a node that cannot get an answer out of the primary of this epoch.
+    /// From a node that cannot get an answer out of the primary of this epoch. It is told of a later
+    /// one at once, or as soon as there is one.
     Where {
         known: EpochNumber,
         primary: Peer,

@@ -131,7 +131,9 @@ impl Replication {
             replica.enter(cx);
             self.tick_soon();
         }
+        self.answer_askers(partition);
         if epoch.primary != known.primary {
+            self.funnels.on_succession(&self.cx, known.primary.node, epoch.primary.node);
             self.routing.shake(epoch.primary.node, self.cx.now + SHAKEN_BY_CHANGE);
             self.cx.events.push_back(Event::Rerouted(partition));
         }
@@ -158,8 +160,9 @@ impl Replication {
             Kind::Replication => {}
             _ if !fellow => return Ok(None),
             Kind::Upper => {
-                self.cx.heard.insert(from.node, (from.incarnation, frame.sent));
-                self.funnels.on_straight(from.node);
+                if self.cx.hear(from, frame.sent) {
+                    self.funnels.on_straight(from.node);
+                }
                 return Ok(Some((from, frame.body)));
             }
             Kind::Relayed => {
@@ -192,10 +195,15 @@ impl Replication {
             Message::Digest(digest) if fellow => self.on_digest(from.node, digest),
             Message::Report(report) if fellow => self.on_report(from.node, report),
             Message::Scout(scout) => self.cx.on_scout(from.node, scout),
-            Message::NoWayTo(to) => self.funnels.on_no_way(from.node, to),
+            Message::NoWayTo { node, owed } => {
+                if self.funnels.on_no_way(&mut self.cx, from.node, node, owed) {
+                    self.routing.shake(node, self.cx.now + SHAKEN_BY_CHANGE);
+                }
+            }
             Message::WantReport if fellow => self.report_to(from.node),
             Message::Invitation { hub, rate } if fellow => {
                 self.funnels.on_invitation(&self.cx, from.node, hub, rate);
+                self.tick_soon();
             }
             Message::About(partition, topic) if fellow => self.on_topic(from, partition, topic)?,
             Message::Summary { .. }
@@ -329,7 +337,8 @@ impl Replication {
         if self.cx.directory.cluster().is_some() {
             self.checkpointer.consider(&mut self.cx, &self.replicas);
         }
-        for node in self.cx.liveness.tick(now) {
+        let heard_at = |node| self.cx.heard.get(&node).map_or(Time(0), |&(.., at)| at);
+        for node in self.cx.liveness.tick(now, heard_at) {
             self.cx.send(node, &Message::Ping { sent: now });
             self.cx.consider_scouting(node);
         }
@@ -382,7 +391,7 @@ impl Replication {
     pub fn latest_moment_of(&mut self, node: NodeId) -> Option<(Incarnation, Moment)> {
         match node == self.cx.me.node {
             true => Some((self.cx.me.incarnation, self.cx.next_moment())),
-            false => self.cx.heard.get(&node).copied(),
+            false => self.cx.heard.get(&node).map(|&(incarnation, sent, _)| (incarnation, sent)),
         }
     }
 

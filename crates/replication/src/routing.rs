@@ -7,29 +7,26 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
+use crate::liveness::is_overtaken;
 use crate::message::Topic;
 use crate::network::{Kind, encode};
 use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, Replication, Time};
 
+/// Those who are asked remember it, so a long silence need be asked about less often.
 const ASK_AGAIN: Duration = Duration::from_millis(20);
+const ASK_AT_LEAST: Duration = Duration::from_millis(100);
 const ASK_ANYWAY: Duration = Duration::from_millis(300);
 const ASK_FOR_OTHERS: Duration = Duration::from_millis(100);
 /// For how long lost messages are suspected. A new primary has a backlog, and more questions hinder it.
 pub(crate) const SHAKEN_BY_BREAK: Duration = Duration::from_secs(1);
 pub(crate) const SHAKEN_BY_CHANGE: Duration = Duration::from_millis(60);
 const ASKING_FORGOTTEN: Duration = Duration::from_secs(2);
-/// One failure makes answers late from about this many nodes. Each few more make a node more patient.
-const LATE_BY_A_FAILURE: usize = 8;
-const LATE_FOR_A_CHASE: usize = 4;
-/// A commit takes several echoes, so where all are this slow, one chase later is still early.
-const ECHO_FOR_A_CHASE: Duration = Duration::from_millis(5);
-/// That delays the finding of a cut, which is not worth it among fewer nodes than this.
-const MANY_TO_PING: usize = 100;
-const MOST_CHASES_SKIPPED: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct Routing {
     asked_at: FxHashMap<PartitionId, Time>,
+    /// Those who have asked where a partition is, and when the last of them did.
+    askers: FxHashMap<PartitionId, (BTreeSet<NodeId>, Time)>,
     /// Nodes whose connection has just broken, or that have just become a primary.
     shaken_until: FxHashMap<NodeId, Time>,
 }
@@ -42,6 +39,7 @@ impl Routing {
 
     pub fn expire(&mut self, now: Time) {
         self.asked_at.retain(|_, at| now - *at < ASKING_FORGOTTEN);
+        self.askers.retain(|_, (_, at)| now - *at < ASK_ANYWAY);
         self.shaken_until.retain(|_, until| now < *until);
     }
 }
@@ -110,11 +108,20 @@ impl Replication {
             || self.cx.liveness.overdue(primary, self.cx.now).is_some()
     }
 
+    /// Whether a partition's primary has yet to answer a ping. More questions would only queue behind
+    /// that, or be lost like it.
+    pub fn owes_echo(&self, partition: PartitionId) -> bool {
+        self.is_late(self.route(partition).primary.node)
+    }
+
+    fn is_late(&self, node: NodeId) -> bool {
+        self.cx.liveness.overdue(node, self.cx.now).is_some()
+            && !self.cx.detours.contains_key(&node)
+    }
+
     /// Whether either of a partition's copies is late with an echo, so that it may save nothing soon.
     pub fn is_faltering(&self, partition: PartitionId) -> bool {
-        let is_late = |node| self.cx.liveness.overdue(node, self.cx.now).is_some();
-        let mut copies = self.route(partition).copies().map(|peer| peer.node);
-        copies.any(|node| is_late(node) && !self.cx.detours.contains_key(&node))
+        self.route(partition).copies().any(|peer| self.is_late(peer.node))
     }
 
     /// How much longer than usual a partition's answers may take, because the way there is jammed.
@@ -123,28 +130,29 @@ impl Replication {
         self.cx.liveness.lag(self.cx.detours.get(&primary).map_or(primary, |detour| detour.via))
     }
 
-    /// How many times to let an overdue answer pass before looking into it. When answers are late
-    /// from all over a large cluster, it is only slow, and pinging them all would make it slower.
-    pub fn chases_to_skip(&self, partition: PartitionId) -> u32 {
-        let excess = self.cx.liveness.glances().saturating_sub(LATE_BY_A_FAILURE);
-        let by_echoes = match self.cx.directory.members().len() {
-            ..MANY_TO_PING => 0,
-            _ => self.cx.liveness.latest_echoes().div_duration_f32(ECHO_FOR_A_CHASE) as usize,
-        };
-        let chases = (excess / LATE_FOR_A_CHASE).max(by_echoes).min(MOST_CHASES_SKIPPED);
-        if self.is_shaky(partition) { 0 } else { chases as u32 }
+    /// Called while an answer from a partition is overdue: looks for a new primary, or a detour.
+    /// Returns false if that has to wait for its turn; see `curiosity`.
+    pub fn seek(&mut self, partition: PartitionId) -> bool {
+        let primary = self.route(partition).primary.node;
+        self.look_for(primary);
+        let is_sought = primary == self.cx.me.node || self.cx.liveness.is_watched(primary);
+        if is_sought {
+            self.funnels.doubt(primary);
+            self.ask_around(partition);
+        }
+        is_sought
     }
 
-    /// Called while an answer from a partition is overdue: looks for a new primary, or a detour.
-    pub fn seek(&mut self, partition: PartitionId) {
+    fn ask_around(&mut self, partition: PartitionId) {
         let (epoch, now) = (self.cx.route(partition), self.cx.now);
-        self.look_for(epoch.primary.node);
-        self.funnels.doubt(epoch.primary.node).inspect(|&hub| _ = self.look_for(hub));
         let asked_at = *self.routing.asked_at.entry(partition).or_insert(now);
         // A primary that still answers may have been deposed by a backup that neither of us hears.
-        let backup = epoch.backup.and_then(|backup| self.cx.liveness.overdue(backup.node, now));
-        let pause =
-            if self.is_shaky(partition) || backup.is_some() { ASK_AGAIN } else { ASK_ANYWAY };
+        let owed = epoch.copies().filter_map(|peer| self.cx.liveness.overdue(peer.node, now)).max();
+        let pause = match owed {
+            Some(owed) => (owed / 4).clamp(ASK_AGAIN, ASK_AT_LEAST),
+            None if self.is_shaky(partition) => ASK_AGAIN,
+            None => ASK_ANYWAY,
+        };
         if now - asked_at < pause + self.lag(partition) {
             return;
         }
@@ -154,8 +162,10 @@ impl Replication {
         let steward = cx.route(PartitionId::SYSTEM).primary.node;
         let me = cx.me.node;
         let others = epoch.nodes().filter(|&node| node != me).count();
-        let is_silent =
-            |&node: &NodeId| cx.glance(node).is_none() || cx.liveness.overdue(node, now).is_some();
+        let is_silent = |&node: &NodeId| {
+            cx.glance(node);
+            cx.liveness.is_quiet(node, now) || cx.liveness.overdue(node, now).is_some()
+        };
         let mut asked: BTreeSet<NodeId> = epoch.nodes().collect();
         if epoch.nodes().filter(is_silent).count() >= others.min(2) {
             // Two nodes can go on without the third, which may be cut off from them as this one is.
@@ -178,6 +188,9 @@ impl Replication {
         if epoch.number > known {
             return self.cx.redirect(from, partition);
         }
+        let (askers, at) = self.routing.askers.entry(partition).or_default();
+        askers.insert(from);
+        *at = now;
         // An outsider is asked because the epoch's own nodes do not answer. They may answer it.
         if epoch.nodes().all(|node| node != self.cx.me.node)
             && self.routing.asked_at.get(&partition).is_none_or(|&at| now - at >= ASK_FOR_OTHERS)
@@ -192,6 +205,13 @@ impl Replication {
         if primary != self.cx.me && self.look_for(primary.node) == Some(primary) {
             let silence = self.cx.liveness.silence(primary.node, self.cx.now);
             self.cx.tell(from, partition, Topic::WillRelay { epoch: known, silence });
+        }
+    }
+
+    /// A partition has a new epoch.
+    pub(crate) fn answer_askers(&mut self, partition: PartitionId) {
+        for node in self.routing.askers.remove(&partition).unwrap_or_default().0 {
+            self.cx.redirect(node, partition);
         }
     }
 
@@ -213,7 +233,7 @@ impl Replication {
         let (route, now) = (self.cx.route(partition), self.cx.now);
         // If it has answered another since it stopped answering here, only the way there is cut.
         let overdue = self.cx.liveness.overdue(route.primary.node, now);
-        let needed = overdue.is_some_and(|owed| silence < owed);
+        let needed = overdue.is_some_and(|owed| is_overtaken(owed, silence));
         // A detour doubles the packets, which is no cure for a jam.
         if route.number == epoch && needed && self.cx.liveness.lag(via).is_zero() {
             self.cx.take_detour(route.primary.node, via);

@@ -34,7 +34,7 @@ const RARE_PATHS: &[&str] = &[
     "handover to a learner",
     "handover to an arbiter",
     "handover to the backup",
-    "invitation withdrawn",
+    "hub given up",
     "locks everywhere given up",
     "locks lost",
     "long read",

@@ -350,7 +350,8 @@ impl Attempt {
             };
             let earned = (participant.heard_at - self.started_at).saturating_sub(QUICK);
             let patience = PATIENCE.min(patience + earned);
-            if now - participant.heard_at > patience + 2 * leeway + 4 * replication.lag(partition)
+            let silence = participant.chases.silence(participant.heard_at, now);
+            if silence > patience + 2 * leeway + 4 * replication.lag(partition)
                 || participant.has_lost_view(replication, partition)
             {
                 return Some(partition);

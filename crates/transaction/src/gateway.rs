@@ -83,7 +83,7 @@ impl Pending {
         } else if self.tries_out == 0 && now - self.heard_at > GIVE_UP {
             let missing = replication.silent_nodes(partition);
             self.finish(Err(Failure::Unavailable { partition, missing }));
-        } else if now - self.heard_at > GIVE_UP {
+        } else if self.chases.silence(self.heard_at, now) > GIVE_UP {
             replication.count("outcome unknown");
             self.finish(Err(Failure::Unknown { partition }));
         } else if self.unsent {

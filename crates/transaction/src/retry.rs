@@ -18,28 +18,38 @@ const KNOCKING: Duration = Duration::from_secs(1);
 
 /// A catalog that proves stale this often is not just changing: the partitions disagree.
 const MEND_AFTER: u32 = 10;
+const CHASES_A_QUESTION: u32 = 3;
 
 /// Counts how often an overdue answer has been looked for, so as to ask for it only now and then.
 #[derive(Default)]
 pub(crate) struct Chases {
-    count: u32,
+    since_asking: u32,
     asked_at: Time,
+    /// When its partition last had to wait for its turn to be looked for.
+    put_off_at: Time,
 }
 
 impl Chases {
     /// Looks for the partition's primary, and returns whether to ask it again.
     pub fn should_ask(&mut self, replication: &mut Replication, partition: PartitionId) -> bool {
-        self.count += 1;
-        if self.count <= replication.chases_to_skip(partition) {
+        let now = replication.now();
+        self.since_asking += 1;
+        if !replication.seek(partition) {
+            self.put_off_at = now;
             return false;
         }
-        replication.seek(partition);
-        let asks = (self.count.is_multiple_of(3) || replication.is_shaky(partition))
-            && replication.now() - self.asked_at >= 2 * replication.lag(partition);
+        let asks = (self.since_asking >= CHASES_A_QUESTION || replication.is_shaky(partition))
+            && !replication.owes_echo(partition)
+            && now - self.asked_at >= 2 * replication.lag(partition);
         if asks {
-            self.asked_at = replication.now();
+            (self.since_asking, self.asked_at) = (0, now);
         }
         asks
+    }
+
+    /// For how long the partition has said nothing, though it could be asked.
+    pub fn silence(&self, heard_at: Time, now: Time) -> Duration {
+        now - heard_at.max(self.put_off_at)
     }
 }
 

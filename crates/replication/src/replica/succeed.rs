@@ -102,7 +102,9 @@ impl Replica {
                 cx.count("slow node relieved");
             }
             let lost = cx.directory.members().get(&partner.node).map(|member| &member.profile.name);
-            tracing::warn!(partition = %self.partition, lost, "taking over");
+            let why =
+                cx.liveness.why_gone(partner, self.entered_at, cx.now).unwrap_or("it is slow");
+            tracing::warn!(partition = %self.partition, lost, why, "taking over");
             let third = cx.spare(&[cx.me.node, arbiter.node]).unwrap_or(partner);
             self.propose(cx, cx.me, Some(arbiter), Some(third));
         }

@@ -17,11 +17,15 @@ use shardline_replication::{
 use shardline_transaction::Node;
 use tokio::sync::Notify;
 use tokio::time::sleep_until;
+use tracing::warn;
 
 use super::disk::Disk;
 use super::memory::MemoryWatch;
 use super::starvation::StarvationWatch;
 use crate::peers::{self, Endpoint, Peers};
+
+/// Half of what makes its partners take over.
+const NOTABLY_LATE: Duration = Duration::from_millis(300);
 
 /// The node's steady clock.
 #[derive(Clone, Copy)]
@@ -94,6 +98,9 @@ impl Driver {
             let instant = Instant::now();
             let now = self.clock.time(instant);
             starvation.on_turn(instant - due);
+            if instant - due > NOTABLY_LATE {
+                warn!(by = ?(instant - due), "this node was held up, by its own work or by its machine");
+            }
             if disk.synced() > synced {
                 synced = disk.synced();
                 node.synced(now, synced);

@@ -97,8 +97,8 @@ impl Context {
     pub fn send(&mut self, to: NodeId, message: &Message) {
         // Nobody waits for rows, and they would jam the third node's ways too.
         let is_urgent = matches!(message, Message::About(_, it) if !matches!(it, Topic::Chunk(_)));
-        match self.detours.get(&to).filter(|detour| detour.is_quicker && is_urgent) {
-            Some(detour) => self.relay(detour.via, to, false, message),
+        match self.quicker_way(to).filter(|_| is_urgent) {
+            Some(via) => self.relay(via, to, false, message),
             None => self.outbox.push(to, Kind::Replication, |bytes| encode(message, bytes)),
         }
     }

@@ -43,12 +43,17 @@ pub(crate) struct Scout {
 }
 
 impl Context {
-    /// For a node that does not seem to hear this one directly.
+    /// For a node that does not seem to hear this one directly. The first leg is always direct, so
+    /// a third node that is itself gone round is no use.
     pub fn take_detour(&mut self, to: NodeId, via: NodeId) {
-        if !self.detours.get(&to).is_some_and(|detour| detour.is_quicker) {
+        if self.quicker_way(to).is_none() && !self.detours.contains_key(&via) {
             let until = self.now + AROUND_A_CUT;
             self.detours.insert(to, Detour { via, until, is_quicker: false });
         }
+    }
+
+    pub fn quicker_way(&self, to: NodeId) -> Option<NodeId> {
+        self.detours.get(&to).filter(|detour| detour.is_quicker).map(|detour| detour.via)
     }
 
     pub fn on_direct_echo(&mut self, from: NodeId) {
@@ -88,8 +93,8 @@ impl Context {
             && self.liveness.pace(to) == Some(Pace::Quick)
             && !self.liveness.is_quiet(to, self.now)
             && self.pacer.pace() == Pace::Quick
-            && let Some(via) = (self.detours.get(&to).map(|detour| detour.via))
-                .or_else(|| Some(self.spare(&[self.me.node, to])?.node))
+            && let Some(via) =
+                self.quicker_way(to).or_else(|| Some(self.spare(&[self.me.node, to])?.node))
         {
             let scout = Scout { sent: self.now, via, is_back: false };
             self.relay(via, to, false, &Message::Scout(scout));

@@ -148,7 +148,8 @@ impl Funnels {
         if is_inward {
             cx.count("message funneled");
             cx.liveness.watch(to, cx.now);
-            if let Some(owed) = cx.liveness.overdue(to, cx.now) {
+            let is_gone_round = cx.detours.contains_key(&to).then_some(Duration::MAX);
+            if let Some(owed) = is_gone_round.or(cx.liveness.overdue(to, cx.now)) {
                 cx.send(from.node, &Message::NoWayTo { node: to, owed });
             }
             self.gathered.entry(to).or_default().1.push(body.to_vec());
@@ -224,9 +225,12 @@ impl Funnels {
         others.retain(|&node| cx.suits(node, &[me]));
         others.sort_by_key(|&node| (backups.contains(&node), rank(node, me)));
         others.truncate(2 * cx.config.hubs);
-        // If most seem unfit, the trouble is here, and fewer hubs would only have more to do.
-        others.sort_by_cached_key(|&node| is_unfit(cx, node));
+        others.retain(|&node| !is_unfit(cx, node));
         others.truncate(cx.config.hubs);
+        // If most seem unfit, the trouble is here, and the callers had better stay where they are.
+        if 2 * others.len() < cx.config.hubs {
+            return;
+        }
         self.hubs = others;
 
         for &caller in self.callers.iter().filter(|caller| !self.hubs.contains(caller)) {

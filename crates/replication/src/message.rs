@@ -35,7 +35,8 @@ pub(crate) enum Message<'a> {
         hub: NodeId,
         rate: u32,
     },
-    /// From a hub to a caller: the swamped node has owed it an echo for this long.
+    /// From a hub to a caller: the swamped node has owed it an echo for this long, or is only
+    /// reached by a detour.
     NoWayTo {
         node: NodeId,
         owed: Duration,

@@ -10,6 +10,7 @@ use shardline_replication::{Incarnation, Moment, NodeId, PartitionId, Peer, Repl
 use shardline_store::Space;
 
 use crate::catalog::{Catalog, CatalogVersion};
+use crate::everywhere::Setbacks;
 use crate::glimpse::Laggards;
 use crate::ids::{Age, AttemptId};
 use crate::message::{
@@ -50,8 +51,7 @@ pub(crate) struct Attempt {
     pub started_at: Time,
     /// How many attempts at this transaction came before.
     pub tries: u32,
-    /// How many of them, this one included, gave up waiting for locks in every partition.
-    pub timeouts: u32,
+    pub setbacks: Setbacks,
     /// The catalog that the partitions name, and the same with this attempt's own changes.
     pub committed_catalog: Rc<Catalog>,
     pub catalog: Rc<Catalog>,
@@ -128,7 +128,7 @@ impl Attempt {
             home,
             started_at,
             tries: 0,
-            timeouts: 0,
+            setbacks: Setbacks::default(),
             committed_catalog: catalog.clone(),
             catalog,
             owns_catalog: false,
@@ -342,10 +342,14 @@ impl Attempt {
                 continue;
             }
             let asks = participant.chases.should_ask(replication, partition);
-            let away = participant.bounced.is_some() || replication.is_out_of_reach(partition);
+            let tries = self.tries.saturating_add(1);
             let patience = match self.home {
-                Some(_) if away => PATIENCE_WHEN_AWAY,
-                Some(_) => PATIENCE.min(PATIENCE_A_TRY * self.tries.saturating_add(1)),
+                Some(_) if replication.is_out_of_reach(partition) => PATIENCE_WHEN_AWAY,
+                // It is moving. A wide attempt meets some move at every try, and must outlast one.
+                Some(_) if participant.bounced.is_some() => {
+                    PATIENCE_A_TRY.min(PATIENCE_WHEN_AWAY * tries)
+                }
+                Some(_) => PATIENCE.min(PATIENCE_A_TRY * tries),
                 None => PATIENCE,
             };
             let earned = (participant.heard_at - self.started_at).saturating_sub(QUICK);
@@ -456,7 +460,12 @@ impl State {
             (ToRunner::Working, Some(participant)) => participant.heard_at = now,
             (ToRunner::Bounced(work), Some(participant)) => participant.hold(work, now),
             (ToRunner::Done { step, .. }, Some(participant)) if step < participant.answered => {}
-            (ToRunner::Done { result: Err(Halt::Abort(why)), .. }, _) => self.abort(id, why),
+            (ToRunner::Done { result: Err(Halt::Abort(why)), .. }, _) => {
+                if why == Abort::Conflict && attempt.aborted.is_none() {
+                    attempt.setbacks.gave_way_in = Some(partition);
+                }
+                self.abort(id, why);
+            }
             (ToRunner::Done { step, result, wrote, unopposed_since }, Some(participant)) => {
                 if step != participant.answered || step >= participant.steps {
                     return self.abort(id, Abort::Lost(partition));

@@ -24,7 +24,7 @@ const BETWEEN_TURNS: Duration = Duration::from_micros(500);
 const OLD: Duration = Duration::from_millis(750);
 
 impl Age {
-    fn elapsed(self, age_clock: u64) -> Duration {
+    pub(crate) fn elapsed(self, age_clock: u64) -> Duration {
         Duration::from_micros(age_clock.saturating_sub(self.micros))
     }
 

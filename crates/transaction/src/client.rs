@@ -159,7 +159,7 @@ impl Block {
         let txn = Txn::new(&self.shared, id, None, true);
         let now = self.shared.state().now();
         let mut attempt = Attempt::new(id, self.age, None, txn.catalog.clone(), now);
-        (attempt.tries, attempt.timeouts) = (retries.count, retries.timeouts);
+        (attempt.tries, attempt.setbacks) = (retries.count, retries.setbacks);
         self.shared.state().attempts.insert(id, attempt);
         txn
     }

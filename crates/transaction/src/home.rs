@@ -316,7 +316,7 @@ impl Errand {
         opened.flatten().ok_or(Abort::Lost(self.home))?;
         let now = self.shared.state().now();
         let mut attempt = Attempt::new(id, self.age, Some(self.home), txn.catalog.clone(), now);
-        (attempt.tries, attempt.timeouts) = (retries.count, retries.timeouts);
+        (attempt.tries, attempt.setbacks) = (retries.count, retries.setbacks);
         attempt.may_defer = !retries.misjudged;
         attempt.movable = !self.moved;
         self.shared.state().attempts.insert(id, attempt);

@@ -23,6 +23,7 @@ mod commit;
 mod crowds;
 mod decision;
 mod engine;
+mod everywhere;
 mod gateway;
 mod glimpse;
 mod home;

@@ -108,7 +108,7 @@ impl Primary {
     /// Ends the branches that a waiter is behind, if they are run from a slow machine and have
     /// promised nothing. Its partitions can be taken from such a machine, but not its clients.
     pub fn push_past_tardy(&mut self, replication: &mut Replication, waiter: AttemptId) {
-        if self.branches[&waiter].is_tardy || !replication.is_quick() {
+        if !self.has_tardy || self.branches[&waiter].is_tardy || !replication.is_quick() {
             return;
         }
         let may_end = |attempt: &AttemptId| {
@@ -125,6 +125,7 @@ impl Primary {
     pub fn chase_branches(&mut self, replication: &mut Replication) {
         let (now, mut orphans) = (replication.now(), Vec::new());
         let contended = self.locks.has_waiters();
+        self.has_tardy = self.branches.values().any(|branch| branch.is_tardy);
         for (&attempt, branch) in &mut self.branches {
             let waited = now - branch.since;
             let is_in_the_way = contended || !branch.parked.is_empty();
@@ -260,6 +261,7 @@ impl Txn {
                 }
             })?,
             Op::Pin(spaces) => {
+                self.with_branch(|branch| branch.holds_up_all = true)?;
                 for space in spaces {
                     let tree = self.scan(space, &[], None, Mode::Shared).await?;
                     self.with_branch(|branch| branch.pinned.push((space, tree)))?;
@@ -269,7 +271,10 @@ impl Txn {
                 self.branch(primary).frozen = true;
                 primary.unlock(replication, self.attempt);
             })?,
-            Op::LockCatalog => _ = self.lock_catalog(Mode::Exclusive).await?,
+            Op::LockCatalog => {
+                self.with_branch(|branch| branch.holds_up_all = true)?;
+                self.lock_catalog(Mode::Exclusive).await?;
+            }
             Op::NameCatalog => {
                 let named = self.lock_catalog(Mode::Exclusive).await?;
                 return Ok(postcard::to_stdvec(&named).expect("writing to memory cannot fail"));

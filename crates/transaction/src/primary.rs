@@ -51,6 +51,8 @@ pub(crate) struct Primary {
     pub glimpses: Vec<Glimpse>,
     waiting: Vec<(Ticket, Then)>,
     pub waiting_move: Option<WaitingMove>,
+    /// Whether a branch has lately been tardy. If not, no waiter need look along its queue for one.
+    pub has_tardy: bool,
 }
 
 /// What to do when a ticket passes.
@@ -74,6 +76,8 @@ pub(crate) struct Branch {
     pub retried: bool,
     /// Whether its runner says that it or its way here is slow, and so would hold its locks for long.
     pub is_tardy: bool,
+    /// Whether it is taking locks in every partition; see `everywhere`.
+    pub holds_up_all: bool,
     pub writes: Writes,
     /// The last record that it may have read.
     pub seen: Position,
@@ -100,6 +104,7 @@ pub(crate) struct Branch {
     /// Attempts that gave way to this one, and wait to hear that it has unlocked.
     pub parked: Vec<(NodeId, AttemptId)>,
     pub waker: Option<Waker>,
+    pub began_at: Time,
     /// When it began, or last began to wait for a lock.
     pub waiting_since: Time,
     /// When it last got work or prepared, and when it next asks why nothing has followed.
@@ -118,6 +123,7 @@ impl Branch {
             movable: false,
             retried: false,
             is_tardy: false,
+            holds_up_all: false,
             writes: Writes::default(),
             seen: Position::default(),
             prepared: None,
@@ -133,6 +139,7 @@ impl Branch {
             frozen: false,
             parked: Vec::new(),
             waker: None,
+            began_at: now,
             waiting_since: now,
             since: now,
             ask_at: now,
@@ -199,6 +206,7 @@ impl Primary {
             glimpses: Vec::new(),
             waiting: Vec::new(),
             waiting_move: None,
+            has_tardy: false,
         }
     }
 

@@ -16,11 +16,9 @@ use crate::{Abort, Halt, Task, Txn};
 /// Deferred jobs are checked after this many, or a loop that ends on a failure would never end.
 const MANY_DEFERRED: usize = 1000;
 /// How long locks in every partition are waited for. A change of the catalog gets longer, since a
-/// block in which it gives way is refused. The time grows with the cluster, and with each try.
+/// block in which it gives way is refused.
 const LONG_READ_PATIENCE: Duration = Duration::from_millis(40);
 const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
-const PATIENCE_A_PARTITION: Duration = Duration::from_micros(30);
-const PATIENCE_A_TRY: Duration = Duration::from_millis(40);
 
 /// The result of [`Txn::call`].
 pub struct Call(Called);
@@ -175,43 +173,6 @@ impl Txn {
         answered.await
     }
 
-    /// Takes locks in every partition. The whole cluster queues behind those that it has, so if
-    /// the rest do not come soon it lets go. Each try waits longer, and then leaves others that long.
-    async fn lock_everywhere(&self, op: Op, patience: Duration) -> Result<(), Abort> {
-        let timeouts = self.with_attempt(|attempt, _| attempt.timeouts)?;
-        let extension = PATIENCE_A_TRY * timeouts.min(50);
-        let limit = patience + PATIENCE_A_PARTITION * self.partition_count() + extension;
-        if let Some(result) = self.shared.timeout(limit, self.everywhere(op, Finish::Nothing)).await
-        {
-            return result;
-        }
-        self.shared.state().replication.count("locks everywhere given up");
-        // It has given way to nobody, so nobody will wake it.
-        self.with_attempt(|attempt, _| (attempt.timeouts, attempt.woken) = (timeouts + 1, true))?;
-        self.shared.state().abort(self.attempt, Abort::Conflict);
-        self.shared.sleep(LONG_READ_PATIENCE + extension).await;
-        Err(Abort::Conflict)
-    }
-
-    /// Does an op in every partition at once.
-    async fn everywhere(&self, op: Op, finish: Finish) -> Result<(), Abort> {
-        self.with_attempt(|attempt, replication| {
-            let partitions = (0..replication.partition_count()).map(PartitionId);
-            // Locking what can be reached, only to wait for the rest, would stall everybody.
-            if let Some(away) = partitions.clone().find(|&p| replication.is_out_of_reach(p)) {
-                return Err(Abort::Lost(away));
-            }
-            partitions.for_each(|partition| attempt.queue(partition, op.clone()));
-            Ok(())
-        })??;
-        self.send_to_all(finish)?;
-        if self.here().is_some() {
-            self.catch_up().await?;
-            self.finish(finish).await?;
-        }
-        self.all_answered().await
-    }
-
     /// For a long read in a transaction that writes nothing: pins these spaces in every partition at
     /// one instant. From then on no locks are taken, and to write or read another space aborts.
     pub async fn freeze(&self, spaces: &[Space]) -> Result<(), Abort> {
@@ -228,7 +189,7 @@ impl Txn {
         }
         self.lock_everywhere(Op::Pin(spaces.to_vec()), LONG_READ_PATIENCE).await?;
         // Each partition confirms only now that all the locks are held, which fixes the instant.
-        self.everywhere(Op::Thaw, Finish::Confirm).await?;
+        self.do_in((0..self.partition_count()).map(PartitionId), Op::Thaw, Finish::Confirm).await?;
         self.with_attempt(|attempt, replication| {
             replication.count("long read");
             attempt.freeze();

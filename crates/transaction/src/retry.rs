@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shardline_replication::{PartitionId, Replication, Time};
 
+use crate::everywhere::Setbacks;
 use crate::ids::{Age, AttemptId};
 use crate::message::Body;
 use crate::state::Shared;
@@ -55,16 +56,26 @@ impl Chases {
 
 pub(crate) struct Retries {
     pub count: u32,
-    pub timeouts: u32,
+    pub setbacks: Setbacks,
     pub misjudged: bool,
     stale: u32,
     age: Age,
     losing_since: Option<Time>,
+    /// The partition that it last lost, if that came back.
+    regained: Option<PartitionId>,
 }
 
 impl Retries {
     pub fn new(age: Age) -> Retries {
-        Retries { count: 0, timeouts: 0, misjudged: false, stale: 0, age, losing_since: None }
+        Retries {
+            count: 0,
+            setbacks: Setbacks::default(),
+            misjudged: false,
+            stale: 0,
+            age,
+            losing_since: None,
+            regained: None,
+        }
     }
 }
 
@@ -98,7 +109,7 @@ impl Shared {
             woken.await;
         }
         if let Some(attempt) = self.state().attempts.remove(&id) {
-            retries.timeouts = attempt.timeouts;
+            retries.setbacks = attempt.setbacks;
         }
         retries.count += 1;
         retries.stale += u32::from(why == Abort::StaleCatalog);
@@ -128,14 +139,18 @@ impl Shared {
     /// Waits until a partition that was lost is back, and has reached this transaction in its backlog.
     async fn wait_for(&self, partition: PartitionId, retries: &mut Retries) -> Result<(), Failure> {
         let now = self.state().now();
+        // To meet one move after another is no outage.
+        if retries.regained.is_some_and(|earlier| earlier != partition) {
+            retries.losing_since = None;
+        }
         let waited = now - *retries.losing_since.get_or_insert(now);
         if waited > GIVE_UP {
             let missing = self.state().replication.silent_nodes(partition);
             return Err(Failure::Unavailable { partition, missing });
         }
         self.sleep((waited / 8).min(Duration::from_millis(20))).await;
-        // Whatever comes of it, the next attempt finds out the rest.
-        self.timeout(KNOCKING, self.request_aged(partition, Body::Knock, retries.age)).await;
+        let knock = self.timeout(KNOCKING, self.request_aged(partition, Body::Knock, retries.age));
+        retries.regained = matches!(knock.await, Some(Ok(_))).then_some(partition);
         Ok(())
     }
 }

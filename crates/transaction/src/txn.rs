@@ -209,6 +209,10 @@ impl Txn {
             if doomed || thrashing { Duration::ZERO } else { GRACE }
         })?;
         let mut ahead = self.with_primary(|primary, _| primary.locks.first_ahead_of(me))?;
+        // Whoever waits for one that has not begun also waits for all that it does. So it closes no
+        // cycle, and keeps its place, which a series of changes to the catalog could else take for ever.
+        let is_harmless = self.is_only_here()
+            && self.with_primary(|primary, _| primary.locks.only_wants_catalog(me))?;
         loop {
             let granted = self.shared.within(grace, |state, waker| {
                 let waiting = self.in_state(state, |primary, _| {
@@ -220,25 +224,33 @@ impl Txn {
             if let Some(granted) = granted.await {
                 return granted.map(|_| ());
             }
-            self.with_primary(|primary, replication| {
+            let age_clock = self.shared.state().age_clock();
+            let verdict = self.with_primary(|primary, replication| {
                 primary.push_past_tardy(replication, me);
                 // A queue that moves is no deadlock, however long it is.
-                let first = primary.locks.first_ahead_of(me);
-                let waited = replication.now() - self.branch(primary).waiting_since;
+                let (now, first) = (replication.now(), primary.locks.first_ahead_of(me));
+                let waited = now - self.branch(primary).waiting_since;
                 let moves = std::mem::replace(&mut ahead, first) != first;
-                if moves && !grace.is_zero() && waited < LONGEST_GRACE {
+                let is_graced = is_harmless || moves && !grace.is_zero() && waited < LONGEST_GRACE;
+                let elder = || (!is_graced).then(|| primary.locks.elder_ahead_of(me))?;
+                let Some(other) = primary.long_runner_ahead_of(me, now, age_clock).or_else(elder)
+                else {
                     return Ok(());
-                }
+                };
                 // It waits outside the queue for the next try: even a waiter that holds nothing can
                 // close a cycle, by standing between two others.
-                let Some(elder) = primary.locks.elder_ahead_of(me) else { return Ok(()) };
                 let runner = self.branch(primary).runner.unwrap_or(replication.me());
                 primary
                     .branches
-                    .entry(elder)
-                    .and_modify(|elder| elder.parked.push((runner.node, me)));
+                    .entry(other)
+                    .and_modify(|other| other.parked.push((runner.node, me)));
                 Err(Abort::Conflict)
-            })??;
+            })?;
+            if verdict.is_err() {
+                // An attempt that is run from elsewhere notes this when it hears.
+                _ = self.as_lead().with_attempt(|it, _| it.setbacks.gave_way_in = self.here);
+                return verdict;
+            }
             grace = GRACE;
         }
     }

@@ -141,6 +141,18 @@ impl Queue {
     fn enter(&mut self, request: Request) {
         self.waiters.insert(self.place_of(&request), request);
     }
+
+    /// Takes out a waiter, if it is here, and returns whether that may free another. It does not if
+    /// a neighbour holds up all the same ones, as when thousands of claims wait behind a reader.
+    fn leave(&mut self, request: &Request) -> bool {
+        let place = self.place_of(request);
+        if self.waiters.get(place).is_none_or(|waiter| waiter.arrival != request.arrival) {
+            return false;
+        }
+        self.waiters.remove(place);
+        let neighbours = [place.wrapping_sub(1), place].map(|place| self.waiters.get(place));
+        neighbours.into_iter().flatten().all(|other| other.mode.conflicts_with(request.mode))
+    }
 }
 
 impl LockTable {
@@ -285,6 +297,12 @@ impl LockTable {
         self.keys.get(&Key::catalog_name()).is_some_and(|queue| !queue.waiters.is_empty())
     }
 
+    /// Whether an owner holds nothing here, and waits to share the catalog's lock.
+    pub fn only_wants_catalog(&self, attempt: AttemptId) -> bool {
+        self.targets_of(attempt).is_empty()
+            && self.wanted_by(attempt) == Some((&Target::Key(Key::catalog_name()), Mode::Shared))
+    }
+
     pub fn has_waiters(&self) -> bool {
         self.owners.values().any(|holdings| holdings.wanted.is_some())
     }
@@ -371,7 +389,7 @@ impl LockTable {
         let Some(Holdings { held, wanted, .. }) = self.owners.remove(&attempt) else {
             return Vec::new();
         };
-        let waited = wanted.is_some();
+        let request = wanted.as_ref().map(|wanted| wanted.1);
         self.ranges.retain(|range| range.request.owner.attempt != attempt);
         let range_waiters = self.ranges.iter().filter(|range| !range.granted);
         let mut waiters: Vec<Request> = range_waiters.map(|range| range.request).collect();
@@ -382,17 +400,11 @@ impl LockTable {
             };
             let Entry::Occupied(mut entry) = self.keys.entry(key) else { continue };
             let queue = entry.get_mut();
+            let was_holder = queue.mode_of(attempt).is_some();
             queue.holders.remove(attempt);
-            let is_mine = |request: &Request| request.owner.attempt == attempt;
-            let left = waited
-                && queue
-                    .waiters
-                    .iter()
-                    .position(is_mine)
-                    .and_then(|i| queue.waiters.remove(i))
-                    .is_some();
+            let leaves_gap = request.is_some_and(|request| queue.leave(&request));
             // While two holders are left, whoever waited for the holders still does.
-            if left || queue.holders.count() < 2 {
+            if leaves_gap || was_holder && queue.holders.count() < 2 {
                 // Nobody passes an exclusive waiter but those who hold the key, or a range over it.
                 let exclusive = queue.waiters.iter().position(|w| w.mode == Mode::Exclusive);
                 let front = exclusive.filter(|_| self.ranges.is_empty()).unwrap_or(usize::MAX);

@@ -2,7 +2,7 @@
 //! have answered, and what it has yet to tell them.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use crate::ids::{Age, AttemptId};
 use crate::message::{
     Bytes, Finish, Handoff, Message, Op, Outcome, ToPrimary, ToRunner, Versions, Work,
 };
+use crate::passengers::Trip;
 use crate::retry::Chases;
 use crate::state::{State, tell};
 use crate::{Abort, Halt};
@@ -48,6 +49,8 @@ pub(crate) struct Attempt {
     pub age: Age,
     /// None for a block, until it commits.
     pub home: Option<PartitionId>,
+    /// The whole transaction that it is a try of, which another may carry; see `passengers`.
+    pub trip: Weak<Trip>,
     pub started_at: Time,
     /// How many attempts at this transaction came before.
     pub tries: u32,
@@ -126,6 +129,7 @@ impl Attempt {
             id,
             age,
             home,
+            trip: Weak::new(),
             started_at,
             tries: 0,
             setbacks: Setbacks::default(),
@@ -161,6 +165,11 @@ impl Attempt {
     pub fn freeze(&mut self) {
         self.frozen = true;
         self.participants.values_mut().for_each(|it| it.view_at = it.answered_by);
+    }
+
+    /// Whether this is its home, and it has sent no work to any other partition.
+    pub fn is_only_at(&self, partition: PartitionId) -> bool {
+        self.home == Some(partition) && self.participants.values().all(|it| it.steps == 0)
     }
 
     pub fn is_answered(&self, partition: PartitionId, step: u32) -> bool {

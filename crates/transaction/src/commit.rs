@@ -14,6 +14,7 @@ use crate::primary::Then;
 use crate::{Abort, Txn};
 
 /// How an attempt ended well. Either way the client hears nothing until the ticket has passed.
+#[derive(Clone, Copy)]
 pub(crate) struct Decided {
     pub ticket: Ticket,
     pub recorded: bool,

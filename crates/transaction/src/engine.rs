@@ -57,6 +57,8 @@ pub enum Abort {
     Misjudged,
     /// It needs a crowded row of this partition, and will start again there. No client sees this.
     Crowded(PartitionId),
+    /// It has become a passenger of another, or has put one down. No client sees this.
+    Regrouped,
     Canceled,
 }
 

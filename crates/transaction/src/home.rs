@@ -9,6 +9,7 @@
 //! runs only tries addressed to its own epochs; it ignores tries older than one it has seen; and the
 //! gateway believes such an answer only for its latest try.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -21,6 +22,7 @@ use crate::attempt::{Attempt, Participant};
 use crate::commit::Decided;
 use crate::ids::{Age, AttemptId, COUNTERS, REPLIES};
 use crate::message::{Body, Bytes, Handoff, Message, Request, ToGateway};
+use crate::passengers::Trip;
 use crate::primary::{Branch, Primary, Then};
 use crate::retry::Retries;
 use crate::state::{Shared, State};
@@ -65,19 +67,20 @@ struct Running {
 }
 
 /// One request, for as long as this tenure works on it.
+#[derive(Clone)]
 pub(crate) struct Errand {
-    shared: Shared,
+    pub shared: Shared,
     home: PartitionId,
     tenure: EpochNumber,
     slot: SlotId,
     number: u64,
-    age: Age,
+    pub age: Age,
     moved: bool,
     is_first_try: bool,
     is_held_up: bool,
 }
 
-type Ending = (Result<Vec<u8>, Failure>, Decided);
+pub(crate) type Ending = (Result<Vec<u8>, Failure>, Decided);
 
 impl Shared {
     /// Takes a request, and returns the errand for a task to run if it is not running already.
@@ -273,7 +276,7 @@ impl Errand {
     }
 
     /// Ties an attempt to the request, and returns whether the request has been canceled.
-    fn adopt(&self, attempt: AttemptId) -> Option<bool> {
+    pub fn adopt(&self, attempt: AttemptId) -> Option<bool> {
         self.with_home(|primary, _| {
             let running = primary.slots.running.get_mut(&self.slot)?;
             running.attempt = Some(attempt);
@@ -283,42 +286,62 @@ impl Errand {
 
     /// Runs an engine's job, or else mends the catalog.
     async fn run_job(&self, job: Option<Vec<u8>>) -> Option<Ending> {
-        let mut retries = Retries::new(self.age);
-        loop {
+        let (trip, mut retries) = (Trip::new(self.clone(), job), Retries::new(self.age));
+        let ending = loop {
             let id = self.shared.state().new_attempt_id();
-            let why = if self.adopt(id)? {
-                Abort::Canceled
-            } else {
-                match self.attempt(id, job.clone(), &retries).await {
-                    Ok(ending) => return Some(ending),
+            let Some(is_canceled) = self.adopt(id) else { break None };
+            let mut why = match is_canceled {
+                true => Abort::Canceled,
+                false => match self.attempt(id, &trip, &retries).await {
+                    Ok(ending) => break Some(ending),
                     Err(why) => why,
-                }
+                },
             };
-            if let Err(failure) = Box::pin(self.shared.recover(id, why, &mut retries)).await {
-                return self.ending(Err(failure), false);
+            self.shared.state().abort(id, why);
+            if trip.carries() && !matches!(why, Abort::Conflict | Abort::Regrouped) {
+                trip.disband();
+                // Any of them may have been the cause.
+                if !matches!(why, Abort::Lost(_) | Abort::StaleCatalog) {
+                    why = Abort::Regrouped;
+                }
             }
-        }
+            let recovered = Box::pin(self.shared.recover(id, why, &mut retries)).await;
+            if let Some(ending) = trip.ride().await {
+                break self.with_home(|_, _| ending);
+            }
+            if let Err(failure) = recovered {
+                break self.ending(Err(failure), false);
+            }
+            if std::mem::take(&mut retries.is_blocked) {
+                trip.disband();
+            }
+        };
+        trip.disband();
+        ending
     }
 
     async fn attempt(
         &self,
         id: AttemptId,
-        job: Option<Vec<u8>>,
+        trip: &Rc<Trip>,
         retries: &Retries,
     ) -> Result<Ending, Abort> {
         let mut txn = Txn::new(&self.shared, id, Some(self.home), true);
+        trip.keep_passengers(&txn);
+        let age = trip.age();
         let opened = self.with_home(|primary, replication| {
             let branch =
-                Branch { retried: retries.count > 0, ..Branch::new(self.age, replication.now()) };
+                Branch { retried: retries.count > 0, ..Branch::new(age, replication.now()) };
             (retries.count == 0 || replication.accepts_work(self.home))
                 .then(|| primary.branches.insert(id, branch))
         });
         opened.flatten().ok_or(Abort::Lost(self.home))?;
         let now = self.shared.state().now();
-        let mut attempt = Attempt::new(id, self.age, Some(self.home), txn.catalog.clone(), now);
+        let mut attempt = Attempt::new(id, age, Some(self.home), txn.catalog.clone(), now);
         (attempt.tries, attempt.setbacks) = (retries.count, retries.setbacks);
         attempt.may_defer = !retries.misjudged;
         attempt.movable = !self.moved;
+        attempt.trip = Rc::downgrade(trip);
         self.shared.state().attempts.insert(id, attempt);
 
         let version = txn.lock_catalog(Mode::Shared).await?;
@@ -328,10 +351,14 @@ impl Errand {
             txn.with_attempt(|attempt, _| attempt.start_from(txn.catalog.clone()))?;
         }
         let engine = self.shared.state().engine.clone();
-        let result = match job {
+        let result = match trip.job.clone() {
             Some(job) => engine.run(txn.clone(), job).await,
             None => Box::pin(txn.mend_catalog()).await,
         };
+        let mut carried = Vec::new();
+        if result.is_ok() && (trip.carries() || trip.may_pick_up(&txn)?) {
+            carried = Box::pin(trip.run_passengers(&txn)).await?;
+        }
         if !matches!(result, Err(Halt::Abort(_))) {
             txn.check_lone_read()?;
         }
@@ -340,7 +367,12 @@ impl Errand {
                 txn.with_attempt(|attempt, replication| {
                     attempt.queue_catalog(replication.partition_count())
                 })?;
-                let decided = txn.commit(|batch| self.record_reply(batch, &reply)).await?;
+                let record_replies = |batch: &mut Batch| {
+                    self.record_reply(batch, &reply);
+                    carried.iter().for_each(|(it, reply)| it.errand.record_reply(batch, reply));
+                };
+                let decided = txn.commit(record_replies).await?;
+                trip.arrive(carried, decided);
                 Ok((Ok(reply), decided))
             }
             Err(Halt::Abort(why)) => Err(why),

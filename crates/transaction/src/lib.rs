@@ -34,6 +34,7 @@ mod message;
 mod node;
 mod notes;
 mod participant;
+mod passengers;
 mod primary;
 mod remote;
 mod retry;

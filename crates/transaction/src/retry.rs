@@ -58,6 +58,8 @@ pub(crate) struct Retries {
     pub count: u32,
     pub setbacks: Setbacks,
     pub misjudged: bool,
+    /// Whether the last that it gave way to has kept its locks for long.
+    pub is_blocked: bool,
     stale: u32,
     age: Age,
     losing_since: Option<Time>,
@@ -71,6 +73,7 @@ impl Retries {
             count: 0,
             setbacks: Setbacks::default(),
             misjudged: false,
+            is_blocked: false,
             stale: 0,
             age,
             losing_since: None,
@@ -96,6 +99,7 @@ impl Shared {
                 Abort::StaleCatalog => "abort by a stale catalog",
                 Abort::Misjudged => "abort by a wrong assumption",
                 Abort::Crowded(_) => "moved to a crowded row",
+                Abort::Regrouped => "abort to regroup",
                 Abort::Canceled => "abort by cancel",
             });
             state.attempts.get(&id).and_then(|attempt| attempt.named_catalog)
@@ -106,7 +110,7 @@ impl Shared {
                 attempt.waker = Some(waker.clone());
                 attempt.woken.then_some(())
             });
-            woken.await;
+            retries.is_blocked = woken.await.is_none();
         }
         if let Some(attempt) = self.state().attempts.remove(&id) {
             retries.setbacks = attempt.setbacks;
@@ -132,7 +136,7 @@ impl Shared {
                 self.sleep(Duration::from_millis(2)).await;
                 Ok(())
             }
-            Abort::Conflict | Abort::StaleCatalog | Abort::Misjudged => Ok(()),
+            Abort::Conflict | Abort::StaleCatalog | Abort::Misjudged | Abort::Regrouped => Ok(()),
         }
     }
 

@@ -126,11 +126,9 @@ impl Txn {
         primary.branches.get_mut(&self.attempt).expect("the branch was just seen")
     }
 
-    /// Whether this is the attempt's home, and it has sent no work to any other partition.
     fn is_only_here(&self) -> bool {
-        self.shared.state().attempts.get(&self.attempt).is_some_and(|attempt| {
-            attempt.home == self.here && attempt.participants.values().all(|p| p.steps == 0)
-        })
+        let state = self.shared.state();
+        state.attempts.get(&self.attempt).is_some_and(|it| it.is_only_at(self.partition()))
     }
 
     async fn lock(&self, target: Target, mode: Mode) -> Result<(), Abort> {
@@ -281,7 +279,10 @@ impl Txn {
         {
             return Ok(Some(row));
         }
-        if mode != Mode::Escrow && self.with_primary(|p, node| p.crowds.visit(&key, node))? {
+        let is_crowded = |primary: &mut Primary, node: &mut Replication| {
+            primary.crowds.visit(&key, node) && !primary.locks.is_exclusive(self.attempt, &key)
+        };
+        if mode != Mode::Escrow && self.with_primary(is_crowded)? {
             Box::pin(self.approach_crowd()).await?;
         }
         self.lock(Target::Key(key.clone()), mode).await?;

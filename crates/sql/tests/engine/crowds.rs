@@ -1,4 +1,4 @@
-//! A hot row whose update does not commute, under many clients and with delays between the nodes.
+//! Hot rows whose updates do not commute, under many clients and with delays between the nodes.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -52,4 +52,16 @@ fn a_crowded_row_is_not_locked_across_the_network() {
     let invoice = |number| format!("SELECT invoice({}, {number}, 1)", number % 1000);
     // A lock that is held for a prepare would allow one commit in two round trips.
     assert!(commits_a_round_trip(&counters(), invoice) > 8.0);
+}
+
+#[test]
+fn those_who_queue_for_the_same_rows_share_commits() {
+    let node = crate::round_trips::cluster();
+    let transfer = |number: u64| {
+        let (from, step) = (number % 4, 1 + number / 4 % 3);
+        format!("SELECT transfer({}, {number}, {}, 1)", 1 + from, 1 + (from + step) % 4)
+    };
+    // One at a time, four wallets would allow less than one commit in a round trip.
+    assert!(commits_a_round_trip(&node, transfer) > 1.5);
+    assert!(node.count("passenger carried") > 0);
 }

@@ -35,7 +35,7 @@ const SETUP: [&str; 4] = [
      END $$",
 ];
 
-fn cluster() -> TestNode {
+pub fn cluster() -> TestNode {
     let node = TestNode::with_peers(32, 7);
     SETUP.into_iter().for_each(|text| assert_eq!(node.run(text).error, None));
     // Each node fetches a new catalog when it first needs it.

@@ -303,6 +303,15 @@ impl LockTable {
             && self.wanted_by(attempt) == Some((&Target::Key(Key::catalog_name()), Mode::Shared))
     }
 
+    /// Those who hold nothing here, and wait to write a key that this owner is writing.
+    pub fn newcomers_behind(&self, attempt: AttemptId) -> impl Iterator<Item = AttemptId> {
+        let held = self.targets_of(attempt).iter().filter_map(|held| self.keys.get(held.start()));
+        let written = held.filter(move |queue| queue.mode_of(attempt) == Some(Mode::Exclusive));
+        let writers =
+            written.flat_map(|queue| &queue.waiters).filter(|w| w.mode == Mode::Exclusive);
+        writers.map(|waiter| waiter.owner.attempt).filter(|&it| self.targets_of(it).is_empty())
+    }
+
     pub fn has_waiters(&self) -> bool {
         self.owners.values().any(|holdings| holdings.wanted.is_some())
     }

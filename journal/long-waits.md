@@ -40,11 +40,41 @@ reference table. That waits for every open transaction, and a bulk write is open
 | No fault, no reference table | 0.28 s |
 | Four kills, four failed writes and eight returns, no reference table | 0.52 s and 0.56 s, in two runs |
 
-The first record is gone, so this is the likely cause of its 1.6 s and not a proven one. Nothing was changed. While such a write
-waits, others queue behind it for up to half a second at a time. A limit on the size of files stood in for the full disk.
+The first record is gone, so this is the likely cause of its 1.6 s and not a proven one. While such a write waited, others queued
+behind it for up to half a second at a time; [that was cured later](#ten-seconds-while-a-cluster-grew). A limit on the size of files stood in for the full disk.
 
 Linux closes a dead process's sockets only after freeing its memory, which took 0.53 s for 4 GB of small pages. So the
 kill of a big node may be noticed no sooner than its silence would be.
+
+## Ten seconds while a cluster grew
+
+Growing from one machine to six, among bulk writes, reports and changes of schema, held ordinary transactions up for 10 s. We blamed
+the moves, which now wait for older transactions. **That was wrong.** In the record, single-row writes on the first node slowed from 10 to 400 ms
+before they stuck, and all came free in one instant. That looks like a jam, and slow nodes on one machine made one like it.
+
+A change of the catalog or a report takes a lock in every partition. Behind a bulk write, some twenty of them each tried ten
+times a second, on a node that still had most of the 256 partitions. And a change that was older than the bulk write waited for it in
+the queues, half a second or more at a time, with everybody else behind. Those gave way and lost their places, and with three such
+changes taking turns there was no gap. The moves only made each try likelier to fail.
+
+| Option | |
+|---|---|
+| A lock for each table's definition | Avoids most of these conflicts. But every cached plan would have to say what it read. Not built. |
+| The change ends younger transactions in its way | It would fail a long `COPY` that had done nothing wrong. Not built. |
+| Give way at once to one that has run for long, and rest after each try | Built first. Each try still disturbed every partition, and two seeds waited over a second. |
+| **The same without the rests, and begin the next try where the last gave way** ([`everywhere.rs`](../crates/transaction/src/everywhere.rs)) | Until the way is clear, only one partition notices. |
+
+With both, a transaction that holds nothing keeps its place in the catalog's queue, and a retry waits longer for a partition that is moving.
+The same load on one busy machine, for 30 s, with Kestrel at 1,000 a second beside it; one run each, the first two at the same time:
+
+| | Before | Rests | Where it gave way |
+|---|---|---|---|
+| The checker's transactions done | 6,609 | 19,762 | 33,078 |
+| Their p99 and longest wait, but for writes of the reference table | 1.67 s, 9.1 s | 0.44 s, 7.9 s | 0.19 s, 0.90 s |
+| Kestrel's p50 and p99 | 2,294 and 9,568 ms | 28 and 946 ms | 8 and 204 ms |
+| The longest bulk write | timed out at 20 s | timed out | 6.1 s |
+
+A change of schema still waits for every open transaction, whatever tables that uses. It just does so quietly.
 
 ## Slow machines and links
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shardline_transaction::Block;
 
-use crate::node::TestNode;
+use crate::node::{TestNode, reply};
 
 /// Longer than any statement here takes, in the node's own time, unless it waits for a lock.
 const A_WHILE: Duration = Duration::from_millis(3);
@@ -117,4 +117,28 @@ fn a_read_locks_the_keys_that_it_names_and_no_others() {
     assert!(waits("SELECT FROM entries WHERE amount = 1", insert));
     assert!(!waits("SELECT FROM entries WHERE id IN (6, 8)", insert));
     assert!(!waits("SELECT FROM entries WHERE id > 7", insert));
+}
+
+#[test]
+fn a_change_of_schema_that_waits_for_a_long_transaction_lets_others_by() {
+    let node = pools();
+    let open = || {
+        let mut block = node.node.client().begin(None);
+        assert_eq!(node.wait(node.step(&mut block, CREDIT)).error, None);
+        block
+    };
+    let elder = open();
+    let mut change = node.submit(&node.script("CREATE TABLE later (id int PRIMARY KEY)").unwrap());
+    node.idle(20 * A_WHILE);
+    // This one gets in while the change stands aside, and being younger would be waited for.
+    let younger = open();
+    node.idle(50 * A_WHILE);
+    drop(elder);
+    for _ in 0..200 {
+        let other = node.submit(&node.script("UPDATE tallies SET n = n + 1").unwrap());
+        assert!(node.wait_at_most(10 * A_WHILE, other).is_some());
+        assert!(node.wait_at_most(A_WHILE, &mut change).is_none());
+    }
+    drop(younger);
+    assert_eq!(reply(node.wait(change)).error, None);
 }

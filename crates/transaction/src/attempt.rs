@@ -334,6 +334,11 @@ impl Attempt {
         if self.tries >= TIMES_OUT_OF_THE_WAY || now - self.started_at > QUICK {
             return None;
         }
+        self.faltering_participant(replication)
+    }
+
+    pub fn faltering_participant(&self, replication: &Replication) -> Option<PartitionId> {
+        let now = replication.now();
         let mut late = self.participants.iter().filter(|(_, participant)| {
             participant.answered < participant.steps
                 && now - participant.heard_at > PATIENCE_IN_THE_WAY

@@ -64,10 +64,18 @@ impl Txn {
         }
         self.shared.state().replication.count("locks everywhere given up");
         // It has given way to nobody, so nobody will wake it.
-        self.with_attempt(|it, _| (it.setbacks.timeouts, it.woken) = (timeouts + 1, true))?;
-        self.shared.state().abort(self.attempt, Abort::Conflict);
-        self.shared.sleep(PATIENCE_A_TRY + extension).await;
-        Err(Abort::Conflict)
+        let failing = self.with_attempt(|attempt, replication| {
+            (attempt.setbacks.timeouts, attempt.woken) = (timeouts + 1, true);
+            attempt.faltering_participant(replication)
+        })?;
+        // A partition that is failing over says when it is back, and a long rest could outlast that.
+        let (why, rest) = match failing {
+            Some(partition) => (Abort::Lost(partition), PATIENCE_A_TRY),
+            None => (Abort::Conflict, PATIENCE_A_TRY + extension),
+        };
+        self.shared.state().abort(self.attempt, why);
+        self.shared.sleep(rest).await;
+        Err(why)
     }
 
     /// Does an op in many partitions at once.

@@ -37,7 +37,7 @@ test: packages
 	    --hot --beside beacons,bulk,schema,savepoints,sequences \
 	    --faults kill,wake-alone,first-disk-in-outage,kill-all -- --checkpoint-bytes 256KiB
 	target/release/shardline-checker local --dir target/tmp/checker --seconds 25 \
-	    --beside copy,cancel,constraints,rights,reports,sequences \
+	    --beside copy,cancel,constraints,rights,reports,sequences,transfers \
 	    --faults kill-unheard,wake-alone,old-disk,kill-all
 
 build-checker: build

@@ -1,23 +1,25 @@
-//! The clients of the [`editions`](crate::editions), the [`deliveries`], the [`families`] and the
-//! sequences.
+//! The clients of the [`editions`](crate::editions), the [`deliveries`], the [`families`], the
+//! [`transfers`] and the sequences.
 //!
 //! A reader keeps to one node and one subject. So when its node is cut off, a reader whose row lives
 //! there is not stuck behind a request for some other row, and goes on asking. A writer moves to the
 //! next node at any trouble, so that the subject keeps changing meanwhile.
 
 use std::ops::Range;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::client;
+use crate::client::{self, Interruption};
 use crate::deliveries::{self, Delivery};
 use crate::editions::{Beside, CLERK, SCHEMA, Subject, VISITOR};
 use crate::families::{self, DEEDS_A_FAMILY, Deed};
 use crate::history::{Act, Aside, Line, Outcome, now};
 use crate::record::{PATIENCE, Recorder};
+use crate::transfers::{self, JARS, Transfer};
 use crate::wire::{Connection, Failure};
 
 /// Long enough that some reads are sent to a paused node after it has been replaced.
@@ -26,6 +28,8 @@ const BETWEEN_DRAWS_MS: Range<u64> = 0..200;
 const BETWEEN_COPIES_MS: Range<u64> = 0..400;
 const BETWEEN_CANCELS_MS: Range<u64> = 0..40;
 const BETWEEN_TRESPASSES_MS: Range<u64> = 0..300;
+const BETWEEN_TRANSFERS_MS: Range<u64> = 0..40;
+const TRANSFERRERS_A_NODE: usize = 6;
 const WITHIN_REPORTS_MS: Range<u64> = 0..500;
 /// The families' clients all send on the same beat, so that they race.
 const BEAT_MICROS: u64 = 40_000;
@@ -39,6 +43,22 @@ pub(crate) struct Progress {
     deliveries: AtomicI64,
     deeds: AtomicI64,
     password: AtomicI64,
+    transfers: AtomicI64,
+    /// Transfers of unknown outcome, for any client to send again.
+    doubtful: Mutex<Vec<Transfer>>,
+}
+
+impl Progress {
+    /// One in twenty repeats a request so recent that it may be in the same queue.
+    fn next_transfer(&self) -> Act {
+        let transfer = self.doubtful.lock().unwrap().pop().unwrap_or_else(|| {
+            Transfer::of(match fastrand::u32(..20) {
+                0 => self.transfers.load(Relaxed) - fastrand::i64(1..30),
+                _ => self.transfers.fetch_add(1, Relaxed),
+            })
+        });
+        Act::Transfer { transfer, interruption: (fastrand::u32(..12) == 0).then(Interruption::any) }
+    }
 }
 
 /// What one client does again and again.
@@ -84,7 +104,13 @@ impl Recorder {
         let shared =
             shared.chain(families::SCHEMA.iter().filter(|_| self.has(Beside::Constraints)));
         let deliveries = deliveries::schema().into_iter().filter(|_| self.delivers());
-        let set_up = self.subjects().flat_map(Subject::set_up).chain(sequences).chain(deliveries);
+        let jars = transfers::schema().into_iter().filter(|_| self.has(Beside::Transfers));
+        let set_up = self
+            .subjects()
+            .flat_map(Subject::set_up)
+            .chain(sequences)
+            .chain(deliveries)
+            .chain(jars);
         for sql in shared.map(|sql| sql.to_string()).chain(set_up) {
             connection.query(&sql).with_context(|| format!("the set-up failed at: {sql}"))?;
         }
@@ -112,7 +138,7 @@ impl Recorder {
 
     /// One for each client of a node.
     fn errands(&self) -> Vec<Errand<'_>> {
-        let Progress { deliveries, deeds, password } = &self.progress;
+        let Progress { deliveries, deeds, password, .. } = &self.progress;
         let mut errands = Vec::new();
         for subject in self.subjects() {
             let questions = subject.questions().len();
@@ -155,6 +181,13 @@ impl Recorder {
             };
             errands.push(Errand::new(0..1, deed));
         }
+        if self.has(Beside::Transfers) {
+            let transferrer =
+                |_| Errand::new(BETWEEN_TRANSFERS_MS, || self.progress.next_transfer());
+            errands.extend((0..TRANSFERRERS_A_NODE).map(transferrer));
+            let weigh = || Act::Weigh { jar: fastrand::bool().then(|| fastrand::i64(0..JARS)) };
+            errands.push(Errand::new(BETWEEN_READS_MS, weigh));
+        }
         errands
     }
 
@@ -165,7 +198,10 @@ impl Recorder {
         let families = (0..self.progress.deeds.load(Relaxed))
             .step_by(DEEDS_A_FAMILY as usize)
             .map(|first| Act::Deed { family: first / DEEDS_A_FAMILY, deed: Deed::Look });
-        for act in subjects.chain(deliveries).chain(families) {
+        let jars = [Act::Weigh { jar: None }, Act::Audit]
+            .into_iter()
+            .filter(|_| self.has(Beside::Transfers));
+        for act in subjects.chain(deliveries).chain(families).chain(jars) {
             let outcome = self.send(connection, node, act)?;
             ensure!(outcome == Outcome::Acknowledged, "{act:?}: {outcome:?}");
         }
@@ -245,6 +281,15 @@ impl Recorder {
                 client::message(connection, &deliveries::count_sql(first, last))
             }
             Act::Deed { family, deed } => deed.send(connection, family),
+            Act::Transfer { transfer, interruption } => {
+                transfer.send(connection, interruption).inspect_err(|outcome| {
+                    if matches!(outcome, Outcome::Unknown { .. }) {
+                        self.progress.doubtful.lock().unwrap().push(transfer);
+                    }
+                })
+            }
+            Act::Weigh { jar } => client::message(connection, &transfers::weigh_sql(jar)),
+            Act::Audit => client::message(connection, transfers::ENTRIES),
             Act::Draw { sequence } => {
                 client::message(connection, &format!("SELECT nextval('tickets_{sequence}')"))
             }

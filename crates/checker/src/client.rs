@@ -1,12 +1,37 @@
 //! Sends one transaction in its form, and names its outcome as the promises define it.
 
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
 use crate::history::{Answer, Ending, Form, Outcome, Transaction, now};
 use crate::plan::Planned;
 use crate::statements::{NO_ROW, Step};
 use crate::wire::{Connection, Failure};
 
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Interruption {
+    /// A cancel request, this long after the work begins.
+    Cancel(Duration),
+    /// A `statement_timeout`.
+    Timeout(Duration),
+}
+
+impl Interruption {
+    /// From 0.1 to 50 ms, so that some land in each step of a commit on any machine.
+    pub fn any() -> Interruption {
+        let delay = Duration::from_micros(100).mul_f64(500_f64.powf(fastrand::f64()));
+        if fastrand::bool() { Interruption::Cancel(delay) } else { Interruption::Timeout(delay) }
+    }
+}
+
 /// Leaves `connection` empty if the transaction hangs up.
-pub fn run(connection: &mut Option<Connection>, node: usize, planned: Planned) -> Transaction {
+pub(crate) fn run(
+    connection: &mut Option<Connection>,
+    node: usize,
+    planned: Planned,
+) -> Transaction {
     let Planned { id, form, steps } = planned;
     let open = connection.as_mut().expect("the caller connects first");
     let start = now();
@@ -63,8 +88,30 @@ pub fn transact<T>(
     result
 }
 
+pub fn interrupted<T>(
+    connection: &mut Connection,
+    interruption: Option<Interruption>,
+    work: impl FnOnce(&mut Connection) -> Result<T, Outcome>,
+) -> Result<T, Outcome> {
+    if let Some(Interruption::Timeout(limit)) = interruption {
+        prelude(connection, &format!("SET statement_timeout = {}", limit.as_millis() + 1))?;
+    } else {
+        prelude(connection, "RESET statement_timeout")?;
+    }
+    let canceler = connection.canceler();
+    scope(|scope| {
+        if let Some(Interruption::Cancel(delay)) = interruption {
+            scope.spawn(move || {
+                sleep(delay);
+                canceler.cancel()
+            });
+        }
+        work(connection)
+    })
+}
+
 /// A statement that commits nothing.
-pub fn prelude(connection: &mut Connection, sql: &str) -> Result<(), Outcome> {
+fn prelude(connection: &mut Connection, sql: &str) -> Result<(), Outcome> {
     connection.query(sql).map(drop).map_err(before_commit)
 }
 

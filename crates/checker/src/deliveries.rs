@@ -3,12 +3,9 @@
 //! A **delivery** is one transaction that puts rows with its own id on many shards. So a count of
 //! the rows of each id shows which deliveries committed, and whether they are whole.
 
-use std::thread::{scope, sleep};
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
-use crate::client;
+use crate::client::{self, Interruption};
 use crate::history::Outcome;
 use crate::wire::{Connection, CopyEnd, Failure};
 
@@ -29,10 +26,7 @@ pub enum Way {
     Copy(CopyEnd),
     /// A `COPY` whose last row repeats its first.
     CopyWithDuplicate,
-    /// An `INSERT`, and a cancel request this long after it.
-    Cancel(Duration),
-    /// An `INSERT` under this `statement_timeout`.
-    Timeout(Duration),
+    Insert(Interruption),
 }
 
 pub fn schema() -> Vec<String> {
@@ -63,10 +57,8 @@ impl Delivery {
         Delivery { id, rows, way, in_block: fastrand::u32(..4) == 0 }
     }
 
-    /// From 0.1 to 50 ms, so that some land in each step of a commit on any machine.
     pub fn interrupted(id: i64) -> Delivery {
-        let delay = Duration::from_micros(100).mul_f64(500_f64.powf(fastrand::f64()));
-        let way = if fastrand::bool() { Way::Cancel(delay) } else { Way::Timeout(delay) };
+        let way = Way::Insert(Interruption::any());
         Delivery { id, rows: fastrand::i64(1..6), way, in_block: fastrand::u32(..4) == 0 }
     }
 
@@ -87,21 +79,10 @@ impl Delivery {
             Way::CopyWithDuplicate => {
                 client::transact(connection, in_block, |open| self.copy(open, CopyEnd::Done))
             }
-            Way::Cancel(delay) => {
-                client::prelude(connection, "RESET statement_timeout")?;
-                let canceler = connection.canceler();
-                scope(|scope| {
-                    scope.spawn(move || {
-                        sleep(delay);
-                        canceler.cancel()
-                    });
-                    client::transact(connection, in_block, insert)
+            Way::Insert(interruption) => {
+                client::interrupted(connection, Some(interruption), |open| {
+                    client::transact(open, in_block, insert)
                 })
-            }
-            Way::Timeout(limit) => {
-                let limit = limit.as_millis() + 1;
-                client::prelude(connection, &format!("SET statement_timeout = {limit}"))?;
-                client::transact(connection, in_block, insert)
             }
         }
     }

@@ -40,6 +40,8 @@ pub enum Beside {
     Rights,
     /// Frozen views of a table that is updated, truncated and spread afresh meanwhile.
     Reports,
+    /// A crowd of calls that move money among four rows, and that fail, are canceled or are resent.
+    Transfers,
 }
 
 impl Beside {
@@ -51,7 +53,11 @@ impl Beside {
             Beside::Savepoints => vec![Subject::Savepoints],
             Beside::Rights => vec![Subject::Rights],
             Beside::Reports => vec![Subject::Reports],
-            Beside::Sequences | Beside::Copy | Beside::Cancel | Beside::Constraints => Vec::new(),
+            Beside::Sequences
+            | Beside::Copy
+            | Beside::Cancel
+            | Beside::Constraints
+            | Beside::Transfers => Vec::new(),
         }
     }
 

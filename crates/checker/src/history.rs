@@ -10,10 +10,12 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::client::Interruption;
 use crate::deliveries::Delivery;
 use crate::editions::Subject;
 use crate::families::Deed;
 use crate::statements::Step;
+use crate::transfers::Transfer;
 
 /// Microseconds since 1970.
 pub type Micros = u64;
@@ -60,6 +62,16 @@ pub enum Outcome {
     },
 }
 
+impl Outcome {
+    /// The error's message, if it is a refusal with this SQLSTATE.
+    pub fn message(&self, sqlstate: &str) -> Option<&str> {
+        match self {
+            Outcome::Refused { code, message } if code == sqlstate => Some(message),
+            _ => None,
+        }
+    }
+}
+
 /// One string for each row that a step returned or changed, with commas between the columns.
 pub type Answer = Vec<String>;
 
@@ -87,10 +99,7 @@ impl Transaction {
 
     /// The error's message, if the transaction was refused with this SQLSTATE.
     pub fn refused_with(&self, sqlstate: &str) -> Option<&str> {
-        match &self.outcome {
-            Outcome::Refused { code, message } if code == sqlstate => Some(message),
-            _ => None,
-        }
+        self.outcome.message(sqlstate)
     }
 
     /// The latest time at which it can have taken effect. An unknown outcome has no such bound.
@@ -155,6 +164,16 @@ pub enum Act {
         family: i64,
         deed: Deed,
     },
+    Transfer {
+        transfer: Transfer,
+        interruption: Option<Interruption>,
+    },
+    /// Reads one jar, or all.
+    Weigh {
+        jar: Option<i64>,
+    },
+    /// Reads all the jars' entries, when the load has ended.
+    Audit,
 }
 
 /// Every table, as read in one transaction after the load and the faults have ended.

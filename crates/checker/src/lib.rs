@@ -8,7 +8,7 @@
 
 mod beside;
 pub mod check;
-mod client;
+pub mod client;
 mod cluster;
 pub mod deliveries;
 pub mod editions;
@@ -21,6 +21,7 @@ pub mod reread;
 mod saboteur;
 mod socket;
 pub mod statements;
+pub mod transfers;
 pub mod trial;
 pub mod waits;
 pub mod wire;

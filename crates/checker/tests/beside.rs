@@ -6,6 +6,7 @@ use shardline_checker::editions::Subject;
 use shardline_checker::families::Deed;
 use shardline_checker::history::{Act, Aside, History, Micros, Outcome};
 use shardline_checker::statements::{ACCOUNTS, NOTICE, OPENING_BALANCE};
+use shardline_checker::transfers::{TOO_LITTLE, Transfer};
 use shardline_checker::wire::CopyEnd;
 
 const SUBJECT: Subject = Subject::Bulk;
@@ -135,4 +136,66 @@ fn old_rights_and_false_denials_are_caught() {
     }
     assert_eq!(broken(refused("42501", pry("", [4, 5]))), [Promise::ErrorsAreTrue]);
     assert_eq!(broken(refused("28P01", log_in(1, [10, 11]))), [Promise::ErrorsAreTrue]);
+}
+
+/// Moves 300 of the 500 that are in jar 0 to jar 1, or back.
+fn transfer(request: i64, from: i64, turn: i64, time: [Micros; 2]) -> Aside {
+    let transfer = Transfer { request, from, to: 1 - from, amount: 300 };
+    acknowledged(Act::Transfer { transfer, interruption: None }, time, turn.to_string())
+}
+
+/// The promises that these break, if the jars end with these entries.
+fn broken_with(entries: &str, asides: &[Aside]) -> Vec<Promise> {
+    broken(&[asides, &[acknowledged(Act::Audit, [20, 21], entries.into())]].concat())
+}
+
+const THERE: &str = "0,1,7,200;1,1,7,800";
+const THERE_AND_BACK: &str = "0,1,7,200;1,1,7,800;0,2,8,500;1,2,8,500";
+
+#[test]
+fn a_lost_partial_doubled_or_refused_transfer_is_caught() {
+    let sent = || transfer(7, 0, 1, [2, 3]);
+    assert_eq!(broken_with(THERE, &[sent()]), []);
+    assert_eq!(broken_with(THERE, &[unknown(sent()), refused("23505", sent())]), []);
+    assert_eq!(broken_with("", &[sent()]), [Promise::NothingLost]);
+    assert_eq!(broken_with("0,1,7,200", &[sent()]), [Promise::AllOrNothing]);
+    assert_eq!(broken_with(THERE, &[sent(), sent()]), [Promise::ExactlyOnce]);
+    assert_eq!(broken_with(THERE, &[refused("57014", sent())]), [Promise::RefusedNeverSaved]);
+}
+
+#[test]
+fn transfers_and_reads_of_jars_out_of_order_are_caught() {
+    let weighed = |saw: &str, time| acknowledged(Act::Weigh { jar: Some(0) }, time, saw.into());
+    let (there, back) = (|time| transfer(7, 0, 1, time), |time| transfer(8, 1, 2, time));
+    let good = [there([2, 6]), weighed("0,1,200", [3, 4]), back([3, 5])];
+    assert_eq!(broken_with(THERE_AND_BACK, &good), []);
+    for (entries, asides) in [
+        (THERE_AND_BACK, [there([4, 5]), back([2, 3])]),
+        (THERE_AND_BACK, [there([2, 5]), transfer(8, 1, 1, [2, 5])]),
+        ("0,1,7,200;1,1,8,200;0,2,8,500;1,2,7,500", [there([2, 5]), transfer(8, 1, 1, [2, 5])]),
+        ("0,1,7,200;1,1,7,800;0,1,8,800;1,1,8,200", [there([2, 5]), transfer(8, 1, 1, [2, 5])]),
+        (THERE, [there([2, 3]), weighed("0,0,500", [4, 5])]),
+        (THERE, [there([2, 3]), weighed("0,2,500", [4, 5])]),
+    ] {
+        assert_eq!(broken_with(entries, &asides), [Promise::StrictlySerializable]);
+    }
+}
+
+#[test]
+fn a_transfers_error_must_be_true_of_a_saved_turn_during_its_request() {
+    let too_little = |time| {
+        let (code, message) = ("P0001".into(), format!("{TOO_LITTLE}1,200"));
+        Aside { outcome: Outcome::Refused { code, message }, ..transfer(9, 0, 0, time) }
+    };
+    let too_much = |time| refused("23514", transfer(9, 0, 0, time));
+    let (there, back) = (|| transfer(7, 0, 1, [4, 5]), || transfer(8, 1, 2, [8, 9]));
+    for error in [too_little, too_much] {
+        assert_eq!(broken_with(THERE_AND_BACK, &[there(), back(), error([6, 7])]), []);
+        for time in [[2, 3], [10, 11]] {
+            let asides = [there(), back(), error(time)];
+            assert_eq!(broken_with(THERE_AND_BACK, &asides), [Promise::ErrorsAreTrue]);
+        }
+        assert_eq!(broken_with("", &[unknown(there()), error([6, 7])]), [Promise::ErrorsAreTrue]);
+    }
+    assert_eq!(broken_with("", &[refused("23505", there())]), [Promise::ErrorsAreTrue]);
 }

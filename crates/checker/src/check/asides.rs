@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::{Promise, Verdict, claims_nothing, deliveries, editions, families};
+use super::{Promise, Verdict, claims_nothing, deliveries, editions, families, transfers};
 use crate::deliveries::Way;
 use crate::editions::Subject;
 use crate::history::{Act, Aside};
-use crate::statements::{DUPLICATE_KEY, FOREIGN_KEY_FAILED, PERMISSION_DENIED, WRONG_PASSWORD};
+use crate::statements::{
+    CHECK_FAILED, DUPLICATE_KEY, EXCEPTION, FOREIGN_KEY_FAILED, PERMISSION_DENIED, WRONG_PASSWORD,
+};
 
 pub fn check(asides: &[Aside], verdict: &mut Verdict) {
     let mut subjects: BTreeMap<Subject, Vec<&Aside>> = BTreeMap::new();
@@ -31,18 +33,25 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
                     verdict.report(Promise::ExactlyOnce, what, &[first, aside]);
                 }
             }
-            Act::Draw { .. } | Act::Deliver(_) | Act::Count { .. } => {}
+            Act::Draw { .. }
+            | Act::Deliver(_)
+            | Act::Count { .. }
+            | Act::Transfer { .. }
+            | Act::Weigh { .. }
+            | Act::Audit => {}
         }
     }
     subjects.iter().for_each(|(&subject, asides)| editions::check(subject, asides, verdict));
     deeds.into_values().for_each(|family| families::check(family, verdict));
     deliveries::check(asides, verdict);
+    transfers::check(asides, verdict);
 }
 
 fn may_fail(act: Act, code: &str) -> bool {
     match (act, code) {
         (Act::Deliver(delivery), DUPLICATE_KEY) => delivery.way == Way::CopyWithDuplicate,
         (Act::Deed { .. }, DUPLICATE_KEY | FOREIGN_KEY_FAILED)
+        | (Act::Transfer { .. }, DUPLICATE_KEY | CHECK_FAILED | EXCEPTION)
         | (Act::Pry { .. }, PERMISSION_DENIED)
         | (Act::LogIn { .. }, WRONG_PASSWORD) => true,
         _ => code.is_empty() || claims_nothing(code),

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use super::{Promise, Verdict};
+use crate::client::Interruption::{Cancel, Timeout};
 use crate::deliveries::{Delivery, Way};
 use crate::history::{Act, Aside, Micros, Outcome};
 use crate::statements::CANCELED;
@@ -67,8 +68,8 @@ fn kind(delivery: Delivery, aside: &Aside) -> &'static str {
         (Way::Copy(_) | Way::CopyWithDuplicate, Outcome::Acknowledged) => "copies acknowledged",
         (Way::Copy(_) | Way::CopyWithDuplicate, _) => "copies that failed or were left in doubt",
         (_, Outcome::Acknowledged) => "inserts that outran a cancel or a timeout",
-        (Way::Cancel(_), _) if aside.refusal() == Some(CANCELED) => "inserts canceled",
-        (Way::Timeout(_), _) if aside.refusal() == Some(CANCELED) => "inserts timed out",
+        (Way::Insert(Cancel(_)), _) if aside.refusal() == Some(CANCELED) => "inserts canceled",
+        (Way::Insert(Timeout(_)), _) if aside.refusal() == Some(CANCELED) => "inserts timed out",
         _ => "inserts that failed otherwise or were left in doubt",
     }
 }

@@ -10,7 +10,7 @@ use petgraph::algo::kosaraju_scc;
 use petgraph::graph::{DiGraph, NodeIndex};
 use petgraph::visit::EdgeRef;
 
-use crate::history::{Micros, Transaction};
+use crate::history::Micros;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Reason {
@@ -26,6 +26,7 @@ pub enum Reason {
 pub enum Place {
     List(i64, i64),
     Counter(i64),
+    Jar(i64),
 }
 
 impl fmt::Display for Reason {
@@ -45,13 +46,13 @@ pub struct Graph {
 }
 
 impl Graph {
-    /// Each transaction's node has the transaction's index.
-    pub fn new(transactions: &[Transaction]) -> Graph {
+    /// Takes each transaction's start, and its end if it is known to have committed by then. Each
+    /// transaction's node has the transaction's index.
+    pub fn new(spans: impl Iterator<Item = (Micros, Option<Micros>)>) -> Graph {
         let mut graph = Graph { edges: DiGraph::new(), instants: Vec::new() };
-        let nodes: Vec<_> = transactions.iter().map(|_| graph.edges.add_node(false)).collect();
-        let all = || transactions.iter().zip(nodes.iter().copied());
+        let nodes: Vec<_> = spans.map(|span| (span, graph.edges.add_node(false))).collect();
         let mut ends: Vec<_> =
-            all().filter(|(t, _)| t.acknowledged()).map(|(t, node)| (t.end, node)).collect();
+            nodes.iter().filter_map(|&((_, end), node)| Some((end?, node))).collect();
         ends.sort();
         for (end, node) in ends {
             let instant = graph.edges.add_node(true);
@@ -61,7 +62,7 @@ impl Graph {
             }
             graph.instants.push((end, instant));
         }
-        all().for_each(|(transaction, node)| graph.start(node, transaction.start));
+        nodes.into_iter().for_each(|((start, _), node)| graph.start(node, start));
         graph
     }
 

@@ -16,6 +16,7 @@ mod families;
 mod graph;
 mod lists;
 mod search;
+mod transfers;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -156,7 +157,9 @@ pub fn check(history: &History) -> Verdict {
     let mut inquiry = Inquiry {
         history,
         left_trace: vec![false; history.transactions.len()],
-        graph: Graph::new(&history.transactions),
+        graph: Graph::new(
+            history.transactions.iter().map(|t| (t.start, t.acknowledged().then_some(t.end))),
+        ),
         verdict: Verdict::default(),
     };
     let lists = lists::trace(&mut inquiry);

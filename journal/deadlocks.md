@@ -84,3 +84,22 @@ then waited for the whole run. Now all step up once six who passed them are wait
 And we had argued that nobody waits for one who holds nothing. But it shares the catalog's lock, so it could
 deadlock with a change of the schema until that ran out of patience. Ten of 19,200 seeds failed, and none once
 they stepped up for that too.
+
+## Crossings
+
+Once waiters [share commits](shared-commits.md), a household's four homes take turns, and nearly every turn begins with a deadlock. So
+breaking those at once, which had gained nothing, was worth a second look. An elder's prepare that finds a lock held by a younger transaction
+at *its* home can end that one on the spot, without a message. These are transfers in that entry's eight nodes, p50 / p99 in ms, from one binary
+with a switch for each rule.
+
+| The elder ends the younger | 4 wallets, 88 a second, 3.5 ms a hop | 4 wallets, 400 a second, 0.65 ms | 10 wallets, 2,000 a second, 0.2 ms | 50 wallets, 1,000 a second, 2 ms |
+|---|---|---|---|---|
+| Never | 76 / 197 | 10 / 48 | 47 / 166 | 19 / 76 |
+| **If that is waiting for the elder's home** | 63 / 174 | 9 / 38 | 25 / 97 | 19 / 73 |
+| The same, and nobody gives way to a transfer that has prepared | 58 / 178 | 39 / 325 | 90 / 317 | 20 / 72 |
+| If it is waiting for any partition | 59 / 153 | 18 / 82 | 12 / 61 | 20 / 74 |
+| The same, with a third of the grace | 63 / 146 | 21 / 69 | 4 / 26 | 21 / 74 |
+
+We kept the one rule that was never worse ([`deadlock.rs`](../crates/transaction/src/deadlock.rs)). The last rows show what is left to gain where
+rows are few and the network is quick, and that a grace is the wrong tool there. **A wrong guess:** that a transaction which has
+prepared its only participant waits for nobody. With a crowded row it prepares first and locks its home last.

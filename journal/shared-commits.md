@@ -43,5 +43,5 @@ The 15 a second is no misprint. A crowd that large on four rows used to thrash, 
 [crowded](hot-rows.md), whoever wants it first has its other partitions prepare. The second passenger did that too, for a lock that
 the attempt already held, and the round trip ended the boarding.
 
-**What is left.** The four homes still take turns, and each turn begins with a deadlock that costs its grace. So a transfer waits
+**What is left.** The four homes still take turns, and each turn [begins with a deadlock](deadlocks.md#crossings). So a transfer waits
 for about two rounds besides its own. Transactions in `BEGIN … COMMIT` are not carried, since their clients have seen results.

@@ -172,6 +172,10 @@ impl Attempt {
         self.home == Some(partition) && self.participants.values().all(|it| it.steps == 0)
     }
 
+    pub fn awaits(&self, partition: PartitionId) -> bool {
+        self.participants.get(&partition).is_some_and(|it| it.answered < it.steps)
+    }
+
     pub fn is_answered(&self, partition: PartitionId, step: u32) -> bool {
         self.participants.get(&partition).is_some_and(|participant| participant.answered > step)
     }

@@ -21,6 +21,7 @@ mod client;
 mod closing;
 mod commit;
 mod crowds;
+mod deadlock;
 mod decision;
 mod engine;
 mod everywhere;

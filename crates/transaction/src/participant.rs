@@ -64,6 +64,9 @@ impl State {
         branch.steps += 1;
         (branch.movable, branch.retried) = (work.movable, work.retried);
         branch.is_tardy = work.is_tardy;
+        if let Finish::Prepare { home, .. } = work.finish {
+            branch.prepares_for = Some(home);
+        }
         branch.queue.push_back(work);
         let is_new = *branch.task.get_or_insert(task) == task;
         if branch.frozen && !self.primaries.contains_key(&partition) {

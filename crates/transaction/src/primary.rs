@@ -81,7 +81,9 @@ pub(crate) struct Branch {
     pub writes: Writes,
     /// The last record that it may have read.
     pub seen: Position,
-    /// Its home, once it has prepared. If more work follows, it prepares again.
+    /// Its home, once it has been told to prepare.
+    pub prepares_for: Option<PartitionId>,
+    /// The same, once it has. If more work follows, it prepares again.
     pub prepared: Option<PartitionId>,
     /// When it last took a lock or made a claim.
     pub locked_at: Moment,
@@ -126,6 +128,7 @@ impl Branch {
             holds_up_all: false,
             writes: Writes::default(),
             seen: Position::default(),
+            prepares_for: None,
             prepared: None,
             locked_at: Moment::default(),
             is_punctual: false,

@@ -18,11 +18,6 @@ use crate::state::{Shared, State};
 use crate::writes::Change;
 use crate::{Abort, Activity, Claim, Halt, Mode, Task};
 
-/// Wait-die, with a grace: a waiter gives way if it has stood still for this long behind an elder.
-/// Most locks are held for less, so most conflicts cost a short wait and no work is lost.
-const GRACE: Duration = Duration::from_millis(5);
-/// Those who may pass a waiting range can come and go for ever, and make a deadlock seem to move.
-const LONGEST_GRACE: Duration = Duration::from_secs(1);
 /// A branch that has locked this many ranges locks whole spaces instead.
 const MANY_RANGES: usize = 64;
 
@@ -126,7 +121,7 @@ impl Txn {
         primary.branches.get_mut(&self.attempt).expect("the branch was just seen")
     }
 
-    fn is_only_here(&self) -> bool {
+    pub(crate) fn is_only_here(&self) -> bool {
         let state = self.shared.state();
         state.attempts.get(&self.attempt).is_some_and(|it| it.is_only_at(self.partition()))
     }
@@ -190,66 +185,6 @@ impl Txn {
                 });
                 if worthwhile? { lead.prepare_others(true).await } else { Ok(()) }
             }
-        }
-    }
-
-    async fn wait_for_lock(&self) -> Result<(), Abort> {
-        let me = self.attempt;
-        let mut grace = self.with_primary(|primary, replication| {
-            replication.count("lock wait");
-            let branch = self.branch(primary);
-            branch.waiting_since = replication.now();
-            let age = branch.age;
-            let doomed = primary.locks.rival_upgrader(me).is_some_and(|rival| rival.age <= age);
-            // Where two retries meet, conflicts are mostly deadlocks, and each would cost the whole grace.
-            let is_retry = |attempt| primary.branches[&attempt].retried;
-            let thrashing = is_retry(me) && primary.locks.elder_ahead_of(me).is_some_and(is_retry);
-            if doomed || thrashing { Duration::ZERO } else { GRACE }
-        })?;
-        let mut ahead = self.with_primary(|primary, _| primary.locks.first_ahead_of(me))?;
-        // Whoever waits for one that has not begun also waits for all that it does. So it closes no
-        // cycle, and keeps its place, which a series of changes to the catalog could else take for ever.
-        let is_harmless = self.is_only_here()
-            && self.with_primary(|primary, _| primary.locks.only_wants_catalog(me))?;
-        loop {
-            let granted = self.shared.within(grace, |state, waker| {
-                let waiting = self.in_state(state, |primary, _| {
-                    self.branch(primary).waker = Some(waker.clone());
-                    primary.locks.wanted_by(me).is_some()
-                });
-                (waiting != Ok(true)).then_some(waiting)
-            });
-            if let Some(granted) = granted.await {
-                return granted.map(|_| ());
-            }
-            let age_clock = self.shared.state().age_clock();
-            let verdict = self.with_primary(|primary, replication| {
-                primary.push_past_tardy(replication, me);
-                // A queue that moves is no deadlock, however long it is.
-                let (now, first) = (replication.now(), primary.locks.first_ahead_of(me));
-                let waited = now - self.branch(primary).waiting_since;
-                let moves = std::mem::replace(&mut ahead, first) != first;
-                let is_graced = is_harmless || moves && !grace.is_zero() && waited < LONGEST_GRACE;
-                let elder = || (!is_graced).then(|| primary.locks.elder_ahead_of(me))?;
-                let Some(other) = primary.long_runner_ahead_of(me, now, age_clock).or_else(elder)
-                else {
-                    return Ok(());
-                };
-                // It waits outside the queue for the next try: even a waiter that holds nothing can
-                // close a cycle, by standing between two others.
-                let runner = self.branch(primary).runner.unwrap_or(replication.me());
-                primary
-                    .branches
-                    .entry(other)
-                    .and_modify(|other| other.parked.push((runner.node, me)));
-                Err(Abort::Conflict)
-            })?;
-            if verdict.is_err() {
-                // An attempt that is run from elsewhere notes this when it hears.
-                _ = self.as_lead().with_attempt(|it, _| it.setbacks.gave_way_in = self.here);
-                return verdict;
-            }
-            grace = GRACE;
         }
     }
 

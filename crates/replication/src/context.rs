@@ -55,7 +55,7 @@ impl Context {
             load: 0,
             moment: Moment::default(),
             heard: FxHashMap::default(),
-            liveness: Liveness::default(),
+            liveness: Liveness::new(config.processor_queue),
             pacer: Pacer::default(),
             detours: Detours::default(),
             events: VecDeque::new(),

@@ -15,6 +15,8 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// How long a sync can wait behind those of other nodes, on a disk that is well.
     pub disk_queue: Duration,
+    /// And how long a well node's turn can wait behind theirs, for a processor.
+    pub processor_queue: Duration,
     /// The size of the pieces in which rows go to the log and to other nodes.
     pub chunk_bytes: usize,
     /// How many transactions must queue for a row in a tenth of a second for it to count as crowded.
@@ -34,6 +36,7 @@ impl Config {
             seeds: Vec::new(),
             checkpoint_bytes: 64 << 20,
             disk_queue: Duration::ZERO,
+            processor_queue: Duration::ZERO,
             chunk_bytes: 64 << 10,
             crowd: 30,
             swamping: 14_000,

@@ -31,6 +31,8 @@ pub(crate) struct Liveness {
     links: FxHashMap<NodeId, Link>,
     /// How long echoes have lately taken, from all peers.
     usual_echo: Duration,
+    /// Added to every silence, where nodes take turns on a machine's processors.
+    leeway: Duration,
     curiosity: Curiosity,
     /// How many nodes were watched at the last tick only because they were being waited for.
     glances: usize,
@@ -62,6 +64,10 @@ struct Link {
 }
 
 impl Liveness {
+    pub fn new(leeway: Duration) -> Liveness {
+        Liveness { leeway, ..Liveness::default() }
+    }
+
     pub fn watch(&mut self, node: NodeId, now: Time) {
         let link = self.links.entry(node).or_insert(Link { watched_since: now, ..Link::default() });
         link.watched_until = now + WATCH;
@@ -214,7 +220,7 @@ impl Liveness {
             (replaced, "it has restarted"),
             (refused, "its connection broke"),
             (link.disk_stalled, "its disk has stalled"),
-            (link.silence(now).min(now - since) > SILENCE + link.lag, "it is silent"),
+            (link.silence(now).min(now - since) > SILENCE + link.lag + self.leeway, "it is silent"),
         ];
         signs.into_iter().find_map(|(holds, why)| holds.then_some(why))
     }
@@ -238,9 +244,9 @@ impl Liveness {
 
     /// Whether a watched node has left recent pings unanswered.
     pub fn is_quiet(&self, node: NodeId, now: Time) -> bool {
-        self.links
-            .get(&node)
-            .is_some_and(|link| link.broken.is_some() || link.silence(now) > FRESH + link.lag)
+        self.links.get(&node).is_some_and(|link| {
+            link.broken.is_some() || link.silence(now) > FRESH + link.lag + self.leeway
+        })
     }
 
     /// For how long a node has owed an echo, if that is unusual. Too little to fail over on, but

@@ -96,6 +96,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
 
     let mut config = Config::new(profile.clone(), Incarnation(getrandom::u64()?));
     config.disk_queue = disk::longest_queue(args.nodes_on_disk);
+    config.processor_queue = processors::longest_queue(args.nodes_on_disk);
     config.seeds =
         args.join.iter().filter(|&seed| *seed != profile.peer_address).cloned().collect();
     if let Some(bytes) = args.checkpoint_bytes {

@@ -10,6 +10,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Duration;
 
 use rustix::fs::{major, minor};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -49,6 +50,12 @@ impl Processors {
         }
         Processors { node: Some(node), disk: Some(disk).filter(|disk| disk.count() > 0) }
     }
+}
+
+/// A schema change wakes every node of a machine at once. Its coordinator then gets no larger a share
+/// of the processors than any of them, and among a thousand its turn takes most of a second.
+pub fn longest_queue(sharers: u32) -> Duration {
+    Duration::from_millis(1) * sharers.saturating_sub(32)
 }
 
 /// Applies to the calling thread. It is only for speed, so a refusal is ignored.

@@ -48,6 +48,10 @@ pub fn start_small() {
 
 pub fn allow(allow: bool) {
     _ = disable_transparent_huge_pages(!allow);
+    // So as not to split them, the allocator gives back only whole huge pages. A few live blocks in
+    // each would keep a small node at the largest size that it ever had.
+    let kibibytes = if allow { PAGE >> 10 } else { 4 };
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, kibibytes as _);
 }
 
 /// Allows huge pages, moves the heap onto them, and keeps ahead of the calling thread from now on.

@@ -18,11 +18,14 @@
 //! A glimpse that meets any other commit starts again, and after a few tries it takes the lock. It
 //! counts as freeing its key, so glimpses of two rows agree. Only a transaction that does nothing
 //! else may use one, since nothing keeps the row as it was.
+//!
+//! No glimpse can be had while the row is stopped, or soon after. So the readers who come then wait
+//! until it has caught up. If each took the lock in turn, it never would.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shardline_replication::PartitionId;
+use shardline_replication::{PartitionId, Time};
 
 use crate::ids::{AttemptId, Key, Row};
 use crate::primary::{Branch, Primary};
@@ -36,6 +39,10 @@ const TRIES: u32 = 8;
 /// nearly over.
 const PAUSE_AN_ADDITION: Duration = Duration::from_micros(50);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// The time that a row gets to catch up, for each transaction that a reader's lock has held up.
+const REST_AN_ADDITION: Duration = Duration::from_micros(200);
+const LONGEST_REST: Duration = Duration::from_secs(1);
+const LOOK_AGAIN: Duration = Duration::from_millis(5);
 /// Each costs a little for every pending addition. Beyond this, readers share a lock instead.
 const MOST_AT_ONCE: usize = 32;
 
@@ -45,6 +52,16 @@ pub(crate) struct Glimpse {
     awaited: FxHashSet<AttemptId>,
     /// With the additions that have committed so far. None once one of them was not punctual.
     row: Option<Row>,
+}
+
+/// The latest lone read in a partition to have stopped a hot row.
+#[derive(Default)]
+pub(crate) struct Stop {
+    /// Until it ends.
+    reader: Option<AttemptId>,
+    key: Option<Key>,
+    began_at: Time,
+    rest_until: Time,
 }
 
 /// How far an attempt is with the one read that its job has said it will make.
@@ -94,7 +111,21 @@ impl Primary {
         }
     }
 
-    pub fn show_end(&mut self, attempt: AttemptId) {
+    /// How long a lone read of this key should wait before it tries again, if at all.
+    fn rest_left(&self, key: &Key, now: Time) -> Option<Duration> {
+        let Stop { reader, began_at, rest_until, .. } = self.stop;
+        // Those who have waited go on in one turn, and share one stop.
+        let left = if reader.is_some() && began_at < now { LOOK_AGAIN } else { rest_until - now };
+        // Whoever wants the catalog's lock waits for the reader.
+        let applies = self.stop.key.as_ref() == Some(key) && !self.locks.is_catalog_wanted();
+        Some(left).filter(|left| applies && !left.is_zero())
+    }
+
+    pub fn show_end(&mut self, attempt: AttemptId, now: Time) {
+        if self.stop.reader.take_if(|reader| *reader == attempt).is_some() {
+            let rest = REST_AN_ADDITION * self.branches.len() as u32;
+            self.stop.rest_until = now + rest.min(LONGEST_REST);
+        }
         self.glimpses.retain(|glimpse| glimpse.reader != attempt);
         for Glimpse { reader, awaited, row, .. } in &mut self.glimpses {
             if awaited.remove(&attempt) && (awaited.is_empty() || row.is_none()) {
@@ -117,9 +148,41 @@ impl Txn {
 
     /// Reads a row that others are adding to, or returns None if it is better locked.
     pub(crate) async fn glimpse(&self, key: &Key) -> Result<Option<Row>, Abort> {
+        // Nothing breaks a deadlock that runs through a glimpse, so the reader must hold nothing.
+        if self.has_done_more()? {
+            return Ok(None);
+        }
+        let mut row = self.try_glimpses(key).await?;
+        if row.is_none() && self.let_row_catch_up(key).await? {
+            row = self.try_glimpses(key).await?;
+            if row.is_none() {
+                self.let_row_catch_up(key).await?;
+            }
+        }
+        self.with_primary(|primary, node| {
+            if row.is_none() && primary.locks.escrow_holders(key).next().is_some() {
+                let (reader, key, now) = (Some(self.attempt), Some(key.clone()), node.now());
+                primary.stop = Stop { reader, key, began_at: now, rest_until: now };
+            }
+        })?;
+        Ok(row)
+    }
+
+    /// Returns whether there was any need to wait.
+    async fn let_row_catch_up(&self, key: &Key) -> Result<bool, Abort> {
+        let mut has_waited = false;
+        while let Some(rest) =
+            self.with_primary(|primary, node| primary.rest_left(key, node.now()))?
+        {
+            self.shared.sleep(rest.min(LONGEST_PAUSE)).await;
+            has_waited = true;
+        }
+        Ok(has_waited)
+    }
+
+    async fn try_glimpses(&self, key: &Key) -> Result<Option<Row>, Abort> {
         for tries in 0..TRIES {
-            // Nothing breaks a deadlock that runs through a glimpse, so the reader must hold nothing.
-            if self.has_done_more()? || !self.begin_glimpse(key)? {
+            if !self.begin_glimpse(key)? {
                 break;
             }
             if let Some(row) = self.end_glimpse().await? {

@@ -23,7 +23,7 @@ use crate::activity::Meetings;
 use crate::closing::WaitingMove;
 use crate::crowds::Crowds;
 use crate::decision::Decisions;
-use crate::glimpse::{Glimpse, LoneRead};
+use crate::glimpse::{Glimpse, LoneRead, Stop};
 use crate::home::Slots;
 use crate::ids::{Age, AttemptId, Key, PREPARED};
 use crate::locks::{Grant, LockTable, Owner, Target};
@@ -49,6 +49,7 @@ pub(crate) struct Primary {
     pub tip: Position,
     pub notes: Notes,
     pub glimpses: Vec<Glimpse>,
+    pub stop: Stop,
     waiting: Vec<(Ticket, Then)>,
     pub waiting_move: Option<WaitingMove>,
     /// Whether a branch has lately been tardy. If not, no waiter need look along its queue for one.
@@ -207,6 +208,7 @@ impl Primary {
             tip: Position::default(),
             notes: Notes::new(replication.moment()),
             glimpses: Vec::new(),
+            stop: Stop::default(),
             waiting: Vec::new(),
             waiting_move: None,
             has_tardy: false,
@@ -326,7 +328,7 @@ impl Primary {
 
     fn remove(&mut self, replication: &mut Replication, attempt: AttemptId) -> Option<Branch> {
         self.unlock(replication, attempt);
-        self.show_end(attempt);
+        self.show_end(attempt, replication.now());
         let mut branch = self.branches.remove(&attempt)?;
         branch.wake();
         Some(branch)

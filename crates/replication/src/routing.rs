@@ -20,6 +20,7 @@ const ASK_FOR_OTHERS: Duration = Duration::from_millis(100);
 /// For how long lost messages are suspected. A new primary has a backlog, and more questions hinder it.
 pub(crate) const SHAKEN_BY_BREAK: Duration = Duration::from_secs(1);
 pub(crate) const SHAKEN_BY_CHANGE: Duration = Duration::from_millis(60);
+const JUST_NOW: Duration = Duration::from_millis(100);
 const ASKING_FORGOTTEN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -106,6 +107,12 @@ impl Replication {
             || self.cx.liveness.is_quiet(primary, self.cx.now)
             || self.cx.liveness.is_disk_stalled(primary)
             || self.cx.liveness.overdue(primary, self.cx.now).is_some()
+    }
+
+    /// Whether a message has only just come from a partition's primary, about anything at all.
+    pub fn is_answering(&self, partition: PartitionId) -> bool {
+        let heard = self.cx.heard.get(&self.route(partition).primary.node);
+        heard.is_some_and(|&(.., at)| self.cx.now - at < JUST_NOW)
     }
 
     /// Whether a partition's primary has yet to answer a ping. More questions would only queue behind

@@ -281,6 +281,7 @@ impl Attempt {
         self.last_alone = alone.then_some(partition);
         self.prepared_twice |= std::mem::replace(&mut participant.was_told_to_prepare, prepares);
         self.unanswered += 1;
+        participant.chases = Chases::default();
         participant.steps = step.saturating_add(1);
         participant.is_ready = matches!(finish, Finish::Prepare { early: true, .. });
         participant.prepared_early |= participant.is_ready;

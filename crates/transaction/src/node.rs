@@ -21,6 +21,8 @@ use crate::{Abort, Activity, Client, Engine};
 
 /// How often unanswered messages are looked over, when there are any.
 const CHASE: Duration = Duration::from_millis(5);
+/// With thousands of branches it is done less often, or it would leave no time to answer them.
+const CHASE_A_BRANCH: Duration = Duration::from_micros(4);
 /// How often the same is done for what nobody waits for.
 const TIDY: Duration = Duration::from_millis(100);
 const SWEEP: Duration = Duration::from_secs(10);
@@ -32,6 +34,7 @@ pub struct Node {
     shared: Shared,
     tasks: RefCell<Tasks>,
     chased_at: Cell<Time>,
+    chase_every: Cell<Duration>,
     tidied_at: Cell<Time>,
     swept_at: Cell<Time>,
     was_idle: Cell<bool>,
@@ -43,7 +46,15 @@ impl Node {
         let shared = Shared::new(State::new(recovery.finish(config, now), engine));
         let [chased_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
         let (tasks, was_idle) = (RefCell::default(), Cell::new(true));
-        Node { shared, tasks, chased_at, tidied_at, swept_at, was_idle }
+        Node {
+            shared,
+            tasks,
+            chased_at,
+            chase_every: Cell::new(CHASE),
+            tidied_at,
+            swept_at,
+            was_idle,
+        }
     }
 
     pub fn client(&self) -> Client {
@@ -242,9 +253,11 @@ impl Node {
         let mut state = self.shared.state();
         state.driver = driver;
         self.was_idle.set(state.is_idle());
-        let chase_at = if self.was_idle.get() { Time::NEVER } else { self.chased_at.get() + CHASE };
+        let chase_at = self.chased_at.get() + self.chase_every.get();
+        let chase_at = if self.was_idle.get() { Time::NEVER } else { chase_at };
         let next = next.min(state.next_alarm()).min(chase_at).min(state.backlog.next_release());
-        if state.paused.is_empty() { next.max(now) } else { now }
+        let has_more = self.tasks.borrow_mut().end_turn() || !state.paused.is_empty();
+        if has_more { now } else { next.max(now) }
     }
 
     fn run_ready(&self) {
@@ -276,7 +289,9 @@ impl Node {
         }
         let due =
             |last: &Cell<Time>, period| now - last.get() >= period && last.replace(now) <= now;
-        if due(&self.chased_at, CHASE) {
+        if due(&self.chased_at, self.chase_every.get()) {
+            let branches: usize = state.primaries.values().map(|p| p.branches.len()).sum();
+            self.chase_every.set((CHASE_A_BRANCH * branches as u32).clamp(CHASE, TIDY));
             state.chase_requests(None);
             state.chase_attempts(None);
             state.primaries.values_mut().for_each(|p| p.chase_branches(&mut state.replication));

@@ -20,13 +20,17 @@ const KNOCKING: Duration = Duration::from_secs(1);
 /// A catalog that proves stale this often is not just changing: the partitions disagree.
 const MEND_AFTER: u32 = 10;
 const CHASES_A_QUESTION: u32 = 3;
+/// While a node's answers to others are coming in, one that is late is most likely further back in
+/// its queue. It is asked for only this seldom, lest the questions take more time than the work.
+const BEHIND_OTHERS: Duration = Duration::from_millis(400);
 
 /// Counts how often an overdue answer has been looked for, so as to ask for it only now and then.
 #[derive(Default)]
 pub(crate) struct Chases {
     since_asking: u32,
+    began_at: Option<Time>,
     asked_at: Time,
-    /// When its partition last had to wait for its turn to be looked for.
+    /// When it was last not this node's place to ask.
     put_off_at: Time,
 }
 
@@ -35,7 +39,11 @@ impl Chases {
     pub fn should_ask(&mut self, replication: &mut Replication, partition: PartitionId) -> bool {
         let now = replication.now();
         self.since_asking += 1;
-        if !replication.seek(partition) {
+        let began_at = *self.began_at.get_or_insert(now);
+        let is_behind_others = replication.is_answering(partition)
+            && now - self.asked_at.max(began_at)
+                < BEHIND_OTHERS.max((now - began_at) / 2).min(KNOCKING);
+        if !replication.seek(partition) || is_behind_others && !replication.is_shaky(partition) {
             self.put_off_at = now;
             return false;
         }

@@ -1,10 +1,17 @@
 //! Runs the node's transactions, which are futures, in the order in which they become ready.
+//!
+//! Only so many run in a turn, and only so many of those are new. A node that has been sent more than
+//! it can do thus still echoes, and says that it is working. Its peers wait, where silence would have
+//! them send it all again, or pass the load to a node that is no quicker.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Wake, Waker};
 
 use crate::Task;
+
+const NEW_A_TURN: usize = 256;
+const POLLS_A_TURN: usize = 2048;
 
 type Ready = Arc<Mutex<VecDeque<usize>>>;
 
@@ -13,6 +20,10 @@ pub(crate) struct Tasks {
     slots: Vec<(Option<Task<()>>, Waker)>,
     free: Vec<usize>,
     ready: Ready,
+    /// Those that wait for a later turn to begin.
+    unbegun: VecDeque<usize>,
+    begun: usize,
+    polled: usize,
 }
 
 struct Bell(usize, Ready);
@@ -35,13 +46,35 @@ impl Tasks {
             self.slots.len() - 1
         });
         self.slots[index].0 = Some(task);
-        self.slots[index].1.wake_by_ref();
+        self.unbegun.push_back(index);
+        self.begin_some();
     }
 
-    /// Polls one task, and returns false if none was ready.
+    fn begin_some(&mut self) {
+        while self.begun < NEW_A_TURN
+            && let Some(index) = self.unbegun.pop_front()
+        {
+            self.begun += 1;
+            self.slots[index].1.wake_by_ref();
+        }
+    }
+
+    /// Returns whether any are left for the next.
+    pub fn end_turn(&mut self) -> bool {
+        let are_left = self.polled == POLLS_A_TURN || !self.unbegun.is_empty();
+        (self.begun, self.polled) = (0, 0);
+        self.begin_some();
+        are_left
+    }
+
+    /// Polls one task, and returns false if none was ready, or the turn has had its share.
     pub fn run_one(&mut self) -> bool {
+        if self.polled == POLLS_A_TURN {
+            return false;
+        }
         let next = self.ready.lock().expect("nothing panics under this lock").pop_front();
         let Some(index) = next else { return false };
+        self.polled += 1;
         if let (slot @ Some(_), waker) = &mut self.slots[index] {
             let mut cx = Context::from_waker(waker);
             if slot.take_if(|task| task.as_mut().poll(&mut cx).is_ready()).is_some() {

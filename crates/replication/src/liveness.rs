@@ -89,8 +89,8 @@ impl Liveness {
         link.glanced_at = Some(now);
     }
 
-    pub fn is_watched(&self, node: NodeId) -> bool {
-        self.links.contains_key(&node)
+    pub fn watched_since(&self, node: NodeId) -> Option<Time> {
+        self.links.get(&node).map(|link| link.watched_since)
     }
 
     /// Pings a node at the next tick.
@@ -259,7 +259,7 @@ impl Liveness {
     /// Whether a node has answered this one while it left another unanswered for this long. One that
     /// is merely slow keeps all about equally waiting.
     pub fn has_answered_during(&self, node: NodeId, owed: Duration, now: Time) -> bool {
-        self.live(node, now).is_some() && is_overtaken(owed, self.silence(node, now))
+        self.live(node, now).is_some() && self.silence(node, now) < owed / 2
     }
 
     /// How long ago a node is last known to have been running.
@@ -281,12 +281,6 @@ impl Liveness {
     pub fn all_live(&self, now: Time) -> impl Iterator<Item = Peer> {
         self.links.keys().filter_map(move |&node| self.live(node, now))
     }
-}
-
-/// Whether a ping that is `owed` for so long has been overtaken by far, by one that was sent
-/// `silence` ago and answered.
-pub(crate) fn is_overtaken(owed: Duration, silence: Duration) -> bool {
-    silence < owed / 2
 }
 
 impl Link {

@@ -136,11 +136,12 @@ pub(crate) enum Topic<'a> {
     Where {
         known: EpochNumber,
         primary: Peer,
+        /// For how long that has owed the sender an echo, if it is overdue.
+        owed: Option<Duration>,
     },
-    /// In reply: the sender was in touch with that primary this long ago, and will relay.
+    /// In reply: that primary has answered the sender meanwhile, which will relay.
     WillRelay {
         epoch: EpochNumber,
-        silence: Duration,
     },
     /// From the steward to the primary.
     Move(Placement),

@@ -234,10 +234,10 @@ impl Replication {
         }
         match topic {
             Topic::Holds(_) => {}
-            Topic::Where { known, primary } => self.on_where(from.node, partition, known, primary),
-            Topic::WillRelay { epoch, silence } => {
-                self.on_will_relay(from.node, partition, epoch, silence)
+            Topic::Where { known, primary, owed } => {
+                self.on_where(from.node, partition, known, primary, owed)
             }
+            Topic::WillRelay { epoch } => self.on_will_relay(from.node, partition, epoch),
             Topic::WantRows { base } => {
                 self.transfers.on_want(partition, from.node, base, self.cx.now)
             }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use crate::liveness::is_overtaken;
 use crate::message::Topic;
 use crate::network::{Kind, encode};
 use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, Replication, Time};
@@ -142,7 +141,8 @@ impl Replication {
     pub fn seek(&mut self, partition: PartitionId) -> bool {
         let primary = self.route(partition).primary.node;
         self.look_for(primary);
-        let is_sought = primary == self.cx.me.node || self.cx.liveness.is_watched(primary);
+        let is_sought =
+            primary == self.cx.me.node || self.cx.liveness.watched_since(primary).is_some();
         if is_sought {
             self.funnels.doubt(primary);
             self.ask_around(partition);
@@ -155,9 +155,11 @@ impl Replication {
         let asked_at = *self.routing.asked_at.entry(partition).or_insert(now);
         // A primary that still answers may have been deposed by a backup that neither of us hears.
         let owed = epoch.copies().filter_map(|peer| self.cx.liveness.overdue(peer.node, now)).max();
+        let since = self.cx.liveness.watched_since(epoch.primary.node).unwrap_or_default();
         let pause = match owed {
             Some(owed) => (owed / 4).clamp(ASK_AGAIN, ASK_AT_LEAST),
             None if self.is_shaky(partition) => ASK_AGAIN,
+            None if now - since < ASK_ANYWAY => return,
             None => ASK_ANYWAY,
         };
         if now - asked_at < pause + self.lag(partition) {
@@ -179,8 +181,10 @@ impl Replication {
             asked.extend(cx.spare(&[me]).map(|neighbour| neighbour.node));
             asked.extend(cx.detours.values().map(|detour| detour.via).chain([steward]));
         }
+        let (known, primary) = (epoch.number, epoch.primary);
+        let owed = cx.liveness.overdue(primary.node, now);
         for node in asked {
-            cx.tell(node, partition, Topic::Where { known: epoch.number, primary: epoch.primary });
+            cx.tell(node, partition, Topic::Where { known, primary, owed });
         }
     }
 
@@ -190,6 +194,7 @@ impl Replication {
         partition: PartitionId,
         known: EpochNumber,
         primary: Peer,
+        owed: Option<Duration>,
     ) {
         let (epoch, now) = (self.cx.route(partition), self.cx.now);
         if epoch.number > known {
@@ -205,13 +210,17 @@ impl Replication {
         {
             self.routing.asked_at.insert(partition, now);
             for node in epoch.nodes().filter(|&node| node != from) {
-                let question = Topic::Where { known: epoch.number, primary: epoch.primary };
+                let question =
+                    Topic::Where { known: epoch.number, primary: epoch.primary, owed: None };
                 self.cx.tell(node, partition, question);
             }
         }
-        if primary != self.cx.me && self.look_for(primary.node) == Some(primary) {
-            let silence = self.cx.liveness.silence(primary.node, self.cx.now);
-            self.cx.tell(from, partition, Topic::WillRelay { epoch: known, silence });
+        // If it has answered here since it stopped answering there, only the way there is cut.
+        if let Some(owed) = owed.filter(|_| primary != self.cx.me)
+            && self.look_for(primary.node) == Some(primary)
+            && self.cx.liveness.has_answered_during(primary.node, owed, now)
+        {
+            self.cx.tell(from, partition, Topic::WillRelay { epoch: known });
         }
     }
 
@@ -224,7 +233,7 @@ impl Replication {
 
     /// As `Context::glance`, but if it starts a watch, the first ping does not wait for the beat.
     fn look_for(&mut self, node: NodeId) -> Option<Peer> {
-        if node != self.cx.me.node && !self.cx.liveness.is_watched(node) {
+        if node != self.cx.me.node && self.cx.liveness.watched_since(node).is_none() {
             self.tick_soon();
         }
         self.cx.glance(node)
@@ -235,12 +244,9 @@ impl Replication {
         via: NodeId,
         partition: PartitionId,
         epoch: EpochNumber,
-        silence: Duration,
     ) {
         let (route, now) = (self.cx.route(partition), self.cx.now);
-        // If it has answered another since it stopped answering here, only the way there is cut.
-        let overdue = self.cx.liveness.overdue(route.primary.node, now);
-        let needed = overdue.is_some_and(|owed| is_overtaken(owed, silence));
+        let needed = self.cx.liveness.overdue(route.primary.node, now).is_some();
         // A detour doubles the packets, which is no cure for a jam.
         if route.number == epoch && needed && self.cx.liveness.lag(via).is_zero() {
             self.cx.take_detour(route.primary.node, via);

@@ -19,7 +19,8 @@ const ASK_FOR_OTHERS: Duration = Duration::from_millis(100);
 /// For how long lost messages are suspected. A new primary has a backlog, and more questions hinder it.
 pub(crate) const SHAKEN_BY_BREAK: Duration = Duration::from_secs(1);
 pub(crate) const SHAKEN_BY_CHANGE: Duration = Duration::from_millis(60);
-const JUST_NOW: Duration = Duration::from_millis(100);
+const FEW_QUESTIONS: u32 = 8;
+const OF_LATE: Duration = Duration::from_millis(100);
 const ASKING_FORGOTTEN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -27,6 +28,8 @@ pub(crate) struct Routing {
     asked_at: FxHashMap<PartitionId, Time>,
     /// Those who have asked where a partition is, and when the last of them did.
     askers: FxHashMap<PartitionId, (BTreeSet<NodeId>, Time)>,
+    /// How many questions there have been for each partition, and since when.
+    questions: FxHashMap<PartitionId, (u32, Time)>,
     /// Nodes whose connection has just broken, or that have just become a primary.
     shaken_until: FxHashMap<NodeId, Time>,
 }
@@ -40,6 +43,7 @@ impl Routing {
     pub fn expire(&mut self, now: Time) {
         self.asked_at.retain(|_, at| now - *at < ASKING_FORGOTTEN);
         self.askers.retain(|_, (_, at)| now - *at < ASK_ANYWAY);
+        self.questions.retain(|_, (_, since)| now - *since < OF_LATE);
         self.shaken_until.retain(|_, until| now < *until);
     }
 }
@@ -108,10 +112,12 @@ impl Replication {
             || self.cx.liveness.overdue(primary, self.cx.now).is_some()
     }
 
-    /// Whether a message has only just come from a partition's primary, about anything at all.
-    pub fn is_answering(&self, partition: PartitionId) -> bool {
-        let heard = self.cx.heard.get(&self.route(partition).primary.node);
-        heard.is_some_and(|&(.., at)| self.cx.now - at < JUST_NOW)
+    /// Counts a question to a partition about a late answer, and returns whether there have been few
+    /// of late. Those are enough to show that it has moved.
+    pub fn may_ask(&mut self, partition: PartitionId) -> bool {
+        let (asked, _) = self.routing.questions.entry(partition).or_insert((0, self.cx.now));
+        *asked = asked.saturating_add(1);
+        *asked <= FEW_QUESTIONS
     }
 
     /// Whether a partition's primary has yet to answer a ping. More questions would only queue behind

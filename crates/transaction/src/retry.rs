@@ -20,8 +20,8 @@ const KNOCKING: Duration = Duration::from_secs(1);
 /// A catalog that proves stale this often is not just changing: the partitions disagree.
 const MEND_AFTER: u32 = 10;
 const CHASES_A_QUESTION: u32 = 3;
-/// While a node's answers to others are coming in, one that is late is most likely further back in
-/// its queue. It is asked for only this seldom, lest the questions take more time than the work.
+/// When many answers from one partition are late, most are only further back in its queue. Each is
+/// then asked for this seldom, and ever less often, lest the questions take more time than the work.
 const BEHIND_OTHERS: Duration = Duration::from_millis(400);
 
 /// Counts how often an overdue answer has been looked for, so as to ask for it only now and then.
@@ -40,18 +40,25 @@ impl Chases {
         let now = replication.now();
         self.since_asking += 1;
         let began_at = *self.began_at.get_or_insert(now);
-        let is_behind_others = replication.is_answering(partition)
-            && now - self.asked_at.max(began_at)
-                < BEHIND_OTHERS.max((now - began_at) / 2).min(KNOCKING);
-        if !replication.seek(partition) || is_behind_others && !replication.is_shaky(partition) {
+        if !replication.seek(partition) {
             self.put_off_at = now;
             return false;
         }
-        let asks = (self.since_asking >= CHASES_A_QUESTION || replication.is_shaky(partition))
-            && !replication.owes_echo(partition)
-            && now - self.asked_at >= 2 * replication.lag(partition);
+        let is_shaky = replication.is_shaky(partition);
+        if self.since_asking < CHASES_A_QUESTION && !is_shaky
+            || replication.owes_echo(partition)
+            || now - self.asked_at < 2 * replication.lag(partition)
+        {
+            return false;
+        }
+        let longest_pause = ((now - began_at) / 2).clamp(BEHIND_OTHERS, KNOCKING);
+        let asks = is_shaky
+            || replication.may_ask(partition)
+            || now - self.asked_at.max(began_at) >= longest_pause;
         if asks {
             (self.since_asking, self.asked_at) = (0, now);
+        } else {
+            self.put_off_at = now;
         }
         asks
     }

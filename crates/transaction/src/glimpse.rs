@@ -39,6 +39,11 @@ const TRIES: u32 = 8;
 /// nearly over.
 const PAUSE_AN_ADDITION: Duration = Duration::from_micros(50);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// To stop a row with more than this pending aborts thousands, whose retries spoil the next glimpses.
+/// So for each one more, a reader goes on trying for a while longer, whatever its age.
+const MANY_PENDING: usize = 500;
+const PERSISTENCE_AN_ADDITION: Duration = Duration::from_millis(5);
+const LONGEST_PERSISTENCE: Duration = Duration::from_secs(8);
 /// The time that a row gets to catch up, for each transaction that a reader's lock has held up.
 const REST_AN_ADDITION: Duration = Duration::from_micros(200);
 const LONGEST_REST: Duration = Duration::from_secs(1);
@@ -181,19 +186,31 @@ impl Txn {
     }
 
     async fn try_glimpses(&self, key: &Key) -> Result<Option<Row>, Abort> {
-        for tries in 0..TRIES {
-            if !self.begin_glimpse(key)? {
+        let (began, mut persistence) = (self.shared.state().now(), Duration::ZERO);
+        for tries in 0.. {
+            let (pending, may_wait) = self.with_primary(|Primary { locks, .. }, _| {
+                (locks.escrow_holders(key).count(), !locks.is_catalog_wanted())
+            })?;
+            let earned = PERSISTENCE_AN_ADDITION * pending.saturating_sub(MANY_PENDING) as u32;
+            persistence = persistence.max(earned).min(LONGEST_PERSISTENCE);
+            let persists =
+                may_wait && pending > 0 && self.shared.state().now() - began < persistence;
+            if (tries < TRIES || persists) && self.begin_glimpse(key)? {
+                if let Some(row) = self.end_glimpse().await? {
+                    self.with_branch(|branch| branch.lone_read = LoneRead::Glimpsed)?;
+                    self.shared.state().replication.count("glimpse");
+                    return Ok(Some(row));
+                }
+                self.shared.state().replication.count("glimpse spoilt");
+            } else if !persists {
                 break;
             }
-            if let Some(row) = self.end_glimpse().await? {
-                self.with_branch(|branch| branch.lone_read = LoneRead::Glimpsed)?;
-                self.shared.state().replication.count("glimpse");
-                return Ok(Some(row));
-            }
-            self.shared.state().replication.count("glimpse spoilt");
-            if !self.with_branch(|branch| branch.age)?.is_old(self.shared.state().age_clock()) {
-                let pending = self.with_primary(|p, _| p.locks.escrow_holders(key).count())?;
-                self.sleep((PAUSE_AN_ADDITION * pending as u32 * tries).min(LONGEST_PAUSE)).await?;
+            let pause = PAUSE_AN_ADDITION * pending as u32;
+            let age = self.with_branch(|branch| branch.age)?;
+            if persists {
+                self.sleep(pause).await?;
+            } else if !age.is_old(self.shared.state().age_clock()) {
+                self.sleep((pause * tries).min(LONGEST_PAUSE)).await?;
             }
         }
         Ok(None)

@@ -84,3 +84,28 @@ impl Tasks {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::rc::Rc;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_is_spread_over_turns_in_the_order_that_it_came() {
+        let (mut tasks, done) = (Tasks::default(), Rc::new(Cell::new(0)));
+        for number in 0..2 * NEW_A_TURN + 1 {
+            let done = done.clone();
+            tasks.spawn(Box::pin(async move { assert_eq!(done.replace(number + 1), number) }));
+        }
+        let turns = [(); 3].map(|()| {
+            while tasks.run_one() {}
+            (done.get(), tasks.end_turn())
+        });
+        assert_eq!(
+            turns,
+            [(NEW_A_TURN, true), (2 * NEW_A_TURN, true), (2 * NEW_A_TURN + 1, false)]
+        );
+    }
+}

@@ -365,7 +365,7 @@ impl Txn {
 }
 
 impl Shared {
-    /// Waits for a ticket just issued to pass, which it never does once the tenure is over.
+    /// Waits for a ticket of this tenure to pass, which it never does once the tenure is over.
     pub async fn passed(&self, partition: PartitionId, ticket: Ticket) -> Result<(), Abort> {
         let (tenure, mut waiting) = (self.state().primaries[&partition].tenure, false);
         self.until(|state, waker| {
@@ -373,11 +373,11 @@ impl Shared {
             let Some(primary) = primary.filter(|primary| primary.tenure == tenure) else {
                 return Some(Err(Abort::Lost(partition)));
             };
-            if !std::mem::replace(&mut waiting, true) {
+            let has_passed = state.replication.has_passed(partition, ticket);
+            if !has_passed && !std::mem::replace(&mut waiting, true) {
                 primary.after(ticket, Then::Wake(waker.clone()));
-                return None;
             }
-            state.replication.has_passed(partition, ticket).then_some(Ok(()))
+            has_passed.then_some(Ok(()))
         })
         .await
     }

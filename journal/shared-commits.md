@@ -43,5 +43,20 @@ The 15 a second is no misprint. A crowd that large on four rows used to thrash, 
 [crowded](hot-rows.md), whoever wants it first has its other partitions prepare. The second passenger did that too, for a lock that
 the attempt already held, and the round trip ended the boarding.
 
-**What is left.** The four homes still take turns, and each turn [begins with a deadlock](deadlocks.md#crossings). So a transfer waits
+**What a review found.** No wrong answer, but several ways for one transaction to hurt the others in its party.
+[The tests](../crates/sql/tests/engine/passengers.rs) have 256 clients on one wallet, or just two or three.
+
+| Trouble | What it did | Now |
+|---|---|---|
+| A passenger fails in each try of a slow carrier | The carrier never committed. | After three such tries it picks up no more. |
+| A passenger needs a row of a younger, open block | The whole party waited for that block. | It breaks up after a second. |
+| A passenger needs a partition that is away | The carrier waited for it too. | All try again at once. |
+| A passenger is late in a costly call | Its job was dropped, which finishes the call without a pause. | It is awaited. |
+| The catalog is changed under load | Its lock stayed in the table while any two holders overlapped, so every waiter held something and none was picked up. | Sharers leave the table as soon as no writer is left. |
+| One in 200 fails in another partition | Nobody knows which, so all went on alone: 1.4 commits a round trip, not 43. | Parties shrink to a quarter at each setback: 6.6. |
+
+Shrinking the party after an error at the home as well cut 41 commits a round trip to 12, with one in 20 failing. There the culprit is known.
+
+**What is left.** A participant does not say whose work failed, so with one in 20 failing there, sharing gains little (0.9 commits a round trip, from 0.5).
+The four homes still take turns, and each turn [begins with a deadlock](deadlocks.md#crossings). So a transfer waits
 for about two rounds besides its own. Transactions in `BEGIN … COMMIT` are not carried, since their clients have seen results.

@@ -275,13 +275,21 @@ impl Errand {
         Some((result, Decided { ticket, recorded }))
     }
 
-    /// Ties an attempt to the request, and returns whether the request has been canceled.
+    /// Ties an attempt to the request, unless that has been canceled. Returns whether it has.
     pub fn adopt(&self, attempt: AttemptId) -> Option<bool> {
         self.with_home(|primary, _| {
             let running = primary.slots.running.get_mut(&self.slot)?;
-            running.attempt = Some(attempt);
+            running.attempt = (!running.canceled).then_some(attempt);
             Some(running.canceled)
         })?
+    }
+
+    /// Aborts the attempt that is tied to the request, unless that has committed.
+    pub fn interrupt(&self) {
+        let attempt = self.with_home(|primary, _| primary.slots.running.get(&self.slot)?.attempt);
+        if let Some(attempt) = attempt.flatten() {
+            self.shared.state().abort(attempt, Abort::Canceled);
+        }
     }
 
     /// Runs an engine's job, or else mends the catalog.
@@ -299,14 +307,12 @@ impl Errand {
             };
             self.shared.state().abort(id, why);
             if trip.carries() && !matches!(why, Abort::Conflict | Abort::Regrouped) {
-                trip.disband();
                 // Any of them may have been the cause.
-                if !matches!(why, Abort::Lost(_) | Abort::StaleCatalog) {
-                    why = Abort::Regrouped;
-                }
+                trip.disband();
+                why = Abort::Regrouped;
             }
             let recovered = Box::pin(self.shared.recover(id, why, &mut retries)).await;
-            if let Some(ending) = trip.ride().await {
+            if let Some(ending) = Box::pin(trip.ride()).await {
                 break self.with_home(|_, _| ending);
             }
             if let Err(failure) = recovered {

@@ -8,7 +8,11 @@
 //! Locking and committing know nothing of this. They see one transaction, whose jobs ran in series
 //! while all their clients were waiting, so each job's place in the serial order is right. Only a
 //! commit is ever shared. After an error, or any trouble but a short conflict, passengers are put
-//! down and go on alone, so each hears only what it would have heard anyway.
+//! down, so each hears only what it would have heard anyway.
+//!
+//! Often nobody can tell who caused the trouble. To send them all on alone would bring the queue
+//! back, and to let them gather as before could starve them. So each setback shrinks the parties
+//! that they will join, until the culprit is alone.
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -22,8 +26,13 @@ use crate::ids::{Age, AttemptId};
 use crate::{Abort, Halt, Txn};
 
 const SEATS: usize = 128;
+const SHRINKS_BY: usize = 4;
+/// One that has started again this often for a passenger picks up no more, or it could starve.
+const RESTARTS: u32 = 3;
 /// A job that takes this long is put down, since the others could have committed meanwhile.
 const LONGEST_JOB: Duration = Duration::from_millis(20);
+/// A party that takes this long may be waiting for a lock that only one of them needs.
+const LONGEST_RIDE: Duration = Duration::from_secs(1);
 
 /// A whole transaction at its home.
 pub(crate) struct Trip {
@@ -32,8 +41,9 @@ pub(crate) struct Trip {
     pub job: Option<Vec<u8>>,
     passengers: RefCell<Vec<Rc<Trip>>>,
     seat: RefCell<Seat>,
-    /// Once it has been in a party that failed, it neither carries nor is carried.
-    goes_alone: Cell<bool>,
+    /// The largest party that it, and its passengers, will be in.
+    seats: Cell<usize>,
+    restarts: Cell<u32>,
 }
 
 #[derive(Default)]
@@ -47,9 +57,9 @@ enum Seat {
 
 impl Trip {
     pub fn new(errand: Errand, job: Option<Vec<u8>>) -> Rc<Trip> {
-        let (passengers, seat, goes_alone) =
-            (RefCell::default(), RefCell::default(), job.is_none());
-        Rc::new(Trip { errand, job, passengers, seat, goes_alone: Cell::new(goes_alone) })
+        let (passengers, seat, restarts) = Default::default();
+        let seats = Cell::new(if job.is_some() { SEATS } else { 1 });
+        Rc::new(Trip { errand, job, passengers, seat, seats, restarts })
     }
 
     /// A party is as old as its eldest, or being carried could starve one.
@@ -61,6 +71,10 @@ impl Trip {
         !self.passengers.borrow().is_empty()
     }
 
+    fn size(&self) -> usize {
+        1 + self.passengers.borrow().len()
+    }
+
     /// Begins a new attempt with the passengers of the last.
     pub fn keep_passengers(&self, txn: &Txn) {
         self.passengers.take().into_iter().for_each(|it| self.board(it, txn));
@@ -70,7 +84,7 @@ impl Trip {
     fn board(&self, passenger: Rc<Trip>, txn: &Txn) {
         match passenger.errand.adopt(txn.attempt) {
             Some(false) => self.passengers.borrow_mut().push(passenger),
-            Some(true) | None => passenger.put_down(),
+            Some(true) | None => passenger.put_down(1),
         }
     }
 
@@ -87,18 +101,28 @@ impl Trip {
             }
             let next = self.passengers.borrow().get(replies.len()).cloned();
             let Some(passenger) = next else { return Ok(replies) };
-            let job = engine.run(txn.clone(), passenger.job.clone().unwrap_or_default());
+            let mut job = engine.run(txn.clone(), passenger.job.clone().unwrap_or_default());
+            let result = txn.shared.timeout(LONGEST_JOB, &mut job).await;
             // The next job would be given a catalog or a view that it did not ask for.
-            let is_plain = || txn.with_attempt(|it, _| !it.owns_catalog && !it.frozen);
-            match txn.shared.timeout(LONGEST_JOB, job).await {
+            let is_plain = txn.with_attempt(|it, _| !it.owns_catalog && !it.frozen);
+            let is_running = match result {
                 Some(Err(Halt::Abort(why))) => return Err(why),
-                Some(Ok(reply)) if is_plain()? => replies.push((passenger, reply)),
-                _ => {
-                    txn.shared.state().abort(txn.attempt, Abort::Regrouped);
-                    self.passengers.borrow_mut().remove(replies.len()).put_down();
-                    return Err(Abort::Regrouped);
+                Some(Ok(reply)) if is_plain? => {
+                    replies.push((passenger, reply));
+                    continue;
                 }
+                result => result.is_none(),
+            };
+            if is_plain.is_ok() {
+                txn.shared.state().abort(txn.attempt, Abort::Regrouped);
+                self.passengers.borrow_mut().remove(replies.len()).put_down(1);
+                self.restarts.update(|count| count + 1);
             }
+            // Dropped in the middle of a costly call, it would finish that without a pause.
+            if is_running {
+                _ = job.await;
+            }
+            return Err(is_plain.err().unwrap_or(Abort::Regrouped));
         }
     }
 
@@ -112,17 +136,18 @@ impl Trip {
             let is_unprepared = attempt.participants.values().any(|it| !it.is_ready);
             is_unprepared && attempt.may_defer && !attempt.owns_catalog && !attempt.frozen
         })?;
-        let Some(free) = SEATS.checked_sub(self.passengers.borrow().len()) else { return Ok(None) };
+        let has_room = self.size() < self.seats.get() && self.restarts.get() < RESTARTS;
         let state = txn.shared.state();
         let primary = state.primaries.get(&txn.partition());
-        let Some(primary) = primary.filter(|_| will_prepare && !self.goes_alone.get()) else {
+        let Some(primary) = primary.filter(|_| will_prepare && has_room) else {
             return Ok(None);
         };
         Ok(primary.locks.newcomers_behind(txn.attempt).take(SEATS).find_map(|id| {
             let attempt =
                 state.attempts.get(&id).filter(|it| it.may_defer && it.aborted.is_none())?;
             let trip = attempt.trip.upgrade().filter(|_| attempt.is_only_at(primary.partition))?;
-            (!trip.goes_alone.get() && trip.passengers.borrow().len() < free).then_some((id, trip))
+            let fits = self.size() + trip.size() <= self.seats.get().min(trip.seats.get());
+            fits.then_some((id, trip))
         }))
     }
 
@@ -132,6 +157,7 @@ impl Trip {
         // To start again elsewhere for a crowded row would suit only one of them.
         txn.with_attempt(|attempt, _| attempt.movable = false)?;
         trip.seat.replace(Seat::Carried(None));
+        self.seats.update(|seats| seats.min(trip.seats.get()));
         let theirs = trip.passengers.take();
         [trip].into_iter().chain(theirs).for_each(|it| self.board(it, txn));
         Ok(())
@@ -148,13 +174,15 @@ impl Trip {
 
     /// Sends all on their own ways. Its last attempt must be unable to commit.
     pub fn disband(&self) {
-        self.goes_alone.update(|alone| alone || self.carries());
-        self.passengers.take().into_iter().for_each(|it| it.put_down());
+        if self.carries() {
+            self.seats.set(self.size().div_ceil(SHRINKS_BY));
+            self.passengers.take().into_iter().for_each(|it| it.put_down(self.seats.get()));
+        }
     }
 
-    fn put_down(&self) {
+    fn put_down(&self, seats: usize) {
         self.errand.shared.state().replication.count("passenger put down");
-        self.goes_alone.set(true);
+        self.seats.set(seats);
         self.leave(Seat::Own);
     }
 
@@ -166,6 +194,15 @@ impl Trip {
 
     /// Waits for as long as it is carried. Returns its ending, unless it must go on by itself.
     pub async fn ride(&self) -> Option<Ending> {
+        loop {
+            match self.errand.shared.timeout(LONGEST_RIDE, self.alight()).await {
+                Some(ending) => return ending,
+                None => self.errand.interrupt(),
+            }
+        }
+    }
+
+    async fn alight(&self) -> Option<Ending> {
         poll_fn(|cx| match self.seat.take() {
             Seat::Own => Poll::Ready(None),
             Seat::Arrived(ending) => Poll::Ready(Some(ending)),

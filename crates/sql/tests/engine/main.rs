@@ -10,6 +10,7 @@ mod escrow;
 mod limits;
 mod locks;
 mod node;
+mod passengers;
 mod round_trips;
 
 use std::fmt::Write;

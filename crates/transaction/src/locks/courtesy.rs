@@ -46,7 +46,7 @@ impl LockTable {
     ) -> u64 {
         if only_here
             && mode == Mode::Exclusive
-            && self.targets_of(owner.attempt).is_empty()
+            && self.holds_no_rows(owner.attempt)
             && !self.is_catalog_wanted()
             && matches!(target, Target::Key(key) if self.is_being_written(key))
         {

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Mode;
-use crate::ids::{Age, AttemptId, Key};
+use crate::ids::{Age, AttemptId, CATALOG_NAME, Key};
 use escrow::Envelope;
 use holders::Holders;
 
@@ -210,10 +210,10 @@ impl LockTable {
     }
 
     /// Locks the catalog's name. Every branch shares this lock, so sharers are entered in its queue
-    /// only when somebody wants it exclusively.
+    /// only while somebody holds or wants it exclusively.
     pub fn acquire_catalog(&mut self, owner: Owner, mode: Mode) -> Grant {
         let key = Key::catalog_name();
-        if mode == Mode::Shared && !self.keys.contains_key(&key) {
+        if mode == Mode::Shared && !self.is_catalog_wanted() && !self.is_being_written(&key) {
             self.owners.entry(owner.attempt).or_default().shares_catalog = Some(owner.age);
             return Grant::Alone;
         }
@@ -303,13 +303,18 @@ impl LockTable {
             && self.wanted_by(attempt) == Some((&Target::Key(Key::catalog_name()), Mode::Shared))
     }
 
-    /// Those who hold nothing here, and wait to write a key that this owner is writing.
+    /// Whether an owner has locked nothing here, but perhaps the catalog's name.
+    fn holds_no_rows(&self, attempt: AttemptId) -> bool {
+        self.targets_of(attempt).iter().all(|held| held.start().space() == CATALOG_NAME)
+    }
+
+    /// Those who hold no rows here, and wait to write a key that this owner is writing.
     pub fn newcomers_behind(&self, attempt: AttemptId) -> impl Iterator<Item = AttemptId> {
         let held = self.targets_of(attempt).iter().filter_map(|held| self.keys.get(held.start()));
         let written = held.filter(move |queue| queue.mode_of(attempt) == Some(Mode::Exclusive));
         let writers =
             written.flat_map(|queue| &queue.waiters).filter(|w| w.mode == Mode::Exclusive);
-        writers.map(|waiter| waiter.owner.attempt).filter(|&it| self.targets_of(it).is_empty())
+        writers.map(|waiter| waiter.owner.attempt).filter(|&it| self.holds_no_rows(it))
     }
 
     pub fn has_waiters(&self) -> bool {

@@ -85,3 +85,49 @@ fn one_who_stands_back_is_not_passed_for_ever() {
         table.release(numbered(holder).attempt) == [numbered(0).attempt]
     }));
 }
+
+/// `release` looks only at the waiters that it might have freed. It must miss none.
+#[test]
+fn nobody_waits_behind_nobody() {
+    const OWNERS: u64 = 9;
+    for seed in 0..1000 {
+        let (mut dice, mut table) = (fastrand::Rng::with_seed(seed), LockTable::default());
+        let (keys, ranges) = (dice.u8(1..=3), dice.f32() / 4.0 - 0.1);
+        for _ in 0..200 {
+            let who = owner(&format!("t{}", dice.u64(..OWNERS)));
+            let mode = dice.choice([Mode::Shared, Mode::Escrow, Mode::Exclusive]).unwrap();
+            let (from, to) = (dice.u8(..keys), dice.u8(1..=keys));
+            let [from, to] = [from, from + to].map(|it| key(&it.to_string()));
+            if dice.f32() < 0.2 {
+                table.release(who.attempt);
+            } else if table.wanted_by(who.attempt).is_some() {
+                continue;
+            } else if !table.owners.contains_key(&who.attempt) {
+                table.acquire_catalog(who, Mode::Shared);
+            } else if dice.f32() < 0.01 {
+                table.acquire_catalog(who, Mode::Exclusive);
+            } else if mode != Mode::Escrow && dice.f32() < ranges {
+                table.acquire(who, Target::Range(Box::new((from, to))), mode);
+            } else {
+                table.request(who, Target::Key(from), mode, dice.bool());
+            }
+            for (&one, holdings) in &table.owners {
+                let is_blocked = table.all_ahead_of(one).next().is_some();
+                assert_eq!(holdings.wanted.is_some(), is_blocked, "seed {seed}");
+                for &other in table.owners.keys().filter(|&&other| other != one) {
+                    assert!(!clash(&table, one, other), "seed {seed}");
+                }
+            }
+        }
+        (0..OWNERS).for_each(|number| drop(table.release(owner(&format!("t{number}")).attempt)));
+        assert!(table.keys.is_empty() && table.ranges.is_empty(), "seed {seed} leaks");
+    }
+}
+
+fn clash(table: &LockTable, one: AttemptId, other: AttemptId) -> bool {
+    let catalog = Target::Key(Key::catalog_name());
+    let shared = table.owners[&one].shares_catalog.map(|_| (&catalog, Mode::Shared));
+    table.held_by(one).chain(shared).any(|(mine, mode)| {
+        table.held_by(other).any(|(theirs, its)| mine.overlaps(theirs) && mode.conflicts_with(its))
+    })
+}

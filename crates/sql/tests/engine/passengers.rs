@@ -1,0 +1,116 @@
+//! Transactions that share a commit must not suffer much for each other's troubles.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::task::Poll;
+use std::time::Duration;
+
+use shardline_transaction::Request;
+
+use crate::node::{ROUND_TRIP, TestNode, reply};
+use crate::round_trips::cluster;
+
+const CLIENTS: usize = 256;
+const SPAN: Duration = Duration::from_millis(200);
+/// More than any wallet has.
+const TOO_MUCH: u64 = 1_000_000_000;
+/// Holds its wallet for a while, so that others can queue behind it.
+const SLOW_PAYMENT: &str =
+    "SELECT top_up(1, -1, 5); SELECT pg_sleep(0.01); SELECT pay(1, -2, 7, 5)";
+
+fn submit(node: &TestNode, text: &str) -> Request {
+    node.submit(&node.script(text).unwrap())
+}
+
+/// Clients that each send another statement as soon as the last has ended.
+struct Crowd<'a> {
+    node: &'a TestNode,
+    statement: &'a dyn Fn(u64) -> String,
+    requests: Vec<Request>,
+    sent: u64,
+    commits: u32,
+}
+
+impl<'a> Crowd<'a> {
+    fn new(node: &'a TestNode, clients: usize, statement: &'a dyn Fn(u64) -> String) -> Crowd<'a> {
+        let sent = clients as u64;
+        let requests = (0..sent).map(|number| submit(node, &statement(number))).collect();
+        Crowd { node, statement, requests, sent, commits: 0 }
+    }
+
+    /// Goes on until the future is ready, or the time is over.
+    fn until<T>(&mut self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
+        let (node, mut future) = (self.node, pin!(future));
+        let clients = poll_fn(|cx| {
+            for request in &mut self.requests {
+                if let Poll::Ready(result) = Pin::new(&mut *request).poll(cx) {
+                    self.commits += u32::from(reply(result).error.is_none());
+                    *request = submit(node, &(self.statement)(self.sent));
+                    self.sent += 1;
+                }
+            }
+            future.as_mut().poll(cx)
+        });
+        node.wait_at_most(limit, clients)
+    }
+
+    fn commits_a_round_trip(&mut self) -> f64 {
+        self.until(SPAN, std::future::pending::<()>());
+        self.commits = 0;
+        self.until(SPAN, std::future::pending::<()>());
+        f64::from(self.commits) / SPAN.div_duration_f64(ROUND_TRIP)
+    }
+}
+
+/// From one busy wallet to any other.
+fn transfer(number: u64, amount: u64) -> String {
+    format!("SELECT transfer(1, {number}, {}, {amount})", 2 + number % 90)
+}
+
+#[test]
+fn a_slow_transaction_is_not_starved_by_those_who_fail_behind_it() {
+    let node = cluster();
+    let mut crowd = Crowd::new(&node, 8, &|number| transfer(number, TOO_MUCH));
+    let result = crowd.until(SPAN, submit(&node, SLOW_PAYMENT));
+    assert_eq!(reply(result.expect("it starved")).error, None);
+}
+
+#[test]
+fn commits_are_still_shared_after_a_change_of_the_catalog() {
+    let node = cluster();
+    let mut crowd = Crowd::new(&node, CLIENTS, &|number| transfer(number, 1));
+    let before = crowd.commits_a_round_trip();
+    let change = crowd.until(10 * SPAN, submit(&node, "UPDATE fares SET amount = 160"));
+    assert_eq!(reply(change.expect("it starved")).error, None);
+    assert!(crowd.commits_a_round_trip() > before / 2.0);
+}
+
+#[test]
+fn commits_are_still_shared_when_many_fail_at_home() {
+    let statement = |number: u64| transfer(number, if number % 3 == 1 { TOO_MUCH } else { 1 });
+    assert!(Crowd::new(&cluster(), CLIENTS, &statement).commits_a_round_trip() > 15.0);
+}
+
+#[test]
+fn commits_are_still_shared_when_a_few_fail_elsewhere() {
+    let statement = |number: u64| match number % 200 {
+        0 => format!("SELECT transfer(1, {number}, -1, 1)"),
+        _ => transfer(number, 1),
+    };
+    assert!(Crowd::new(&cluster(), CLIENTS, &statement).commits_a_round_trip() > 4.0);
+}
+
+#[test]
+fn nobody_waits_long_for_a_block_that_only_a_passenger_needs() {
+    let node = cluster();
+    let carrier = submit(&node, SLOW_PAYMENT);
+    node.idle(2 * ROUND_TRIP);
+    let mut block = node.node.client().begin(None);
+    let lock = "UPDATE wallets SET city = 2 WHERE rider_id = 2";
+    assert_eq!(node.wait(node.step(&mut block, lock)).error, None);
+    let passenger = submit(&node, "SELECT transfer(1, 1, 2, 5)");
+    assert_eq!(reply(node.wait(carrier)).error, None);
+    assert!(node.count("passenger put down") > 0);
+    node.wait(block.commit()).unwrap();
+    assert_eq!(reply(node.wait(passenger)).error, None);
+}

@@ -25,7 +25,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use campaign::{Campaign, Run, is_timed, run};
-pub use story::{FIRST_HOT_SEED, ScaleReport, report_orphaned, reports_during_moves, scale};
+pub use story::{
+    FIRST_CROWDED_SEED, FIRST_HOT_SEED, ScaleReport, report_orphaned, reports_during_moves, scale,
+};
 pub use waits::Waits;
 
 /// Says, for a person, which promise was broken and how.

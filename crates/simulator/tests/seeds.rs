@@ -3,7 +3,9 @@
 
 use std::num::NonZero;
 
-use shardline_simulator::{Campaign, FIRST_HOT_SEED, report_orphaned, reports_during_moves, scale};
+use shardline_simulator::{
+    Campaign, FIRST_CROWDED_SEED, FIRST_HOT_SEED, report_orphaned, reports_during_moves, scale,
+};
 
 const LEAST_SEEDS: u64 = 2000;
 const SEEDS_PER_CORE: u64 = 100;
@@ -51,6 +53,8 @@ const RARE_PATHS: &[&str] = &[
     "outcome repeated",
     "outcome unknown",
     "partition emptied by an operator",
+    "passenger carried",
+    "passenger put down",
     "prepare with the last call",
     "prepared locks restored",
     "reply found for a resent request",
@@ -74,6 +78,7 @@ fn every_promise_holds_and_every_rare_path_runs() {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let count = LEAST_SEEDS.max(SEEDS_PER_CORE * cores as u64);
     let seeds = (0..count).chain(FIRST_HOT_SEED..FIRST_HOT_SEED + count / 4);
+    let seeds = seeds.chain(FIRST_CROWDED_SEED..FIRST_CROWDED_SEED + count / 20);
     let campaign = Campaign::run(seeds, cores, |campaign| campaign.failures.len() >= 5);
     for (seed, violation) in &campaign.failures {
         println!("seed {seed}: {violation}");

@@ -47,6 +47,8 @@ pub struct Entry {
     pub outcome: Outcome,
     /// What a block had seen when it asked to commit.
     pub before_commit: Option<Report>,
+    /// Whether its client asked for it to be aborted.
+    pub canceled: bool,
 }
 
 impl Entry {
@@ -86,7 +88,8 @@ impl History {
     pub fn begin(&mut self, now: Duration, gateway: HostId, kind: Kind, job: Job) -> EntryId {
         tracing::debug!("{:?} begins: {kind:?} {:?}", job.id, job.steps);
         let (began, outcome) = (self.moment(now), Outcome::Awaited);
-        let entry = Entry { gateway, kind, job, began, ended: None, outcome, before_commit: None };
+        let (ended, before_commit, canceled) = Default::default();
+        let entry = Entry { gateway, kind, job, began, ended, outcome, before_commit, canceled };
         self.entries.push(entry);
         EntryId(self.entries.len() - 1)
     }
@@ -94,6 +97,10 @@ impl History {
     /// Lets an entry's reads be as old as the start of another.
     pub fn backdate(&mut self, entry: EntryId, to: EntryId) {
         self.entries[entry.0].began = self.entries[to.0].began;
+    }
+
+    pub fn cancel(&mut self, entry: EntryId) {
+        self.entries[entry.0].canceled = true;
     }
 
     pub fn ask_to_commit(&mut self, block: EntryId, job: Job, seen: Report) {

@@ -25,7 +25,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::{join, join_all};
 use plan::Theme;
-pub use plan::{FIRST_HOT_SEED, Plan};
+pub use plan::{FIRST_CROWDED_SEED, FIRST_HOT_SEED, Plan};
 pub use reports::{report_orphaned, reports_during_moves};
 pub use scale::{ScaleReport, scale};
 use shardline_transaction::PartitionId;

@@ -12,6 +12,8 @@ use crate::world::{Climate, World};
 /// Seeds from here on have the same stories as the others, but their clients do little else than
 /// add to a few rows and read them. An ordinary workload seldom has two such reads close together.
 pub const FIRST_HOT_SEED: u64 = 1_000_000_000;
+/// From here on they queue for a few rows instead, and so share commits; and many fail or give up.
+pub const FIRST_CROWDED_SEED: u64 = 2_000_000_000;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Theme {
@@ -48,7 +50,8 @@ impl Plan {
     }
 
     pub fn draw(seed: u64) -> (Plan, World) {
-        let (dice, is_hot) = (Dice::new(seed), seed >= FIRST_HOT_SEED);
+        let dice = Dice::new(seed);
+        let is_hot = (FIRST_HOT_SEED..FIRST_CROWDED_SEED).contains(&seed);
         let theme = match dice.below(10) {
             0 => Theme::Calm,
             1 | 2 => Theme::OneFault,
@@ -110,11 +113,16 @@ impl Plan {
             impatient: dice.pick(&[0.0, 0.0, 0.1]),
             onlookers: dice.chance(0.5),
             deferred: 0.4,
+            payments: 0.0,
         };
         let most_clients = if churning { 1 } else { (12 / plan.machines.len() as u32).clamp(1, 4) };
         let mut clients = dice.within(1..=most_clients);
         if is_hot {
             (repertoire, clients) = (heat(repertoire, &dice), most_clients);
+        } else if seed >= FIRST_CROWDED_SEED {
+            let clients_in_all = if stormy { 16 } else { 12 };
+            (repertoire, clients) =
+                (crowd(repertoire, &dice), clients_in_all / plan.machines.len() as u32);
         }
         let rest = millis(dice.pick(&[200, 600]) * u64::from(clients));
         let think = millis(dice.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));
@@ -134,6 +142,20 @@ fn heat(ordinary: Repertoire, dice: &Dice) -> Repertoire {
         blocks: ordinary.blocks / 4.0,
         frozen: ordinary.frozen / 4.0,
         deferred: 0.9,
+        ..ordinary
+    }
+}
+
+fn crowd(ordinary: Repertoire, dice: &Dice) -> Repertoire {
+    Repertoire {
+        partitions: dice.pick(&[2, 2, 3]),
+        slots: dice.pick(&[1, 1, 2]),
+        length: 1,
+        blocks: ordinary.blocks / 4.0,
+        frozen: ordinary.frozen / 4.0,
+        impatient: dice.pick(&[0.0, 0.1, 0.3]),
+        deferred: dice.pick(&[0.8, 1.0]),
+        payments: 0.85,
         ..ordinary
     }
 }

@@ -54,6 +54,7 @@ impl Story {
             slots: 100,
             motifs: vec![Motif::Transfer],
             deferred: 0.4,
+            payments: 0.0,
             length: 1,
             blocks: 0.0,
             frozen: 0.0,

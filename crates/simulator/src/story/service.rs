@@ -98,11 +98,10 @@ impl Story {
             entry.kind == Kind::Whole && entry.began.0 >= since && !except.contains(&entry.gateway)
         };
         let entries = || history.entries.iter().filter(promised);
-        let failed = |entry: &&Entry| {
-            matches!(
-                entry.outcome,
-                Outcome::Unknown | Outcome::Refused(Failure::Unavailable { .. })
-            )
+        let failed = |entry: &&Entry| match entry.outcome {
+            Outcome::Unknown | Outcome::Refused(Failure::Unavailable { .. }) => true,
+            Outcome::Refused(Failure::Aborted(_)) => !entry.canceled,
+            _ => false,
         };
         if let Some(entry) = entries().find(failed) {
             return Err(Stuck(format!("a client saw more than a delay: {entry}")));

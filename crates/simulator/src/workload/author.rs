@@ -46,6 +46,8 @@ pub struct Repertoire {
     pub impatient: f64,
     /// The share of the pieces of work, among those sent one by one, that nothing waits for.
     pub deferred: f64,
+    /// The share that begin by locking a row at their home, and go on to another partition.
+    pub payments: f64,
     /// Whether each node has one more client, which only reads.
     pub onlookers: bool,
 }
@@ -80,6 +82,9 @@ impl Repertoire {
             defers: false,
             tries: 0,
         };
+        if self.payments > 0.0 && dice.chance(self.payments) {
+            return author.payment();
+        }
         let frozen = author.dice.chance(self.frozen);
         let mut parts: Vec<_> = if frozen {
             // Sometimes it already holds locks, or has work deferred, when it freezes.
@@ -116,6 +121,22 @@ impl Repertoire {
 }
 
 impl Author<'_> {
+    /// Most have the same home. Some do more, which may be anything at all.
+    fn payment(mut self) -> Draft {
+        let home = if self.dice.chance(0.7) { PartitionId(1) } else { self.partition() };
+        let (slot, amount) = (self.slot(), self.dice.pick(&[-3, -2, -1, 1, 2, 3]));
+        let (other, other_slot) = self.account();
+        let debit = vec![Step::Write(slot, Write::Add(-amount)), Step::Read(Table::Accounts, slot)];
+        // Both legs are in one part, since a block goes on after a part has failed.
+        let mut steps = vec![Step::Visit(vec![(home, debit)])];
+        if self.dice.chance(0.3) {
+            steps.extend(self.any_motif());
+        }
+        steps.extend(self.arrange(vec![(other, vec![Step::Claim(other_slot, amount)])]));
+        let parts = vec![steps, vec![Step::Sign(self.partition())]];
+        Draft { parts, home: Some(home), frozen: false }
+    }
+
     fn any_motif(&mut self) -> Vec<Step> {
         let motif = self.dice.pick(&self.repertoire.motifs);
         self.motif(motif)

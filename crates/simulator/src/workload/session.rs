@@ -78,6 +78,7 @@ impl Session {
             None if self.dice.chance(0.3) => None,
             None => {
                 request.cancel();
+                self.workload.history.borrow_mut().cancel(entry);
                 self.within(patience.filter(|_| self.dice.chance(0.8)), request).await
             }
         };

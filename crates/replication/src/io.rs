@@ -21,6 +21,8 @@ pub struct Config {
     pub chunk_bytes: usize,
     /// How many transactions must queue for a row in a tenth of a second for it to count as crowded.
     pub crowd: u32,
+    /// How often transactions' tasks are run in one turn, at most.
+    pub polls_a_turn: usize,
     /// How many packets a second swamp a node, and through how many hubs it then takes them.
     pub swamping: u32,
     pub hubs: usize,
@@ -39,6 +41,7 @@ impl Config {
             processor_queue: Duration::ZERO,
             chunk_bytes: 64 << 10,
             crowd: 30,
+            polls_a_turn: 2048,
             swamping: 14_000,
             hubs: 8,
             most_reporters: 20,

@@ -43,9 +43,10 @@ pub struct Node {
 impl Node {
     /// Starts from what a log held.
     pub fn new(config: Config, recovery: Recovery, engine: Rc<dyn Engine>, now: Time) -> Node {
+        let tasks = RefCell::new(Tasks::new(config.polls_a_turn));
         let shared = Shared::new(State::new(recovery.finish(config, now), engine));
         let [chased_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
-        let (tasks, was_idle) = (RefCell::default(), Cell::new(true));
+        let was_idle = Cell::new(true);
         Node {
             shared,
             tasks,

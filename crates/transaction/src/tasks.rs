@@ -10,8 +10,7 @@ use std::task::{Context, Wake, Waker};
 
 use crate::Task;
 
-const NEW_A_TURN: usize = 256;
-const POLLS_A_TURN: usize = 2048;
+const POLLS_FOR_EACH_NEW: usize = 8;
 
 type Ready = Arc<Mutex<VecDeque<usize>>>;
 
@@ -24,6 +23,7 @@ pub(crate) struct Tasks {
     unbegun: VecDeque<usize>,
     begun: usize,
     polled: usize,
+    polls_a_turn: usize,
 }
 
 struct Bell(usize, Ready);
@@ -39,6 +39,10 @@ impl Wake for Bell {
 }
 
 impl Tasks {
+    pub fn new(polls_a_turn: usize) -> Tasks {
+        Tasks { polls_a_turn, ..Tasks::default() }
+    }
+
     pub fn spawn(&mut self, task: Task<()>) {
         let index = self.free.pop().unwrap_or_else(|| {
             let bell = Bell(self.slots.len(), self.ready.clone());
@@ -51,7 +55,7 @@ impl Tasks {
     }
 
     fn begin_some(&mut self) {
-        while self.begun < NEW_A_TURN
+        while self.begun * POLLS_FOR_EACH_NEW < self.polls_a_turn
             && let Some(index) = self.unbegun.pop_front()
         {
             self.begun += 1;
@@ -61,7 +65,7 @@ impl Tasks {
 
     /// Returns whether any are left for the next.
     pub fn end_turn(&mut self) -> bool {
-        let are_left = self.polled == POLLS_A_TURN || !self.unbegun.is_empty();
+        let are_left = self.polled == self.polls_a_turn || !self.unbegun.is_empty();
         (self.begun, self.polled) = (0, 0);
         self.begin_some();
         are_left
@@ -69,7 +73,7 @@ impl Tasks {
 
     /// Polls one task, and returns false if none was ready, or the turn has had its share.
     pub fn run_one(&mut self) -> bool {
-        if self.polled == POLLS_A_TURN {
+        if self.polled == self.polls_a_turn {
             return false;
         }
         let next = self.ready.lock().expect("nothing panics under this lock").pop_front();
@@ -94,7 +98,9 @@ mod tests {
 
     #[test]
     fn a_flood_is_spread_over_turns_in_the_order_that_it_came() {
-        let (mut tasks, done) = (Tasks::default(), Rc::new(Cell::new(0)));
+        const NEW_A_TURN: usize = 256;
+        let (mut tasks, done) =
+            (Tasks::new(NEW_A_TURN * POLLS_FOR_EACH_NEW), Rc::new(Cell::new(0)));
         for number in 0..2 * NEW_A_TURN + 1 {
             let done = done.clone();
             tasks.spawn(Box::pin(async move { assert_eq!(done.replace(number + 1), number) }));

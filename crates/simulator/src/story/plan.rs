@@ -52,6 +52,7 @@ impl Plan {
     pub fn draw(seed: u64) -> (Plan, World) {
         let dice = Dice::new(seed);
         let is_hot = (FIRST_HOT_SEED..FIRST_CROWDED_SEED).contains(&seed);
+        let is_crowded = seed >= FIRST_CROWDED_SEED;
         let theme = match dice.below(10) {
             0 => Theme::Calm,
             1 | 2 => Theme::OneFault,
@@ -102,6 +103,8 @@ impl Plan {
             chunk_bytes: dice.pick(&[40, 200, 200, 2000]),
             crowd: dice.pick(&[1, 2, 30]),
             swamping: dice.pick(&[10, 14_000]),
+            // So few that much can happen between the waking of a task and its running.
+            polls_a_turn: if is_crowded && stormy { dice.pick(&[1, 3, 2048]) } else { 2048 },
         };
         let mut repertoire = Repertoire {
             partitions: dice.pick(if churning { &[1, 2, 2] } else { &[1, 2, 2, 3, 3, 4, 6, 8] }),
@@ -119,7 +122,7 @@ impl Plan {
         let mut clients = dice.within(1..=most_clients);
         if is_hot {
             (repertoire, clients) = (heat(repertoire, &dice), most_clients);
-        } else if seed >= FIRST_CROWDED_SEED {
+        } else if is_crowded {
             let clients_in_all = if stormy { 16 } else { 12 };
             (repertoire, clients) =
                 (crowd(repertoire, &dice), clients_in_all / plan.machines.len() as u32);

@@ -48,6 +48,7 @@ impl Story {
             chunk_bytes: 64 << 10,
             crowd: 30,
             swamping: 14_000,
+            polls_a_turn: 2048,
         };
         let repertoire = Repertoire {
             partitions: nodes as u32 * PARTITIONS_PER_NODE,

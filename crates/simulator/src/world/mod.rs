@@ -62,6 +62,7 @@ pub struct Climate {
     pub chunk_bytes: usize,
     pub crowd: u32,
     pub swamping: u32,
+    pub polls_a_turn: usize,
 }
 
 pub struct Host {

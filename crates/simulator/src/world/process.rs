@@ -119,6 +119,7 @@ impl World {
         config.checkpoint_bytes = self.climate.checkpoint_bytes;
         config.chunk_bytes = self.climate.chunk_bytes;
         config.crowd = self.climate.crowd;
+        config.polls_a_turn = self.climate.polls_a_turn;
         (config.swamping, config.hubs) = (self.climate.swamping, 1);
         // Nodes need not agree on it, and this way small clusters have deputies too.
         config.most_reporters = self.dice.pick(&[1, config.most_reporters]);

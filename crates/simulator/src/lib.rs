@@ -26,7 +26,8 @@ use std::time::Duration;
 
 pub use campaign::{Campaign, Run, is_timed, run};
 pub use story::{
-    FIRST_CROWDED_SEED, FIRST_HOT_SEED, ScaleReport, report_orphaned, reports_during_moves, scale,
+    FIRST_CROWDED_SEED, FIRST_HOT_SEED, ScaleReport, crowd_at_a_stranded_primary, report_orphaned,
+    reports_during_moves, scale,
 };
 pub use waits::Waits;
 

@@ -4,7 +4,8 @@
 use std::num::NonZero;
 
 use shardline_simulator::{
-    Campaign, FIRST_CROWDED_SEED, FIRST_HOT_SEED, report_orphaned, reports_during_moves, scale,
+    Campaign, FIRST_CROWDED_SEED, FIRST_HOT_SEED, crowd_at_a_stranded_primary, report_orphaned,
+    reports_during_moves, scale,
 };
 
 const LEAST_SEEDS: u64 = 2000;
@@ -99,6 +100,13 @@ fn reports_go_on_while_partitions_move() {
 fn a_report_whose_runner_is_lost_does_not_hold_up_a_drain() {
     for seed in 0..3 {
         report_orphaned(12, seed).unwrap();
+    }
+}
+
+#[test]
+fn clients_of_a_partition_that_can_save_nothing_all_get_an_error() {
+    for seed in 0..3 {
+        crowd_at_a_stranded_primary(seed).unwrap();
     }
 }
 

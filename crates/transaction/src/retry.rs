@@ -30,8 +30,10 @@ pub(crate) struct Chases {
     since_asking: u32,
     began_at: Option<Time>,
     asked_at: Time,
-    /// When it was last not this node's place to ask.
+    /// When its partition last had to wait for its turn to be looked for.
     put_off_at: Time,
+    /// When it last went unasked because many others were late too.
+    passed_over_at: Time,
 }
 
 impl Chases {
@@ -58,7 +60,7 @@ impl Chases {
         if asks {
             (self.since_asking, self.asked_at) = (0, now);
         } else {
-            self.put_off_at = now;
+            self.passed_over_at = now;
         }
         asks
     }
@@ -66,6 +68,12 @@ impl Chases {
     /// For how long the partition has said nothing, though it could be asked.
     pub fn silence(&self, heard_at: Time, now: Time) -> Duration {
         now - heard_at.max(self.put_off_at)
+    }
+
+    /// How much of that silence may be due to its being asked so seldom. It has a limit, or a crowd
+    /// would wait for ever.
+    pub fn excuse(&self, heard_at: Time) -> Duration {
+        (self.passed_over_at - heard_at).min(2 * KNOCKING)
     }
 }
 

@@ -7,6 +7,7 @@
 mod ending;
 mod faults;
 mod membership;
+mod outage;
 mod plan;
 mod reports;
 mod scale;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::{join, join_all};
+pub use outage::crowd_at_a_stranded_primary;
 use plan::Theme;
 pub use plan::{FIRST_CROWDED_SEED, FIRST_HOT_SEED, Plan};
 pub use reports::{report_orphaned, reports_during_moves};

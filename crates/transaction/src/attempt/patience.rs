@@ -77,7 +77,12 @@ impl Attempt {
             let earned = (participant.heard_at - self.started_at).saturating_sub(QUICK);
             let patience = PATIENCE.min(patience + earned);
             let silence = participant.chases.silence(participant.heard_at, now);
-            if silence > patience + 2 * leeway + 4 * replication.lag(partition)
+            // Work that has bounced is sent again whether or not it is its turn to ask.
+            let excuse = match participant.bounced {
+                Some(_) => Duration::ZERO,
+                None => participant.chases.excuse(participant.heard_at),
+            };
+            if silence > patience + excuse + 2 * leeway + 4 * replication.lag(partition)
                 || participant.has_lost_view(replication, partition)
             {
                 return Some(partition);

@@ -31,6 +31,9 @@ pub(crate) struct Liveness {
     links: FxHashMap<NodeId, Link>,
     /// How long echoes have lately taken, from all peers.
     usual_echo: Duration,
+    /// The median of each peer's latest. Unlike that, it is moved by no one peer, and forgets at once
+    /// the echoes that a cut held back.
+    typical_echo: Duration,
     /// Added to every silence, where nodes take turns on a machine's processors.
     leeway: Duration,
     curiosity: Curiosity,
@@ -89,6 +92,10 @@ impl Liveness {
         link.glanced_at = Some(now);
     }
 
+    pub fn typical_echo(&self) -> Duration {
+        self.typical_echo
+    }
+
     pub fn watched_since(&self, node: NodeId) -> Option<Time> {
         self.links.get(&node).map(|link| link.watched_since)
     }
@@ -109,6 +116,11 @@ impl Liveness {
             now < link.watched_until || link.glanced_at.is_some_and(|at| now - at < span)
         });
         self.glances = self.links.values().filter(|link| link.watched_until <= now).count();
+        let heard = self.links.values().filter(|link| link.echo.is_some());
+        let mut echoes: Vec<Duration> = heard.map(|link| link.echo_took).collect();
+        echoes.sort_unstable();
+        let middle = echoes.len().saturating_sub(1) / 2;
+        self.typical_echo = echoes.get(middle).copied().unwrap_or_default();
         // Pings leave on common beats, so that an idle node wakes as seldom as it can.
         let beat = PING_INTERVAL.as_micros() as u64;
         let due = self.links.iter_mut().filter(|(_, link)| link.ping_at <= now);

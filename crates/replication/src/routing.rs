@@ -19,6 +19,9 @@ const ASK_FOR_OTHERS: Duration = Duration::from_millis(100);
 /// For how long lost messages are suspected. A new primary has a backlog, and more questions hinder it.
 pub(crate) const SHAKEN_BY_BREAK: Duration = Duration::from_secs(1);
 pub(crate) const SHAKEN_BY_CHANGE: Duration = Duration::from_millis(60);
+/// A commit takes several echoes. So where all are slow, an answer is not yet late.
+const ECHOES_AN_ANSWER: u32 = 8;
+const MOST_FORBEARANCE: Duration = Duration::from_millis(250);
 const FEW_QUESTIONS: u32 = 8;
 const OF_LATE: Duration = Duration::from_millis(100);
 const ASKING_FORGOTTEN: Duration = Duration::from_secs(2);
@@ -110,6 +113,11 @@ impl Replication {
             || self.cx.liveness.is_quiet(primary, self.cx.now)
             || self.cx.liveness.is_disk_stalled(primary)
             || self.cx.liveness.overdue(primary, self.cx.now).is_some()
+    }
+
+    /// How long to let an overdue answer be, before looking into it.
+    pub fn forbearance(&self) -> Duration {
+        (ECHOES_AN_ANSWER * self.cx.liveness.typical_echo()).min(MOST_FORBEARANCE)
     }
 
     /// Counts a question to a partition about a late answer, and returns whether there have been few

@@ -19,6 +19,8 @@ const KNOCKING: Duration = Duration::from_secs(1);
 
 /// A catalog that proves stale this often is not just changing: the partitions disagree.
 const MEND_AFTER: u32 = 10;
+/// So much of the forbearance is part of every wait before the first chase.
+const FORBORNE: Duration = Duration::from_millis(30);
 const CHASES_A_QUESTION: u32 = 3;
 /// When many answers from one partition are late, most are only further back in its queue. Each is
 /// then asked for this seldom, and ever less often, lest the questions take more time than the work.
@@ -42,11 +44,12 @@ impl Chases {
         let now = replication.now();
         self.since_asking += 1;
         let began_at = *self.began_at.get_or_insert(now);
-        if !replication.seek(partition) {
+        let is_shaky = replication.is_shaky(partition);
+        let is_early = !is_shaky && now - began_at + FORBORNE < replication.forbearance();
+        if is_early || !replication.seek(partition) {
             self.put_off_at = now;
             return false;
         }
-        let is_shaky = replication.is_shaky(partition);
         if self.since_asking < CHASES_A_QUESTION && !is_shaky
             || replication.owes_echo(partition)
             || now - self.asked_at < 2 * replication.lag(partition)

@@ -113,13 +113,22 @@ We blamed the two extra heartbeat peers, and moved the arbiters so that there ar
 *one* node waits for, and here each waited for only one or two. So a node now also waits longer when its echoes are slow. In the next run the p99 was back under 60 ms within 2 s.
 
 The first version of that applied to clusters of any size, and went by a moving average. The echoes that a cut holds back arrive all at once and raised it, and three seeds in
-100,000 then waited just over their second. It now goes by each peer's latest echo, and only among a hundred nodes or more. With that, on a quiet host, the p99 after the kill was 12 ms.
+100,000 then waited just over their second. It now goes by each peer's latest echo, and only among a hundred nodes or more. With that, on a quiet host, the p99 after the kill was 12 ms. (It has since become the median of those, at any size.)
+
+## The needless takeovers, and the memory
+
+A takeover now logs its reason, and a node logs a turn that was 0.3 s late. Every needless takeover that we then saw was for silence, and the
+nodes that were held up were mostly the gateways, which coordinate the wide transactions. Such a turn wakes a thousand processes, and its own gets no larger a share of the
+processors than they do: it was up to 0.8 s late. The pings and questions that this started made it worse, and are now [rationed](storms.md). And as for
+the disk, a node allows 1 ms more silence for each node beyond 32 that is said to share its machine. A frozen node among a thousand is thus
+failed over a second later; a killed one no later. In three runs since, on a busy host, there was no needless takeover.
+
+We had taken the memory that a coordinator keeps for scattered live blocks. Counted, 6.5 MB were live, of 48 MB. The allocator gives back only whole
+huge pages, even when the process has turned them off. A small node now tells it to give back small ones. After a schema change, a load and
+the console, the busiest node of 1,000 kept 53 MB, where it had kept 79.
 
 ## Still open
 
-- A node that has coordinated schema changes or served the console keeps 40 to 75 MB. Closing its thousand idle
-  links did not give that back, so we take it to be scattered live blocks in the allocator's pages.
+- That is still over 30 MB. We think that the rest is scattered blocks after all.
 - A starved machine still causes takeovers, and each aborts every transaction that touches all partitions. On 200
   nodes held to four busy cores, one node taken for dead cost 49 aborts of `COPY`s, for 54 that committed.
-- The coordinator of a wide attempt counts as swamped and calls for hubs, though its messages come 16 to a packet.
-  In the simulator a schema change costs it 15,000 packets, where it once cost 9,000.

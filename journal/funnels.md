@@ -16,7 +16,7 @@ about 10,000 fares a second, or 100 machines, while the work on the row itself t
 We had expected to build the shares. What decided against them was the read, ten times a second: recalling the shares
 and granting them again would have left the row unsplit for a fifth of the time. They were not built.
 
-**What we do** ([`funnel.rs`](../crates/replication/src/funnel.rs)). A node that gets more than 14,000 messages a second
+**What we do** ([`funnel.rs`](../crates/replication/src/funnel.rs)). A node that gets more than 14,000 packets a second
 from two dozen others invites them to come through eight hubs. A caller accepts only if it is less than half as busy,
 so a cluster that is evenly loaded never funnels. Messages may be lost or overtaken on any path, so none of this can
 affect an answer.
@@ -33,5 +33,8 @@ every 100 µs, so nothing would have been merged; it has to wait. And the first 
 answered pings. In the simulator, a hub that was cut off only from the hot node made a payment wait 1.25 s. Much later,
 one seed in 160,000 found two more such holes: callers did not watch their hub unless they were themselves waiting, and a hub
 that came back with an empty disk answered pings before it would pass anything on.
+
+**On 200 machines** the funnel fell apart just when it was needed. Its state had been the swamped node's, and lapsed in 0.75 s. It is now
+[the callers'](storms.md), and follows the partition to its next primary.
 
 **The next limit** is that one thread, at perhaps 35,000 fares a second. Beyond that the row must be split after all.

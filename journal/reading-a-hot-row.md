@@ -38,7 +38,7 @@ Both failures need somebody to free one of `a`'s locks *after* `a` was sent to t
 seen. Each partition notes when it last freed each key, and says so in its vote. Every packet carries its sender's
 count of moments, so the home knows a moment that each participant had reached before the prepares left. If every lock was freed
 before that, `a` might as well have had them all then, and the outcome says so. A read that meets any other commit
-starts again, which holds nobody up, and after eight tries takes the lock. No clock is
+starts again, which holds nobody up, and after eight tries takes the lock, or [later if that would stop thousands](storms.md). No clock is
 involved. The argument is in
 [`glimpse.rs`](../crates/transaction/src/glimpse.rs).
 

@@ -80,7 +80,7 @@ reader now pauses between tries, for longer the more payments it would hold up. 
 
 **A jam fed itself, through pings.** An answer that is 40 ms late starts a watch on its node. With 11 peers that is nothing, but with
 203 a slow spell had every node ping dozens, and ask three more where each partition was. A node that is already
-waiting for many now [lets a few chases pass](../crates/replication/src/routing.rs), unless that partition shows signs of failing. In turn, 204 nodes
+waiting for many let a few chases pass, unless that partition showed signs of failing. ([A ration](storms.md) has since replaced that.) In turn, 204 nodes
 sent 202,000 and 194,000 packets a second against 323,000 and 263,000, and their p99 halved. Offered more than they could do, they served
 25,000 a second with no failure and no takeover.
 

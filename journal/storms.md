@@ -59,7 +59,7 @@ shared its machine with seven others; afterwards it and its backup each had thei
 | The lock queue mended, and a rest after each stop | none | **Collapsed** at once, with turns of up to 0.8 s and three takeovers in a row |
 | Bounded turns and rationed questions | none | Held: 62 / 668 ms |
 | | that node frozen for 3 s | One takeover, but the successor's readers locked the row, and there were 13,600 aborts a second |
-| Readers go on glimpsing | frozen for 3 s | **Held**, none failed. The worst half second's p99 was 2.9 s, and it was back at 90 ms after 3.5 s |
+| Readers go on glimpsing | frozen for 3 s | **Held**, none failed. A quarter second's p99 rose to 2.1 s, and was back at 80 ms after 2.3 s |
 | | killed | **Held**, none failed. The worst quarter second's p99 was 358 ms |
 
 The runs on 200 machines are in [scale.md](scale.md).
@@ -78,7 +78,7 @@ The runs on 200 machines are in [scale.md](scale.md).
 
 ## Limits
 
-- When the row's node falls silent at this rate, some payments wait two to three seconds, against a promise of one. The successor has
+- When the row's node falls silent at this rate, some payments wait two seconds, against a promise of one. The successor has
   less than twice the capacity that the row needs, and 0.7 s of fares to make up.
 - A read of the row can take seconds while glimpses are spoilt: its p50 in those last two runs was 1.3 and 0.5 s.
 - A node's judgement of [its own pace](slow-machines.md) is untouched. It answers another question, which is whether a well node would do better.

@@ -64,7 +64,8 @@ pub struct Args {
     /// The most SQL connections at once.
     #[arg(long, value_name = "COUNT", default_value_t = 10_000, help_heading = "Limits")]
     pub max_connections: usize,
-    /// How many nodes have their data on this node's disk. The more, the larger its group commits.
+    /// How many nodes have their data on this node's disk. The more, the larger its group commits;
+    /// and beyond 32, the longer it waits for a silent partner.
     #[arg(long, value_name = "COUNT", default_value_t = 1, help_heading = "Limits")]
     pub nodes_on_disk: u32,
     /// The log grows by at least this much between checkpoints.

@@ -81,7 +81,7 @@ impl Client {
     /// Opens a block. After an abort, pass the old block's age so that the retry cannot starve.
     pub fn begin(&self, age: Option<Age>) -> Block {
         let age = age.unwrap_or_else(|| self.0.state().new_age());
-        Block { shared: self.0.clone(), age, txn: None, stepping: false }
+        Block { shared: self.0.clone(), age, txn: None, stepping: false, handed_off: None }
     }
 }
 
@@ -93,6 +93,8 @@ pub struct Block {
     txn: Option<Txn>,
     /// Left set by a step that did not end in a result or an engine's error.
     stepping: bool,
+    /// Its attempt, from when that is handed to its home until it is known to have committed.
+    handed_off: Option<Attempt>,
 }
 
 /// Aborts an attempt if it is dropped.
@@ -179,7 +181,7 @@ impl Block {
         }
     }
 
-    pub async fn commit(self) -> Result<(), Failure> {
+    pub async fn commit(mut self) -> Result<(), Failure> {
         if self.stepping {
             return Err(Failure::Aborted(Abort::Canceled));
         }
@@ -191,28 +193,26 @@ impl Block {
         // One that wrote nothing was confirmed whole by its last step, and has only to unlock.
         let Some((home, handoff)) = handoff.map_err(Failure::Aborted)? else { return Ok(()) };
 
-        let attempt = {
-            let mut state = self.shared.state();
-            state.gateway.committing.insert(txn.attempt);
-            state.attempts.remove(&txn.attempt).expect("the attempt was just seen")
-        };
-        let result = self.shared.request(home, Body::Commit(Box::new(handoff))).await;
-        let mut state = self.shared.state();
-        if result.is_err() {
-            attempt.abandon(&mut state.replication);
-        } else if attempt.owns_catalog {
-            state.catalogs.latest = attempt.catalog;
+        self.shared.state().gateway.committing.insert(txn.attempt);
+        self.handed_off = self.shared.state().attempts.remove(&txn.attempt);
+        self.shared.request(home, Body::Commit(Box::new(handoff))).await?;
+        if let Some(attempt) = self.handed_off.take().filter(|attempt| attempt.owns_catalog) {
+            self.shared.state().catalogs.latest = attempt.catalog;
         }
-        result.map(|_| ())
+        Ok(())
     }
 }
 
 impl Drop for Block {
     fn drop(&mut self) {
         let Some(txn) = &self.txn else { return };
-        if !self.shared.state().gateway.committing.remove(&txn.attempt) {
-            drop(Guard(&self.shared, txn.attempt));
+        let state = &mut *self.shared.state();
+        if !state.gateway.committing.remove(&txn.attempt) {
+            state.discard(txn.attempt);
         }
+        // Its home may never have begun. If it has, this frees only what has not prepared.
+        self.handed_off.iter().for_each(|attempt| attempt.abandon(&mut state.replication));
+        state.nudge();
     }
 }
 

@@ -99,6 +99,21 @@ Each bug was planted at 369e08f, and met 35 s of kills, cuts, a lonely waking an
 The last needs a primary that still reaches the client's node but not its own backup, and that dies before the backup
 misses it. No fault did that, since a kill on one machine loses nothing that was sent.
 
+## Shared commits
+
+Transactions that queue for a row now [commit together](../crates/transaction/src/passengers.rs). The old loads seldom
+queue in that way, so `--beside transfers` sets six clients a node on four rows
+([`transfers.rs`](../crates/checker/src/transfers.rs)). Each call leaves its turn in both its rows, so the order needs no search. About
+one call in seven fails, is canceled, or repeats a request that may be in the same queue.
+
+Each bug was planted at e0fcf7d.
+
+| Planted bug | Result |
+|---|---|
+| Two passengers get each other's replies | 1,354 wrong turns in 35 s |
+| A passenger that fails is put down, but its writes stay in the shared commit | Caught in 35 s, by the entries and by the main load |
+| A passenger's reply is not saved, so it runs again after a failover | Missed in 35 s of mixed faults. In 60 s of kills, 4 refused transfers were saved; in 60 s of cuts and pauses, 7. |
+
 ## Mistakes of the checker's own
 
 - Its first full run blamed the database for five false duplicate-key errors. All five followed the
@@ -107,6 +122,8 @@ misses it. No fault did that, since a kill on one machine loses nothing that was
 - Its first table of waits showed 20 s time-outs after a power cut. Those clients were connected to
   the dead machine, which never closed their sockets. Clients now use TCP keep-alive, and a wait
   counts only if the client's own node was spared throughout.
+- That table then cut a wait in two at each event, and left out the work beside the main load. It now counts whole waits, of
+  every kind. The longest wait at 4a4c602, reported as 10.4 s, was really 11.7 s.
 
 ## What it cannot show
 

@@ -197,6 +197,14 @@ impl Subject {
         [vec![guard], work].concat()
     }
 
+    pub fn changes_catalog(self, edition: i64) -> bool {
+        match self {
+            Subject::Schema | Subject::Rights => true,
+            Subject::Reports => matches!(edition % 31, 0 | 10 | 20),
+            Subject::Beacon(_) | Subject::Bulk | Subject::Savepoints => false,
+        }
+    }
+
     pub fn is_sent_in_steps(self, edition: i64) -> bool {
         match self {
             // A savepoint is allowed only in a block.

@@ -7,8 +7,9 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result};
 
-use crate::history::{Form, History, Micros, Outcome, Transaction};
-use crate::statements::{CHECK_FAILED, DUPLICATE_KEY, EXCEPTION};
+use crate::editions::Subject;
+use crate::history::{Act, Aside, Form, History, Micros, Outcome, Transaction};
+use crate::statements::{CHECK_FAILED, DUPLICATE_KEY, EXCEPTION, Verb};
 
 /// Something done to the cluster. Its effects are counted until the next event.
 ///
@@ -44,45 +45,121 @@ impl FromStr for Event {
     }
 }
 
-/// A table with a line for each event. A wait that spans several events is split among them.
+/// Waits are reported apart by what the rules of locking make a transaction wait for.
+#[derive(Clone, Copy)]
+enum Kind {
+    Main,
+    Beside,
+    /// The crowd at the jars, who wait for each other.
+    Crowd,
+    /// Must wait for an open bulk write: it reads its table, or changes what every statement reads.
+    Held,
+    /// Must too, and dawdles for up to a second of its own.
+    Report,
+    Bulk,
+}
+
+const KINDS: [&str; 6] = ["main", "beside", "crowd", "held", "report", "bulk"];
+
+impl Kind {
+    fn of_transaction(transaction: &Transaction) -> Kind {
+        let writes_reference = transaction.steps.iter().any(|step| step.0 == Verb::AppendNotice);
+        if writes_reference { Kind::Held } else { Kind::Main }
+    }
+
+    /// None for the closing reads of whole tables.
+    fn of_aside(act: Act) -> Option<Kind> {
+        Some(match act {
+            Act::Audit | Act::Count { last: i64::MAX, .. } => return None,
+            Act::Transfer { .. } | Act::Weigh { .. } => Kind::Crowd,
+            Act::Publish { subject: Subject::Bulk, .. } => Kind::Bulk,
+            Act::Publish { subject, edition } if subject.changes_catalog(edition) => Kind::Held,
+            Act::Read { subject: Subject::Bulk, .. } => Kind::Held,
+            Act::Read { subject: Subject::Reports, .. } => Kind::Report,
+            _ => Kind::Beside,
+        })
+    }
+}
+
+/// The time from one event to the next.
+struct Stretch<'a> {
+    event: &'a Event,
+    until: Micros,
+    acknowledged: u64,
+    longest: [Micros; KINDS.len()],
+    errors: BTreeMap<&'a str, usize>,
+}
+
+/// Puts the whole of a wait under the event that it overlaps most, if its node was spared throughout.
+fn charge<'a, 'b>(
+    stretches: &'b mut [Stretch<'a>],
+    node: usize,
+    [start, end]: [Micros; 2],
+    kind: Kind,
+) -> Option<&'b mut Stretch<'a>> {
+    let lived_through = at(stretches, start)..=at(stretches, end);
+    let lived_through = &mut stretches[lived_through];
+    if lived_through.iter().any(|stretch| stretch.event.nodes.contains(&node)) {
+        return None;
+    }
+    let overlap = |it: &&mut Stretch| end.min(it.until).saturating_sub(start.max(it.event.at));
+    let stretch = lived_through.iter_mut().max_by_key(overlap)?;
+    stretch.longest[kind as usize] = stretch.longest[kind as usize].max(end - start);
+    Some(stretch)
+}
+
+fn at(stretches: &[Stretch], time: Micros) -> usize {
+    stretches.partition_point(|stretch| stretch.event.at <= time).saturating_sub(1)
+}
+
+/// A table with a line for each event: the main load's pace and errors, and the longest waits.
 pub fn report(history: &History, events: &[Event]) -> String {
     let all = &history.transactions;
     let first = all.iter().map(|transaction| transaction.start).min().unwrap_or(0);
     let last = all.iter().map(|transaction| transaction.end).max().unwrap_or(0);
     let calm = Event { at: first, nodes: Vec::new(), what: "no fault".into() };
-    let events: Vec<_> = std::iter::once(&calm).chain(events).collect();
-    let spared = |transaction: &Transaction| {
-        let first = events.partition_point(|event| event.at <= transaction.start).saturating_sub(1);
-        let mut lived_through =
-            events[first..].iter().take_while(|event| event.at <= transaction.end);
-        !lived_through.any(|event| event.nodes.contains(&transaction.node))
-    };
-    let mut table = format!(
-        "{:>6} {:<28} {:<12} {:>7} {:>10}  errors on the other nodes\n",
-        "at s", "event", "nodes", "acked/s", "longest ms"
-    );
-    for (i, event) in events.iter().enumerate() {
-        let until = events.get(i + 1).map_or(last, |next| next.at).max(event.at + 1);
-        let (mut longest, mut acknowledged, mut errors) = (0, 0, BTreeMap::new());
-        for transaction in all.iter().filter(|t| t.start < until && t.end >= event.at) {
-            let ended = transaction.end < until;
-            acknowledged += u64::from(ended && transaction.acknowledged());
-            if spared(transaction) {
-                longest = longest.max(transaction.end.min(until) - transaction.start.max(event.at));
-                if let Some(error) = trouble(transaction).filter(|_| ended) {
-                    *errors.entry(error).or_insert(0) += 1;
-                }
-            }
+    let ends = events.iter().map(|event| event.at).chain([last]);
+    let mut stretches: Vec<_> = (std::iter::once(&calm).chain(events).zip(ends))
+        .map(|(event, until)| Stretch {
+            event,
+            until: until.max(event.at + 1),
+            acknowledged: 0,
+            longest: Default::default(),
+            errors: BTreeMap::new(),
+        })
+        .collect();
+    for transaction @ &Transaction { node, start, end, .. } in all {
+        let ended_in = at(&stretches, end);
+        stretches[ended_in].acknowledged += u64::from(transaction.acknowledged());
+        let stretch = charge(&mut stretches, node, [start, end], Kind::of_transaction(transaction));
+        if let Some((stretch, error)) = stretch.zip(trouble(transaction)) {
+            *stretch.errors.entry(error).or_default() += 1;
         }
+    }
+    for &Aside { node, act, start, end, .. } in &history.asides {
+        if let Some(kind) = Kind::of_aside(act).filter(|_| start >= first) {
+            charge(&mut stretches, node, [start, end], kind);
+        }
+    }
+    let mut table = format!(
+        "{:>100}\n{:>6} {:<28} {:<14} {:>7}{}  errors\n",
+        "longest ms on other nodes",
+        "at s",
+        "event",
+        "nodes",
+        "acked/s",
+        KINDS.map(|kind| format!("{kind:>7}")).concat(),
+    );
+    for Stretch { event, until, acknowledged, longest, errors } in stretches {
         let errors: Vec<_> =
             errors.iter().map(|(error, count)| format!("{count} x {error}")).collect();
         table += &format!(
-            "{:>6.1} {:<28} {:<12} {:>7} {:>10}  {}\n",
+            "{:>6.1} {:<28} {:<14} {:>7}{}  {}\n",
             event.at.saturating_sub(first) as f64 / 1e6,
             event.what,
             event.node_list(),
             acknowledged * 1_000_000 / (until - event.at),
-            longest / 1000,
+            longest.map(|wait| format!("{:>7}", wait / 1000)).concat(),
             errors.join(", "),
         );
     }

@@ -5,7 +5,7 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 use std::time::Duration;
 
-use shardline_transaction::Request;
+use shardline_transaction::{Abort, Block, Failure, Request};
 
 use crate::node::{ROUND_TRIP, TestNode, reply};
 use crate::round_trips::cluster;
@@ -100,17 +100,33 @@ fn commits_are_still_shared_when_a_few_fail_elsewhere() {
     assert!(Crowd::new(&cluster(), CLIENTS, &statement).commits_a_round_trip() > 4.0);
 }
 
-#[test]
-fn nobody_waits_long_for_a_block_that_only_a_passenger_needs() {
-    let node = cluster();
-    let carrier = submit(&node, SLOW_PAYMENT);
+/// A carrier, a younger block, and a passenger that needs the block's row.
+fn party_behind_a_block(node: &TestNode) -> (Request, Block, Request) {
+    let carrier = submit(node, SLOW_PAYMENT);
     node.idle(2 * ROUND_TRIP);
     let mut block = node.node.client().begin(None);
     let lock = "UPDATE wallets SET city = 2 WHERE rider_id = 2";
     assert_eq!(node.wait(node.step(&mut block, lock)).error, None);
-    let passenger = submit(&node, "SELECT transfer(1, 1, 2, 5)");
+    (carrier, block, submit(node, "SELECT transfer(1, 1, 2, 5)"))
+}
+
+#[test]
+fn nobody_waits_long_for_a_block_that_only_a_passenger_needs() {
+    let node = cluster();
+    let (carrier, block, passenger) = party_behind_a_block(&node);
     assert_eq!(reply(node.wait(carrier)).error, None);
     assert!(node.count("passenger put down") > 0);
     node.wait(block.commit()).unwrap();
     assert_eq!(reply(node.wait(passenger)).error, None);
+}
+
+#[test]
+fn a_passenger_can_be_canceled_without_its_carrier() {
+    let node = cluster();
+    let (carrier, _block, passenger) = party_behind_a_block(&node);
+    node.idle(SPAN);
+    assert_eq!(node.count("passenger put down"), 0);
+    passenger.cancel();
+    assert_eq!(node.wait_at_most(SPAN, passenger), Some(Err(Failure::Aborted(Abort::Canceled))));
+    assert_eq!(reply(node.wait(carrier)).error, None);
 }

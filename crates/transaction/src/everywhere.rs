@@ -18,7 +18,7 @@ use crate::{Abort, Txn};
 const PATIENCE_A_PARTITION: Duration = Duration::from_micros(30);
 const PATIENCE_A_TRY: Duration = Duration::from_millis(40);
 /// What counts as long grows with the wait, or transactions that always overlap would starve it.
-const LONG: Duration = Duration::from_millis(50);
+const LONG: Duration = Duration::from_millis(250);
 const LONG_GROWS_SLOWER_BY: u32 = 16;
 const LONGEST: Duration = Duration::from_secs(2);
 

@@ -62,6 +62,8 @@ pub(crate) struct Slots {
 
 struct Running {
     attempt: Option<AttemptId>,
+    /// Whether that attempt is other requests' too; see `passengers`.
+    is_shared: bool,
     canceled: bool,
     heard_at: Time,
 }
@@ -116,7 +118,9 @@ impl Shared {
             state.on_poll(gateway, home, request.slot, number, canceled);
             return None;
         }
-        let given_up = slots.running.insert(slot, Running { attempt: None, canceled, heard_at });
+        let given_up = slots
+            .running
+            .insert(slot, Running { attempt: None, is_shared: false, canceled, heard_at });
         if let Some(attempt) = given_up.and_then(|running| running.attempt) {
             state.abort(attempt, Abort::Canceled);
         }
@@ -149,8 +153,10 @@ impl State {
             && let Some(running) = primary.slots.running.get_mut(&slot)
         {
             running.heard_at = now;
+            // A cancel may come too late in any case. It is repeated, and by then a party has mostly committed.
+            let canceled =
+                running.attempt.filter(|_| cancel && (running.canceled || !running.is_shared));
             running.canceled |= cancel;
-            let canceled = running.attempt.filter(|_| cancel);
             let running = Then::Send(
                 gateway.node,
                 Message::Re(gateway.incarnation, number, ToGateway::Running),
@@ -280,8 +286,15 @@ impl Errand {
         self.with_home(|primary, _| {
             let running = primary.slots.running.get_mut(&self.slot)?;
             running.attempt = (!running.canceled).then_some(attempt);
+            running.is_shared = false;
             Some(running.canceled)
         })?
+    }
+
+    pub fn share(&self) {
+        self.with_home(|primary, _| {
+            _ = primary.slots.running.entry(self.slot).and_modify(|it| it.is_shared = true)
+        });
     }
 
     /// Aborts the attempt that is tied to the request, unless that has committed.

@@ -83,7 +83,10 @@ impl Trip {
     /// Ties the attempt to a passenger's request too, so that to cancel that aborts it.
     fn board(&self, passenger: Rc<Trip>, txn: &Txn) {
         match passenger.errand.adopt(txn.attempt) {
-            Some(false) => self.passengers.borrow_mut().push(passenger),
+            Some(false) => {
+                [&self.errand, &passenger.errand].into_iter().for_each(Errand::share);
+                self.passengers.borrow_mut().push(passenger);
+            }
             Some(true) | None => passenger.put_down(1),
         }
     }
@@ -101,6 +104,8 @@ impl Trip {
             }
             let next = self.passengers.borrow().get(replies.len()).cloned();
             let Some(passenger) = next else { return Ok(replies) };
+            txn.catch_up().await?;
+            let savepoint = txn.savepoint();
             let mut job = engine.run(txn.clone(), passenger.job.clone().unwrap_or_default());
             let result = txn.shared.timeout(LONGEST_JOB, &mut job).await;
             // The next job would be given a catalog or a view that it did not ask for.
@@ -109,6 +114,12 @@ impl Trip {
                 Some(Err(Halt::Abort(why))) => return Err(why),
                 Some(Ok(reply)) if is_plain? => {
                     replies.push((passenger, reply));
+                    continue;
+                }
+                // It has told nobody else, so it can be undone here, and the rest keep their lock.
+                Some(Err(Halt::Error(_))) if is_plain? && txn.is_only_here_since(&savepoint)? => {
+                    txn.roll_back(&savepoint);
+                    self.passengers.borrow_mut().remove(replies.len()).put_down(1);
                     continue;
                 }
                 result => result.is_none(),

@@ -245,6 +245,15 @@ impl Txn {
         savepoint
     }
 
+    /// Whether all that it has done since a savepoint was done in this partition, and is finished.
+    pub(crate) fn is_only_here_since(&self, savepoint: &Savepoint) -> Result<bool, Abort> {
+        self.with_attempt(|attempt, _| {
+            let ops = attempt.participants.iter().map(|(&id, it)| (id, it.ops));
+            ops.eq(savepoint.ops.iter().copied())
+                && savepoint.deferred_here + attempt.deferred_here.len() == 0
+        })
+    }
+
     /// Undoes writes and catalog changes, and keeps the locks.
     pub fn roll_back(&self, savepoint: &Savepoint) {
         if self.here().is_some() {

@@ -132,7 +132,7 @@ fn a_change_of_schema_that_waits_for_a_long_transaction_lets_others_by() {
     node.idle(20 * A_WHILE);
     // This one gets in while the change stands aside, and being younger would be waited for.
     let younger = open();
-    node.idle(50 * A_WHILE);
+    node.idle(150 * A_WHILE);
     drop(elder);
     for _ in 0..200 {
         let other = node.submit(&node.script("UPDATE tallies SET n = n + 1").unwrap());

@@ -88,7 +88,11 @@ fn commits_are_still_shared_after_a_change_of_the_catalog() {
 #[test]
 fn commits_are_still_shared_when_many_fail_at_home() {
     let statement = |number: u64| transfer(number, if number % 3 == 1 { TOO_MUCH } else { 1 });
-    assert!(Crowd::new(&cluster(), CLIENTS, &statement).commits_a_round_trip() > 15.0);
+    let node = cluster();
+    assert!(Crowd::new(&node, CLIENTS, &statement).commits_a_round_trip() > 15.0);
+    // Each was undone on the spot, and no party began again.
+    let boarded = node.count("passenger carried") + node.count("passenger put down");
+    assert!(node.count("abort to regroup") <= boarded + CLIENTS as u64);
 }
 
 #[test]

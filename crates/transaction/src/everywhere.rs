@@ -14,7 +14,7 @@ use crate::message::{Finish, Op};
 use crate::primary::Primary;
 use crate::{Abort, Txn};
 
-/// The time allowed grows with the cluster, and with each try that ran out of it.
+/// The time allowed grows with the cluster, and doubles with each try that ran out of it.
 const PATIENCE_A_PARTITION: Duration = Duration::from_micros(30);
 const PATIENCE_A_TRY: Duration = Duration::from_millis(40);
 /// What counts as long grows with the wait, or transactions that always overlap would starve it.
@@ -50,16 +50,20 @@ impl Txn {
     /// Does an op that takes locks in every partition, and lets go of all if they do not come soon.
     pub(crate) async fn lock_everywhere(&self, op: Op, patience: Duration) -> Result<(), Abort> {
         let Setbacks { timeouts, gave_way_in } = self.with_attempt(|it, _| it.setbacks)?;
-        let extension = LONGEST.min(PATIENCE_A_TRY * timeouts);
+        let extension = LONGEST.min(PATIENCE_A_TRY * (2u32.saturating_pow(timeouts) - 1));
         let limit = patience + PATIENCE_A_PARTITION * self.partition_count() + extension;
-        let all = || (0..self.partition_count()).map(PartitionId);
+        let others =
+            (0..self.partition_count()).map(PartitionId).filter(|&it| Some(it) != gave_way_in);
         let locking = async {
             if let Some(first) = gave_way_in {
-                self.do_in([first].into_iter(), op.clone(), Finish::Nothing).await?;
+                let asking = self.do_in([first].into_iter(), op.clone(), Finish::Nothing);
+                if let Err(why) = self.shared.timeout(limit, asking).await? {
+                    return Some(Err(why));
+                }
             }
-            self.do_in(all().filter(|&it| Some(it) != gave_way_in), op, Finish::Nothing).await
+            self.shared.timeout(limit, self.do_in(others, op, Finish::Nothing)).await
         };
-        if let Some(result) = self.shared.timeout(limit, locking).await {
+        if let Some(result) = locking.await {
             return result;
         }
         self.shared.state().replication.count("locks everywhere given up");
@@ -71,7 +75,7 @@ impl Txn {
         // A partition that is failing over says when it is back, and a long rest could outlast that.
         let (why, rest) = match failing {
             Some(partition) => (Abort::Lost(partition), PATIENCE_A_TRY),
-            None => (Abort::Conflict, PATIENCE_A_TRY + extension),
+            None => (Abort::Conflict, PATIENCE_A_TRY + extension / 2),
         };
         self.shared.state().abort(self.attempt, why);
         self.shared.sleep(rest).await;

@@ -74,6 +74,11 @@ The same load on one busy machine, for 30 s, with Kestrel at 1,000 a second besi
 | Kestrel's p50 and p99 | 2,294 and 9,568 ms | 28 and 946 ms | 8 and 204 ms |
 | The longest bulk write | timed out at 20 s | timed out | 6.1 s |
 
+**What failed.** At first "long" meant 50 ms. On separate machines a read of a whole table then waited 1.9 s with no fault near, we think
+because ordinary blocks outlast that there. It is now 250 ms, and the time for a try doubles where it grew by steps. Side by side on a host that
+had become less than half as fast, the longest count of a table took 4.2 s against 9.2, and the longest ordinary wait 3.3 s against 7.2.
+In both, the bulk write timed out again: a long job gets one slice a turn, and a node that is flat out has few turns.
+
 A change of schema still waits for every open transaction, whatever tables that uses. It just does so quietly.
 
 ## Slow machines and links

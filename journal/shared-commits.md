@@ -57,6 +57,16 @@ the attempt already held, and the round trip ended the boarding.
 
 Shrinking the party after an error at the home as well cut 41 commits a round trip to 12, with one in 20 failing. There the culprit is known.
 
+Review and the black-box check then found what one passenger's trouble did to the rest. All of these were in the first version:
+
+- A failure in another partition, once in 200 transfers, sent whole parties on alone. They served 1.4 a round trip instead of 43. Now each
+  setback makes its members' parties four times smaller, and they serve 6.6.
+- A failure at home made the carrier begin again, so a stream of them could starve it. Such a job is now rolled back where it stands.
+- One cancel ended the party. It now waits for its repeat, by when the party has mostly committed.
+- A party could wait for ever for a lock that only one of them needed. A ride now ends after a second.
+- After any change of the catalog under load, nobody was carried again, since all then seemed to hold a lock. That flaw was older, and had
+  also switched off [standing back](deadlocks.md#standing-back).
+
 **What is left.** A participant does not say whose work failed, so with one in 20 failing there, sharing gains little (0.9 commits a round trip, from 0.5).
 The four homes still take turns, and each turn [begins with a deadlock](deadlocks.md#crossings). So a transfer waits
 for about two rounds besides its own. Transactions in `BEGIN … COMMIT` are not carried, since their clients have seen results.

@@ -218,6 +218,10 @@ impl Errand {
         Some(act(primary, &mut state.replication))
     }
 
+    fn with_running<T>(&self, act: impl FnOnce(&mut Running) -> T) -> Option<T> {
+        self.with_home(|primary, _| primary.slots.running.get_mut(&self.slot).map(act))?
+    }
+
     pub async fn run(self, body: Body) -> Option<()> {
         let (result, Decided { ticket, recorded }) = match (self.recorded_reply()?, body) {
             (Some(reply), _) => self.ending(Ok(reply), true)?,
@@ -283,24 +287,25 @@ impl Errand {
 
     /// Ties an attempt to the request, unless that has been canceled. Returns whether it has.
     pub fn adopt(&self, attempt: AttemptId) -> Option<bool> {
-        self.with_home(|primary, _| {
-            let running = primary.slots.running.get_mut(&self.slot)?;
+        self.with_running(|running| {
             running.attempt = (!running.canceled).then_some(attempt);
             running.is_shared = false;
-            Some(running.canceled)
-        })?
+            running.canceled
+        })
     }
 
     pub fn share(&self) {
-        self.with_home(|primary, _| {
-            _ = primary.slots.running.entry(self.slot).and_modify(|it| it.is_shared = true)
-        });
+        self.with_running(|running| running.is_shared = true);
+    }
+
+    /// From now on, to cancel the request or give it up aborts nothing.
+    pub fn untie(&self) {
+        self.with_running(|running| running.attempt = None);
     }
 
     /// Aborts the attempt that is tied to the request, unless that has committed.
     pub fn interrupt(&self) {
-        let attempt = self.with_home(|primary, _| primary.slots.running.get(&self.slot)?.attempt);
-        if let Some(attempt) = attempt.flatten() {
+        if let Some(attempt) = self.with_running(|running| running.attempt).flatten() {
             self.shared.state().abort(attempt, Abort::Canceled);
         }
     }

@@ -193,6 +193,7 @@ impl Trip {
 
     fn put_down(&self, seats: usize) {
         self.errand.shared.state().replication.count("passenger put down");
+        self.errand.untie();
         self.seats.set(seats);
         self.leave(Seat::Own);
     }

@@ -37,6 +37,7 @@ const RARE_PATHS: &[&str] = &[
     "handover to a learner",
     "handover to an arbiter",
     "handover to the backup",
+    "hot row shown",
     "hub given up",
     "locks everywhere given up",
     "locks lost",

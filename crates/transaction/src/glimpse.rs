@@ -20,12 +20,13 @@
 //! else may use one, since nothing keeps the row as it was.
 //!
 //! No glimpse can be had while the row is stopped, or soon after. So the readers who come then wait
-//! until it has caught up. If each took the lock in turn, it never would.
+//! until it has caught up. If each took the lock in turn, it never would. And one that does get the
+//! lock shows the row to all who were already waiting, who might as well have shared that lock.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shardline_replication::{PartitionId, Time};
+use shardline_replication::{PartitionId, Replication, Time};
 
 use crate::ids::{AttemptId, Key, Row};
 use crate::primary::{Branch, Primary};
@@ -43,7 +44,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// So for each one more, a reader goes on trying for a while longer, whatever its age.
 const MANY_PENDING: usize = 500;
 const PERSISTENCE_AN_ADDITION: Duration = Duration::from_millis(5);
-const LONGEST_PERSISTENCE: Duration = Duration::from_secs(8);
+const LONGEST_PERSISTENCE: Duration = Duration::from_secs(2);
 /// The time that a row gets to catch up, for each transaction that a reader's lock has held up.
 const REST_AN_ADDITION: Duration = Duration::from_micros(200);
 const LONGEST_REST: Duration = Duration::from_secs(1);
@@ -67,6 +68,13 @@ pub(crate) struct Stop {
     key: Option<Key>,
     began_at: Time,
     rest_until: Time,
+}
+
+/// The rows that such reads have found: how many so far, and the latest.
+#[derive(Default)]
+pub(crate) struct Shown {
+    count: u64,
+    latest: Option<(Key, Row)>,
 }
 
 /// How far an attempt is with the one read that its job has said it will make.
@@ -116,6 +124,21 @@ impl Primary {
         }
     }
 
+    /// A branch has been granted a shared lock, with which it may have stopped a hot row.
+    pub fn show_row(&mut self, attempt: AttemptId, key: &Key, replication: &Replication) {
+        if self.stop.reader == Some(attempt) && self.stop.key.as_ref() == Some(key) {
+            let row = self.rows(replication).get(key.space(), key.bytes());
+            let latest = row.map(|row| (key.clone(), Row::from_slice(row)));
+            self.shown = Shown { count: self.shown.count + 1, latest };
+        }
+    }
+
+    /// The row as another reader has locked it since so many had been shown.
+    fn shown_since(&self, count: u64, key: &Key) -> Option<&Row> {
+        let (of, row) = self.shown.latest.as_ref()?;
+        (self.shown.count > count && of == key).then_some(row)
+    }
+
     /// How long a lone read of this key should wait before it tries again, if at all.
     fn rest_left(&self, key: &Key, now: Time) -> Option<Duration> {
         let Stop { reader, began_at, rest_until, .. } = self.stop;
@@ -157,11 +180,12 @@ impl Txn {
         if self.has_done_more()? {
             return Ok(None);
         }
-        let mut row = self.try_glimpses(key).await?;
-        if row.is_none() && self.let_row_catch_up(key).await? {
-            row = self.try_glimpses(key).await?;
-            if row.is_none() {
-                self.let_row_catch_up(key).await?;
+        let shown = self.with_primary(|primary, _| primary.shown.count)?;
+        let mut row = self.try_glimpses(key, shown).await?;
+        if row.is_none() && self.let_row_catch_up(key, shown).await? {
+            row = self.try_glimpses(key, shown).await?;
+            if row.is_none() && self.let_row_catch_up(key, shown).await? {
+                row = self.take_shown(key, shown)?;
             }
         }
         self.with_primary(|primary, node| {
@@ -174,20 +198,33 @@ impl Txn {
     }
 
     /// Returns whether there was any need to wait.
-    async fn let_row_catch_up(&self, key: &Key) -> Result<bool, Abort> {
+    async fn let_row_catch_up(&self, key: &Key, shown: u64) -> Result<bool, Abort> {
         let mut has_waited = false;
-        while let Some(rest) =
-            self.with_primary(|primary, node| primary.rest_left(key, node.now()))?
-        {
+        while let Some(rest) = self.with_primary(|primary, node| {
+            primary.rest_left(key, node.now()).filter(|_| primary.shown_since(shown, key).is_none())
+        })? {
             self.shared.sleep(rest.min(LONGEST_PAUSE)).await;
             has_waited = true;
         }
         Ok(has_waited)
     }
 
-    async fn try_glimpses(&self, key: &Key) -> Result<Option<Row>, Abort> {
+    fn take_shown(&self, key: &Key, shown: u64) -> Result<Option<Row>, Abort> {
+        self.with_primary(|primary, replication| {
+            let row = primary.shown_since(shown, key)?.clone();
+            replication.count("hot row shown");
+            primary.note_read(self.attempt, Some(key));
+            self.branch(primary).lone_read = LoneRead::Glimpsed;
+            Some(row)
+        })
+    }
+
+    async fn try_glimpses(&self, key: &Key, shown: u64) -> Result<Option<Row>, Abort> {
         let (began, mut persistence) = (self.shared.state().now(), Duration::ZERO);
         for tries in 0.. {
+            if let Some(row) = self.take_shown(key, shown)? {
+                return Ok(Some(row));
+            }
             let (pending, may_wait) = self.with_primary(|Primary { locks, .. }, _| {
                 (locks.escrow_holders(key).count(), !locks.is_catalog_wanted())
             })?;

@@ -23,7 +23,7 @@ use crate::activity::Meetings;
 use crate::closing::WaitingMove;
 use crate::crowds::Crowds;
 use crate::decision::Decisions;
-use crate::glimpse::{Glimpse, LoneRead, Stop};
+use crate::glimpse::{Glimpse, LoneRead, Shown, Stop};
 use crate::home::Slots;
 use crate::ids::{Age, AttemptId, Key, PREPARED};
 use crate::locks::{Grant, LockTable, Owner, Target};
@@ -50,6 +50,7 @@ pub(crate) struct Primary {
     pub notes: Notes,
     pub glimpses: Vec<Glimpse>,
     pub stop: Stop,
+    pub shown: Shown,
     waiting: Vec<(Ticket, Then)>,
     pub waiting_move: Option<WaitingMove>,
     /// Whether a branch has lately been tardy. If not, no waiter need look along its queue for one.
@@ -209,6 +210,7 @@ impl Primary {
             notes: Notes::new(replication.moment()),
             glimpses: Vec::new(),
             stop: Stop::default(),
+            shown: Shown::default(),
             waiting: Vec::new(),
             waiting_move: None,
             has_tardy: false,

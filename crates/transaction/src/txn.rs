@@ -224,6 +224,9 @@ impl Txn {
         let state = &mut *self.shared.state();
         let engine = state.engine.clone();
         self.in_state(state, |primary, replication| {
+            if mode == Mode::Shared {
+                primary.show_row(self.attempt, &key, replication);
+            }
             let rows = primary.rows(replication);
             primary.note_read(self.attempt, Some(&key)).writes.read(rows, &key, &*engine)
         })

@@ -121,7 +121,7 @@ A takeover now logs its reason, and a node logs a turn that was 0.3 s late. Ever
 nodes that were held up were mostly the gateways, which coordinate the wide transactions. Such a turn wakes a thousand processes, and its own gets no larger a share of the
 processors than they do: it was up to 0.8 s late. The pings and questions that this started made it worse, and are now [rationed](storms.md). And as for
 the disk, a node allows 1 ms more silence for each node beyond 32 that is said to share its machine. A frozen node among a thousand is thus
-failed over a second later; a killed one no later. In three runs since, on a busy host, there was no needless takeover.
+failed over a second later; a killed one no later. In four runs since, on a busy host, there was no needless takeover.
 
 We had taken the memory that a coordinator keeps for scattered live blocks. Counted, 6.5 MB were live, of 48 MB. The allocator gives back only whole
 huge pages, even when the process has turned them off. A small node now tells it to give back small ones. After a schema change, a load and
@@ -129,6 +129,7 @@ the console, the busiest node of 1,000 kept 53 MB, where it had kept 79.
 
 ## Still open
 
-- That is still over 30 MB. We think that the rest is scattered blocks after all.
+- On a host that steals a third of its time, a thousand nodes still jam at 2,000 a second.
+- That memory is still over 30 MB. We think that the rest is scattered blocks after all.
 - A starved machine still causes takeovers, and each aborts every transaction that touches all partitions. On 200
   nodes held to four busy cores, one node taken for dead cost 49 aborts of `COPY`s, for 54 that committed.

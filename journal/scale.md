@@ -1,7 +1,7 @@
 # From 12 machines to 200
 
 **The plan** was Kestrel on 12, 50 and 200 machines. For hours we had only 12, and at times 38 to 80, so we asked those the
-questions that 200 would answer, sometimes with many nodes on each. The 200 came for eight minutes at the very end.
+questions that 200 would answer, sometimes with many nodes on each. The 200 came twice, for minutes.
 The runs are in [the benchmarks](../docs/benchmarks.md#separate-machines).
 
 ## Where a payment's time goes
@@ -94,7 +94,7 @@ under 20 machines do not do this: there one or two were above 45% for most of th
 
 ## What broke on 200 machines
 
-Founding, loading, the packets a transaction, the glimpses and the books were all as on 80. Two things were not, and **neither is fixed**.
+Founding, loading, the packets a transaction, the glimpses and the books were all as on 80. Two things were not. This is what we made of them then; [the next run](#200-machines-again) follows.
 
 **The households have too little room.** A transfer holds one wallet for two hops and a save, and the other for two hops and two saves.
 In a model with 2 ms a hop, four wallets then take 92 to 107 transfers a second under any rule for waiting that we tried, even with locks taken
@@ -111,3 +111,25 @@ taken over from too, and in the one of those runs that we have figures for, 95,0
 this machine cannot take 199 peers' packets for even the moment that a funnel needs to form; that a jammed node then drops its hubs, because their echoes seem
 late; and that detours go round the hubs as well. A successor starts with no hubs at all. These are guesses from the logs and the code. With 79 peers and the same
 rate of fares it did not happen. A real failure of that node at this size has not been tried, and we expect the same of it.
+
+## 200 machines again
+
+Those guesses were mostly wrong: the node's thread was stuck in a lock queue, and the rest only fed the [storm](storms.md). The households got
+[shared commits](shared-commits.md). We had planned four runs, but the machines took seven minutes to start, and there was time for one.
+
+**What held.** The load began at its full rate, and 219,100 a second were served for as long as it lasted. The settlement row's node took 20,300 claims a second with 55% of a core, and
+nobody doubted it. Six other nodes were taken over from, and no second's rate shows it. Relayed messages were 2,000 a second, where the storm had 95,000.
+
+**Some households still fell behind**, by about 900 transactions a second in all, and 462 were given up after 30 s. Each second 2,800 passengers were carried, 3,600
+were put down, and 7,100 attempts were aborted to regroup. Twenty-five nodes had more than ten requests a second canceled by clients who had waited 5 s.
+On the worst, 15 were carried for 246 put down. So where a household is slow, its parties seem to break up just when they are needed. We saw the same on one
+machine whose host was stealing much of its time.
+
+**No glimpse succeeded**: 85 a second were spoilt, where nine or ten a second had succeeded at this size before. We suspect the parties, since one that prepares twice or holds many
+locks does not count as punctual. That is not confirmed.
+
+**So the reads starved, through a mistake of ours.** A reader went on glimpsing for 8 s before it would lock. Its client gave up after 5 s and sent it again, from the
+start. Now it is 2 s, and the one that locks shows the row to all who were waiting, so the row stops once for them all. On eight local nodes with 6,000 clients, the reads' p50
+went from 2.5 and 2.6 s to 0.5; two more runs of the new code, at a third of the rate or less on a noisy host, had 4.6 and 4.8. It has not been tried on 200.
+
+Still untried at this size: a power cut, added machines, and the death of the row's node.

@@ -303,11 +303,8 @@ impl Errand {
         self.with_running(|running| running.attempt = None);
     }
 
-    /// Aborts the attempt that is tied to the request, unless that has committed.
-    pub fn interrupt(&self) {
-        if let Some(attempt) = self.with_running(|running| running.attempt).flatten() {
-            self.shared.state().abort(attempt, Abort::Canceled);
-        }
+    pub fn tied_to(&self) -> Option<AttemptId> {
+        self.with_running(|running| running.attempt)?
     }
 
     /// Runs an engine's job, or else mends the catalog.
@@ -336,7 +333,7 @@ impl Errand {
             if let Err(failure) = recovered {
                 break self.ending(Err(failure), false);
             }
-            if std::mem::take(&mut retries.is_blocked) {
+            if retries.is_blocked() {
                 trip.disband();
             }
         };

@@ -31,8 +31,9 @@ const SHRINKS_BY: usize = 4;
 const RESTARTS: u32 = 3;
 /// A job that takes this long is put down, since the others could have committed meanwhile.
 const LONGEST_JOB: Duration = Duration::from_millis(20);
-/// A party that takes this long may be waiting for a lock that only one of them needs.
-const LONGEST_RIDE: Duration = Duration::from_secs(1);
+/// One attempt that takes this long may be waiting for a lock that only one of its party needs. Many
+/// short ones are no such sign: to break up a party because it is slow would make it slower.
+const LONGEST_ATTEMPT: Duration = Duration::from_secs(1);
 
 /// A whole transaction at its home.
 pub(crate) struct Trip {
@@ -207,9 +208,12 @@ impl Trip {
     /// Waits for as long as it is carried. Returns its ending, unless it must go on by itself.
     pub async fn ride(&self) -> Option<Ending> {
         loop {
-            match self.errand.shared.timeout(LONGEST_RIDE, self.alight()).await {
-                Some(ending) => return ending,
-                None => self.errand.interrupt(),
+            let attempt = self.errand.tied_to();
+            if let Some(ending) = self.errand.shared.timeout(LONGEST_ATTEMPT, self.alight()).await {
+                return ending;
+            }
+            if let Some(stuck) = attempt.filter(|_| attempt == self.errand.tied_to()) {
+                self.errand.shared.state().abort(stuck, Abort::Canceled);
             }
         }
     }

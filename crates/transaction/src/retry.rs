@@ -12,6 +12,8 @@ use crate::{Abort, Failure};
 
 /// An attempt that gave way is woken when the lock is freed, or after this long.
 const PARKED: Duration = Duration::from_millis(100);
+/// To wait that out a few times is usual among slow machines. This often, it is behind something long.
+const BLOCKED_AFTER: u32 = 8;
 /// How long a partition may be away before its clients get an error.
 pub(crate) const GIVE_UP: Duration = Duration::from_secs(10);
 /// Meanwhile it is tried again this often, which is when a cancellation is noticed.
@@ -84,8 +86,8 @@ pub(crate) struct Retries {
     pub count: u32,
     pub setbacks: Setbacks,
     pub misjudged: bool,
-    /// Whether the last that it gave way to has kept its locks for long.
-    pub is_blocked: bool,
+    /// How many times in a row it has given way and not been woken.
+    unwoken: u32,
     stale: u32,
     age: Age,
     losing_since: Option<Time>,
@@ -99,12 +101,16 @@ impl Retries {
             count: 0,
             setbacks: Setbacks::default(),
             misjudged: false,
-            is_blocked: false,
+            unwoken: 0,
             stale: 0,
             age,
             losing_since: None,
             regained: None,
         }
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.unwoken >= BLOCKED_AFTER
     }
 }
 
@@ -136,7 +142,7 @@ impl Shared {
                 attempt.waker = Some(waker.clone());
                 attempt.woken.then_some(())
             });
-            retries.is_blocked = woken.await.is_none();
+            retries.unwoken = if woken.await.is_some() { 0 } else { retries.unwoken + 1 };
         }
         if let Some(attempt) = self.state().attempts.remove(&id) {
             retries.setbacks = attempt.setbacks;

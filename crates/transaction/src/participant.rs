@@ -18,6 +18,8 @@ pub(crate) const ASK_HOME: Duration = Duration::from_millis(40);
 /// Any other asks its runner when it has had no work for this long, and then ever less often.
 const ASK_RUNNER: Duration = Duration::from_millis(100);
 pub(crate) const ASK_RUNNER_AT_LEAST: Duration = Duration::from_secs(1);
+/// If others have given way to it, it looks sooner whether its runner is alive.
+const DOUBT_RUNNER: Duration = Duration::from_millis(20);
 /// A branch that holds nobody up has this many times the leeway. Asking starts pings, and those of
 /// a few wide attempts are enough to swamp a big cluster that is already slow.
 pub(crate) const UNHURRIED: u32 = 20;
@@ -133,6 +135,8 @@ impl Primary {
             let waited = now - branch.since;
             let is_in_the_way = contended || !branch.parked.is_empty();
             let leeway = if is_in_the_way { branch.leeway } else { UNHURRIED * branch.leeway };
+            let is_blocking = branch.task.is_none() && !branch.parked.is_empty();
+            let idle_limit = if is_blocking { DOUBT_RUNNER } else { ASK_RUNNER };
             let is_due = branch.ask_at + leeway <= now;
             match (branch.prepared, branch.runner) {
                 (Some(home), _) if is_due => {
@@ -142,7 +146,7 @@ impl Primary {
                         tell(replication, home, question);
                     }
                 }
-                (None, Some(runner)) if waited >= ASK_RUNNER + leeway => {
+                (None, Some(runner)) if waited >= idle_limit + leeway => {
                     // A branch that has not prepared has promised nothing, so it may just end.
                     if replication.is_gone(runner, branch.since)
                         || is_in_the_way && replication.is_deaf(runner.node)

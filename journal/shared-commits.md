@@ -49,11 +49,16 @@ the attempt already held, and the round trip ended the boarding.
 | Trouble | What it did | Now |
 |---|---|---|
 | A passenger fails in each try of a slow carrier | The carrier never committed. | After three such tries it picks up no more. |
-| A passenger needs a row of a younger, open block | The whole party waited for that block. | It breaks up after a second. |
+| A passenger needs a row of a younger, open block | The whole party waited for that block. | It breaks up when one attempt has lasted a second. |
 | A passenger needs a partition that is away | The carrier waited for it too. | All try again at once. |
 | A passenger is late in a costly call | Its job was dropped, which finishes the call without a pause. | It is awaited. |
 | The catalog is changed under load | Its lock stayed in the table while any two holders overlapped, so every waiter held something and none was picked up. | Sharers leave the table as soon as no writer is left. |
 | One in 200 fails in another partition | Nobody knows which, so all went on alone: 1.4 commits a round trip, not 43. | Parties shrink to a quarter at each setback: 6.6. |
+
+The first cure for the block was to break up any party that had ridden for a second. Among slow machines healthy parties do, and
+smaller ones are slower still. So did the older rule, which broke one up whenever it had given way and waited 100 ms in vain. With
+512 clients on four wallets and a round trip of 50 ms, both together left 9 transfers a second, either alone under 40, and neither over 500.
+Now it takes one attempt that lasts a second, or eight such waits in a row, and that test gets over 500.
 
 Shrinking the party after an error at the home as well cut 41 commits a round trip to 12, with one in 20 failing. There the culprit is known.
 
@@ -67,6 +72,8 @@ Review and the black-box check then found what one passenger's trouble did to th
 - After any change of the catalog under load, nobody was carried again, since all then seemed to hold a lock. That flaw was older, and had
   also switched off [standing back](deadlocks.md#standing-back).
 
-**What is left.** A participant does not say whose work failed, so with one in 20 failing there, sharing gains little (0.9 commits a round trip, from 0.5).
+**What is left.** If every round trip *jumps* from 1.3 ms to 50, nodes take detours and end each other's branches as tardy. Parties then
+shrink, and 256 clients on four wallets fell from 180 transfers a second to 3, and had not recovered after 10 s. No test holds that case.
+A participant does not say whose work failed, so with one in 20 failing there, sharing gains little (0.9 commits a round trip, from 0.5).
 The four homes still take turns, and each turn [begins with a deadlock](deadlocks.md#crossings). So a transfer waits
 for about two rounds besides its own. Transactions in `BEGIN … COMMIT` are not carried, since their clients have seen results.

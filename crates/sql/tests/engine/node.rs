@@ -15,7 +15,7 @@ use shardline_transaction::{Block, Failure, Node, Request};
 use shardline_value::Result;
 
 pub const ROUND_TRIP: Duration = Duration::from_micros(1300);
-const TURN: Duration = Duration::from_micros(10);
+const TURNS_A_ROUND_TRIP: u32 = 130;
 
 pub struct TestNode {
     pub engine: SqlEngine,
@@ -24,6 +24,7 @@ pub struct TestNode {
     /// Packets on their way, each with when it arrives and who sent it.
     network: RefCell<VecDeque<(Time, Peer, Packet)>>,
     pub now: Cell<Time>,
+    pub round_trip: Duration,
     scripts: Cell<u64>,
 }
 
@@ -40,11 +41,15 @@ impl TestNode {
     }
 
     pub fn with_peers(partitions: u32, peers: u64) -> TestNode {
+        TestNode::with_peers_at(ROUND_TRIP, partitions, peers)
+    }
+
+    pub fn with_peers_at(round_trip: Duration, partitions: u32, peers: u64) -> TestNode {
         let engine = SqlEngine::new();
         let node = new_node(1, engine.clone());
         let peers = (0..peers).map(|number| new_node(2 + number, SqlEngine::new())).collect();
         let (network, now, scripts) = Default::default();
-        let test = TestNode { engine, node, peers, network, now, scripts };
+        let test = TestNode { engine, node, peers, network, now, round_trip, scripts };
         for (one, other) in
             test.nodes().flat_map(|one| test.peers.iter().map(move |other| (one, other)))
         {
@@ -70,7 +75,8 @@ impl TestNode {
     }
 
     fn turn(&self) {
-        let (now, mut network) = (self.now.get() + TURN, self.network.borrow_mut());
+        let (now, mut network) =
+            (self.now.get() + self.round_trip / TURNS_A_ROUND_TRIP, self.network.borrow_mut());
         self.now.set(now);
         while let Some((_, from, packet)) = network.pop_front_if(|(arrival, ..)| *arrival <= now) {
             let receiver = self.nodes().find(|node| node.greeting().peer().node == packet.to);
@@ -82,7 +88,7 @@ impl TestNode {
                 node.synced(now, write.number);
             }
             while let Some(packet) = node.poll_packet() {
-                network.push_back((now + ROUND_TRIP / 2, node.greeting().peer(), packet));
+                network.push_back((now + self.round_trip / 2, node.greeting().peer(), packet));
             }
         }
     }

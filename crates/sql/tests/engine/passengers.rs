@@ -8,7 +8,7 @@ use std::time::Duration;
 use shardline_transaction::{Abort, Block, Failure, Request};
 
 use crate::node::{ROUND_TRIP, TestNode, reply};
-use crate::round_trips::cluster;
+use crate::round_trips::{cluster, cluster_at};
 
 const CLIENTS: usize = 256;
 const SPAN: Duration = Duration::from_millis(200);
@@ -102,6 +102,19 @@ fn commits_are_still_shared_when_a_few_fail_elsewhere() {
         _ => transfer(number, 1),
     };
     assert!(Crowd::new(&cluster(), CLIENTS, &statement).commits_a_round_trip() > 4.0);
+}
+
+#[test]
+fn a_party_is_not_broken_up_for_being_on_slow_machines() {
+    let node = cluster_at(Duration::from_millis(50));
+    let statement = |number: u64| {
+        let (from, step) = (number % 4, 1 + number / 4 % 3);
+        format!("SELECT transfer({}, {number}, {}, 1)", 1 + from, 1 + (from + step) % 4)
+    };
+    let mut crowd = Crowd::new(&node, CLIENTS, &statement);
+    crowd.until(200 * node.round_trip, std::future::pending::<()>());
+    assert!(crowd.commits > 1000);
+    assert_eq!(node.count("passenger put down"), 0);
 }
 
 /// A carrier, a younger block, and a passenger that needs the block's row.

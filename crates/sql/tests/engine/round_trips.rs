@@ -3,6 +3,8 @@
 //! The least for a write is two: from the gateway to the home, and from the home to its backup.
 //! Other partitions add two more, for the prepare and for its backup, however many they are.
 
+use std::time::Duration;
+
 use crate::node::{ROUND_TRIP, TestNode};
 
 const SETUP: [&str; 4] = [
@@ -36,7 +38,11 @@ const SETUP: [&str; 4] = [
 ];
 
 pub fn cluster() -> TestNode {
-    let node = TestNode::with_peers(32, 7);
+    cluster_at(ROUND_TRIP)
+}
+
+pub fn cluster_at(round_trip: Duration) -> TestNode {
+    let node = TestNode::with_peers_at(round_trip, 32, 7);
     SETUP.into_iter().for_each(|text| assert_eq!(node.run(text).error, None));
     // Each node fetches a new catalog when it first needs it.
     assert_eq!(node.run("SELECT count(*) FROM wallets").error, None);

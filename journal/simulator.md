@@ -52,6 +52,11 @@ been told apart since.
 | Waste | An idle gateway timed a request from its last turn, and so at once asked the steward where the partition was. On 1,000 nodes the busiest handled 14,181 packets in two seconds of transfers; now 2,656. | always |
 | Waste | Every change to the directory made each node send the steward a summary of all of it: 101 MB for one kill on 1,000 nodes. The steward now remembers recent changes: 6.8 MB. | always |
 
+Two things had hardly been simulated, since a dozen clients seldom reach them. Seeds from 2,000,000,000 on now do: 20,000 of them carry
+1,030,368 [passengers](shared-commits.md), where 100,000 ordinary ones carry 29,183; and their storms may run a single task a turn. Neither
+gave a wrong answer. What did turn up, by reading, was a crowd of 100 at a primary that could save nothing: 92 of them heard no error in 20 s,
+since being passed over for a question excused its silence without limit. That is [a story](../crates/simulator/src/story/outage.rs) now.
+
 ## Where the test was wrong
 
 Someone who had not made these changes reviewed them.
@@ -132,6 +137,9 @@ nothing in all 735,719 states of two proposals, all 4,252,903 with an empty disk
 - The margin on waits is a matter of measurement, not of proof. Read the tail after any change to the protocols.
 - Under heavy contention an old transaction can still queue behind younger ones, and then give way to an older, several
   times over. Seed 152838 missed the half second that way at 7dd9aad. Queues in order of age are untried.
+- A block from a lossy machine is ended for a waiter only once its work says that it is tardy. Seed 26682 at f97f567 waited 550 ms for one
+  that said so at its third step.
+- Saved replies are kept for as long as their gateway runs, so a crowded seed can exceed the limit on an idle partition (2000014137).
 - No sting holds up a backup's confirmation across a takeover, so the mutant `confirm-afresh` is caught only by a unit test.
 - A cluster's only disk has nobody to correct it, so the story never restores an old copy of one.
 - The simulated log keeps the real one's promise and no less. Torn and damaged files are tested in

@@ -123,7 +123,8 @@ nobody doubted it. Six other nodes were taken over from, and no second's rate sh
 **Some households still fell behind**, by about 900 transactions a second in all, and 462 were given up after 30 s. Each second 2,800 passengers were carried, 3,600
 were put down, and 7,100 attempts were aborted to regroup. Twenty-five nodes had more than ten requests a second canceled by clients who had waited 5 s.
 On the worst, 15 were carried for 246 put down. So where a household is slow, its parties seem to break up just when they are needed. We saw the same on one
-machine whose host was stealing much of its time.
+machine whose host was stealing much of its time. Two of our rules did break up a party merely for being slow, and `00b2b26` mends them
+([the figures](shared-commits.md)). That has not been tried on 200.
 
 **No glimpse succeeded**: 85 a second were spoilt, where nine or ten a second had succeeded at this size before. We suspect the parties, since one that prepares twice or holds many
 locks does not count as punctual. That is not confirmed.

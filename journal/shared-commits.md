@@ -74,6 +74,8 @@ Review and the black-box check then found what one passenger's trouble did to th
 
 **What is left.** If every round trip *jumps* from 1.3 ms to 50, nodes take detours and end each other's branches as tardy. Parties then
 shrink, and 256 clients on four wallets fell from 180 transfers a second to 3, and had not recovered after 10 s. With that ending switched off it kept 113 to 233 a second for a minute. No test holds that case.
+Letting a node end branches only while its median echo is under 40 ms stopped the collapse. But seed 249, with one lossy machine, then waited 1.6 s, so it was not kept.
+The quickest peer's echo is the next thing to try.
 A participant does not say whose work failed, so with one in 20 failing there, sharing gains little (0.9 commits a round trip, from 0.5).
 The four homes still take turns, and each turn [begins with a deadlock](deadlocks.md#crossings). So a transfer waits
 for about two rounds besides its own. Transactions in `BEGIN … COMMIT` are not carried, since their clients have seen results.

@@ -169,37 +169,57 @@ return were sums over all partitions, while those were moving back; see [long-wa
 
 ## The last check
 
-Six servers, a seventh that joins, and a client: virtual machines of 4 cores each, with `--no-direct-io`. Kestrel ran
-beside each load, with audits. 4a4c602 was built without a profile or link-time optimisation. The one later change to a
-node, a635cd9, acts only in clusters of 100 nodes or more.
+Six servers, a seventh that joins, and a client: virtual machines of 4 cores each, 2 to 3 ms apart, with `--no-direct-io`. Kestrel ran
+beside each load, with audits. The binaries were built without a profile or link-time optimisation, so they are slower than that of
+`make build`. There are three runs. Since 4a4c602 each has gained `transfers` and some calm seconds; the faults are the same.
 
-| Commit | Load | Faults | Acknowledged | Kestrel |
-|---|---|---|---|---|
-| e2fb1ad | the usual, with all the work beside but `bulk`, `schema`, `rights` and `reports`; 315 s | one at a time, as in [the table of waits](../docs/promises.md#the-last-check); jumps of a clock; a split into halves; a power cut of all | 189,809 | books right, but **it hung** |
-| 4a4c602 | the same | the same | 159,678 | 912,532 |
-| 4a4c602 | all the work beside, small checkpoints; 205 s | growth from one node; a full disk; waking alone; power cuts of one machine during a join, a removal, a slow disk and a one-way cut; two of all, after which a first disk and an empty one returned first | 61,260 | 370,140 |
-| 4a4c602 | `--hot`, all but `bulk`, TLS and passwords; 140 s | waking alone; a kill, a power cut, a cut, an old disk, a join; a power cut of all with an empty disk | 89,837 | 259,965 |
+| Run | Load | Faults |
+|---|---|---|
+| Single | the usual, with all the work beside but `bulk`, `schema`, `rights` and `reports`; Kestrel at 3,000 a second; 335 s | one at a time, as in [the table of waits](../docs/promises.md#the-last-check); jumps of a clock; a split into halves; a power cut of all |
+| Bulk | all the work beside, small checkpoints; Kestrel at 2,000; 305 s | growth from one node; a full disk; waking alone; power cuts of one machine during a join, a removal, a slow disk and a one-way cut; two of all, after which a first disk and an empty one returned first; a kill |
+| Hot | `--hot`, all but `bulk`, TLS and passwords; Kestrel at 2,000; 165 s | waking alone; a kill, a power cut, a cut, an old disk, a join; a power cut of all with an empty disk |
 
-Every promise held in each, no node panicked, and no payment of Kestrel's failed at 4a4c602. After a fault on one machine,
-clients of the others saw no error but conflicts, except in the growth below. In the last run no wait was over 0.79 s. It
-turned away a client without TLS, a wrong password, a call without the token, and a node of another authority. On one machine,
-4a4c602 also held through all 30 faults, for 173,894 transactions.
+They were repeated as the code changed. In every one all answers were right, no node panicked, and no payment of Kestrel's failed. The waits
+are the main load's longest on spared nodes, in seconds, without the single run's slow disk and lossy network.
+
+| Commit | Run | Acknowledged | Transfers | No fault | Growth | Other faults and returns |
+|---|---|---|---|---|---|---|
+| 4a4c602 | Single | 159,678 | | 0.35 | | **1.24** |
+| | Bulk | 61,260 | | | **11.7** | **2.67** |
+| | Hot | 89,837 | | 0.44 | | 0.79 |
+| 90e4c4e | Single | 155,486 | 43,865 | 0.69 | | **1.88** |
+| | Bulk | 131,620 | 68,208 | **1.16** | **2.18** | **1.61** |
+| | Hot | 103,481 | 19,716 | 0.63 | | 0.77 |
+| f97f567 | Single | 205,142 | 58,593 | 0.50 | | 0.79 |
+| | Bulk | 171,637 | 60,328 | 0.62 | 0.93 | **1.22** |
+| 00b2b26 | Bulk | 153,153 | 42,240 | 0.81 | **1.57** | **1.33** |
+| e27bcc5 | Single | 192,274 | 57,428 | 0.53 | | 0.81 |
+| | Bulk | 151,688 | 53,776 | 0.66 | 0.98 | 0.98 |
+| | Hot | 109,907 | 17,853 | **1.30** | | 0.79 |
+
+A single run at 00b2b26 was stopped, unread, when the code changed again. The only change to a node between that commit and e27bcc5
+finds a dead gateway's locks sooner, so the better bulk run at e27bcc5 is probably luck. 90e4c4e ran on other machines than the later commits.
+
+At e27bcc5 the cluster also turned away a client without TLS, a wrong password, a call without the token, and a node of another
+authority. A backup that outlasted a kill restored into one node with the books right. On one machine, with `transfers`, that commit held
+through all 30 faults, for 116,729 transactions. There, at a load average of 30, the main load waited 1.06 s after a pause.
 
 **The misses.**
 
-- **Growth from one node to six**, among bulk writes, changes of schema and reports, had 93 partitions still to move after a
-  minute. Transactions waited up to 10.4 s, and two reports timed out after 20 s. At f4f6fc3, without reports or changes of rights, no
-  wait in such a run was over 0.91 s. A move now waits for every older transaction, which is the suspect; the cause was not traced.
-- **Later in that run**, which was always among bulk writes, the longest waits were 2.7 s after the disk filled, 1.5 s after a
-  power cut, and 2.6 s at a return. The full node stopped within 2 s, said why, and caught up.
-- **One scan waited 1.24 s** after a full cut. Nothing else waited a second then.
-- **The tools could hang.** `bench --audit` waited for ever on a machine that had lost power for 4 s. It looked for signs of life on a
-  new connection every 5 s, and found them. `backup` did the same when tried. Since cb2196f they use TCP keep-alive, and
-  in the same trial the new `backup` started again.
-- **A backup takes about 3 s a table** under this load, however small the table, since it asks 256 partitions in turn. Any
-  failover starts it again. Two were still unfinished when all the power was cut 30 s later, and gave up. Two others, of 50 and 73 s,
-  each outlasted a kill, and restored into one node with the books right.
+- **Wide work takes over a second after a fault.** A count of a whole table waited 1.33 s after a cut, and a sum over a table of 40 rows 1.26 s
+  after a pause. Measured in the same way, 4a4c602 had 1.09 s, without the crowd.
+- **The crowd is slow.** With no fault, its 42 clients made about 230 calls a second, with a median of 112 ms. For every two passengers carried, about one was put
+  down. So a fault takes it past a second, and changes of schema to 1.9 s. In the bulk run at 00b2b26 it waited 2.4 s.
+- **The hot run stalled for 1.3 s with no fault**, 19 s after a node had returned. The cause was not traced.
+- **Changes of schema and reports wait longer than one bulk write takes**: 3.5 and 4.5 s with no fault, against 2.2 s. In the growth they waited 6.4 and 7.7 s,
+  down from 15 and 21 s at 4a4c602.
+- **A removal among bulk writes and power cuts took 15 to 46 s.** In the two slow ones, a last partition stayed on the node for 8 s or more.
+- **Any failover starts a backup again.** In each single run the backup was still unfinished when all the power was cut, and gave up.
 
-In the run with the growth, the load ended before the second power cut of all, so only Kestrel and the closing reads met that one.
+**What the last runs did not meet.** The faults of the single run began late, so its loads ended before or during the power cut of all, and only the closing reads
+followed that. The other two ran on through theirs. In the bulk run the bulk writer spent 21 s waiting on a machine that had lost power, so the
+return of that machine met no bulk write.
+
+An earlier check found that `bench --audit` and `backup` could wait for ever on a machine that had lost power and come back. Since cb2196f they use TCP keep-alive.
 
 [`promises.md`](../docs/promises.md#promises-that-it-does-not-check) lists what is still not checked from outside.

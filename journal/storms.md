@@ -59,7 +59,7 @@ shared its machine with seven others; afterwards it and its backup each had thei
 | The lock queue mended, and a rest after each stop | none | **Collapsed** at once, with turns of up to 0.8 s and three takeovers in a row |
 | Bounded turns and rationed questions | none | Held: 62 / 668 ms |
 | | that node frozen for 3 s | One takeover, but the successor's readers locked the row, and there were 13,600 aborts a second |
-| Readers go on glimpsing | frozen for 3 s | **Held**, none failed. A quarter second's p99 rose to 2.1 s, and was back at 80 ms after 2.3 s |
+| Readers go on glimpsing | frozen for 3 s | **Held**, none failed. A quarter second's p99 rose to 2.1 s, and was back at 80 ms after 2.3 s. It was 2.9 s as the node woke, we think for its own clients |
 | | killed | **Held**, none failed. The worst quarter second's p99 was 358 ms |
 
 The runs on 200 machines are in [scale.md](scale.md).

@@ -62,15 +62,9 @@ Now it takes one attempt that lasts a second, or eight such waits in a row, and 
 
 Shrinking the party after an error at the home as well cut 41 commits a round trip to 12, with one in 20 failing. There the culprit is known.
 
-Review and the black-box check then found what one passenger's trouble did to the rest. All of these were in the first version:
-
-- A failure in another partition, once in 200 transfers, sent whole parties on alone. They served 1.4 a round trip instead of 43. Now each
-  setback makes its members' parties four times smaller, and they serve 6.6.
-- A failure at home made the carrier begin again, so a stream of them could starve it. Such a job is now rolled back where it stands.
-- One cancel ended the party. It now waits for its repeat, by when the party has mostly committed.
-- A party could wait for ever for a lock that only one of them needed. A ride now ends after a second.
-- After any change of the catalog under load, nobody was carried again, since all then seemed to hold a lock. That flaw was older, and had
-  also switched off [standing back](deadlocks.md#standing-back).
+The black-box check then saw one passenger in three put down, with 15% of its calls failing or canceled. So a job that fails at home is now rolled
+back where it stands, and a cancel waits for its repeat, by when the party has mostly committed. We expected much of that. But on one wallet it made no difference
+(29 commits a round trip), and on separate machines 42 such clients went only from 130 to 190 transfers a second to about 230.
 
 **What is left.** If every round trip *jumps* from 1.3 ms to 50, nodes take detours and end each other's branches as tardy. Parties then
 shrink, and 256 clients on four wallets fell from 180 transfers a second to 3, and had not recovered after 10 s. With that ending switched off it kept 113 to 233 a second for a minute. No test holds that case.

@@ -1,39 +1,19 @@
 //! Hot rows whose updates do not commute, under many clients and with delays between the nodes.
 
-use std::future::poll_fn;
-use std::pin::Pin;
-use std::task::Poll;
 use std::time::Duration;
 
-use crate::node::{ROUND_TRIP, TestNode, reply};
+use crate::crowd::Crowd;
+use crate::node::TestNode;
 
 const CLIENTS: usize = 64;
 const SPAN: Duration = Duration::from_millis(300);
 
 /// How many transactions commit for each round trip, once the nodes have seen the crowd.
 fn commits_a_round_trip(node: &TestNode, statement: impl Fn(u64) -> String) -> f64 {
-    let mut number = 0;
-    let mut submit = || {
-        number += 1;
-        node.submit(&node.script(&statement(number)).unwrap())
-    };
-    let mut requests: Vec<_> = (0..CLIENTS).map(|_| submit()).collect();
-    let mut run = || {
-        let mut commits = 0;
-        let clients = poll_fn(|cx| {
-            for request in &mut requests {
-                if let Poll::Ready(result) = Pin::new(&mut *request).poll(cx) {
-                    assert_eq!(reply(result).error, None);
-                    (*request, commits) = (submit(), commits + 1);
-                }
-            }
-            Poll::<()>::Pending
-        });
-        node.wait_at_most(SPAN, clients);
-        f64::from(commits) / SPAN.div_duration_f64(ROUND_TRIP)
-    };
-    run();
-    run()
+    let mut crowd = Crowd::new(node, CLIENTS, &statement);
+    let commits = crowd.commits_a_round_trip(SPAN);
+    assert_eq!(crowd.failures, 0);
+    commits
 }
 
 fn counters() -> TestNode {

@@ -1,12 +1,10 @@
 //! Transactions that share a commit must not suffer much for each other's troubles.
 
-use std::future::poll_fn;
-use std::pin::{Pin, pin};
-use std::task::Poll;
 use std::time::Duration;
 
 use shardline_transaction::{Abort, Block, Failure, Request};
 
+use crate::crowd::{Crowd, submit};
 use crate::node::{ROUND_TRIP, TestNode, reply};
 use crate::round_trips::{cluster, cluster_at};
 
@@ -17,50 +15,6 @@ const TOO_MUCH: u64 = 1_000_000_000;
 /// Holds its wallet for a while, so that others can queue behind it.
 const SLOW_PAYMENT: &str =
     "SELECT top_up(1, -1, 5); SELECT pg_sleep(0.01); SELECT pay(1, -2, 7, 5)";
-
-fn submit(node: &TestNode, text: &str) -> Request {
-    node.submit(&node.script(text).unwrap())
-}
-
-/// Clients that each send another statement as soon as the last has ended.
-struct Crowd<'a> {
-    node: &'a TestNode,
-    statement: &'a dyn Fn(u64) -> String,
-    requests: Vec<Request>,
-    sent: u64,
-    commits: u32,
-}
-
-impl<'a> Crowd<'a> {
-    fn new(node: &'a TestNode, clients: usize, statement: &'a dyn Fn(u64) -> String) -> Crowd<'a> {
-        let sent = clients as u64;
-        let requests = (0..sent).map(|number| submit(node, &statement(number))).collect();
-        Crowd { node, statement, requests, sent, commits: 0 }
-    }
-
-    /// Goes on until the future is ready, or the time is over.
-    fn until<T>(&mut self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
-        let (node, mut future) = (self.node, pin!(future));
-        let clients = poll_fn(|cx| {
-            for request in &mut self.requests {
-                if let Poll::Ready(result) = Pin::new(&mut *request).poll(cx) {
-                    self.commits += u32::from(reply(result).error.is_none());
-                    *request = submit(node, &(self.statement)(self.sent));
-                    self.sent += 1;
-                }
-            }
-            future.as_mut().poll(cx)
-        });
-        node.wait_at_most(limit, clients)
-    }
-
-    fn commits_a_round_trip(&mut self) -> f64 {
-        self.until(SPAN, std::future::pending::<()>());
-        self.commits = 0;
-        self.until(SPAN, std::future::pending::<()>());
-        f64::from(self.commits) / SPAN.div_duration_f64(ROUND_TRIP)
-    }
-}
 
 /// From one busy wallet to any other.
 fn transfer(number: u64, amount: u64) -> String {
@@ -79,17 +33,17 @@ fn a_slow_transaction_is_not_starved_by_those_who_fail_behind_it() {
 fn commits_are_still_shared_after_a_change_of_the_catalog() {
     let node = cluster();
     let mut crowd = Crowd::new(&node, CLIENTS, &|number| transfer(number, 1));
-    let before = crowd.commits_a_round_trip();
+    let before = crowd.commits_a_round_trip(SPAN);
     let change = crowd.until(10 * SPAN, submit(&node, "UPDATE fares SET amount = 160"));
     assert_eq!(reply(change.expect("it starved")).error, None);
-    assert!(crowd.commits_a_round_trip() > before / 2.0);
+    assert!(crowd.commits_a_round_trip(SPAN) > before / 2.0);
 }
 
 #[test]
 fn commits_are_still_shared_when_many_fail_at_home() {
     let statement = |number: u64| transfer(number, if number % 3 == 1 { TOO_MUCH } else { 1 });
     let node = cluster();
-    assert!(Crowd::new(&node, CLIENTS, &statement).commits_a_round_trip() > 15.0);
+    assert!(Crowd::new(&node, CLIENTS, &statement).commits_a_round_trip(SPAN) > 15.0);
     // Each was undone on the spot, and no party began again.
     let boarded = node.count("passenger carried") + node.count("passenger put down");
     assert!(node.count("abort to regroup") <= boarded + CLIENTS as u64);
@@ -101,7 +55,7 @@ fn commits_are_still_shared_when_a_few_fail_elsewhere() {
         0 => format!("SELECT transfer(1, {number}, -1, 1)"),
         _ => transfer(number, 1),
     };
-    assert!(Crowd::new(&cluster(), CLIENTS, &statement).commits_a_round_trip() > 4.0);
+    assert!(Crowd::new(&cluster(), CLIENTS, &statement).commits_a_round_trip(SPAN) > 4.0);
 }
 
 #[test]

@@ -15,3 +15,8 @@ stand-in also turns on `cc`'s parallel feature: a clean debug build of the parse
 
 **What failed at first.** The build script uses features of `syn` that it never asks for, and had them
 only because bindgen does.
+
+## Reversed
+The stand-in was patched in under bindgen's name for the whole workspace, so any other dependency that used
+bindgen would have failed to build. It did not check the architecture, and no test checked the recording.
+`make` installs packages anyway, so it now installs libclang too, and the 22,877 recorded lines are gone.

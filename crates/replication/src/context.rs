@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::detour::Detours;
-use crate::directory::{Directory, News};
-use crate::liveness::Liveness;
+use crate::cluster::directory::{Delta, Directory};
+use crate::epoch::stale_disk::StaleDiskGuard;
 use crate::log::{Entry, Log};
 use crate::message::{Message, Topic};
-use crate::network::{Kind, Outbox, encode};
-use crate::pace::{Pace, Pacer};
-use crate::solitude::Solitude;
+use crate::net::failure_detector::FailureDetector;
+use crate::net::health::{Health, HealthMonitor};
+use crate::net::packet::{Kind, Outbox, encode};
+use crate::net::relay::Relays;
 use crate::{
-    Config, Epoch, Event, Incarnation, MemberState, Moment, NodeId, PartitionId, Peer, Time,
+    Config, Epoch, Event, Incarnation, LogicalTime, MemberState, NodeId, PartitionId, Peer, Time,
     WriteNumber,
 };
 
@@ -25,21 +25,22 @@ pub(crate) struct Context {
     pub rng: fastrand::Rng,
     pub log: Log,
     pub outbox: Outbox,
-    pub liveness: Liveness,
-    pub pacer: Pacer,
-    pub detours: Detours,
+    pub detector: FailureDetector,
+    pub monitor: HealthMonitor,
+    pub relays: Relays,
     pub directory: Directory,
-    /// For each partition, the latest epoch known to hold. The node acts in no other.
+    /// For each partition, the latest epoch known to be chosen. The node acts in no other.
     pub routes: Vec<Epoch>,
-    pub solitude: Solitude,
-    /// Writes and reads a second, in all the partitions that it leads.
+    pub stale_disk: StaleDiskGuard,
+    /// Reads and writes per second, over all the partitions of which it is primary.
     pub load: u32,
-    pub moment: Moment,
-    /// The moment at which each node sent its last message for the layer above, and when that came.
-    pub heard: FxHashMap<NodeId, (Incarnation, Moment, Time)>,
+    pub logical_time: LogicalTime,
+    /// For each node, the logical time of its last message for the layer above, and when that
+    /// arrived.
+    pub heard: FxHashMap<NodeId, (Incarnation, LogicalTime, Time)>,
     pub events: VecDeque<Event>,
     pub counts: FxHashMap<&'static str, u64>,
-    /// Messages that vouch for something in the log, each with the write that it waits for.
+    /// Acknowledgements that wait for an fsync, each with the write that it depends on.
     gated: VecDeque<(WriteNumber, NodeId, Message<'static>)>,
 }
 
@@ -49,15 +50,15 @@ impl Context {
         let mut outbox = Outbox::new(me.node);
         outbox.cluster = directory.cluster();
         Context {
-            solitude: Solitude::new(&config, &directory, now),
+            stale_disk: StaleDiskGuard::new(&config, &directory, now),
             rng: fastrand::Rng::with_seed(config.incarnation.0),
-            routes: directory.settled().to_vec(),
+            routes: directory.replicated().to_vec(),
             load: 0,
-            moment: Moment::default(),
+            logical_time: LogicalTime::default(),
             heard: FxHashMap::default(),
-            liveness: Liveness::new(config.processor_queue),
-            pacer: Pacer::default(),
-            detours: Detours::default(),
+            detector: FailureDetector::new(config.cpu_queue),
+            monitor: HealthMonitor::default(),
+            relays: Relays::default(),
             events: VecDeque::new(),
             counts: FxHashMap::default(),
             gated: VecDeque::new(),
@@ -70,16 +71,16 @@ impl Context {
         }
     }
 
-    /// Begins a moment that is later than all that has happened here.
-    pub fn next_moment(&mut self) -> Moment {
-        self.moment.0 += 1;
-        self.moment
+    /// Advances the logical clock past every event on this node so far.
+    pub fn next_logical_time(&mut self) -> LogicalTime {
+        self.logical_time.0 += 1;
+        self.logical_time
     }
 
-    /// Takes note of a message for the layer above. Returns whether it is the first of its packet.
-    pub fn hear(&mut self, from: Peer, sent: Moment) -> bool {
+    /// Records a message for the layer above. Returns whether it is the first of its packet.
+    pub fn hear(&mut self, from: Peer, sent: LogicalTime) -> bool {
         let last = self.heard.insert(from.node, (from.incarnation, sent, self.now));
-        last.is_none_or(|(_, moment, _)| moment != sent)
+        last.is_none_or(|(_, logical_time, _)| logical_time != sent)
     }
 
     pub fn count(&mut self, what: &'static str) {
@@ -90,14 +91,14 @@ impl Context {
         self.routes[partition.index()]
     }
 
-    pub fn settled(&self, partition: PartitionId) -> Epoch {
-        self.directory.settled()[partition.index()]
+    pub fn replicated(&self, partition: PartitionId) -> Epoch {
+        self.directory.replicated()[partition.index()]
     }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {
-        // Nobody waits for rows, and they would jam the third node's ways too.
+        // Snapshot chunks are not latency-critical, and would congest the relay's links too.
         let is_urgent = matches!(message, Message::About(_, it) if !matches!(it, Topic::Chunk(_)));
-        match self.quicker_way(to).filter(|_| is_urgent) {
+        match self.faster_relay(to).filter(|_| is_urgent) {
             Some(via) => self.relay(via, to, false, message),
             None => self.outbox.push(to, Kind::Replication, |bytes| encode(message, bytes)),
         }
@@ -107,7 +108,7 @@ impl Context {
         self.send(to, &Message::About(partition, topic));
     }
 
-    /// Sends once everything that has been appended to the log so far is synced.
+    /// Sends once everything that has been appended to the log so far is fsynced.
     pub fn tell_when_synced(&mut self, to: NodeId, partition: PartitionId, topic: Topic<'static>) {
         self.gated.push_back((self.log.horizon(), to, Message::About(partition, topic)));
         self.release_gated();
@@ -120,31 +121,32 @@ impl Context {
         }
     }
 
-    /// Tells a node which epoch this one knows to hold.
+    /// Tells a node which epoch this one knows to be chosen.
     pub fn redirect(&mut self, to: NodeId, partition: PartitionId) {
-        self.tell(to, partition, Topic::Holds(Box::new(self.route(partition))));
+        self.tell(to, partition, Topic::Chosen(Box::new(self.route(partition))));
     }
 
-    /// Tells the steward and some others, this node among them, of a change to the directory.
-    pub fn announce(&mut self, news: News, others: impl Iterator<Item = NodeId>) {
-        let steward = self.route(PartitionId::SYSTEM).primary.node;
-        let message = Message::News(news);
-        others.chain([steward]).for_each(|node| self.send(node, &message));
+    /// Tells the placement driver and some others, this node among them, of a change to the
+    /// directory.
+    pub fn announce(&mut self, delta: Delta, others: impl Iterator<Item = NodeId>) {
+        let driver = self.route(PartitionId::SYSTEM).primary.node;
+        let message = Message::Delta(delta);
+        others.chain([driver]).for_each(|node| self.send(node, &message));
     }
 
     /// Whether another node's directory is the same as this one's.
     pub fn agrees_with(&mut self, node: NodeId, digest: u64) -> bool {
         let agrees = digest == self.directory.digest();
         if agrees {
-            self.solitude.on_agreement(&self.directory, node);
+            self.stale_disk.on_agreement(&self.directory, node);
         }
         agrees
     }
 
-    pub fn merge_news(&mut self, news: News) -> News {
-        let new = self.directory.merge(news);
-        if !new.members.is_empty() || !new.settled.is_empty() && !self.solitude.has_company {
-            self.solitude.review(&self.directory);
+    pub fn merge_delta(&mut self, delta: Delta) -> Delta {
+        let new = self.directory.merge(delta);
+        if !new.members.is_empty() || !new.replicated.is_empty() && !self.stale_disk.has_witness {
+            self.stale_disk.review(&self.directory);
         }
         if !new.is_empty() {
             self.log.append(&Entry::Directory(new.clone()));
@@ -157,46 +159,50 @@ impl Context {
         if node == self.me.node {
             return Some(self.me);
         }
-        self.liveness.watch(node, self.now);
-        self.liveness.live(node, self.now)
+        self.detector.watch(node, self.now);
+        self.detector.live(node, self.now)
     }
 
-    /// The same, for a node that matters only for the moment.
-    pub fn glance(&mut self, node: NodeId) -> Option<Peer> {
+    /// Like `live`, with a short, rate-limited probe instead of a watch.
+    pub fn probe(&mut self, node: NodeId) -> Option<Peer> {
         if node == self.me.node {
             return Some(self.me);
         }
-        self.liveness.glance(node, self.now);
-        self.liveness.live(node, self.now)
+        self.detector.probe(node, self.now);
+        self.detector.live(node, self.now)
     }
 
-    /// Whether this node is quick and a watched node is not.
-    pub fn outpaces(&self, node: NodeId) -> bool {
-        self.pacer.pace() == Pace::Quick
-            && (self.liveness.pace(node) > Some(Pace::Quick) || !self.liveness.lag(node).is_zero())
+    /// Whether this node is healthy and a watched node is not.
+    pub fn is_healthier_than(&self, node: NodeId) -> bool {
+        self.monitor.health() == Health::Healthy
+            && (self.detector.health(node) > Some(Health::Healthy)
+                || !self.detector.extra_delay(node).is_zero())
     }
 
-    /// Whether a watched node is so much slower than this one that it is better done without.
-    pub fn shuns(&self, node: NodeId) -> bool {
-        self.outpaces(node) && self.liveness.pace(node) == Some(Pace::Slow)
+    /// Whether a watched node is degraded while this one is healthy, so that it should lose its
+    /// roles.
+    pub fn excludes(&self, node: NodeId) -> bool {
+        self.is_healthier_than(node) && self.detector.health(node) == Some(Health::Degraded)
     }
 
-    /// Whether a node is silent, but this one's own network is in doubt: it hears worse than a
-    /// witness does, or that one's echoes have been held up in the same time.
+    /// Whether a node is silent but the fault may be in this node's network: this node's RTTs are
+    /// degraded while the witness is healthy, or the witness's pongs were delayed at the same time.
     pub fn may_only_seem_silent(&self, node: NodeId, witness: NodeId) -> bool {
-        let is_worse = self.pacer.hears_badly() && self.liveness.pace(witness) == Some(Pace::Quick);
-        self.liveness.is_silent(node, self.now)
-            && (is_worse || self.liveness.was_held_up(witness, self.now))
+        let is_worse = self.monitor.is_network_degraded()
+            && self.detector.health(witness) == Some(Health::Healthy);
+        self.detector.is_silent(node, self.now)
+            && (is_worse || self.detector.was_held_up(witness, self.now))
     }
 
-    /// Whether it falls to this node to call a reunion, because an epoch's copies are lost for good.
-    pub fn is_heir(&self, epoch: &Epoch) -> bool {
+    /// Whether this node must start the recovery, because both of an epoch's replicas are lost for
+    /// good.
+    pub fn must_recover(&self, epoch: &Epoch) -> bool {
         let is_lost = |peer: &Peer| self.directory.state_of(peer.node).is_lost();
-        let heir = || match epoch.arbiter.filter(|arbiter| !is_lost(arbiter)) {
+        let responsible = || match epoch.arbiter.filter(|arbiter| !is_lost(arbiter)) {
             Some(arbiter) => Some(arbiter.node),
             None => self.directory.members().iter().find(|m| m.1.is_active()).map(|m| *m.0),
         };
-        epoch.copies().all(|copy| is_lost(&copy)) && heir() == Some(self.me.node)
+        epoch.copies().all(|copy| is_lost(&copy)) && responsible() == Some(self.me.node)
     }
 
     /// Whether a node may be given a role beside these others.
@@ -207,8 +213,9 @@ impl Context {
 
     /// A live node on none of these nodes' machines. If none is known, it starts looking for one.
     pub fn spare(&mut self, beside: &[NodeId]) -> Option<Peer> {
-        let known = self.liveness.all_live(self.now).filter(|peer| self.suits(peer.node, beside));
-        let (slow, others): (Vec<Peer>, Vec<Peer>) = known.partition(|peer| self.shuns(peer.node));
+        let known = self.detector.all_live(self.now).filter(|peer| self.suits(peer.node, beside));
+        let (slow, others): (Vec<Peer>, Vec<Peer>) =
+            known.partition(|peer| self.excludes(peer.node));
         if others.is_empty() {
             self.watch_some(beside);
         }
@@ -220,23 +227,24 @@ impl Context {
         // The same few for every partition, or a large cluster would all be watched at once.
         let members = self.directory.members_from((self.me.node.0 ^ self.now.0 >> 20) as usize);
         for node in members.filter(|&node| self.suits(node, beside)).take(3).collect::<Vec<_>>() {
-            self.liveness.watch(node, self.now);
+            self.detector.watch(node, self.now);
         }
     }
 
-    /// How much of a wait for the disk is more than its other users account for.
-    pub fn undue(&self, wait: Duration) -> Duration {
+    /// The part of an fsync's latency that queueing behind other nodes on the disk does not
+    /// explain.
+    pub fn excess_wait(&self, wait: Duration) -> Duration {
         wait.saturating_sub(self.config.disk_queue)
     }
 
-    /// Keeps this node's pace up to date, at a tick that came this late.
-    pub fn check_pace(&mut self, late: Duration) {
-        self.pacer.tick(late, self.log.stall(self.now), self.now);
-        if self.pacer.wants_echoes(self.now) {
+    /// Updates this node's health, on a tick that fired `late`.
+    pub fn check_health(&mut self, late: Duration) {
+        self.monitor.tick(late, self.log.stall(self.now), self.now);
+        if self.monitor.wants_rtts(self.now) {
             self.watch_some(&[self.me.node]);
         }
-        if self.pacer.wants_sync(self.liveness.is_any_slow(), self.now) {
-            self.log.try_disk();
+        if self.monitor.wants_sync(self.detector.is_any_degraded(), self.now) {
+            self.log.probe_disk();
         }
     }
 }

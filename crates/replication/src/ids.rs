@@ -1,4 +1,4 @@
-//! The names of things, each a type of its own so that one cannot pass for another.
+//! Identifiers, each a newtype so that one cannot pass for another.
 
 use std::fmt;
 use std::ops::{Add, Sub};
@@ -27,7 +27,7 @@ macro_rules! ids {
 }
 
 ids! {
-    /// Drawn when a cluster is founded, so that the nodes of two clusters never mix.
+    /// Drawn when a cluster is bootstrapped, so that the nodes of two clusters never mix.
     ClusterId(u64) = "{:016x}";
     /// A node, through all its restarts and even the loss of its disk.
     NodeId(u64) = "n{:x}";
@@ -36,12 +36,12 @@ ids! {
     PartitionId(u32) = "{}";
     /// Counts a partition's epochs from 1.
     EpochNumber(u64) = "{}";
-    /// Counts a partition's records from 1, across epochs.
-    Position(u64) = "{}";
+    /// The log sequence number: counts a partition's records from 1, across epochs.
+    Lsn(u64) = "{}";
     /// Counts one incarnation's writes to its log from 1.
     WriteNumber(u64) = "{}";
-    /// Orders what happens within one incarnation, and says nothing of how long anything took.
-    Moment(u64) = "{}";
+    /// A logical clock, which orders the events of one incarnation.
+    LogicalTime(u64) = "{}";
     /// Microseconds on a node's own steady clock. Times are never compared between nodes.
     Time(u64) = "{}us";
 }
@@ -69,8 +69,8 @@ impl EpochNumber {
     }
 }
 
-impl Moment {
-    pub const NEVER: Moment = Moment(u64::MAX);
+impl LogicalTime {
+    pub const NEVER: LogicalTime = LogicalTime(u64::MAX);
 }
 
 impl Time {
@@ -100,11 +100,11 @@ pub struct Peer {
     pub incarnation: Incarnation,
 }
 
-/// Names a record, and with it the whole history before it: only one primary stamps an epoch.
+/// Names a record, and with it the whole history before it: an epoch has only one primary.
 #[derive(
     Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize,
 )]
-pub struct Stamp {
+pub struct RecordId {
     pub epoch: EpochNumber,
-    pub position: Position,
+    pub lsn: Lsn,
 }

@@ -13,21 +13,21 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// The log grows by at least this much between checkpoints.
     pub checkpoint_bytes: u64,
-    /// How long a sync can wait behind those of other nodes, on a disk that is well.
+    /// How long an fsync can queue behind those of other nodes that share a healthy disk.
     pub disk_queue: Duration,
-    /// And how long a well node's turn can wait behind theirs, for a processor.
-    pub processor_queue: Duration,
+    /// How long a healthy node can wait for a CPU that it shares with other nodes.
+    pub cpu_queue: Duration,
     /// The size of the pieces in which rows go to the log and to other nodes.
     pub chunk_bytes: usize,
     /// How many transactions must queue for a row in a tenth of a second for it to count as crowded.
     pub crowd: u32,
     /// How often transactions' tasks are run in one turn, at most.
-    pub polls_a_turn: usize,
-    /// How many packets a second swamp a node, and through how many hubs it then takes them.
-    pub swamping: u32,
-    pub hubs: usize,
-    /// With more nodes than this, they report to the balancer through deputies.
-    pub most_reporters: usize,
+    pub polls_per_turn: usize,
+    /// The packets per second above which a node uses aggregators, and how many it uses.
+    pub aggregation_threshold: u32,
+    pub aggregators: usize,
+    /// With more nodes than this, they report to the balancer through collectors.
+    pub max_direct_reporters: usize,
 }
 
 impl Config {
@@ -38,31 +38,31 @@ impl Config {
             seeds: Vec::new(),
             checkpoint_bytes: 64 << 20,
             disk_queue: Duration::ZERO,
-            processor_queue: Duration::ZERO,
+            cpu_queue: Duration::ZERO,
             chunk_bytes: 64 << 10,
             crowd: 30,
-            polls_a_turn: 2048,
-            swamping: 14_000,
-            hubs: 8,
-            most_reporters: 20,
+            polls_per_turn: 2048,
+            aggregation_threshold: 14_000,
+            aggregators: 8,
+            max_direct_reporters: 20,
         }
     }
 }
 
-/// News for the layer above, which must take all of it before it touches any rows.
+/// Events for the layer above, which must drain them before it touches any rows.
 #[derive(Clone, Copy, Debug)]
 pub enum Event {
-    /// A tenure as primary has begun, with this epoch.
+    /// A term as primary has begun, with this epoch.
     Leading(PartitionId, EpochNumber),
-    /// The tenure is over. Its tickets never pass, and its last records may or may not be saved.
+    /// The term is over. Its barriers never pass, and its last records may or may not be durable.
     Deposed(PartitionId),
-    /// More tickets may have passed.
+    /// More barriers may have passed.
     Advanced(PartitionId),
-    /// The primary's role is about to move; see [`crate::Replication::end_closing`].
-    Closing(PartitionId),
+    /// A switchover is imminent; see [`crate::Replication::end_quiescing`].
+    Quiescing(PartitionId),
     /// The partition has another primary.
     Rerouted(PartitionId),
-    /// On an operator's word, a partition is about to go on with rows that may be old or empty.
+    /// An operator has accepted data loss: a partition is about to resume with stale or empty rows.
     LossAccepted,
 }
 
@@ -78,7 +78,7 @@ pub struct Packet {
 pub struct LogWrite {
     pub number: WriteNumber,
     pub bytes: Vec<u8>,
-    /// Once this write is synced, only so many need be kept: it, and the latest before it.
+    /// Once this write is fsynced, only so many need be kept: it, and the latest before it.
     pub keep: Option<u64>,
 }
 
@@ -87,15 +87,15 @@ pub struct LogWrite {
 #[error("malformed message or log entry")]
 pub struct Malformed;
 
-/// Why a node turned down a greeting or an operator's command.
+/// Why a node turned down a hello or an operator's command.
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
     #[error("the node belongs to another cluster")]
     OtherCluster,
     #[error("the node already belongs to a cluster")]
-    AlreadyFounded,
+    AlreadyBootstrapped,
     #[error("the node does not belong to a cluster yet")]
-    NotFounded,
+    NotBootstrapped,
     #[error("the cluster has no node of that name")]
     NoSuchNode,
     #[error("the cluster would be left without a node to hold the rows")]

@@ -1,65 +1,51 @@
-//! Keeps two copies of every partition through crashes, cuts, bad disks and moves.
+//! Primary-backup replication of each partition, through crashes, network partitions, bad disks and
+//! moves.
 //!
-//! A partition is a set of rows and a log of *records*, each a batch of changes whose meaning is
-//! not this crate's concern. To the layer above it offers a small contract, on the primary:
+//! A partition is a set of rows and a log of *records*, each an opaque batch of changes. On the
+//! primary, the layer above gets this contract:
 //!
-//! - [`Replication::append`] applies a record at once. When its ticket passes the record is synced
-//!   on two machines, and is in the history of every later primary.
-//! - [`Replication::confirm`] does the same for a read: when its ticket passes, what it saw is saved
-//!   and no other primary had taken over when it was made.
-//! - [`Event`]s say when a tenure as primary begins and ends.
+//! - [`Replication::append`] applies a record at once and returns a [`Barrier`]. When that passes,
+//!   the record is *durable*: fsynced on two machines, and in the log of every later primary.
+//! - [`Replication::read_index`] makes a read linearizable, like Raft's ReadIndex. When its barrier
+//!   passes, what the read saw is durable, and no other primary existed when it was made.
+//! - [`Event`]s say when a term as primary begins and ends.
 //!
-//! There is no voting and no leader of the cluster. Each partition's [`Epoch`] names a primary, a
-//! backup, and an arbiter that only breaks ties. Read `epoch`, `history` and `reunion` for the rules,
-//! then `replica` for how they are carried out.
+//! There is no quorum on the commit path and no cluster leader. As in Vertical Paxos, each
+//! partition's configuration, its [`Epoch`], names a primary, a backup, and an arbiter that holds
+//! no data and only votes on the next epoch.
 //!
-//! Nothing here does I/O, reads a clock or starts a thread. Time, packets and syncs are passed in;
-//! packets and log writes are polled out. Timeouts decide when to act, never what is true.
+//! - `epoch`: the safety rules of reconfiguration and cold-start recovery. Read it first.
+//! - `log`: the node's write-ahead log, snapshots, checkpoints and replay.
+//! - `replica`: log shipping, failover, switchover and recovery of one partition.
+//! - `net`: packets, failure detection, relaying and aggregation.
+//! - `cluster`: the directory, membership and rebalancing.
+//!
+//! Nothing here does I/O, reads a clock or starts a thread. Time, packets and fsync completions are
+//! passed in; packets and log writes are polled out. A *turn* is one iteration of the caller's
+//! event loop. Timeouts affect liveness only, never safety.
 
-mod balancer;
-mod checkpoint;
+mod cluster;
 mod context;
-mod curiosity;
-mod detour;
-mod directory;
 mod epoch;
-mod funnel;
-mod heartbeat;
-mod history;
 mod ids;
-mod image;
 mod io;
-mod liveness;
 mod log;
-mod member;
-mod membership;
 mod message;
-mod network;
-mod pace;
-mod placement;
-mod probation;
-mod recovery;
+mod net;
 mod replica;
 mod replication;
-mod reports;
-mod reunion;
-mod roster;
-mod routing;
-mod solitude;
 mod status;
-mod steward;
-mod transfer;
 
-pub use balancer::*;
-pub use epoch::{Epoch, Standing};
-pub use history::History;
+pub use cluster::balancer::*;
+pub use cluster::member::*;
+pub use cluster::placement::*;
+pub use epoch::recovery::{DiskState, RecoveryOutcome, decide_recovery};
+pub use epoch::{Epoch, EpochState};
 pub use ids::*;
 pub use io::*;
-pub use member::*;
-pub use network::{Frame, frames};
-pub use placement::*;
-pub use recovery::Recovery;
-pub use replica::Ticket;
+pub use log::history::History;
+pub use log::replay::Replay;
+pub use net::packet::{Frame, frames};
+pub use replica::Barrier;
 pub use replication::Replication;
-pub use reunion::{Answer, Verdict, judge};
 pub use status::*;

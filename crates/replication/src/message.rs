@@ -1,17 +1,18 @@
-//! What the nodes say to each other about copies, epochs and membership.
+//! The wire messages of replication, reconfiguration and membership.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::detour::Scout;
-use crate::directory::{News, Summary};
-use crate::image::Chunk;
-use crate::log::Run;
-use crate::pace::Pace;
+use crate::cluster::directory::{Delta, Summary};
+use crate::log::RecordBatch;
+use crate::log::snapshot::Chunk;
+use crate::net::health::Health;
+use crate::net::relay::PathProbe;
 use crate::{
-    Answer, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer, Placement, Stamp, Time,
+    DiskState, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer, Placement, RecordId,
+    Time,
 };
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -19,35 +20,36 @@ pub(crate) enum Message<'a> {
     Ping {
         sent: Time,
     },
-    /// Echoes the ping's time, so that a late echo proves nothing about the present.
+    /// Returns the ping's send time, so that a delayed pong is not taken for a recent one.
     Pong {
         sent: Time,
         disk_stall: Duration,
-        pace: Pace,
+        health: Health,
     },
     /// To the other nodes of a machine, which likely share the sender's stalled disk. One that is
     /// idle would not find out until a transaction had begun to wait for it.
-    TryDisk {
+    ProbeDisk {
         stall: Duration,
     },
-    /// The sender gets this many packets a second, and would rather have them through a hub.
+    /// The sender gets this many packets a second, and would rather have them through an
+    /// aggregator.
     Invitation {
-        hub: NodeId,
+        aggregator: NodeId,
         rate: u32,
     },
-    /// From a hub to a caller: the swamped node has owed it an echo for this long, or is only
-    /// reached by a detour.
-    NoWayTo {
+    /// From an aggregator to a caller: the hot node's pong has been overdue for this long, or it is
+    /// reachable only by a relay.
+    NoPathTo {
         node: NodeId,
         owed: Duration,
     },
-    /// Races a ping, by way of a third node.
-    Scout(Scout),
+    /// Races a ping, through a third node.
+    PathProbe(PathProbe),
     About(PartitionId, #[serde(borrow)] Topic<'a>),
 
-    /// To the steward or a deputy, which answers with its digest.
+    /// To the placement driver or a collector, which answers with its digest.
     Report(Report),
-    /// From the steward, to a node that it has not heard of lately.
+    /// From the placement driver, to a node that it has not heard of lately.
     WantReport,
     Digest(u64),
     /// Asks for whatever the receiver's directory has beyond this.
@@ -55,24 +57,24 @@ pub(crate) enum Message<'a> {
         summary: Summary,
         wants_summary: bool,
     },
-    News(News),
+    Delta(Delta),
 }
 
-/// Pieces of work a second, for each partition of a node that has any.
+/// Operations per second, for each of a node's partitions that has any.
 pub(crate) type Loads = Vec<(PartitionId, u32)>;
 
 #[derive(Debug, Deserialize, Serialize)]
-pub(crate) struct Vitals {
+pub(crate) struct NodeStats {
     pub loads: Loads,
-    pub pace: Pace,
+    pub health: Health,
 }
 
 /// Says that its sender is up, and so are the nodes that have reported to it since its last.
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) struct Report {
     pub digest: u64,
-    pub vitals: Vitals,
-    pub passed_on: BTreeMap<NodeId, Vitals>,
+    pub stats: NodeStats,
+    pub passed_on: BTreeMap<NodeId, NodeStats>,
 }
 
 /// A message about one partition.
@@ -82,17 +84,17 @@ pub(crate) enum Topic<'a> {
     Lead {
         epoch: Box<Epoch>,
         to: Incarnation,
-        lineage: Vec<Stamp>,
-        floor: Stamp,
+        epoch_history: Vec<RecordId>,
+        commit_point: RecordId,
     },
     Follow {
         epoch: EpochNumber,
-        shared: Stamp,
+        shared: RecordId,
     },
     Append {
         epoch: EpochNumber,
         #[serde(borrow)]
-        run: Run<'a>,
+        run: RecordBatch<'a>,
     },
     /// An `Append` did not fit on, so an earlier one was lost.
     Gap {
@@ -101,26 +103,26 @@ pub(crate) enum Topic<'a> {
     /// The sender's disk has the log up to here, and the rows too if it is complete.
     Synced {
         epoch: EpochNumber,
-        stamp: Stamp,
+        record_id: RecordId,
         complete: bool,
     },
-    /// Asks the backup whether the epoch still stands.
-    Check {
+    /// Asks the backup to confirm that the epoch is still current.
+    ReadIndex {
         epoch: EpochNumber,
         round: u64,
     },
-    Confirm {
+    ReadIndexAck {
         epoch: EpochNumber,
         round: u64,
     },
 
-    /// Asks for an image at or after the sender's base.
-    WantRows {
-        base: Stamp,
+    /// Asks for a snapshot at or after the sender's base.
+    WantSnapshot {
+        base: RecordId,
     },
     Chunk(#[serde(borrow)] Chunk<'a>),
     ChunkSynced {
-        image: u64,
+        snapshot: u64,
         index: u64,
         /// How busy the receiver is; see `Context::load`.
         load: u32,
@@ -130,35 +132,35 @@ pub(crate) enum Topic<'a> {
         parent: Box<Epoch>,
         proposal: Box<Epoch>,
     },
-    Holds(Box<Epoch>),
+    Chosen(Box<Epoch>),
     /// From a node that cannot get an answer out of the primary of this epoch. It is told of a later
     /// one at once, or as soon as there is one.
-    Where {
+    Locate {
         known: EpochNumber,
         primary: Peer,
-        /// For how long that has owed the sender an echo, if it is overdue.
+        /// How long that primary's pong has been overdue at the sender, if it is.
         owed: Option<Duration>,
     },
     /// In reply: that primary has answered the sender meanwhile, which will relay.
     WillRelay {
         epoch: EpochNumber,
     },
-    /// From the steward to the primary.
+    /// From the placement driver to the primary.
     Move(Placement),
 
-    Inquire,
-    /// `serving` is the epoch in which the sender expects to serve without a reunion.
-    Answer {
-        answer: Box<Answer>,
+    RecoveryQuery,
+    /// `serving` is the epoch in which the sender expects to serve without a recovery.
+    RecoveryReply {
+        answer: Box<DiskState>,
         serving: Option<EpochNumber>,
     },
-    /// Tells a node that it would lead a reunion.
-    Urge,
-    Convene {
+    /// Tells a node that it would lead a recovery.
+    StartRecovery,
+    RecoveryPropose {
         proposal: Box<Epoch>,
-        answer: Box<Answer>,
+        answer: Box<DiskState>,
     },
-    Convened {
+    RecoveryAck {
         proposal: Box<Epoch>,
         accepted: bool,
     },

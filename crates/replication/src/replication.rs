@@ -1,29 +1,29 @@
-//! All of a node's replicas behind one front: what the driver feeds, and what transactions use.
+//! The facade over all of a node's replicas: the event loop feeds it, and transactions use it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shardline_store::{Batch, Rows};
 
-use crate::checkpoint::Checkpointer;
+use crate::cluster::membership::Membership;
+use crate::cluster::placement_driver::PlacementDriver;
+use crate::cluster::reports::Reports;
 use crate::context::Context;
-use crate::funnel::Funnels;
-use crate::history::History;
-use crate::liveness::PING_INTERVAL;
 use crate::log::Log;
-use crate::membership::Membership;
+use crate::log::checkpoint::Checkpointer;
+use crate::log::history::History;
+use crate::log::replay::{Recovered, Replay};
 use crate::message::{Message, Topic};
-use crate::network::{Frame, Kind};
-use crate::pace::Pace;
-use crate::recovery::{Recovered, Recovery};
+use crate::net::aggregation::Aggregation;
+use crate::net::failure_detector::PING_INTERVAL;
+use crate::net::health::Health;
+use crate::net::packet::{Frame, Kind};
+use crate::net::routing::{LOSS_AFTER_BREAK, LOSS_AFTER_CHANGE, Routing};
+use crate::replica::transfer::Transfers;
 use crate::replica::{Leader, Replica, Replicas};
-use crate::reports::Reports;
-use crate::routing::{Routing, SHAKEN_BY_BREAK, SHAKEN_BY_CHANGE};
-use crate::steward::Steward;
-use crate::transfer::Transfers;
 use crate::{
-    Config, Epoch, EpochNumber, Event, Incarnation, LogWrite, Malformed, MemberState, Moment,
-    NodeId, Packet, PartitionId, Peer, Placement, Position, Standing, Status, Ticket, Time,
+    Barrier, Config, Epoch, EpochNumber, EpochState, Event, Incarnation, LogWrite, LogicalTime,
+    Lsn, Malformed, MemberState, NodeId, Packet, PartitionId, Peer, Placement, Status, Time,
     WriteNumber,
 };
 
@@ -38,8 +38,8 @@ pub struct Replication {
     pub(crate) membership: Membership,
     pub(crate) routing: Routing,
     pub(crate) reports: Reports,
-    pub(crate) funnels: Funnels,
-    pub(crate) steward: Option<Steward>,
+    pub(crate) aggregation: Aggregation,
+    pub(crate) driver: Option<PlacementDriver>,
     transfers: Transfers,
     checkpointer: Checkpointer,
     /// Partitions with records or reads from this turn.
@@ -52,18 +52,18 @@ pub struct Replication {
 }
 
 impl Replication {
-    pub(crate) fn new(config: Config, recovery: Recovery, now: Time) -> Replication {
-        let Recovery { directory, directory_stated, partitions, end, .. } = recovery;
+    pub(crate) fn new(config: Config, replay: Replay, now: Time) -> Replication {
+        let Replay { directory, directory_redo, partitions, end, .. } = replay;
         let mut node = Replication {
             cx: Context::new(config, directory, Log::continuing(end), now),
             replicas: Replicas::default(),
             membership: Membership::default(),
             routing: Routing::default(),
             reports: Reports::default(),
-            funnels: Funnels::default(),
-            steward: None,
+            aggregation: Aggregation::default(),
+            driver: None,
             transfers: Transfers::default(),
-            checkpointer: Checkpointer::new(directory_stated),
+            checkpointer: Checkpointer::new(directory_redo),
             dirty: Vec::new(),
             catching_up: BTreeSet::new(),
             warned_at: now,
@@ -72,13 +72,14 @@ impl Replication {
         };
         for (partition, recovered) in partitions {
             let recovered = recovered.expect("every share has been joined");
-            let (bookmark, Recovered { standing, history, .. }) = (recovered.bookmark(), recovered);
+            let (redo_point, Recovered { epoch_state, history, .. }) =
+                (recovered.redo_point(), recovered);
             let Some(route) = node.cx.routes.get_mut(partition.index()) else { continue };
-            let mut standing = standing.unwrap_or(Standing::new(*route));
-            standing.reach(*route);
-            *route = standing.anchor;
-            let mut replica = Replica::new(partition, standing, &node.cx);
-            (replica.history, replica.bookmark) = (history, bookmark);
+            let mut epoch_state = epoch_state.unwrap_or(EpochState::new(*route));
+            epoch_state.advance_to(*route);
+            *route = epoch_state.established;
+            let mut replica = Replica::new(partition, epoch_state, &node.cx);
+            (replica.history, replica.redo_point) = (history, redo_point);
             node.replicas.insert(partition, replica);
         }
         node.take_up_roles();
@@ -86,8 +87,8 @@ impl Replication {
         node
     }
 
-    /// Makes a replica wherever the directory gives this node a copy. Only the incarnations that
-    /// founded the cluster start with empty rows; any other has to get them from its partner.
+    /// Makes a replica wherever the directory gives this node a role. Only the incarnations that
+    /// bootstrapped the cluster start with empty rows; any other has to get them from its partner.
     pub(crate) fn take_up_roles(&mut self) {
         for partition in (0..self.partition_count()).map(PartitionId) {
             let epoch = self.cx.route(partition);
@@ -101,11 +102,11 @@ impl Replication {
         }
     }
 
-    /// Makes a replica of each partition that has nobody else left to call its reunion.
+    /// Makes a replica of each partition that has nobody else left to start its recovery.
     pub(crate) fn adopt_orphans(&mut self) {
         if self.cx.directory.members().values().any(|member| member.state.is_lost()) {
             for partition in (0..self.partition_count()).map(PartitionId) {
-                if self.cx.is_heir(&self.cx.route(partition)) {
+                if self.cx.must_recover(&self.cx.route(partition)) {
                     self.replica(partition);
                 }
             }
@@ -114,17 +115,17 @@ impl Replication {
 
     fn replica(&mut self, partition: PartitionId) -> (&mut Replica, &mut Context) {
         let cx = &mut self.cx;
-        let new = || Replica::new(partition, Standing::new(cx.settled(partition)), cx);
+        let new = || Replica::new(partition, EpochState::new(cx.replicated(partition)), cx);
         (self.replicas.entry(partition).or_insert_with(new), cx)
     }
 
-    /// Takes note of an epoch that holds.
+    /// Learns of a chosen epoch.
     pub(crate) fn learn(&mut self, partition: PartitionId, epoch: Epoch) {
         let known = self.cx.route(partition);
         if epoch.number <= known.number {
             return;
         }
-        tracing::debug!(%partition, ?epoch, "holds");
+        tracing::debug!(%partition, ?epoch, "epoch chosen");
         self.cx.routes[partition.index()] = epoch;
         if self.replicas.contains_key(&partition) || epoch.nodes().any(|n| n == self.cx.me.node) {
             let (replica, cx) = self.replica(partition);
@@ -133,8 +134,8 @@ impl Replication {
         }
         self.answer_askers(partition);
         if epoch.primary != known.primary {
-            self.funnels.on_succession(&self.cx, known.primary.node, epoch.primary.node);
-            self.routing.shake(epoch.primary.node, self.cx.now + SHAKEN_BY_CHANGE);
+            self.aggregation.on_primary_change(&self.cx, known.primary.node, epoch.primary.node);
+            self.routing.suspect_loss(epoch.primary.node, self.cx.now + LOSS_AFTER_CHANGE);
             self.cx.events.push_back(Event::Rerouted(partition));
         }
     }
@@ -142,7 +143,7 @@ impl Replication {
     pub fn set_time(&mut self, now: Time) {
         self.cx.now = self.cx.now.max(now);
         if self.cx.now - self.ticked_at > ABSENCE {
-            self.cx.liveness.forgive_all(self.cx.now);
+            self.cx.detector.reset_all(self.cx.now);
             self.ticked_at = self.cx.now;
         }
     }
@@ -154,14 +155,14 @@ impl Replication {
         frame: Frame<'a>,
     ) -> Result<Option<(Peer, &'a [u8])>, Malformed> {
         let ours = self.cx.directory.cluster();
-        let fellow = ours.is_some() && frame.cluster == ours;
-        self.cx.pacer.has_worked |= frame.kind != Kind::Replication;
+        let same_cluster = ours.is_some() && frame.cluster == ours;
+        self.cx.monitor.has_worked |= frame.kind != Kind::Replication;
         match frame.kind {
             Kind::Replication => {}
-            _ if !fellow => return Ok(None),
+            _ if !same_cluster => return Ok(None),
             Kind::Upper => {
                 if self.cx.hear(from, frame.sent) {
-                    self.funnels.on_straight(from.node);
+                    self.aggregation.on_direct(from.node);
                 }
                 return Ok(Some((from, frame.body)));
             }
@@ -175,7 +176,9 @@ impl Replication {
                         .receive(envelope.from, Frame { kind: Kind::Replication, body, ..frame }),
                 };
             }
-            Kind::Funneled => return self.funnels.on_funneled(&mut self.cx, from.node, frame.body),
+            Kind::Aggregated => {
+                return self.aggregation.on_aggregated(&mut self.cx, from.node, frame.body);
+            }
         }
         match postcard::from_bytes(frame.body).map_err(|_| Malformed)? {
             _ if ours.zip(frame.cluster).is_some_and(|(ours, theirs)| ours != theirs) => {}
@@ -185,27 +188,31 @@ impl Replication {
                     self.sponsor(from.node);
                 }
             }
-            Message::Pong { sent, disk_stall, pace } => self.on_pong(from, sent, disk_stall, pace),
-            Message::TryDisk { stall } => self.on_try_disk(stall),
-            Message::News(news) => self.on_news(news),
+            Message::Pong { sent, disk_stall, health } => {
+                self.on_pong(from, sent, disk_stall, health)
+            }
+            Message::ProbeDisk { stall } => self.on_probe_disk(stall),
+            Message::Delta(delta) => self.on_delta(delta),
             _ if ours.is_none() && frame.cluster.is_some() => self.sponsor(from.node),
             Message::Summary { summary, wants_summary } if ours.is_some() => {
                 self.on_summary(from.node, &summary, wants_summary);
             }
-            Message::Digest(digest) if fellow => self.on_digest(from.node, digest),
-            Message::Report(report) if fellow => self.on_report(from.node, report),
-            Message::Scout(scout) => self.cx.on_scout(from.node, scout),
-            Message::NoWayTo { node, owed } => {
-                if self.funnels.on_no_way(&mut self.cx, from.node, node, owed) {
-                    self.routing.shake(node, self.cx.now + SHAKEN_BY_CHANGE);
+            Message::Digest(digest) if same_cluster => self.on_digest(from.node, digest),
+            Message::Report(report) if same_cluster => self.on_report(from.node, report),
+            Message::PathProbe(path_probe) => self.cx.on_path_probe(from.node, path_probe),
+            Message::NoPathTo { node, owed } => {
+                if self.aggregation.on_no_path(&mut self.cx, from.node, node, owed) {
+                    self.routing.suspect_loss(node, self.cx.now + LOSS_AFTER_CHANGE);
                 }
             }
-            Message::WantReport if fellow => self.report_to(from.node),
-            Message::Invitation { hub, rate } if fellow => {
-                self.funnels.on_invitation(&self.cx, from.node, hub, rate);
+            Message::WantReport if same_cluster => self.report_to(from.node),
+            Message::Invitation { aggregator, rate } if same_cluster => {
+                self.aggregation.on_invitation(&self.cx, from.node, aggregator, rate);
                 self.tick_soon();
             }
-            Message::About(partition, topic) if fellow => self.on_topic(from, partition, topic)?,
+            Message::About(partition, topic) if same_cluster => {
+                self.on_topic(from, partition, topic)?
+            }
             Message::Summary { .. }
             | Message::Digest(_)
             | Message::Report(_)
@@ -226,23 +233,23 @@ impl Replication {
         if partition.0 >= self.partition_count() {
             return Err(Malformed);
         }
-        if let Topic::Holds(epoch)
+        if let Topic::Chosen(epoch)
         | Topic::Lead { epoch, .. }
         | Topic::Propose { parent: epoch, .. } = &topic
         {
             self.learn(partition, **epoch);
         }
         match topic {
-            Topic::Holds(_) => {}
-            Topic::Where { known, primary, owed } => {
-                self.on_where(from.node, partition, known, primary, owed)
+            Topic::Chosen(_) => {}
+            Topic::Locate { known, primary, owed } => {
+                self.on_locate(from.node, partition, known, primary, owed)
             }
             Topic::WillRelay { epoch } => self.on_will_relay(from.node, partition, epoch),
-            Topic::WantRows { base } => {
+            Topic::WantSnapshot { base } => {
                 self.transfers.on_want(partition, from.node, base, self.cx.now)
             }
-            Topic::ChunkSynced { image, index, load } => {
-                self.transfers.on_synced(image, index, load, self.cx.now)
+            Topic::ChunkSynced { snapshot, index, load } => {
+                self.transfers.on_synced(snapshot, index, load, self.cx.now)
             }
             topic => {
                 match &topic {
@@ -258,20 +265,20 @@ impl Replication {
     }
 
     pub fn link_broken(&mut self, node: NodeId) {
-        self.cx.liveness.on_broken(node, self.cx.now);
-        self.funnels.on_broken(node);
-        self.routing.shake(node, self.cx.now + SHAKEN_BY_BREAK);
+        self.cx.detector.on_broken(node, self.cx.now);
+        self.aggregation.on_broken(node);
+        self.routing.suspect_loss(node, self.cx.now + LOSS_AFTER_BREAK);
         self.tick_soon();
     }
 
     pub fn synced(&mut self, write: WriteNumber) {
-        self.cx.pacer.on_sync(self.cx.undue(self.cx.log.wait(self.cx.now)), self.cx.now);
+        self.cx.monitor.on_sync(self.cx.excess_wait(self.cx.log.wait(self.cx.now)), self.cx.now);
         self.cx.log.set_synced(write);
         self.cx.release_gated();
     }
 
-    pub fn set_starvation(&mut self, share: f32) {
-        self.cx.pacer.starvation = share.clamp(0.0, 1.0);
+    pub fn set_cpu_steal(&mut self, share: f32) {
+        self.cx.monitor.cpu_steal = share.clamp(0.0, 1.0);
     }
 
     /// How many machines have an active node.
@@ -280,13 +287,13 @@ impl Replication {
         active.map(|member| &member.profile.machine).collect::<BTreeSet<_>>().len()
     }
 
-    /// Whether this node has found itself slow, and has not yet recovered.
-    pub fn is_ailing(&self) -> bool {
-        self.cx.pacer.is_ailing(self.cx.now)
+    /// Whether this node has found itself degraded, and has not yet recovered.
+    pub fn is_degraded(&self) -> bool {
+        self.cx.monitor.is_degraded(self.cx.now)
     }
 
-    pub fn is_quick(&self) -> bool {
-        self.cx.pacer.pace() == Pace::Quick
+    pub fn is_healthy(&self) -> bool {
+        self.cx.monitor.health() == Health::Healthy
     }
 
     pub(crate) fn tick_soon(&mut self) {
@@ -312,38 +319,41 @@ impl Replication {
         let more_rows =
             self.transfers.turn(&mut self.cx, history_of) || !self.catching_up.is_empty();
         let chunk_at = self.checkpointer.turn(&mut self.cx, &mut self.replicas);
-        let gathered_at = self.funnels.turn(&mut self.cx);
-        if more_rows { self.cx.now } else { self.tick_at.min(chunk_at).min(gathered_at) }
+        let batch_at = self.aggregation.turn(&mut self.cx);
+        if more_rows { self.cx.now } else { self.tick_at.min(chunk_at).min(batch_at) }
     }
 
     fn tick(&mut self) {
         let now = self.cx.now;
-        self.cx.check_pace(now - self.tick_at);
+        self.cx.check_health(now - self.tick_at);
         let mut busy = false;
         self.replicas.retain(|_, replica| {
             busy |= replica.tick(&mut self.cx);
-            !replica.is_spent(&self.cx)
+            !replica.is_obsolete(&self.cx)
         });
-        if self.tenure(PartitionId::SYSTEM).is_some() {
-            busy |= self.steward.get_or_insert_with(|| Steward::new(&self.cx)).tick(&mut self.cx);
+        if self.term(PartitionId::SYSTEM).is_some() {
+            busy |= self
+                .driver
+                .get_or_insert_with(|| PlacementDriver::new(&self.cx))
+                .tick(&mut self.cx);
         } else {
-            self.steward = None;
+            self.driver = None;
         }
         self.gossip();
         self.warn_of_stall();
         self.routing.expire(now);
-        self.cx.detours.retain(|_, detour| now < detour.until);
-        self.funnels.tick(&mut self.cx);
+        self.cx.relays.retain(|_, relay| now < relay.until);
+        self.aggregation.tick(&mut self.cx);
         if self.cx.directory.cluster().is_some() {
             self.checkpointer.consider(&mut self.cx, &self.replicas);
         }
         let heard_at = |node| self.cx.heard.get(&node).map_or(Time(0), |&(.., at)| at);
-        for node in self.cx.liveness.tick(now, heard_at) {
+        for node in self.cx.detector.tick(now, heard_at) {
             self.cx.send(node, &Message::Ping { sent: now });
-            self.cx.consider_scouting(node);
+            self.cx.consider_path_probe(node);
         }
         let beat = PING_INTERVAL.as_micros() as u64;
-        let hurried = busy || self.cx.liveness.is_uneasy(now);
+        let hurried = busy || self.cx.detector.is_decision_near(now);
         self.tick_at = if hurried { now + BUSY_TICK } else { Time((now.0 / beat + 1) * beat) };
         self.ticked_at = now;
     }
@@ -353,12 +363,12 @@ impl Replication {
     }
 
     /// Whether there are events or own packets to poll.
-    pub fn has_news(&self) -> bool {
+    pub fn has_pending(&self) -> bool {
         !self.cx.events.is_empty() || self.cx.outbox.has_own_packet()
     }
 
     pub fn poll_packet(&mut self) -> Option<Packet> {
-        let sent = self.cx.next_moment();
+        let sent = self.cx.next_logical_time();
         self.cx.outbox.poll_packet(sent)
     }
 
@@ -383,14 +393,14 @@ impl Replication {
         self.cx.now
     }
 
-    pub fn moment(&self) -> Moment {
-        self.cx.moment
+    pub fn logical_time(&self) -> LogicalTime {
+        self.cx.logical_time
     }
 
-    /// A moment of a node's, such that all its earlier ones are known to be over.
-    pub fn latest_moment_of(&mut self, node: NodeId) -> Option<(Incarnation, Moment)> {
+    /// A logical time that a node is known to have reached.
+    pub fn latest_logical_time_of(&mut self, node: NodeId) -> Option<(Incarnation, LogicalTime)> {
         match node == self.cx.me.node {
-            true => Some((self.cx.me.incarnation, self.cx.next_moment())),
+            true => Some((self.cx.me.incarnation, self.cx.next_logical_time())),
             false => self.cx.heard.get(&node).map(|&(incarnation, sent, _)| (incarnation, sent)),
         }
     }
@@ -399,13 +409,13 @@ impl Replication {
         self.cx.routes.len() as u32
     }
 
-    /// If this node is the partition's primary, the first epoch of its tenure and the latest.
-    pub fn tenure(&self, partition: PartitionId) -> Option<(EpochNumber, EpochNumber)> {
+    /// If this node is the partition's primary, the first epoch of its term and the latest.
+    pub fn term(&self, partition: PartitionId) -> Option<(EpochNumber, EpochNumber)> {
         let leader = self.replicas.get(&partition)?.leader.as_ref()?;
         Some((leader.since, leader.epoch.number))
     }
 
-    /// The rows of a complete copy, with every record appended so far, saved or not.
+    /// The rows of a complete replica, with every record appended so far, durable or not.
     pub fn rows(&self, partition: PartitionId) -> Option<&Rows> {
         self.replicas.get(&partition)?.history.as_ref().and_then(History::rows)
     }
@@ -418,45 +428,45 @@ impl Replication {
         (leader, history)
     }
 
-    /// Applies a record at once. Its ticket passes when it is saved.
-    pub fn append(&mut self, partition: PartitionId, batch: Batch) -> Ticket {
+    /// Applies a record at once. Its barrier passes when it is durable.
+    pub fn append(&mut self, partition: PartitionId, batch: Batch) -> Barrier {
         self.dirty.push(partition);
         self.append_lazily(partition, batch)
     }
 
-    /// For a record that nobody waits for. It is saved with the next one, or at the next tick, and
-    /// so costs no sync or packet of its own.
-    pub fn append_lazily(&mut self, partition: PartitionId, batch: Batch) -> Ticket {
-        Ticket::saved(self.led(partition).1.hold(batch.into_bytes()))
+    /// For a record that nobody waits for. It is durable with the next one, or at the next tick,
+    /// and so costs no fsync or packet of its own.
+    pub fn append_lazily(&mut self, partition: PartitionId, batch: Batch) -> Barrier {
+        Barrier::for_write(self.led(partition).1.apply_pending(batch.into_bytes()))
     }
 
-    /// For a read just made. Its ticket passes when all up to `seen` is saved, and the backup has
-    /// said since that no other primary can exist.
-    pub fn confirm(&mut self, partition: PartitionId, seen: Position) -> Ticket {
+    /// For a read just made. Its barrier passes when everything up to `seen` is durable, and the
+    /// backup has since confirmed that no other primary can exist.
+    pub fn read_index(&mut self, partition: PartitionId, seen: Lsn) -> Barrier {
         self.dirty.push(partition);
-        self.led(partition).0.confirmation(seen)
+        self.led(partition).0.read_barrier(seen)
     }
 
-    pub fn has_passed(&self, partition: PartitionId, ticket: Ticket) -> bool {
+    pub fn has_passed(&self, partition: PartitionId, barrier: Barrier) -> bool {
         let leader = self.replicas.get(&partition).and_then(|replica| replica.leader.as_ref());
-        leader.is_some_and(|leader| leader.has_passed(ticket))
+        leader.is_some_and(|leader| leader.has_passed(barrier))
     }
 
     /// Whether a transaction may start on this node in this partition.
     pub fn accepts_work(&self, partition: PartitionId) -> bool {
-        self.replicas.get(&partition).is_some_and(|replica| !replica.turns_work_away(&self.cx))
+        self.replicas.get(&partition).is_some_and(|replica| !replica.rejects_work(&self.cx))
     }
 
     /// Lets the role move now, since no transaction would be aborted by it.
-    pub fn end_closing(&mut self, partition: PartitionId) {
+    pub fn end_quiescing(&mut self, partition: PartitionId) {
         let (replica, cx) = self.replica(partition);
-        replica.end_closing(cx);
+        replica.end_quiescing(cx);
     }
 
-    /// Keeps the role here for a while longer.
-    pub fn put_off_closing(&mut self, partition: PartitionId) {
+    /// Postpones the switchover, for a transaction that is worth waiting for.
+    pub fn postpone_switchover(&mut self, partition: PartitionId) {
         let (replica, cx) = self.replica(partition);
-        replica.put_off_closing(cx);
+        replica.postpone_switchover(cx);
     }
 
     /// Whether this node is being drained, and so may soon be stopped.
@@ -499,7 +509,7 @@ impl Replication {
             members: self.members(),
             directory_digest: synced.then(|| cx.directory.digest()),
             copies,
-            moves_wanted: self.steward.as_ref().and_then(|steward| steward.moves_wanted(cx)),
+            moves_wanted: self.driver.as_ref().and_then(|driver| driver.moves_wanted(cx)),
         }
     }
 }

@@ -11,11 +11,11 @@ pub struct Status {
     pub profile: Profile,
     pub cluster: Option<ClusterId>,
     pub partition_count: u32,
-    /// Before a cluster is founded, this node and those that have greeted it.
+    /// Before a cluster is bootstrapped, this node and those that have contacted it.
     pub members: Vec<Member>,
-    /// Equal on nodes that have synced the same directory; None while this one has not synced it.
+    /// Equal on nodes that have fsynced the same directory; None while this one has not fsynced it.
     pub directory_digest: Option<u64>,
-    /// The partitions of which this node holds a copy.
+    /// The partitions of which this node holds a replica.
     pub copies: Vec<CopyStatus>,
     /// Only on the node that runs the balancer: how many partitions are not where it wants them.
     pub moves_wanted: Option<u32>,
@@ -48,7 +48,7 @@ pub enum CopyState {
     Learning,
     /// No longer needed, and kept a short while in case the partition comes back.
     Retired,
-    /// Not serving, and waiting to hear from these nodes. Empty if no good copy is left.
+    /// Not serving, and waiting to hear from these nodes. Empty if no good replica is left.
     Stalled {
         missing: Vec<NodeId>,
     },
@@ -57,22 +57,23 @@ pub enum CopyState {
 impl Status {
     /// Says what keeps a cluster from being whole, given the status of every node that answered.
     /// When nothing does, the cluster can again lose any one disk.
-    pub fn shortcomings(statuses: &[Status]) -> Vec<String> {
+    pub fn problems(statuses: &[Status]) -> Vec<String> {
         let Some(first) = statuses.iter().find(|status| status.cluster.is_some()) else {
             return vec!["no node that answered belongs to a cluster".into()];
         };
-        let mut found = Vec::new();
+        let mut problems = Vec::new();
         let by_id: BTreeMap<_, _> = statuses.iter().map(|s| (s.profile.id(), s)).collect();
         let member = |id| first.members.iter().find(|member| member.profile.id() == id);
         let expected = first.members.iter().filter(|member| member.is_present());
         for Member { profile, .. } in expected.filter(|m| !by_id.contains_key(&m.profile.id())) {
-            found.push(format!("{} does not answer", profile.name));
+            problems.push(format!("{} does not answer", profile.name));
         }
         for (&id, status) in &by_id {
             let behind = status.directory_digest.is_none()
                 || status.directory_digest != first.directory_digest;
             if behind && member(id).is_none_or(Member::is_present) {
-                found.push(format!("{} has not caught up with the directory", status.profile.name));
+                problems
+                    .push(format!("{} has not caught up with the directory", status.profile.name));
             }
         }
 
@@ -91,13 +92,14 @@ impl Status {
             .collect();
         let lacking = (first.partition_count as usize).saturating_sub(whole.len());
         if lacking > 0 {
-            found.push(format!("{lacking} partitions are changing or lack a copy or an arbiter"));
+            problems
+                .push(format!("{lacking} partitions are changing or lack a copy or an arbiter"));
         }
         match statuses.iter().filter_map(|status| status.moves_wanted).max() {
-            None => found.push("the balancer has no plan yet".into()),
+            None => problems.push("the balancer has no plan yet".into()),
             Some(0) => {}
-            Some(moves) => found.push(format!("{moves} partitions have yet to move")),
+            Some(moves) => problems.push(format!("{moves} partitions have yet to move")),
         }
-        found
+        problems
     }
 }

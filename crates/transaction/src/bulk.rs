@@ -13,7 +13,7 @@
 //! A home does not prepare. With so many writes it does, in the same record as its decision, and
 //! then hears the outcome like any participant.
 
-use shardline_replication::{Config, PartitionId, Replication, Ticket};
+use shardline_replication::{Barrier, Config, PartitionId, Replication};
 use shardline_store::{Batch, Change, changes};
 
 use crate::ids::{AttemptId, Key, SLICES};
@@ -94,7 +94,7 @@ impl Shared {
 }
 
 impl Primary {
-    fn save_slice(&mut self, replication: &mut Replication, attempt: AttemptId) -> Option<Ticket> {
+    fn save_slice(&mut self, replication: &mut Replication, attempt: AttemptId) -> Option<Barrier> {
         let writes = &mut self.branches.get_mut(&attempt)?.writes;
         let key = slice_key(attempt, writes.slices);
         let slice = writes.take_slice(slice_bytes(replication.config()))?;
@@ -103,7 +103,11 @@ impl Primary {
         Some(self.append(replication, batch, true))
     }
 
-    fn apply_slice(&mut self, replication: &mut Replication, attempt: AttemptId) -> Option<Ticket> {
+    fn apply_slice(
+        &mut self,
+        replication: &mut Replication,
+        attempt: AttemptId,
+    ) -> Option<Barrier> {
         let end = slice_key(attempt, self.branches[&attempt].writes.slices);
         let slices = self.rows(replication).tree(SLICES);
         let (slice_key, slice) = slices.range(&attempt.key(), Some(&end)).next()?;

@@ -198,7 +198,7 @@ impl State {
         let source = hint.filter(|_| ask.is_multiple_of(3)).unwrap_or(primary);
         self.send(source, &Message::WantCatalog { version, have: self.catalogs.latest.version });
         if ask > 0 {
-            self.replication.seek(PartitionId::SYSTEM);
+            self.replication.rediscover(PartitionId::SYSTEM);
         }
     }
 }

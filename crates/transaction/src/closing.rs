@@ -31,13 +31,13 @@ impl State {
         let mut closing = std::mem::take(&mut self.closing);
         closing.retain(|&partition| {
             if self.elders_hold_up(partition) {
-                self.replication.put_off_closing(partition);
+                self.replication.postpone_switchover(partition);
                 return false;
             }
             let Some(primary) = self.primaries.get(&partition) else { return false };
             let quiet = primary.branches.values().all(|b| b.prepared.is_some() && b.task.is_none());
             if quiet {
-                self.replication.end_closing(partition);
+                self.replication.end_quiescing(partition);
             }
             !quiet
         });

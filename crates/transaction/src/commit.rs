@@ -5,7 +5,7 @@
 //! writes and the client's reply all at once. Deferred jobs ride with the prepare, so a payment
 //! that needs no answer from the other partitions reaches them only once before it commits.
 
-use shardline_replication::{PartitionId, Ticket};
+use shardline_replication::{Barrier, PartitionId};
 use shardline_store::Batch;
 
 use crate::glimpse::Laggards;
@@ -16,7 +16,7 @@ use crate::{Abort, Txn};
 /// How an attempt ended well. Either way the client hears nothing until the ticket has passed.
 #[derive(Clone, Copy)]
 pub(crate) struct Decided {
-    pub ticket: Ticket,
+    pub ticket: Barrier,
     pub recorded: bool,
 }
 
@@ -109,7 +109,7 @@ impl Txn {
     fn release_home(&self) -> Result<Decided, Abort> {
         let ticket = self.with_primary(|primary, replication| {
             replication.count("commit without writes");
-            replication.confirm(primary.partition, primary.branches[&self.attempt].seen)
+            replication.read_index(primary.partition, primary.branches[&self.attempt].seen)
         })?;
         // The participants have ended by themselves, but for a long read's and any that prepared.
         self.with_attempt(|attempt, _| {

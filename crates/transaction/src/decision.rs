@@ -78,7 +78,7 @@ impl Primary {
         };
         for &participant in awaited.iter() {
             if *repeat_at != Time::NEVER {
-                replication.seek(participant);
+                replication.rediscover(participant);
             }
             let outcome = Outcome::Commit { is_punctual: laggards.is_punctual_for(participant) };
             tell(

@@ -92,7 +92,7 @@ impl Txn {
         self.with_attempt(|attempt, replication| {
             // Locking what can be reached, only to wait for the rest, would stall everybody.
             let mut all = (0..replication.partition_count()).map(PartitionId);
-            if let Some(away) = all.find(|&it| replication.is_out_of_reach(it)) {
+            if let Some(away) = all.find(|&it| replication.is_primary_unreachable(it)) {
                 return Err(Abort::Lost(away));
             }
             partitions.for_each(|partition| attempt.queue(partition, op.clone()));

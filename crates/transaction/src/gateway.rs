@@ -45,7 +45,7 @@ struct Pending {
 
 impl Pending {
     fn send(&mut self, replication: &mut Replication) {
-        self.unsent = replication.is_out_of_reach(self.home);
+        self.unsent = replication.is_primary_unreachable(self.home);
         if self.unsent {
             return self.send_later(replication.now());
         }

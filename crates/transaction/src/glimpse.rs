@@ -275,7 +275,7 @@ impl Txn {
         self.in_state(state, |primary, replication| {
             let row = primary.rows(replication).get(key.space(), key.bytes()).filter(|_| possible);
             let Some(row) = row.map(Row::from_slice) else { return false };
-            primary.notes.free(key, replication.moment());
+            primary.notes.free(key, replication.logical_time());
             let (reader, key) = (self.attempt, key.clone());
             primary.glimpses.push(Glimpse { reader, key, awaited, row: Some(row) });
             true

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_replication::{
-    EpochNumber, Incarnation, NodeId, PartitionId, Peer, Position, Replication, Time,
+    EpochNumber, Incarnation, Lsn, NodeId, PartitionId, Peer, Replication, Time,
 };
 use shardline_store::Batch;
 
@@ -97,7 +97,7 @@ impl Shared {
         state.compare_ages(gateway.node, age);
         let finishing = matches!(request.body, Body::Commit(_));
         let age = if finishing { age } else { state.date(age) };
-        let tenure = state.replication.tenure(home).filter(|&(first, latest)| {
+        let tenure = state.replication.term(home).filter(|&(first, latest)| {
             (first..=latest).contains(&request.epoch)
                 && (finishing || state.replication.accepts_work(home))
         });
@@ -133,7 +133,7 @@ impl Shared {
             age,
             moved,
             is_first_try: try_number == 1,
-            is_held_up: request.held_up || state.replication.is_faltering(home),
+            is_held_up: request.held_up || state.replication.has_overdue_replica(home),
         })
     }
 }
@@ -246,7 +246,7 @@ impl Errand {
     /// Waits, with no lock held, until the partition can save again and older work has gone on.
     async fn wait_for_turn(&self) -> Option<()> {
         let ticket =
-            self.with_home(|_, replication| replication.confirm(self.home, Position::default()))?;
+            self.with_home(|_, replication| replication.read_index(self.home, Lsn::default()))?;
         self.shared.passed(self.home, ticket).await.ok()?;
         self.shared.wait_in_backlog(self.age).await;
         Some(())
@@ -281,7 +281,7 @@ impl Errand {
     /// An answer that needs no new record. It is still a read of the slot's row, and is confirmed.
     fn ending(&self, result: Result<Vec<u8>, Failure>, recorded: bool) -> Option<Ending> {
         let ticket =
-            self.with_home(|primary, replication| replication.confirm(self.home, primary.tip))?;
+            self.with_home(|primary, replication| replication.read_index(self.home, primary.tip))?;
         Some((result, Decided { ticket, recorded }))
     }
 

@@ -8,7 +8,7 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{EpochNumber, Incarnation, Moment, PartitionId};
+use shardline_replication::{EpochNumber, Incarnation, LogicalTime, PartitionId};
 use shardline_store::Space;
 
 use crate::catalog::CatalogVersion;
@@ -114,7 +114,7 @@ pub(crate) enum ToRunner {
         result: Result<Bytes, Halt>,
         wrote: bool,
         /// See `Primary::unopposed_since`.
-        unopposed_since: Moment,
+        unopposed_since: LogicalTime,
     },
     Working,
     /// The first piece of work, returned unstarted by a node that is not the primary just now.

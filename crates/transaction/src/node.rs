@@ -7,8 +7,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use shardline_replication::{
-    self as replication, Config, Event, Greeting, LogWrite, Malformed, MemberState, NodeId, Packet,
-    PartitionId, Peer, Placement, Profile, Recovery, Refusal, Status, Time, WriteNumber, frames,
+    self as replication, Config, Event, Hello, LogWrite, Malformed, MemberState, NodeId, Packet,
+    PartitionId, Peer, Placement, Profile, Refusal, Replay, Status, Time, WriteNumber, frames,
 };
 
 use crate::ids::AttemptId;
@@ -42,8 +42,8 @@ pub struct Node {
 
 impl Node {
     /// Starts from what a log held.
-    pub fn new(config: Config, recovery: Recovery, engine: Rc<dyn Engine>, now: Time) -> Node {
-        let tasks = RefCell::new(Tasks::new(config.polls_a_turn));
+    pub fn new(config: Config, recovery: Replay, engine: Rc<dyn Engine>, now: Time) -> Node {
+        let tasks = RefCell::new(Tasks::new(config.polls_per_turn));
         let shared = Shared::new(State::new(recovery.finish(config, now), engine));
         let [chased_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
         let was_idle = Cell::new(true);
@@ -67,13 +67,13 @@ impl Node {
         self.shared.state().driver = Some(waker);
     }
 
-    pub fn greeting(&self) -> Greeting {
-        self.shared.state().replication.greeting()
+    pub fn hello(&self) -> Hello {
+        self.shared.state().replication.hello()
     }
 
     /// Takes the greeting of a new connection, in either direction. On error, close it.
-    pub fn greet(&self, greeting: Greeting) -> Result<(), Refusal> {
-        self.shared.state().replication.greet(greeting)
+    pub fn on_hello(&self, greeting: Hello) -> Result<(), Refusal> {
+        self.shared.state().replication.on_hello(greeting)
     }
 
     /// Takes note of who answered at one of the config's seeds.
@@ -247,7 +247,7 @@ impl Node {
             state.end_closings();
             let next = state.replication.turn();
             state.receipts.flush(&mut state.replication);
-            if !state.replication.has_news() {
+            if !state.replication.has_pending() {
                 break next;
             }
         };
@@ -326,8 +326,8 @@ impl Node {
 
     /// Founds a cluster of this node and the nodes without a cluster that have greeted it. A node
     /// that greets a member later joins by itself.
-    pub fn found(&self, partitions: u32) -> Result<(), Refusal> {
-        self.shared.state().replication.found(partitions)
+    pub fn bootstrap(&self, partitions: u32) -> Result<(), Refusal> {
+        self.shared.state().replication.bootstrap(partitions)
     }
 
     /// Drains, removes or gives up on a node. The change spreads through the system partition's
@@ -341,8 +341,8 @@ impl Node {
     }
 
     /// The share of the time for which something other than its own work keeps it from running.
-    pub fn set_starvation(&self, share: f32) {
-        self.shared.state().replication.set_starvation(share);
+    pub fn set_cpu_steal(&self, share: f32) {
+        self.shared.state().replication.set_cpu_steal(share);
     }
 
     pub fn machine_count(&self) -> usize {
@@ -391,7 +391,7 @@ impl State {
                 Event::Leading(partition, tenure) => self.on_leading(partition, tenure),
                 Event::Deposed(partition) => self.on_deposed(partition),
                 Event::Advanced(partition) => self.on_advanced(partition),
-                Event::Closing(partition) => self.closing.push(partition),
+                Event::Quiescing(partition) => self.closing.push(partition),
                 Event::LossAccepted => self.catalogs.may_disagree = true,
                 Event::Rerouted(partition) => {
                     self.chase_requests(Some(partition));
@@ -402,7 +402,7 @@ impl State {
     }
 
     fn on_leading(&mut self, partition: PartitionId, tenure: replication::EpochNumber) {
-        if self.replication.tenure(partition).is_some_and(|(first, _)| first == tenure) {
+        if self.replication.term(partition).is_some_and(|(first, _)| first == tenure) {
             let mut primary = Primary::new(partition, tenure, &self.replication);
             if !primary.branches.is_empty() {
                 self.replication.count("prepared locks restored");

@@ -6,7 +6,7 @@
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
-use shardline_replication::{Moment, Position};
+use shardline_replication::{LogicalTime, Lsn};
 
 use crate::ids::{CATALOG_NAME, Key};
 use crate::locks::Target;
@@ -19,16 +19,16 @@ pub(crate) struct Notes {
     /// Empty until it is first needed, so that an idle partition costs nothing.
     notes: Vec<Note>,
     /// When any key at all may have been freed: by a range, or under an earlier primary.
-    all_freed_at: Moment,
+    all_freed_at: LogicalTime,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Note {
-    written_at: Position,
+    written_at: Lsn,
     /// The last key to be freed is told apart from the others, which makes a mistake far rarer.
     last_freed: u64,
-    freed_at: Moment,
-    others_freed_at: Moment,
+    freed_at: LogicalTime,
+    others_freed_at: LogicalTime,
 }
 
 fn hash(key: &Key) -> u64 {
@@ -36,7 +36,7 @@ fn hash(key: &Key) -> u64 {
 }
 
 impl Notes {
-    pub fn new(now: Moment) -> Notes {
+    pub fn new(now: LogicalTime) -> Notes {
         Notes { notes: Vec::new(), all_freed_at: now }
     }
 
@@ -49,17 +49,17 @@ impl Notes {
         &mut self.notes[hash as usize % NOTES]
     }
 
-    pub fn write(&mut self, key: &Key, record: Position) {
+    pub fn write(&mut self, key: &Key, record: Lsn) {
         self.get_mut(hash(key)).written_at = record;
     }
 
     /// The last record that may have written a key. A read of a quiet row then need not wait for
     /// other rows' syncs.
-    pub fn written_at(&self, key: &Key) -> Position {
+    pub fn written_at(&self, key: &Key) -> Lsn {
         self.get(hash(key)).written_at
     }
 
-    pub fn free(&mut self, key: &Key, now: Moment) {
+    pub fn free(&mut self, key: &Key, now: LogicalTime) {
         let hash = hash(key);
         let note = self.get_mut(hash);
         if std::mem::replace(&mut note.last_freed, hash) != hash {
@@ -68,7 +68,7 @@ impl Notes {
         note.freed_at = now;
     }
 
-    pub fn free_all(&mut self, targets: &[Target], now: Moment) {
+    pub fn free_all(&mut self, targets: &[Target], now: LogicalTime) {
         for target in targets {
             match target {
                 Target::Key(key) if targets.len() <= MANY_LOCKS => self.free(key, now),
@@ -78,19 +78,19 @@ impl Notes {
     }
 
     /// The last time that anybody may have let go of a lock on any of these.
-    pub fn freed_at(&self, targets: &[Target]) -> Moment {
+    pub fn freed_at(&self, targets: &[Target]) -> LogicalTime {
         let freed_at = |target: &Target| match target {
             // A home reads the catalog before it sends anything, and every partition must agree.
-            Target::Key(key) if key.space() == CATALOG_NAME => Moment::default(),
+            Target::Key(key) if key.space() == CATALOG_NAME => LogicalTime::default(),
             Target::Key(key) => {
                 let (hash, note) = (hash(key), self.get(hash(key)));
                 if note.last_freed == hash { note.freed_at } else { note.others_freed_at }
             }
-            Target::Range(_) => Moment::NEVER,
+            Target::Range(_) => LogicalTime::NEVER,
         };
         match targets.len() {
             ..=MANY_LOCKS => targets.iter().map(freed_at).fold(self.all_freed_at, Ord::max),
-            _ => Moment::NEVER,
+            _ => LogicalTime::NEVER,
         }
     }
 }

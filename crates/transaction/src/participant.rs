@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{Moment, NodeId, PartitionId, Peer, Position, Replication};
+use shardline_replication::{LogicalTime, Lsn, NodeId, PartitionId, Peer, Replication};
 use shardline_store::Batch;
 
 use crate::attempt::leeway;
@@ -29,7 +29,7 @@ fn lost(attempt: AttemptId, partition: PartitionId, step: u32) -> Message<'stati
     Message::About(
         attempt,
         partition,
-        ToRunner::Done { step, result, wrote: false, unopposed_since: Moment::NEVER },
+        ToRunner::Done { step, result, wrote: false, unopposed_since: LogicalTime::NEVER },
     )
 }
 
@@ -48,7 +48,9 @@ impl State {
         let branch = self.primaries.get_mut(&partition).and_then(|primary| match work.step {
             0 if primary.branches.contains_key(&attempt) => None,
             // Its vote would be long in coming. It had better wait for that without its locks.
-            0 if prepares && !work.retried && self.replication.is_faltering(partition) => None,
+            0 if prepares && !work.retried && self.replication.has_overdue_replica(partition) => {
+                None
+            }
             0 => {
                 Some(primary.branches.entry(attempt).or_insert_with(|| Branch::new(work.age, now)))
             }
@@ -91,7 +93,7 @@ impl State {
             // Confirmed, so that a partition which can save nothing does not keep the runner hoping.
             branch.ask_at = now + ASK_RUNNER;
             let working = Message::About(attempt, partition, ToRunner::Working);
-            let ticket = self.replication.confirm(partition, Position::default());
+            let ticket = self.replication.read_index(partition, Lsn::default());
             primary.after(ticket, Then::Send(from, working));
         } else if self.views.get(&(partition, attempt)).is_some_and(|view| view.task.is_some()) {
             self.send(from, &Message::About(attempt, partition, ToRunner::Working));
@@ -113,7 +115,7 @@ impl Primary {
     /// Ends the branches that a waiter is behind, if they are run from a slow machine and have
     /// promised nothing. Its partitions can be taken from such a machine, but not its clients.
     pub fn push_past_tardy(&mut self, replication: &mut Replication, waiter: AttemptId) {
-        if !self.has_tardy || self.branches[&waiter].is_tardy || !replication.is_quick() {
+        if !self.has_tardy || self.branches[&waiter].is_tardy || !replication.is_healthy() {
             return;
         }
         let may_end = |attempt: &AttemptId| {
@@ -148,8 +150,8 @@ impl Primary {
                 }
                 (None, Some(runner)) if waited >= idle_limit + leeway => {
                     // A branch that has not prepared has promised nothing, so it may just end.
-                    if replication.is_gone(runner, branch.since)
-                        || is_in_the_way && replication.is_deaf(runner.node)
+                    if replication.is_failed(runner, branch.since)
+                        || is_in_the_way && replication.is_unreachable(runner.node)
                     {
                         orphans.push(attempt);
                     } else if is_due {
@@ -188,7 +190,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
         let state = txn.with_branch(|b| (!b.writes.is_empty(), b.prepared.is_some(), b.frozen));
         let (wrote, prepared, frozen) = state.unwrap_or_default();
         let unopposed_since = txn.with_primary(|primary, _| primary.unopposed_since(attempt));
-        let unopposed_since = unopposed_since.unwrap_or(Moment::NEVER);
+        let unopposed_since = unopposed_since.unwrap_or(LogicalTime::NEVER);
         let finish = match finish {
             // The locks in a prepare record stay until the home says otherwise.
             Finish::Release if prepared => Finish::Confirm,
@@ -321,7 +323,7 @@ impl Txn {
             }
             Finish::Confirm | Finish::Release => {
                 let ticket =
-                    replication.confirm(primary.partition, primary.branches[&attempt].seen);
+                    replication.read_index(primary.partition, primary.branches[&attempt].seen);
                 if finish == Finish::Release {
                     primary.unlock(replication, attempt);
                 }

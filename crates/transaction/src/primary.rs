@@ -15,7 +15,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{
-    EpochNumber, Moment, NodeId, PartitionId, Peer, Position, Replication, Ticket, Time,
+    Barrier, EpochNumber, LogicalTime, Lsn, NodeId, PartitionId, Peer, Replication, Time,
 };
 use shardline_store::{Batch, Rows, Space, Tree};
 
@@ -46,12 +46,12 @@ pub(crate) struct Primary {
     pub meetings: Meetings,
     pub crowds: Crowds,
     /// The last record appended.
-    pub tip: Position,
+    pub tip: Lsn,
     pub notes: Notes,
     pub glimpses: Vec<Glimpse>,
     pub stop: Stop,
     pub shown: Shown,
-    waiting: Vec<(Ticket, Then)>,
+    waiting: Vec<(Barrier, Then)>,
     pub waiting_move: Option<WaitingMove>,
     /// Whether a branch has lately been tardy. If not, no waiter need look along its queue for one.
     pub has_tardy: bool,
@@ -82,13 +82,13 @@ pub(crate) struct Branch {
     pub holds_up_all: bool,
     pub writes: Writes,
     /// The last record that it may have read.
-    pub seen: Position,
+    pub seen: Lsn,
     /// Its home, once it has been told to prepare.
     pub prepares_for: Option<PartitionId>,
     /// The same, once it has. If more work follows, it prepares again.
     pub prepared: Option<PartitionId>,
     /// When it last took a lock or made a claim.
-    pub locked_at: Moment,
+    pub locked_at: LogicalTime,
     /// What its home said with the commit; see `glimpse`.
     pub is_punctual: bool,
     /// Whether a task is applying its slices; see `bulk`.
@@ -129,10 +129,10 @@ impl Branch {
             is_tardy: false,
             holds_up_all: false,
             writes: Writes::default(),
-            seen: Position::default(),
+            seen: Lsn::default(),
             prepares_for: None,
             prepared: None,
-            locked_at: Moment::default(),
+            locked_at: LogicalTime::default(),
             is_punctual: false,
             is_applying: false,
             lone_read: LoneRead::Unexpected,
@@ -206,8 +206,8 @@ impl Primary {
             slots: Slots::default(),
             meetings: Meetings::default(),
             crowds: Crowds::default(),
-            tip: Position::default(),
-            notes: Notes::new(replication.moment()),
+            tip: Lsn::default(),
+            notes: Notes::new(replication.logical_time()),
             glimpses: Vec::new(),
             stop: Stop::default(),
             shown: Shown::default(),
@@ -223,7 +223,7 @@ impl Primary {
 
     /// Since when a branch might as well have had all its locks: it took the last, or the last of
     /// them was free for the taking.
-    pub fn unopposed_since(&self, attempt: AttemptId) -> Moment {
+    pub fn unopposed_since(&self, attempt: AttemptId) -> LogicalTime {
         self.notes.freed_at(self.locks.targets_of(attempt)).min(self.branches[&attempt].locked_at)
     }
 
@@ -246,19 +246,19 @@ impl Primary {
         replication: &mut Replication,
         mut batch: Batch,
         awaited: bool,
-    ) -> Ticket {
+    ) -> Barrier {
         self.decisions.forget_into(&mut batch);
         let ticket = match awaited {
             true => replication.append(self.partition, batch),
             false => replication.append_lazily(self.partition, batch),
         };
-        self.tip = ticket.position();
+        self.tip = ticket.lsn();
         ticket
     }
 
     /// For an answer drawn from anything in the partition.
     pub fn confirm(&mut self, replication: &mut Replication, then: Then) {
-        let ticket = replication.confirm(self.partition, self.tip);
+        let ticket = replication.read_index(self.partition, self.tip);
         self.after(ticket, then);
     }
 
@@ -267,7 +267,7 @@ impl Primary {
         self.waiting.len() > MOST_WAITING
     }
 
-    pub fn after(&mut self, ticket: Ticket, then: Then) {
+    pub fn after(&mut self, ticket: Barrier, then: Then) {
         self.waiting.push((ticket, then));
     }
 
@@ -285,7 +285,7 @@ impl Primary {
         attempt: AttemptId,
         home: PartitionId,
         mut batch: Batch,
-    ) -> Ticket {
+    ) -> Barrier {
         let branch = self.branches.get_mut(&attempt).expect("a branch to prepare");
         (branch.prepared, branch.since) = (Some(home), replication.now());
         let locks = self.locks.held_by(attempt).map(|(target, mode)| {
@@ -306,7 +306,7 @@ impl Primary {
         engine: &dyn Engine,
         attempt: AttemptId,
         mut batch: Batch,
-    ) -> Ticket {
+    ) -> Barrier {
         self.show_commit(attempt, engine);
         let branch = self.remove(replication, attempt).expect("a branch to commit");
         branch.writes.commit_into(&mut batch, self.rows(replication), engine);
@@ -337,7 +337,7 @@ impl Primary {
     }
 
     pub fn unlock(&mut self, replication: &mut Replication, attempt: AttemptId) {
-        self.notes.free_all(self.locks.targets_of(attempt), replication.moment());
+        self.notes.free_all(self.locks.targets_of(attempt), replication.logical_time());
         for granted in self.locks.release(attempt) {
             self.branches.get_mut(&granted).expect("a waiter has a branch").wake();
         }

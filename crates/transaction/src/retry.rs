@@ -46,21 +46,22 @@ impl Chases {
         let now = replication.now();
         self.since_asking += 1;
         let began_at = *self.began_at.get_or_insert(now);
-        let is_shaky = replication.is_shaky(partition);
-        let is_early = !is_shaky && now - began_at + FORBORNE < replication.forbearance();
-        if is_early || !replication.seek(partition) {
+        let may_have_lost_messages = replication.may_have_lost_messages(partition);
+        let is_early =
+            !may_have_lost_messages && now - began_at + FORBORNE < replication.retry_delay();
+        if is_early || !replication.rediscover(partition) {
             self.put_off_at = now;
             return false;
         }
-        if self.since_asking < CHASES_A_QUESTION && !is_shaky
-            || replication.owes_echo(partition)
-            || now - self.asked_at < 2 * replication.lag(partition)
+        if self.since_asking < CHASES_A_QUESTION && !may_have_lost_messages
+            || replication.is_pong_overdue(partition)
+            || now - self.asked_at < 2 * replication.extra_delay(partition)
         {
             return false;
         }
         let longest_pause = ((now - began_at) / 2).clamp(BEHIND_OTHERS, KNOCKING);
-        let asks = is_shaky
-            || replication.may_ask(partition)
+        let asks = may_have_lost_messages
+            || replication.admit_poll(partition)
             || now - self.asked_at.max(began_at) >= longest_pause;
         if asks {
             (self.since_asking, self.asked_at) = (0, now);

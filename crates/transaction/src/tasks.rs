@@ -23,7 +23,7 @@ pub(crate) struct Tasks {
     unbegun: VecDeque<usize>,
     begun: usize,
     polled: usize,
-    polls_a_turn: usize,
+    polls_per_turn: usize,
 }
 
 struct Bell(usize, Ready);
@@ -39,8 +39,8 @@ impl Wake for Bell {
 }
 
 impl Tasks {
-    pub fn new(polls_a_turn: usize) -> Tasks {
-        Tasks { polls_a_turn, ..Tasks::default() }
+    pub fn new(polls_per_turn: usize) -> Tasks {
+        Tasks { polls_per_turn, ..Tasks::default() }
     }
 
     pub fn spawn(&mut self, task: Task<()>) {
@@ -55,7 +55,7 @@ impl Tasks {
     }
 
     fn begin_some(&mut self) {
-        while self.begun * POLLS_FOR_EACH_NEW < self.polls_a_turn
+        while self.begun * POLLS_FOR_EACH_NEW < self.polls_per_turn
             && let Some(index) = self.unbegun.pop_front()
         {
             self.begun += 1;
@@ -65,7 +65,7 @@ impl Tasks {
 
     /// Returns whether any are left for the next.
     pub fn end_turn(&mut self) -> bool {
-        let are_left = self.polled == self.polls_a_turn || !self.unbegun.is_empty();
+        let are_left = self.polled == self.polls_per_turn || !self.unbegun.is_empty();
         (self.begun, self.polled) = (0, 0);
         self.begin_some();
         are_left
@@ -73,7 +73,7 @@ impl Tasks {
 
     /// Polls one task, and returns false if none was ready, or the turn has had its share.
     pub fn run_one(&mut self) -> bool {
-        if self.polled == self.polls_a_turn {
+        if self.polled == self.polls_per_turn {
             return false;
         }
         let next = self.ready.lock().expect("nothing panics under this lock").pop_front();

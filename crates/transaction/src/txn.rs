@@ -4,7 +4,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_replication::{PartitionId, Placement, Replication, Status, Ticket};
+use shardline_replication::{Barrier, PartitionId, Placement, Replication, Status};
 use shardline_store::{Space, Tree};
 use smallvec::SmallVec;
 
@@ -133,7 +133,7 @@ impl Txn {
             if branch.frozen {
                 return Err(Abort::Canceled);
             }
-            branch.locked_at = replication.moment();
+            branch.locked_at = replication.logical_time();
             let (age, is_huge) =
                 (branch.age, branch.writes.outgrow_row_locks(replication.config()));
             let key = target.start().clone();
@@ -166,7 +166,9 @@ impl Txn {
         })??;
         if queued {
             Box::pin(self.wait_for_lock()).await?;
-            self.with_primary(|primary, node| self.branch(primary).locked_at = node.moment())?;
+            self.with_primary(|primary, node| {
+                self.branch(primary).locked_at = node.logical_time()
+            })?;
         }
         Ok(())
     }
@@ -288,7 +290,7 @@ impl Txn {
             let committed = primary.rows(replication).get(space, key.bytes());
             let Branch { writes, locked_at, .. } = primary.branches.get_mut(&self.attempt)?;
             // It may rest on what has been added since the lock was taken.
-            *locked_at = replication.moment();
+            *locked_at = replication.logical_time();
             let (row, mut deltas) = match writes.get(&key) {
                 None => (committed?, SmallVec::new()),
                 Some(Change::Add(deltas)) => (committed?, deltas.clone()),
@@ -369,7 +371,7 @@ impl Txn {
 
 impl Shared {
     /// Waits for a ticket of this tenure to pass, which it never does once the tenure is over.
-    pub async fn passed(&self, partition: PartitionId, ticket: Ticket) -> Result<(), Abort> {
+    pub async fn passed(&self, partition: PartitionId, ticket: Barrier) -> Result<(), Abort> {
         let (tenure, mut waiting) = (self.state().primaries[&partition].tenure, false);
         self.until(|state, waker| {
             let primary = state.primaries.get_mut(&partition);

@@ -44,11 +44,11 @@ impl State {
             let Some(runner) = view.runner else { return false };
             if now < view.ask_at + ASK_RUNNER_AT_LEAST + UNHURRIED * view.leeway {
                 // The watch that the last question began may be over before the next.
-                return !replication.is_seen_gone(runner, view.since);
+                return !replication.is_known_failed(runner, view.since);
             }
             view.ask_at = now;
             replication.send(runner.node, &Message::About(attempt, partition, ToRunner::IsRunning));
-            !replication.is_gone(runner, view.since)
+            !replication.is_failed(runner, view.since)
         });
     }
 }

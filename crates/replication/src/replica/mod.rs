@@ -1,111 +1,118 @@
-//! A node's part in one partition: as primary, backup, arbiter, learner or former copy.
+//! A node's part in one partition: as primary, backup, arbiter, learner or retired replica.
 //!
-//! - [`lead`] and [`follow`] are the two ends of the stream of records.
-//! - [`succeed`] replaces one epoch by the next, when a partner is lost or by plan.
-//! - [`steer`] turns a wanted placement into planned handovers.
-//! - [`reunite`] restarts a partition that has stalled.
+//! - [`primary`] and [`follower`] are the two ends of log shipping, and [`transfer`] sends
+//!   snapshots.
+//! - [`failover`] replaces one epoch by the next.
+//! - [`switchover`] turns a wanted placement into planned changes of epoch.
+//! - [`recovery`] restarts a partition whose epoch has lost its majority.
 //!
-//! One rule orders disk and network throughout: a message that vouches for the disk leaves only
-//! after the log has synced everything that was appended before it.
+//! One rule orders disk and network throughout: a message that acknowledges anything on disk leaves
+//! only after the log has fsynced everything appended before it.
 
-mod follow;
-mod lead;
-mod reunite;
-mod steer;
-mod succeed;
+mod failover;
+mod follower;
+mod primary;
+mod recovery;
+mod switchover;
+pub(crate) mod transfer;
 
 use std::time::Duration;
 
-pub(crate) use lead::Leader;
-pub use lead::Ticket;
+pub use primary::Barrier;
+pub(crate) use primary::Leader;
 use rustc_hash::FxHashMap;
 use shardline_store::Rows;
 
 use crate::context::Context;
-use crate::history::History;
-use crate::image::{Assembly, Cutter};
-use crate::log::{Bookmark, Entry, Run};
+use crate::log::history::History;
+use crate::log::snapshot::{SnapshotReader, SnapshotReceiver};
+use crate::log::{Entry, RecordBatch, RedoPoint};
 use crate::message::Topic;
-use crate::{CopyState, CopyStatus, Epoch, PartitionId, Peer, Stamp, Standing, Time};
+use crate::{CopyState, CopyStatus, Epoch, EpochState, PartitionId, Peer, RecordId, Time};
 
 /// How soon an unanswered message is sent again.
 const RETRY: Duration = Duration::from_millis(100);
-/// How long a copy that is no longer needed is kept, so that it can catch up if it is wanted back.
+/// How long a replica that is no longer needed is kept, so that it can catch up if it is wanted
+/// back.
 const RETIREMENT: Duration = Duration::from_secs(30);
 
 pub(crate) type Replicas = FxHashMap<PartitionId, Replica>;
 
 pub(crate) struct Replica {
     pub partition: PartitionId,
-    pub standing: Standing,
+    pub epoch_state: EpochState,
     pub history: Option<History>,
-    pub assembly: Assembly,
-    /// From here on, the log says all about it.
-    pub bookmark: Bookmark,
-    pub leader: Option<lead::Leader>,
-    following: Option<follow::Following>,
-    proposal: Option<succeed::Proposal>,
-    reunion: Option<reunite::Reunion>,
+    pub receiver: SnapshotReceiver,
+    /// The offset from which the log fully describes this replica.
+    pub redo_point: RedoPoint,
+    pub leader: Option<primary::Leader>,
+    following: Option<follower::Following>,
+    proposal: Option<failover::Proposal>,
+    recovery: Option<recovery::Recovery>,
     /// When this node learnt of the current epoch.
     entered_at: Time,
-    /// Since when its partner has seemed gone.
-    doubted_at: Option<Time>,
-    /// When its copy was last of use, and when it last got or asked for rows.
+    /// Since when its partner has been suspected.
+    suspected_at: Option<Time>,
+    /// When its replica was last of use, and when it last got or asked for rows.
     needed_at: Time,
     rows_at: Time,
-    reminded_at: Time,
+    reannounced_at: Time,
 }
 
 impl Replica {
-    pub fn new(partition: PartitionId, standing: Standing, cx: &Context) -> Replica {
+    pub fn new(partition: PartitionId, epoch_state: EpochState, cx: &Context) -> Replica {
         let now = cx.now;
         Replica {
             partition,
-            standing,
+            epoch_state,
             history: None,
-            assembly: Assembly::default(),
-            bookmark: cx.log.bookmark(),
+            receiver: SnapshotReceiver::default(),
+            redo_point: cx.log.redo_point(),
             leader: None,
             following: None,
             proposal: None,
-            reunion: None,
+            recovery: None,
             entered_at: now,
-            doubted_at: None,
+            suspected_at: None,
             needed_at: now,
             rows_at: Time::default(),
-            reminded_at: now,
+            reannounced_at: now,
         }
     }
 
     pub fn handle(&mut self, cx: &mut Context, from: Peer, topic: Topic) {
         match topic {
-            Topic::Lead { epoch, to, lineage, floor } if to == cx.me.incarnation => {
-                self.on_lead(cx, from, *epoch, &lineage, floor);
+            Topic::Lead { epoch, to, epoch_history, commit_point } if to == cx.me.incarnation => {
+                self.on_lead(cx, from, *epoch, &epoch_history, commit_point);
             }
             Topic::Follow { epoch, shared } => self.on_follow(cx, from, epoch, shared),
             Topic::Append { epoch, run } => self.on_append(cx, from, epoch, run),
             Topic::Gap { epoch } => self.on_gap(cx, from, epoch),
-            Topic::Synced { epoch, stamp, complete } => {
-                self.on_synced(cx, from, epoch, stamp, complete);
+            Topic::Synced { epoch, record_id, complete } => {
+                self.on_synced(cx, from, epoch, record_id, complete);
             }
-            Topic::Check { epoch, round } => self.on_check(cx, from, epoch, round),
-            Topic::Confirm { epoch, round } => self.on_confirm(cx, from, epoch, round),
+            Topic::ReadIndex { epoch, round } => self.on_read_index(cx, from, epoch, round),
+            Topic::ReadIndexAck { epoch, round } => self.on_read_index_ack(cx, from, epoch, round),
             Topic::Chunk(chunk) => self.on_chunk(cx, from, chunk),
             Topic::Propose { parent, proposal } => self.on_propose(cx, from, *parent, *proposal),
             Topic::Move(target) => self.on_move(cx, target),
-            Topic::Inquire => self.on_inquire(cx, from),
-            Topic::Answer { answer, serving } => self.on_answer(cx, from, *answer, serving),
-            Topic::Urge => self.on_urge(cx, from),
-            Topic::Convene { proposal, answer } => self.on_convene(cx, from, *proposal, &answer),
-            Topic::Convened { proposal, accepted } => {
-                self.on_convened(cx, from, *proposal, accepted);
+            Topic::RecoveryQuery => self.on_recovery_query(cx, from),
+            Topic::RecoveryReply { answer, serving } => {
+                self.on_recovery_reply(cx, from, *answer, serving)
+            }
+            Topic::StartRecovery => self.on_start_recovery(cx, from),
+            Topic::RecoveryPropose { proposal, answer } => {
+                self.on_recovery_propose(cx, from, *proposal, &answer)
+            }
+            Topic::RecoveryAck { proposal, accepted } => {
+                self.on_recovery_ack(cx, from, *proposal, accepted);
             }
             // For an earlier incarnation, or handled by the node before it gets here.
             Topic::Lead { .. }
-            | Topic::Holds(_)
-            | Topic::Where { .. }
+            | Topic::Chosen(_)
+            | Topic::Locate { .. }
             | Topic::WillRelay { .. }
-            | Topic::WantRows { .. }
+            | Topic::WantSnapshot { .. }
             | Topic::ChunkSynced { .. } => {}
         }
     }
@@ -115,121 +122,131 @@ impl Replica {
         let epoch = cx.route(self.partition);
         if epoch.copies().any(|peer| peer == cx.me) {
             for node in epoch.nodes().filter(|&node| node != cx.me.node) {
-                cx.liveness.watch(node, cx.now);
+                cx.detector.watch(node, cx.now);
             }
         }
-        self.remind(cx);
-        self.consider_takeover(cx);
+        self.reannounce(cx);
+        self.consider_failover(cx);
         self.repeat_proposal(cx);
         self.flush(cx);
-        self.steer(cx);
-        self.ask_for_rows(cx);
-        self.consider_reunion(cx);
+        self.drive_switchover(cx);
+        self.request_snapshot(cx);
+        self.consider_recovery(cx);
         self.consider_retiring(cx);
         self.proposal.is_some()
-            || self.doubted_at.is_some_and(|since| cx.now - since < RETRY)
-            || self.leader.as_ref().is_some_and(|leader| leader.course.is_some())
+            || self.suspected_at.is_some_and(|since| cx.now - since < RETRY)
+            || self.leader.as_ref().is_some_and(|leader| leader.switchover.is_some())
     }
 
-    /// Until an epoch has settled, those who know that it holds keep telling the nodes it names.
-    fn remind(&mut self, cx: &mut Context) {
+    /// Until an epoch is fully replicated, nodes that know it was chosen keep telling its members.
+    fn reannounce(&mut self, cx: &mut Context) {
         let epoch = cx.route(self.partition);
-        if epoch.number > cx.settled(self.partition).number && cx.now - self.reminded_at >= RETRY {
-            self.reminded_at = cx.now;
+        if epoch.number > cx.replicated(self.partition).number
+            && cx.now - self.reannounced_at >= RETRY
+        {
+            self.reannounced_at = cx.now;
             epoch.nodes().for_each(|node| cx.redirect(node, self.partition));
         }
     }
 
-    /// Rows are dropped only once the latest epoch has two complete copies elsewhere.
+    /// Rows are dropped only once the latest epoch has two complete replicas elsewhere.
     fn consider_retiring(&mut self, cx: &mut Context) {
         if !self.is_superseded(cx) {
             self.needed_at = cx.now;
         } else if self.history.is_some() && cx.now - self.needed_at > RETIREMENT {
-            cx.count("copy retired");
+            cx.count("replica_retired");
             self.drop_copy(cx);
         }
     }
 
     fn is_superseded(&self, cx: &Context) -> bool {
-        let settled = cx.settled(self.partition);
-        self.standing.permits(settled.number)
-            && cx.route(self.partition).number == settled.number
-            && !settled.has_copy_on(cx.me.node)
+        let replicated = cx.replicated(self.partition);
+        self.epoch_state.permits(replicated.number)
+            && cx.route(self.partition).number == replicated.number
+            && !replicated.has_copy_on(cx.me.node)
     }
 
     /// Whether the directory says all that there is to remember.
-    pub fn is_spent(&self, cx: &Context) -> bool {
-        self.history.is_none() && self.reunion.is_none() && self.is_superseded(cx)
+    pub fn is_obsolete(&self, cx: &Context) -> bool {
+        self.history.is_none() && self.recovery.is_none() && self.is_superseded(cx)
     }
 
     fn drop_copy(&mut self, cx: &mut Context) {
         (self.history, self.following) = (None, None);
-        self.assembly = Assembly::default();
+        self.receiver = SnapshotReceiver::default();
         cx.log.append(&Entry::Drop(self.partition));
     }
 
-    /// Replaces any copy by one that has no rows yet.
-    fn open_copy(&mut self, cx: &mut Context, base: Stamp) {
+    /// Replaces any replica by one that has no rows yet.
+    fn open_copy(&mut self, cx: &mut Context, base: RecordId) {
         self.history = Some(History::new(base, None));
-        // Or a node that starts a lost partition again would retire the copy before it could lead.
+        // Or a node that starts a lost partition again would retire the replica before it could
+        // lead.
         self.needed_at = cx.now;
-        self.assembly = Assembly::default();
-        self.bookmark = cx.log.bookmark();
-        self.log_standing(cx);
+        self.receiver = SnapshotReceiver::default();
+        self.redo_point = cx.log.redo_point();
+        self.log_epoch_state(cx);
         cx.log.append(&Entry::Open(self.partition, base));
     }
 
-    /// Starts a complete copy of nothing.
-    pub fn open_empty_copy(&mut self, cx: &mut Context, base: Stamp) {
+    /// Starts a complete replica of nothing.
+    pub fn open_empty_copy(&mut self, cx: &mut Context, base: RecordId) {
         self.open_copy(cx, base);
-        let chunk = Cutter::new(0, (base, Rows::default())).next(0).expect("an image has a chunk");
+        let chunk = SnapshotReader::new(0, (base, Rows::default()))
+            .next(0)
+            .expect("a snapshot has a chunk");
         cx.log.append(&Entry::Chunk(self.partition, chunk));
         self.history = Some(History::new(base, Some(Rows::default())));
     }
 
-    fn log_standing(&self, cx: &mut Context) {
-        cx.log.append(&Entry::Standing(self.partition, Box::new(self.standing.clone())));
+    fn log_epoch_state(&self, cx: &mut Context) {
+        cx.log.append(&Entry::EpochState(self.partition, Box::new(self.epoch_state.clone())));
     }
 
-    fn note(&mut self, cx: &mut Context, proposal: Epoch) {
+    fn promise(&mut self, cx: &mut Context, proposal: Epoch) {
         // A proposal is repeated while the disk is slow, and writing each again would keep it so.
-        if !self.standing.notes.contains(&proposal) {
-            self.standing.note(proposal);
-            self.log_standing(cx);
+        if !self.epoch_state.promises.contains(&proposal) {
+            self.epoch_state.promise(proposal);
+            self.log_epoch_state(cx);
         }
     }
 
-    /// The first chunks of a copy that is half received cannot be written again. And what a primary
-    /// has kept for a new backup can be too much for one turn, but will soon be gone.
-    pub fn can_restate(&self) -> bool {
-        let is_filling = self.leader.as_ref().is_some_and(|it| it.has_begun() && !it.is_settled());
+    /// A half-received snapshot cannot be logged again. And the tail that a primary retains for a
+    /// new backup can be too large for one turn, but will soon be released.
+    pub fn can_checkpoint(&self) -> bool {
+        let is_filling =
+            self.leader.as_ref().is_some_and(|it| it.has_begun() && !it.is_fully_replicated());
         let is_too_much = is_filling && self.history.as_ref().is_some_and(History::has_long_tail);
-        !self.assembly.is_under_way() && !is_too_much
+        !self.receiver.is_under_way() && !is_too_much
     }
 
     /// Logs all but the rows again, for a checkpoint, and returns the rows to be logged after it.
-    pub fn restate(&self, cx: &mut Context) -> Option<Cutter> {
-        self.log_standing(cx);
+    pub fn checkpoint(&self, cx: &mut Context) -> Option<SnapshotReader> {
+        self.log_epoch_state(cx);
         let history = self.history.as_ref()?;
-        let floor = history.floor();
-        cx.log.append(&Entry::Reopen(self.partition, floor));
-        let run = Run::new(floor, floor.position, history.records_after(floor.position));
+        let commit_point = history.commit_point();
+        cx.log.append(&Entry::Reopen(self.partition, commit_point));
+        let run = RecordBatch::new(
+            commit_point,
+            commit_point.lsn,
+            history.records_after(commit_point.lsn),
+        );
         cx.log.append(&Entry::Records(self.partition, run));
-        Some(Cutter::new(cx.rng.u64(..), history.pin(floor)?))
+        Some(SnapshotReader::new(cx.rng.u64(..), history.pin(commit_point)?))
     }
 
     /// Whether a primary is about to hand over, or has lost both its backup and its arbiter.
-    pub fn turns_work_away(&self, cx: &Context) -> bool {
-        self.leader.as_ref().is_none_or(Leader::is_closing)
-            || self.reunion.is_some() && self.expects_to_serve(cx).is_none()
+    pub fn rejects_work(&self, cx: &Context) -> bool {
+        self.leader.as_ref().is_none_or(Leader::is_quiescing)
+            || self.recovery.is_some() && self.expects_to_serve(cx).is_none()
     }
 
     pub fn status(&self, cx: &Context, sent_bytes: u64) -> Option<CopyStatus> {
         let epoch = cx.route(self.partition);
-        let state = if let Some(leader) = self.leader.as_ref().filter(|_| self.reunion.is_none()) {
+        let state = if let Some(leader) = self.leader.as_ref().filter(|_| self.recovery.is_none()) {
             leader.state(cx, self.partition, sent_bytes)
-        } else if let Some(reunion) = &self.reunion {
-            CopyState::Stalled { missing: reunion.missing.iter().copied().collect() }
+        } else if let Some(recovery) = &self.recovery {
+            CopyState::Stalled { missing: recovery.missing.iter().copied().collect() }
         } else if self.history.as_ref()?.is_complete() && epoch.backup == Some(cx.me) {
             CopyState::Backup
         } else if self.following.is_some() {

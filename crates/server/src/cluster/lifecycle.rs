@@ -54,7 +54,7 @@ pub fn start(args: StartArgs) -> Result<()> {
     } else {
         // An earlier start may have been interrupted after it founded the cluster.
         if target.survey().answers.iter().all(|status| status.cluster.is_none()) {
-            found(&target, nodes.len(), &args.partitions)?;
+            bootstrap(&target, nodes.len(), &args.partitions)?;
         }
         target.wait("founding the cluster", Survey::until_whole)?;
     }
@@ -96,7 +96,7 @@ fn lay_out(args: &StartArgs) -> Result<Local> {
 
 pub fn init(target: &Target, nodes: usize, partitions: &Partitions) -> Result<()> {
     ensure!(target.local.is_none(), "give the --address of a node; `cluster start` founds its own");
-    found(target, nodes, partitions)?;
+    bootstrap(target, nodes, partitions)?;
     target.wait("founding the cluster", Survey::until_whole)?;
     let members = target.survey().members;
     println!("Founded a cluster of {}.", report::count(members.len(), "node"));
@@ -105,7 +105,7 @@ pub fn init(target: &Target, nodes: usize, partitions: &Partitions) -> Result<()
     Ok(())
 }
 
-fn found(target: &Target, nodes: usize, Partitions { partitions }: &Partitions) -> Result<()> {
+fn bootstrap(target: &Target, nodes: usize, Partitions { partitions }: &Partitions) -> Result<()> {
     let mut survey = Survey::default();
     target.deadline.wait("gathering the nodes", || {
         survey = target.survey();

@@ -226,7 +226,7 @@ impl Survey {
         if !self.answers.is_empty() {
             let said = obstacles.clone();
             let is_news = |line: &String| !said.iter().any(|said| said.starts_with(line));
-            obstacles.extend(Status::shortcomings(&self.answers).into_iter().filter(is_news));
+            obstacles.extend(Status::problems(&self.answers).into_iter().filter(is_news));
             obstacles.extend(self.copying().into_iter().chain(self.awaited()));
         }
         obstacles

@@ -70,7 +70,7 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
 fn carry_out(server: &Server, order: Order) -> Result<(), Refusal> {
     let node = &server.driver.node;
     match order {
-        Order::Found { partitions } => node.found(partitions)?,
+        Order::Found { partitions } => node.bootstrap(partitions)?,
         Order::Join { peer_address } => server.peers.join(peer_address),
         Order::SetState { node: name, state } => {
             node.set_member_state(NodeId::named(&name), state)?;

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::thread::CpuSet;
-use shardline_replication::{Config, LogWrite, Recovery, WriteNumber};
+use shardline_replication::{Config, LogWrite, Replay, WriteNumber};
 use shardline_transaction::Node;
 use shardline_wal::{Error, Log, Route};
 
@@ -42,7 +42,7 @@ pub fn recover(
     route: Route,
     config: &Config,
     sharers: u32,
-    start: impl Fn(Recovery) -> Node,
+    start: impl Fn(Replay) -> Node,
 ) -> Result<(Node, Log)> {
     let (opened, recovery) = replay::open(directory, route, sharers);
     let damage = match opened {
@@ -71,7 +71,7 @@ pub fn recover(
         %damage, kept_in = %kept_in.display(),
         "the log is damaged; starting empty, to catch up from the other copies"
     );
-    Ok((start(Recovery::default()), Log::open(directory, route, |_| {})?))
+    Ok((start(Replay::default()), Log::open(directory, route, |_| {})?))
 }
 
 /// The node's end of the disk thread. The queue has no limit of its own: a transaction waits for its

@@ -11,9 +11,7 @@ use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
-use shardline_replication::{
-    Greeting, Malformed, NodeId, Peer, Profile, Refusal, Time, WriteNumber,
-};
+use shardline_replication::{Hello, Malformed, NodeId, Peer, Profile, Refusal, Time, WriteNumber};
 use shardline_transaction::Node;
 use tokio::sync::Notify;
 use tokio::time::sleep_until;
@@ -144,13 +142,13 @@ impl Driver {
 }
 
 impl Endpoint for Driver {
-    fn greeting(&self) -> Greeting {
-        self.node.greeting()
+    fn hello(&self) -> Hello {
+        self.node.hello()
     }
 
-    fn greet(&self, greeting: Greeting) -> Result<(), Refusal> {
+    fn on_hello(&self, greeting: Hello) -> Result<(), Refusal> {
         self.ring();
-        self.node.greet(greeting)
+        self.node.on_hello(greeting)
     }
 
     fn identify_seed(&self, address: &str, profile: &Profile) {

@@ -96,7 +96,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
 
     let mut config = Config::new(profile.clone(), Incarnation(getrandom::u64()?));
     config.disk_queue = disk::longest_queue(args.nodes_on_disk);
-    config.processor_queue = processors::longest_queue(args.nodes_on_disk);
+    config.cpu_queue = processors::longest_queue(args.nodes_on_disk);
     config.seeds =
         args.join.iter().filter(|&seed| *seed != profile.peer_address).cloned().collect();
     if let Some(bytes) = args.checkpoint_bytes {
@@ -145,7 +145,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     if args.insecure {
         warn!("--insecure: whoever can connect to this node has full control of the cluster");
     }
-    if server.driver.node.greeting().cluster.is_none() {
+    if server.driver.node.hello().cluster.is_none() {
         info!("in no cluster yet; waiting to join one, or for `shardline cluster init`");
     } else if let awaited @ [_, ..] = &server.driver.node.awaited_seeds()[..] {
         warn!(

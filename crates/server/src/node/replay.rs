@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
 
-use shardline_replication::{Malformed, Recovery};
+use shardline_replication::{Malformed, Replay};
 use shardline_wal::{Error, Log, Route};
 
 use super::memory;
@@ -31,13 +31,13 @@ pub fn open(
     directory: &Path,
     route: Route,
     sharers: u32,
-) -> (Result<Log, Error>, Result<Recovery, Malformed>) {
+) -> (Result<Log, Error>, Result<Replay, Malformed>) {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let shares = (cores / sharers.max(1) as usize).clamp(1, MOST_THREADS);
     thread::scope(|scope| {
         let start = |share| {
             let (queue, bundles) = sync_channel(BUNDLES_QUEUED);
-            (queue, scope.spawn(move || replay(Recovery::share(share, shares), &bundles)))
+            (queue, scope.spawn(move || replay(Replay::share(share, shares), &bundles)))
         };
         let (queues, threads): (Vec<_>, Vec<_>) = (0..shares).map(start).unzip();
         let send = move |bundle: Bundle| {
@@ -65,7 +65,7 @@ pub fn open(
     })
 }
 
-fn replay(mut recovery: Recovery, bundles: &Receiver<Arc<Bundle>>) -> Result<Recovery, Malformed> {
+fn replay(mut recovery: Replay, bundles: &Receiver<Arc<Bundle>>) -> Result<Replay, Malformed> {
     for bundle in bundles {
         let mut rest = &bundle.bytes[..];
         for &length in &bundle.lengths {

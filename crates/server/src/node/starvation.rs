@@ -41,7 +41,7 @@ impl StarvationWatch {
         let stolen = if self.shares_machine { 0.0 } else { self.theft.check(elapsed) };
         let kept_waiting = self.kept_waiting(elapsed);
         let is_spared = stolen > kept_waiting && node.machine_count() >= MACHINES_TO_SPARE_ONE;
-        node.set_starvation(if is_spared { stolen } else { kept_waiting });
+        node.set_cpu_steal(if is_spared { stolen } else { kept_waiting });
     }
 
     /// The share of the time since the last check for which the calling thread was kept waiting.

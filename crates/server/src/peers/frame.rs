@@ -3,7 +3,7 @@
 
 use std::io;
 
-use shardline_replication::Greeting;
+use shardline_replication::Hello;
 
 const MAGIC: &[u8; 9] = b"shardline";
 /// Raise it with any change to frames, or to the messages inside packets.
@@ -17,7 +17,7 @@ const MAX_GREETING_BYTES: usize = 4096;
 pub enum Kind {
     Packet = 0,
     /// Sent first, and again when it has changed or is still waiting for a cluster.
-    Greeting = 1,
+    Hello = 1,
     /// Shows that the connection works, when there has been nothing else to send back.
     Heard = 2,
     /// The sender writes no more on this connection, but is not going away.
@@ -52,7 +52,7 @@ pub fn append(buffer: &mut Vec<u8>, kind: Kind, body: &[u8]) {
 pub fn parse_header([length @ .., kind]: [u8; HEADER_BYTES]) -> io::Result<(Kind, usize)> {
     let (kind, limit) = match kind {
         0 => (Kind::Packet, MAX_PACKET_BYTES),
-        1 => (Kind::Greeting, MAX_GREETING_BYTES),
+        1 => (Kind::Hello, MAX_GREETING_BYTES),
         2 => (Kind::Heard, 0),
         3 => (Kind::Goodbye, 0),
         _ => return Err(invalid("a frame of unknown kind")),
@@ -64,11 +64,11 @@ pub fn parse_header([length @ .., kind]: [u8; HEADER_BYTES]) -> io::Result<(Kind
     Ok((kind, length))
 }
 
-pub fn encode_greeting(greeting: &Greeting) -> Vec<u8> {
+pub fn encode_greeting(greeting: &Hello) -> Vec<u8> {
     postcard::to_stdvec(greeting).expect("a greeting is plain data")
 }
 
-pub fn decode_greeting(body: &[u8]) -> io::Result<Greeting> {
+pub fn decode_greeting(body: &[u8]) -> io::Result<Hello> {
     postcard::from_bytes(body).map_err(|_| invalid("a malformed greeting"))
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::pki_types::ServerName;
-use shardline_replication::Greeting;
+use shardline_replication::Hello;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
@@ -35,15 +35,15 @@ pub type Tls = Option<Arc<NodeCredentials>>;
 /// A connection whose other end has greeted.
 pub struct Opened {
     pub stream: Box<dyn Stream>,
-    pub greeting: Greeting,
+    pub greeting: Hello,
     /// Whether this end dialled, in which case it has yet to greet.
     pub dialled: bool,
 }
 
 /// The first bytes that each end sends.
-pub fn hello(greeting: &Greeting) -> Vec<u8> {
+pub fn hello(greeting: &Hello) -> Vec<u8> {
     let mut hello = frame::preamble();
-    frame::append(&mut hello, Kind::Greeting, &frame::encode_greeting(greeting));
+    frame::append(&mut hello, Kind::Hello, &frame::encode_greeting(greeting));
     hello
 }
 
@@ -92,7 +92,7 @@ async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     socket.connect(address).await
 }
 
-pub async fn answer(socket: TcpStream, tls: &Tls, own: Greeting) -> io::Result<Opened> {
+pub async fn answer(socket: TcpStream, tls: &Tls, own: Hello) -> io::Result<Opened> {
     let exchange = async {
         socket.set_nodelay(true)?;
         let mut stream: Box<dyn Stream> = match tls {
@@ -107,13 +107,13 @@ pub async fn answer(socket: TcpStream, tls: &Tls, own: Greeting) -> io::Result<O
     timeout(ANSWER_TIMEOUT, exchange).await?
 }
 
-async fn read_hello(stream: &mut Box<dyn Stream>) -> io::Result<Greeting> {
+async fn read_hello(stream: &mut Box<dyn Stream>) -> io::Result<Hello> {
     let mut preamble = [0; frame::PREAMBLE_BYTES];
     stream.read_exact(&mut preamble).await?;
     frame::check_preamble(preamble)?;
     let mut header = [0; frame::HEADER_BYTES];
     stream.read_exact(&mut header).await?;
-    let (Kind::Greeting, length) = frame::parse_header(header)? else {
+    let (Kind::Hello, length) = frame::parse_header(header)? else {
         return Err(frame::invalid("it did not greet"));
     };
     let mut body = vec![0; length];

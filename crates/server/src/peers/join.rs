@@ -40,7 +40,7 @@ impl Peers {
     }
 
     fn is_member(&self) -> bool {
-        self.endpoint.greeting().cluster.is_some()
+        self.endpoint.hello().cluster.is_some()
     }
 
     async fn greet_until_member(self: &Rc<Self>, address: &str) -> io::Result<()> {
@@ -48,7 +48,7 @@ impl Peers {
         let peer = opened.greeting.peer();
         self.endpoint.identify_seed(address, &opened.greeting.profile);
         // All nodes may be given the same list.
-        if peer == self.endpoint.greeting().peer() {
+        if peer == self.endpoint.hello().peer() {
             return Ok(());
         }
         if self.working_link(peer.node).is_none_or(|link| link.peer != peer) {
@@ -60,8 +60,8 @@ impl Peers {
                 return Ok(());
             }
             let link = self.working_link(peer.node).ok_or(io::ErrorKind::ConnectionAborted)?;
-            let greeting = frame::encode_greeting(&self.endpoint.greeting());
-            link.send(Instant::now(), Kind::Greeting, &greeting);
+            let greeting = frame::encode_greeting(&self.endpoint.hello());
+            link.send(Instant::now(), Kind::Hello, &greeting);
         }
     }
 }

@@ -67,7 +67,7 @@ impl Link {
 
     pub fn send(&self, now: Instant, kind: Kind, body: &[u8]) {
         match kind {
-            Kind::Packet | Kind::Greeting => {
+            Kind::Packet | Kind::Hello => {
                 self.used.set(now);
                 self.awaiting_answer_since.update(|since| since.or(Some(now)));
             }

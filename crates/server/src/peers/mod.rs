@@ -24,9 +24,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{
-    ClusterId, Greeting, Malformed, NodeId, Packet, Peer, Profile, Refusal,
-};
+use shardline_replication::{ClusterId, Hello, Malformed, NodeId, Packet, Peer, Profile, Refusal};
 use tokio::io::ReadBuf;
 use tokio::net::TcpListener;
 use tokio::task::spawn_local;
@@ -55,8 +53,8 @@ const READ_BYTES: usize = 256 << 10;
 
 /// The node that the packets are from and for. The methods are those of `Node`.
 pub trait Endpoint {
-    fn greeting(&self) -> Greeting;
-    fn greet(&self, greeting: Greeting) -> Result<(), Refusal>;
+    fn hello(&self) -> Hello;
+    fn on_hello(&self, greeting: Hello) -> Result<(), Refusal>;
     fn identify_seed(&self, address: &str, profile: &Profile);
     fn awaits_seeds(&self) -> bool;
     fn address_of(&self, node: NodeId) -> Option<String>;
@@ -98,7 +96,7 @@ struct Route {
 
 impl Peers {
     pub fn start(endpoint: Rc<dyn Endpoint>, listener: TcpListener, tls: Tls) -> Rc<Peers> {
-        let greeting = endpoint.greeting();
+        let greeting = endpoint.hello();
         let peers = Rc::new(Peers {
             endpoint,
             id: greeting.profile.id(),
@@ -133,7 +131,7 @@ impl Peers {
 
     /// Keeps the links healthy, and tells peers when this node has come to belong to a cluster.
     pub fn tend(self: &Rc<Self>, now: Instant) {
-        let greeting = self.endpoint.greeting();
+        let greeting = self.endpoint.hello();
         let news = (self.announced.replace(greeting.cluster) != greeting.cluster)
             .then(|| frame::encode_greeting(&greeting));
         let mut routes = self.routes.borrow_mut();
@@ -146,7 +144,7 @@ impl Peers {
             }
             let Some(link) = &route.link else { continue };
             if let Some(greeting) = &news {
-                link.send(now, Kind::Greeting, greeting);
+                link.send(now, Kind::Hello, greeting);
             }
             link.tend(now);
             if link.is_silent(now) {
@@ -172,7 +170,7 @@ impl Peers {
             let (socket, from) = ports::accept(&listener, Callers::Peers).await;
             let peers = self.clone();
             spawn_local(async move {
-                let opened = handshake::answer(socket, &peers.tls, peers.endpoint.greeting()).await;
+                let opened = handshake::answer(socket, &peers.tls, peers.endpoint.hello()).await;
                 match opened.and_then(|opened| peers.adopt(opened)) {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         warn!(%from, %error, "refused a peer");
@@ -244,12 +242,12 @@ impl Peers {
         if peer.node == self.id {
             return Err(frame::invalid("it has the same name as this node"));
         }
-        self.endpoint.greet(greeting).map_err(frame::invalid)?;
+        self.endpoint.on_hello(greeting).map_err(frame::invalid)?;
 
         let mut routes = self.routes.borrow_mut();
         let route = routes.entry(peer.node).or_default();
         let mut outbox =
-            if dialled { handshake::hello(&self.endpoint.greeting()) } else { Vec::new() };
+            if dialled { handshake::hello(&self.endpoint.hello()) } else { Vec::new() };
         outbox.append(&mut take(&mut route.waiting));
         let link = Rc::new(Link::new(stream, peer, dialled, outbox));
         spawn_local(self.clone().carry(link.clone()));
@@ -322,13 +320,13 @@ impl Peers {
                 traffic.bytes_received += body.len() as u64;
                 self.endpoint.receive(now, link.peer, body).map_err(frame::invalid)
             }
-            Kind::Greeting => {
+            Kind::Hello => {
                 link.owe_answer(now);
                 let greeting = frame::decode_greeting(body)?;
                 if greeting.peer() != link.peer {
                     return Err(frame::invalid("it changed its name"));
                 }
-                self.endpoint.greet(greeting).map_err(frame::invalid)
+                self.endpoint.on_hello(greeting).map_err(frame::invalid)
             }
             Kind::Heard => Ok(()),
             Kind::Goodbye => {

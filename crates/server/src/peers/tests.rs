@@ -19,11 +19,11 @@ struct Recorder {
 }
 
 impl Endpoint for Recorder {
-    fn greeting(&self) -> Greeting {
+    fn hello(&self) -> Hello {
         let profile = Profile { name: self.name.into(), ..Profile::default() };
-        Greeting { profile, incarnation: Incarnation(1), cluster: None }
+        Hello { profile, incarnation: Incarnation(1), cluster: None }
     }
-    fn greet(&self, _: Greeting) -> Result<(), Refusal> {
+    fn on_hello(&self, _: Hello) -> Result<(), Refusal> {
         Ok(())
     }
     fn identify_seed(&self, _: &str, _: &Profile) {}
@@ -168,7 +168,7 @@ fn a_silenced_link_is_replaced_without_being_reported() {
 fn bad_bytes_close_only_their_own_connection() {
     run(async {
         let (a, b) = End::pair(None, None).await;
-        let hello = handshake::hello(&Recorder { name: "c", ..Recorder::default() }.greeting());
+        let hello = handshake::hello(&Recorder { name: "c", ..Recorder::default() }.hello());
         for valid in 0..=hello.len() {
             let mut stream = TcpStream::connect(&b.address).await.unwrap();
             stream.write_all(&[&hello[..valid], &[0xff; 5000]].concat()).await.unwrap();

@@ -15,12 +15,12 @@ impl Bounds {
                     catch_up(&mut state, index.expect("it has a parent"), learner);
                     fetch_rows(&mut state, learner, by);
                 }
-                self.note(&mut state, by, proposal);
+                self.promise(&mut state, by, proposal);
                 let holds = parent.backup.is_none() || !self.keeps(Rule::AwaitConsent);
                 state.add_term(Term { parent: Some(parent), holds, ..Term::new(proposal) });
             }
             Step::Convene { mut answered, proposal } => {
-                self.note(&mut state, proposal.primary.node, proposal);
+                self.promise(&mut state, proposal.primary.node, proposal);
                 if !self.keeps(Rule::Unanimous) {
                     answered = proposal.backup.map_or(0, |backup| bit(backup.node));
                 }
@@ -39,10 +39,10 @@ impl Bounds {
         state
     }
 
-    fn note(&self, state: &mut State, node: NodeId, proposal: Epoch) {
+    fn promise(&self, state: &mut State, node: NodeId, proposal: Epoch) {
         state.write_disk(node, |disk| {
-            disk.standing.notes.retain(|_| self.keeps(Rule::KeepNotes));
-            disk.standing.note(proposal);
+            disk.epoch_state.promises.retain(|_| self.keeps(Rule::KeepNotes));
+            disk.epoch_state.promise(proposal);
         });
     }
 
@@ -61,11 +61,11 @@ impl Bounds {
                 term.awaited &= !bit(node);
                 term.changed &= !bit(node);
                 term.holds = term.awaited == 0;
-                self.note(state, node, epoch);
+                self.promise(state, node, epoch);
             }
             Act::Begins => {
                 let mut stream = state.disk(node).copy.clone().expect("a primary has a copy");
-                stream.truncate(epoch.inherits.position);
+                stream.truncate(epoch.inherits.lsn);
                 stamp_one(&mut stream, &epoch);
                 let term = state.term_mut(index);
                 (term.stream, term.stamped) = (Some(stream), true);
@@ -79,7 +79,7 @@ impl Bounds {
                 state.term_mut(index).synced[0] = stream.tip();
                 state.write_disk(node, |disk| {
                     disk.copy = Some(stream);
-                    disk.standing.reach(epoch);
+                    disk.epoch_state.advance_to(epoch);
                 });
             }
             Act::Follows => follow(state, index, node),
@@ -127,21 +127,21 @@ impl Bounds {
             let copy = state.disk(backup.node).copy.as_ref();
             state.may_act(backup, &epoch) && copy.is_some_and(|copy| copy.is_complete())
         });
-        let floor_lags = term.stream.as_ref().is_some_and(|stream| stream.floor() < saved);
-        let settles = !term.settled && (is_complete || !self.keeps(Rule::KeepRows));
+        let floor_lags = term.stream.as_ref().is_some_and(|stream| stream.commit_point() < saved);
+        let settles = !term.replicated && (is_complete || !self.keeps(Rule::KeepRows));
         state.save(saved);
         if !state.may_act(epoch.primary, &epoch) {
             return;
         }
         if floor_lags && (is_complete || !self.keeps(Rule::FloorWaits)) {
             let stream = state.term_mut(index).stream.as_mut().expect("it has begun");
-            stream.settle_through(saved.position);
+            stream.settle_through(saved.lsn);
             state.write_disk(epoch.primary.node, |disk| {
-                disk.copy.iter_mut().for_each(|copy| copy.settle_through(saved.position));
+                disk.copy.iter_mut().for_each(|copy| copy.settle_through(saved.lsn));
             });
         }
         if settles {
-            state.term_mut(index).settled = true;
+            state.term_mut(index).replicated = true;
             for copy in epoch.copies().filter(|&copy| state.is_running(copy)).collect::<Vec<_>>() {
                 state.write_disk(copy.node, |disk| disk.learn(epoch));
             }
@@ -179,9 +179,9 @@ impl Bounds {
 /// A lost node cannot learn again what it had noted, so all the others must have.
 fn mend(state: &mut State) {
     if state.unmended.take().is_some_and(|node| state.node(node).lost) {
-        let settled = state.serving().next().expect("the step is possible").epoch;
+        let replicated = state.serving().next().expect("the step is possible").epoch;
         for node in state.nodes().collect::<Vec<_>>() {
-            state.write_disk(node, |disk| disk.learn(settled));
+            state.write_disk(node, |disk| disk.learn(replicated));
         }
     }
 }
@@ -191,13 +191,13 @@ fn copy_on(disk: &mut Disk) -> &mut Log {
 }
 
 fn stamp_one(stream: &mut Log, epoch: &Epoch) {
-    stream.hold(Vec::new());
-    stream.stamp_held(epoch.number);
+    stream.apply_pending(Vec::new());
+    stream.sequence_pending(epoch.number);
 }
 
 fn fetch_rows(state: &mut State, node: NodeId, from: NodeId) {
-    if let Some((stamp, rows)) = state.rows_for(node, from) {
-        state.write_disk(node, |disk| copy_on(disk).install(stamp, rows));
+    if let Some((record_id, rows)) = state.rows_for(node, from) {
+        state.write_disk(node, |disk| copy_on(disk).install(record_id, rows));
     }
 }
 
@@ -215,15 +215,16 @@ fn follow(state: &mut State, index: usize, node: NodeId) {
     let stream = stream.as_ref().expect("it has begun");
     state.node_mut(node).route = Some(epoch.number);
     let copy = state.disk(node).copy.as_ref();
-    let Some(mut last) = copy.and_then(|copy| copy.last_shared(&stream.lineage())) else {
-        return state.write_disk(node, |disk| disk.copy = Some(Log::new(stream.floor(), None)));
+    let Some(mut last) = copy.and_then(|copy| copy.last_shared(&stream.epoch_history())) else {
+        return state
+            .write_disk(node, |disk| disk.copy = Some(Log::new(stream.commit_point(), None)));
     };
     state.write_disk(node, |disk| {
-        let (copy, next) = (copy_on(disk), stream.records_after(last.position).take(1));
+        let (copy, next) = (copy_on(disk), stream.records_after(last.lsn).take(1));
         last = copy.extend(last, next).expect("records fit on after the last one shared");
-        copy.settle_through(stream.floor().position.min(last.position));
+        copy.settle_through(stream.commit_point().lsn.min(last.lsn));
         if last.epoch == epoch.number {
-            disk.standing.reach(*epoch);
+            disk.epoch_state.advance_to(*epoch);
         }
     });
     if epoch.backup == Some(state.peer(node)) {

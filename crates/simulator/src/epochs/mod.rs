@@ -1,8 +1,8 @@
 //! An exhaustive check of the epoch rules, for one partition on a few nodes.
 //!
 //! Seeds sample the orders in which things can happen; this tries them all, within bounds. Every
-//! decision is taken by the code that the nodes run: `Standing` says who may propose, consent and
-//! act, `judge` who leads a reunion, and `History` what a copy keeps, drops and can complete.
+//! decision is taken by the code that the nodes run: `EpochState` says who may propose, consent and
+//! act, `decide_recovery` who leads a reunion, and `History` what a copy keeps, drops and can complete.
 //! `steps` and `effects` stand in for the messages and timers around them, and allow more than those
 //! would: any copy may suspect its partner at any time, and any nodes may meet.
 //!
@@ -20,7 +20,7 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use clap::{Args, ValueEnum};
-use shardline_transaction::replication::Verdict;
+use shardline_transaction::replication::RecoveryOutcome;
 use state::State;
 use stateright::{Checker, Chooser, HasDiscoveries, Model, Property};
 use steps::{Act, Step};
@@ -129,17 +129,17 @@ impl Bounds {
     fn reunion_would_recover(&self, state: &State) -> bool {
         let everyone = state.nodes().fold(0, |set, node| set | state::bit(node));
         let lost = state.members().count() - state.nodes().count();
-        match self.judge(state, everyone) {
+        match self.decide_recovery(state, everyone) {
             // The rows may be gone with the lost, and then the leader waits for them for ever.
-            Verdict::Lead { leader, .. } if self.overlapping => {
+            RecoveryOutcome::Lead { leader, .. } if self.overlapping => {
                 state.answer(leader).tip.is_some_and(|tip| state.has_all_saved(tip))
             }
-            Verdict::Lead { leader, .. } => state.can_restore(leader),
+            RecoveryOutcome::Lead { leader, .. } => state.can_restore(leader),
             // A dropped rule must be shown to lose records, not just to stall.
             _ if self.without.is_some() => true,
-            Verdict::Missing(_) => false,
+            RecoveryOutcome::Missing(_) => false,
             // Refusing is right once the lost are enough to have gone on by themselves.
-            Verdict::NoGoodCopy => lost >= if self.few_machines { 1 } else { 2 },
+            RecoveryOutcome::NoGoodCopy => lost >= if self.few_machines { 1 } else { 2 },
         }
     }
 }

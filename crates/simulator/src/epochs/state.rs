@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use shardline_store::Rows;
 use shardline_transaction::replication::{
-    Answer, Epoch, EpochNumber, History, Incarnation, NodeId, Peer, Position, Stamp, Standing,
+    DiskState, Epoch, EpochNumber, EpochState, History, Incarnation, Lsn, NodeId, Peer, RecordId,
 };
 
 pub type NodeSet = u8;
@@ -20,18 +20,18 @@ pub fn bit(node: NodeId) -> NodeSet {
 pub struct Log(Arc<History>);
 
 impl Log {
-    pub fn new(base: Stamp, rows: Option<Rows>) -> Log {
+    pub fn new(base: RecordId, rows: Option<Rows>) -> Log {
         Log(Arc::new(History::new(base, rows)))
     }
 
     /// With the tip, which names the records, this is all that tells two logs apart.
-    fn outline(&self) -> (Stamp, Position, Stamp, bool) {
-        (self.base(), self.floor().position, self.tip(), self.is_complete())
+    fn outline(&self) -> (RecordId, Lsn, RecordId, bool) {
+        (self.base(), self.commit_point().lsn, self.tip(), self.is_complete())
     }
 
-    pub fn settle_through(&mut self, floor: Position) {
-        self.raise_floor(floor);
-        self.forget_through(floor);
+    pub fn settle_through(&mut self, commit_point: Lsn) {
+        self.advance_commit_point(commit_point);
+        self.forget_through(commit_point);
     }
 }
 
@@ -63,26 +63,27 @@ impl Hash for Log {
 
 #[derive(Clone, Hash, PartialEq)]
 pub struct Disk {
-    pub standing: Standing,
+    pub epoch_state: EpochState,
     /// What its directory says.
-    pub settled: Epoch,
+    pub replicated: Epoch,
     pub copy: Option<Log>,
 }
 
 impl Disk {
     /// One that has just joined, through a node whose directory is as old as can be.
     pub fn empty(first: Epoch) -> Disk {
-        Disk { standing: Standing::new(first), settled: first, copy: None }
+        Disk { epoch_state: EpochState::new(first), replicated: first, copy: None }
     }
 
-    pub fn learn(&mut self, settled: Epoch) {
-        self.settled = settled;
-        self.standing.reach(settled);
+    pub fn learn(&mut self, replicated: Epoch) {
+        self.replicated = replicated;
+        self.epoch_state.advance_to(replicated);
     }
 
     fn answers_alike(&self, other: &Disk) -> bool {
         let told = |disk: &Disk| disk.copy.as_ref().map(|copy| (copy.tip(), copy.is_complete()));
-        (&self.standing, self.settled, told(self)) == (&other.standing, other.settled, told(other))
+        (&self.epoch_state, self.replicated, told(self))
+            == (&other.epoch_state, other.replicated, told(other))
     }
 }
 
@@ -110,18 +111,18 @@ pub struct Term {
     /// The log in its primary's memory. All of it has been sent, and may arrive even if that dies.
     pub stream: Option<Log>,
     /// By the primary and by the backup.
-    pub synced: [Stamp; 2],
-    pub settled: bool,
+    pub synced: [RecordId; 2],
+    pub replicated: bool,
 }
 
 impl Term {
     pub fn new(epoch: Epoch) -> Term {
-        let (parent, awaited, changed, holds, stamped, stream, synced, settled) =
+        let (parent, awaited, changed, holds, stamped, stream, synced, replicated) =
             Default::default();
-        Term { epoch, parent, awaited, changed, holds, stamped, stream, synced, settled }
+        Term { epoch, parent, awaited, changed, holds, stamped, stream, synced, replicated }
     }
 
-    pub fn on_both_disks(&self) -> Stamp {
+    pub fn on_both_disks(&self) -> RecordId {
         self.epoch.backup.map_or(self.synced[0], |_| self.synced[0].min(self.synced[1]))
     }
 
@@ -136,7 +137,7 @@ pub struct State {
     /// In order of number. The first stays for ever.
     pub terms: Vec<Arc<Term>>,
     /// The last saved record; several, if saved histories have forked.
-    pub saved: Vec<Stamp>,
+    pub saved: Vec<RecordId>,
     /// A disk as it once was, and the node whose bad disk or loss has not yet been made good.
     pub snapshot: Option<(NodeId, Arc<Disk>)>,
     pub unmended: Option<NodeId>,
@@ -154,7 +155,7 @@ impl State {
             (rank < roles).then_some(Peer { node, incarnation: Incarnation(0) })
         };
         let (number, primary) = (EpochNumber(1), role(0).expect("an epoch has a primary"));
-        let inherits = Stamp { epoch: number, position: Position(0) };
+        let inherits = RecordId { epoch: number, lsn: Lsn(0) };
         let epoch = Epoch { number, primary, backup: role(1), arbiter: role(2), inherits };
         let log = Log::new(inherits, Some(Rows::default()));
         let node = |rank: u8| {
@@ -167,7 +168,7 @@ impl State {
             stamped: true,
             stream: Some(log.clone()),
             synced: [inherits; 2],
-            settled: true,
+            replicated: true,
             ..Term::new(epoch)
         };
         State {
@@ -215,7 +216,7 @@ impl State {
 
     pub fn may_act(&self, peer: Peer, epoch: &Epoch) -> bool {
         self.is_running(peer)
-            && self.disk(peer.node).standing.permits(epoch.number)
+            && self.disk(peer.node).epoch_state.permits(epoch.number)
             && !self.has_left(peer.node, epoch)
     }
 
@@ -230,12 +231,12 @@ impl State {
         })
     }
 
-    pub fn answer(&self, node: NodeId) -> Answer {
-        let Disk { standing, settled, copy } = self.disk(node);
-        Answer {
+    pub fn answer(&self, node: NodeId) -> DiskState {
+        let Disk { epoch_state, replicated, copy } = self.disk(node);
+        DiskState {
             incarnation: self.node(node).incarnation,
-            standing: standing.clone(),
-            settled: *settled,
+            epoch_state: epoch_state.clone(),
+            replicated: *replicated,
             tip: copy.as_ref().map(|copy| copy.tip()),
             complete: copy.as_ref().is_some_and(|copy| copy.is_complete()),
         }
@@ -246,21 +247,25 @@ impl State {
         &term.expect("some epoch has stamped each record").epoch
     }
 
-    fn descends(&self, mut tip: Stamp, from: Stamp) -> bool {
+    fn descends(&self, mut tip: RecordId, from: RecordId) -> bool {
         while tip.epoch > from.epoch {
             tip = self.stamper(tip.epoch).inherits;
         }
         tip >= from
     }
 
-    pub fn has_all_saved(&self, tip: Stamp) -> bool {
+    pub fn has_all_saved(&self, tip: RecordId) -> bool {
         self.saved.iter().all(|&saved| self.descends(tip, saved))
     }
 
     /// The rows that one node would send to complete another's copy, if they would.
-    pub fn rows_for(&self, node: NodeId, from: NodeId) -> Option<(Stamp, Rows)> {
+    pub fn rows_for(&self, node: NodeId, from: NodeId) -> Option<(RecordId, Rows)> {
         let copy = self.disk(node).copy.as_ref().filter(|copy| !copy.is_complete())?;
-        self.disk(from).copy.as_ref()?.pin(copy.base()).filter(|&(stamp, _)| copy.contains(stamp))
+        self.disk(from)
+            .copy
+            .as_ref()?
+            .pin(copy.base())
+            .filter(|&(record_id, _)| copy.contains(record_id))
     }
 
     /// Whether a node has every saved record, and has the rows or can get them.
@@ -271,11 +276,11 @@ impl State {
         })
     }
 
-    pub fn save(&mut self, stamp: Stamp) {
+    pub fn save(&mut self, record_id: RecordId) {
         let mut saved = std::mem::take(&mut self.saved);
-        if !saved.iter().any(|&later| self.descends(later, stamp)) {
-            saved.retain(|&earlier| !self.descends(stamp, earlier));
-            saved.push(stamp);
+        if !saved.iter().any(|&later| self.descends(later, record_id)) {
+            saved.retain(|&earlier| !self.descends(record_id, earlier));
+            saved.push(record_id);
         }
         self.saved = saved;
     }
@@ -298,7 +303,7 @@ impl State {
             self.outdate_answers(node);
         }
         let node = self.node_mut(node);
-        node.route.take_if(|route| *route <= disk.standing.top());
+        node.route.take_if(|route| *route <= disk.epoch_state.highest());
         node.disk = Arc::new(disk);
     }
 

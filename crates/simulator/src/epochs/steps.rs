@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use shardline_transaction::replication::{
-    Epoch, EpochNumber, MemberState, NodeId, Peer, Verdict, judge,
+    Epoch, EpochNumber, MemberState, NodeId, Peer, RecoveryOutcome, decide_recovery,
 };
 
 use super::state::{Disk, Log, NodeSet, State, Term, bit};
@@ -78,8 +78,11 @@ impl Bounds {
         for node in state.nodes() {
             let sources = state.nodes().filter(|&from| state.rows_for(node, from).is_some());
             steps.extend(sources.map(|from| Step::FetchRows { node, from }));
-            let Disk { standing, settled, copy } = state.disk(node);
-            if copy.is_some() && standing.permits(settled.number) && !settled.has_copy_on(node) {
+            let Disk { epoch_state, replicated, copy } = state.disk(node);
+            if copy.is_some()
+                && epoch_state.permits(replicated.number)
+                && !replicated.has_copy_on(node)
+            {
                 steps.push(Step::DropCopy(node));
             }
         }
@@ -89,59 +92,59 @@ impl Bounds {
     }
 
     pub(super) fn may_consent(&self, state: &State, term: &Term, node: NodeId) -> bool {
-        let (standing, me) = (&state.disk(node).standing, state.peer(node));
+        let (epoch_state, me) = (&state.disk(node).epoch_state, state.peer(node));
         term.parent.is_some_and(|parent| {
             let forgets = !self.keeps(Rule::ConsentOnce) && parent.arbiter == Some(me);
-            !standing.notes.contains(&term.epoch)
+            !epoch_state.promises.contains(&term.epoch)
                 && !state.has_left(node, &parent)
-                && (standing.may_consent(me, &parent, &term.epoch) || forgets && !term.holds)
+                && (epoch_state.may_accept(me, &parent, &term.epoch) || forgets && !term.holds)
         })
     }
 
     pub(super) fn may_accept(&self, state: &State, term: &Term, node: NodeId) -> bool {
-        term.awaited & bit(node) != 0 && state.disk(node).standing.permits(term.epoch.number)
+        term.awaited & bit(node) != 0 && state.disk(node).epoch_state.permits(term.epoch.number)
     }
 
     pub(super) fn may_back(&self, state: &State, epoch: &Epoch) -> bool {
         epoch.backup.is_some_and(|backup| {
             let unfenced = !self.keeps(Rule::Fence) && state.is_running(backup);
             state.may_act(backup, epoch)
-                || unfenced && state.disk(backup.node).standing.anchor == *epoch
+                || unfenced && state.disk(backup.node).epoch_state.established == *epoch
         })
     }
 
     fn may_follow(&self, state: &State, term: &Term, node: NodeId) -> bool {
         let Some(stream) = &term.stream else { return false };
-        let floor = || state.disk(node).copy.as_ref().map(|copy| copy.floor());
+        let commit_point = || state.disk(node).copy.as_ref().map(|copy| copy.commit_point());
         term.epoch.backup.is_some_and(|backup| backup.node == node)
             && self.may_back(state, &term.epoch)
-            && (term.synced[1] != stream.tip() || floor() != Some(stream.floor()))
+            && (term.synced[1] != stream.tip() || commit_point() != Some(stream.commit_point()))
     }
 
     fn may_be_learner(&self, state: &State, term: &Term, node: NodeId) -> bool {
         let epoch = &term.epoch;
-        term.settled
+        term.replicated
             && !epoch.has_copy_on(node)
             && [epoch.primary, state.peer(node)].iter().all(|&peer| state.may_act(peer, epoch))
     }
 
     /// Others hear of it too, but a node that has nothing to forget only gains by that.
     fn may_learn(&self, state: &State, term: &Term, node: NodeId) -> bool {
-        let Disk { standing, settled, copy } = state.disk(node);
-        term.settled
-            && settled.number < term.epoch.number
-            && (self.keeps(Rule::Tombstone) || standing.permits(term.epoch.number))
-            && (copy.is_some() || !standing.notes.is_empty() || state.unmended == Some(node))
+        let Disk { epoch_state, replicated, copy } = state.disk(node);
+        term.replicated
+            && replicated.number < term.epoch.number
+            && (self.keeps(Rule::Tombstone) || epoch_state.permits(term.epoch.number))
+            && (copy.is_some() || !epoch_state.promises.is_empty() || state.unmended == Some(node))
     }
 
     fn may_lead(&self, state: &State, peer: Peer, epoch: &Epoch) -> bool {
-        let Disk { standing, copy, .. } = state.disk(peer.node);
+        let Disk { epoch_state, copy, .. } = state.disk(peer.node);
         let covers = |copy: &Log| {
             copy.covers(epoch.inherits) || !self.keeps(Rule::Covers) && copy.is_complete()
         };
         state.is_running(peer)
             && !state.has_left(peer.node, epoch)
-            && standing.may_propose(peer, epoch)
+            && epoch_state.may_propose(peer, epoch)
             && copy.as_ref().is_some_and(covers)
     }
 
@@ -188,10 +191,10 @@ impl Bounds {
             if let Some(backup) = parent.backup {
                 let others = arbiters(me, backup).filter(|&new| new != parent.arbiter);
                 others.for_each(|new| propose(me, Some(backup), new, None));
-                if term.settled {
+                if term.replicated {
                     propose(backup, Some(me), parent.arbiter, None);
                 }
-                if term.settled && self.few_machines {
+                if term.replicated && self.few_machines {
                     propose(me, None, None, None);
                 }
             }
@@ -203,32 +206,35 @@ impl Bounds {
     }
 
     /// The answers are read in one step, since they count only if each is unchanged when accepted.
-    pub(super) fn judge(&self, state: &State, answered: NodeSet) -> Verdict {
+    pub(super) fn decide_recovery(&self, state: &State, answered: NodeSet) -> RecoveryOutcome {
         let nodes = state.nodes().filter(|&node| answered & bit(node) != 0);
         let mut answers: BTreeMap<_, _> = nodes.map(|node| (node, state.answer(node))).collect();
-        let top = answers.values().map(|answer| answer.standing.top()).max().unwrap_or_default();
+        let highest =
+            answers.values().map(|answer| answer.epoch_state.highest()).max().unwrap_or_default();
         if !self.keeps(Rule::FollowNotes) {
-            answers.values_mut().for_each(|answer| answer.standing.notes.clear());
+            answers.values_mut().for_each(|answer| answer.epoch_state.promises.clear());
         }
         let members = state.members().filter(|_| self.keeps(Rule::LoneHearsEveryone));
-        let mut verdict = judge(&answers, members, |node| match state.node(node).lost {
+        let mut outcome = decide_recovery(&answers, members, |node| match state.node(node).lost {
             true if !self.keeps(Rule::RefuseAfterLosses) => MemberState::LostWithData,
             true => MemberState::Lost,
             false if !self.keeps(Rule::HearAll) => MemberState::Lost,
             false => MemberState::Active,
         });
-        if let Verdict::Lead { number, .. } = &mut verdict
+        if let RecoveryOutcome::Lead { number, .. } = &mut outcome
             && !self.keeps(Rule::FollowNotes)
         {
-            number.0 = top.0 + 1;
+            number.0 = highest.0 + 1;
         }
-        verdict
+        outcome
     }
 
     fn list_reunions(&self, state: &State, steps: &mut Vec<Step>) {
         let everyone = state.nodes().fold(0, |set, node| set | bit(node));
         for answered in (1..=everyone).filter(|set| set & !everyone == 0) {
-            let Verdict::Lead { leader, number, .. } = self.judge(state, answered) else {
+            let RecoveryOutcome::Lead { leader, number, .. } =
+                self.decide_recovery(state, answered)
+            else {
                 continue;
             };
             let Some(copy) = state.disk(leader).copy.as_ref().filter(|c| c.is_complete()) else {
@@ -253,7 +259,7 @@ impl Bounds {
     fn list_faults(&self, state: &State, steps: &mut Vec<Step>) {
         // What a lone copy has saved is on one disk until an epoch with a backup has settled.
         let is_lone = |term: &Term| term.stamped && term.epoch.backup.is_none();
-        let last = state.terms.iter().rfind(|term| term.settled || is_lone(term));
+        let last = state.terms.iter().rfind(|term| term.replicated || is_lone(term));
         let alone = last.is_some_and(|term| is_lone(term));
         let redundant = self.overlapping || state.unmended.is_none() && !alone;
         for (node, &fault) in state.nodes().flat_map(|n| self.kinds.iter().map(move |k| (n, k))) {
@@ -270,11 +276,11 @@ impl Bounds {
         }
         let Some(node) = state.unmended else { return };
         let has_learnt = |term: &Term| {
-            state.disk(node).settled == term.epoch
+            state.disk(node).replicated == term.epoch
                 || state.node(node).lost && term.epoch.nodes().all(|named| named != node)
                 || !self.keeps(Rule::Relearn)
         };
-        if state.serving().any(|term| term.settled && has_learnt(term)) {
+        if state.serving().any(|term| term.replicated && has_learnt(term)) {
             steps.push(Step::Mended);
         }
     }

@@ -104,7 +104,7 @@ impl Story {
         self.rush();
         let unfinished = |world: &World| {
             let statuses = world.statuses();
-            let mut complaints = Status::shortcomings(&statuses);
+            let mut complaints = Status::problems(&statuses);
             if statuses.len() < world.present().len() {
                 complaints.push("a node is down".into());
             }

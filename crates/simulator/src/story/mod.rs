@@ -108,7 +108,7 @@ impl Story {
 
     pub async fn tell(&self, plan: &Plan) -> Result<(), Violation> {
         self.world().ledger = Some(Ledger::default());
-        self.found(&plan.machines).await?;
+        self.bootstrap(&plan.machines).await?;
         self.rush();
         match plan.theme {
             Theme::Calm => self.calm(plan).await?,
@@ -130,7 +130,7 @@ impl Story {
         self.epilogue().await
     }
 
-    async fn found(&self, machines: &[usize]) -> Result<(), Violation> {
+    async fn bootstrap(&self, machines: &[usize]) -> Result<(), Violation> {
         let hosts: Vec<_> = machines.iter().map(|&it| self.world().add_host(it)).collect();
         hosts.iter().for_each(|&host| self.world().start(host));
         let greeted = |world: &World| {
@@ -139,7 +139,7 @@ impl Story {
         };
         self.wait_out(PATIENCE, greeted).await?;
         let partitions = self.workload.repertoire.partitions;
-        let founded = self.world().command(hosts[0], |node| node.found(partitions));
+        let founded = self.world().command(hosts[0], |node| node.bootstrap(partitions));
         founded.expect("the founder is running").map_err(|refusal| Stuck(refusal.to_string()))?;
         self.until_whole(PATIENCE).await
     }
@@ -147,7 +147,7 @@ impl Story {
     /// Waits as `shardline cluster wait` does.
     async fn until_whole(&self, patience: Duration) -> Result<(), Violation> {
         let shortcomings = |world: &World| {
-            let mut shortcomings = Status::shortcomings(&world.statuses());
+            let mut shortcomings = Status::problems(&world.statuses());
             let down = world.present().into_iter().filter(|&host| world.node(host).is_none());
             shortcomings.extend(down.map(|host| format!("{host} is not running")));
             (!shortcomings.is_empty()).then(|| format!("not whole: {shortcomings:?}"))

@@ -17,7 +17,7 @@ const CLIENTS: usize = 100;
 pub fn crowd_at_a_stranded_primary(seed: u64) -> Result<(), Violation> {
     let story = Story::of_large_cluster(NODES, seed);
     story.play(async {
-        story.found(&(0..NODES).collect::<Vec<_>>()).await?;
+        story.bootstrap(&(0..NODES).collect::<Vec<_>>()).await?;
         let routes = story.world().nodes().next().expect("there is a node").routes();
         let hosts_of = |index: usize| -> Vec<HostId> {
             routes[index].nodes().map(|node| story.world().host_of(node)).collect()

@@ -102,9 +102,9 @@ impl Plan {
             checkpoint_bytes: dice.pick(&[500, 4000, 4000, 30_000]),
             chunk_bytes: dice.pick(&[40, 200, 200, 2000]),
             crowd: dice.pick(&[1, 2, 30]),
-            swamping: dice.pick(&[10, 14_000]),
+            aggregation_threshold: dice.pick(&[10, 14_000]),
             // So few that much can happen between the waking of a task and its running.
-            polls_a_turn: if is_crowded && stormy { dice.pick(&[1, 3, 2048]) } else { 2048 },
+            polls_per_turn: if is_crowded && stormy { dice.pick(&[1, 3, 2048]) } else { 2048 },
         };
         let mut repertoire = Repertoire {
             partitions: dice.pick(if churning { &[1, 2, 2] } else { &[1, 2, 2, 3, 3, 4, 6, 8] }),

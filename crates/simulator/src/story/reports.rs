@@ -24,7 +24,7 @@ pub fn reports_during_moves(nodes: usize, seed: u64) -> Result<(), Violation> {
     let story = Story::of_large_cluster(nodes, seed);
     story.world().climate.sync = millis(8);
     story.play(async {
-        story.found(&(0..nodes).collect::<Vec<_>>()).await?;
+        story.bootstrap(&(0..nodes).collect::<Vec<_>>()).await?;
         story.inflict(Fault::Kill, &[HostId(nodes - 1)], seconds(2)).await;
         story.report_until_whole("a return").await?;
         (0..nodes).for_each(|_| story.add_node());
@@ -38,7 +38,7 @@ pub fn report_orphaned(nodes: usize, seed: u64) -> Result<(), Violation> {
     // The more partitions a report spans, the less often its views ask after it.
     let story = Story::of_large_cluster(8 * nodes, seed);
     story.play(async {
-        story.found(&(0..nodes).collect::<Vec<_>>()).await?;
+        story.bootstrap(&(0..nodes).collect::<Vec<_>>()).await?;
         let home = PartitionId(1);
         let primary = story.world().nodes().next().map(|node| node.placements()[home.index()]);
         let runner = story.world().host_of(primary.expect("there is a node").primary);

@@ -47,8 +47,8 @@ impl Story {
             checkpoint_bytes: 64 << 20,
             chunk_bytes: 64 << 10,
             crowd: 30,
-            swamping: 14_000,
-            polls_a_turn: 2048,
+            aggregation_threshold: 14_000,
+            polls_per_turn: 2048,
         };
         let repertoire = Repertoire {
             partitions: nodes as u32 * PARTITIONS_PER_NODE,
@@ -74,7 +74,7 @@ impl Story {
             self.sleep(span).await;
             Ok(())
         };
-        let mut phases = vec![self.measure("founding", self.found(&machines)).await?];
+        let mut phases = vec![self.measure("founding", self.bootstrap(&machines)).await?];
         self.sleep(seconds(2)).await;
         phases.push(self.measure("idle", wait(seconds(2))).await?);
 

@@ -70,7 +70,7 @@ impl Story {
     }
 
     pub(super) fn takeovers(&self) -> u64 {
-        self.world().all_counts().get("takeover")
+        self.world().all_counts().get("failover")
     }
 
     async fn warm_up(&self) {

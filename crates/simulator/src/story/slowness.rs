@@ -60,7 +60,7 @@ impl Story {
         let until = self.now() + span;
         let tell = |share| {
             for &host in hosts {
-                self.world().command(host, |node| node.set_starvation(share));
+                self.world().command(host, |node| node.set_cpu_steal(share));
             }
         };
         let told_at = self.now() + millis(400);

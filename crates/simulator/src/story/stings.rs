@@ -147,7 +147,7 @@ impl Story {
     /// Returns, with the learner, in the turn in which the balancer's move back is proposed.
     async fn provoke_move(&self, cast: Cast) -> Option<(Cast, HostId)> {
         self.bounce(self.dice.pick(&[cast.primary, cast.backup])).await;
-        let proposer = self.await_step("handover to a learner").await?;
+        let proposer = self.await_step("switchover_to_learner").await?;
         let cast = self.cast(cast.partition, proposer).filter(|cast| cast.primary == proposer)?;
         let learns = |&host: &HostId| {
             self.world().copy_state(host, cast.partition) == Some(CopyState::Learning)
@@ -166,14 +166,14 @@ impl Story {
     async fn distract_witness(&self, cast: Cast) -> Option<()> {
         let (Cast { primary, backup: witness, .. }, learner) = self.provoke_move(cast).await?;
         self.stall_all_but(&[primary, witness, learner]);
-        self.await_step("consent given").await?;
+        self.await_step("proposal_accepted").await?;
         self.obstruct(&self.hosts_but(&[witness]), &[witness], Effect::Loses(1.0), FOREVER);
         self.rush();
         self.sleep_between(self.moment(), millis(150)).await;
         self.world().stop(learner, Death::Kill);
         self.world().obstacles.clear();
-        self.await_step("takeover").await?;
-        self.await_step("consent given").await?;
+        self.await_step("failover").await?;
+        self.await_step("proposal_accepted").await?;
         self.world().stop(primary, Death::PowerLoss);
         self.sleep(self.moment()).await;
         self.spoil_in_blackout(primary, learner).await;
@@ -182,7 +182,7 @@ impl Story {
 
     async fn second_thoughts(&self, cast: Cast) -> Option<()> {
         self.bounce(cast.primary).await;
-        let proposer = self.await_step("handover to the backup").await?;
+        let proposer = self.await_step("switchover_to_backup").await?;
         let Cast { backup, arbiter, .. } = self.cast(cast.partition, proposer)?;
         self.obstruct(&[backup], &self.hosts_but(&[backup]), Effect::Loses(1.0), FOREVER);
         self.obstruct(&[proposer], &[arbiter], Effect::Loses(1.0), self.now() + self.moment());
@@ -208,7 +208,7 @@ impl Story {
         let mut victim = cast.primary;
         for _ in 0..2 {
             self.world().stop(victim, Death::Kill);
-            self.await_step("epoch begun").await?;
+            self.await_step("epoch_started").await?;
             self.lie_in_wait(Bait::Copy(cast.backup, cast.partition), WAIT).await?;
             victim = self.cast(cast.partition, cast.backup)?.backup;
         }
@@ -220,7 +220,7 @@ impl Story {
         self.obstruct_both_ways(&[backup], &[arbiter], Effect::Loses(1.0), FOREVER);
         self.refuse(backup, arbiter);
         self.bounce(primary).await;
-        let leader = self.await_step("reunion").await?;
+        let leader = self.await_step("recovery").await?;
         let (others, until) = (self.hosts_but(&[leader]), self.now() + millis(600));
         self.world().obstacles.clear();
         self.obstruct(&[leader], &others, Effect::Holds, until);
@@ -231,13 +231,13 @@ impl Story {
 
     async fn delay_proposal(&self, Cast { primary, backup, arbiter, .. }: Cast) -> Option<()> {
         self.world().stop(primary, Death::Kill);
-        self.await_step("takeover").await?;
+        self.await_step("failover").await?;
         self.obstruct(&[backup], &[arbiter], Effect::Lags(seconds(1)), FOREVER);
         self.sleep(self.moment()).await;
         self.spoil_disks(&[backup], Fault::EmptyDisk);
         self.world().obstacles.clear();
         [primary, backup].into_iter().for_each(|host| self.world().start(host));
-        self.await_step("reunion").await?;
+        self.await_step("recovery").await?;
         self.obstruct(&self.hosts_but(&[arbiter]), &[arbiter], Effect::Lags(seconds(1)), FOREVER);
         self.sleep(seconds(1)).await;
         Some(())
@@ -247,7 +247,7 @@ impl Story {
         self.obstruct(&[primary], &[backup], Effect::Loses(1.0), FOREVER);
         join_all((0..12).map(|_| self.append(partition, primary, self.moment()))).await;
         self.refuse(primary, backup);
-        self.await_step("takeover").await?;
+        self.await_step("failover").await?;
         self.obstruct_both_ways(
             &[primary],
             &self.hosts_but(&[primary]),

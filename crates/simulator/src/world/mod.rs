@@ -61,8 +61,8 @@ pub struct Climate {
     pub checkpoint_bytes: u64,
     pub chunk_bytes: usize,
     pub crowd: u32,
-    pub swamping: u32,
-    pub polls_a_turn: usize,
+    pub aggregation_threshold: u32,
+    pub polls_per_turn: usize,
 }
 
 pub struct Host {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shardline_transaction::replication::{Greeting, Incarnation, Peer};
+use shardline_transaction::replication::{Hello, Incarnation, Peer};
 
 use super::agenda::Event;
 use super::process::Input;
@@ -70,8 +70,8 @@ pub(super) struct Flight {
 }
 
 enum Cargo {
-    Hello(Box<Greeting>),
-    Welcome(Box<Greeting>),
+    Hello(Box<Hello>),
+    Welcome(Box<Hello>),
     Packet { from: Peer, to: Incarnation, bytes: Vec<u8> },
     Reset,
 }
@@ -103,7 +103,7 @@ impl World {
         let process = self.process_mut(from);
         let state = LinkState::Dialing { since: now, waiting };
         process.links.insert(to, Link { number, state, busy_until: now });
-        let hello = Cargo::Hello(Box::new(process.node.greeting()));
+        let hello = Cargo::Hello(Box::new(process.node.hello()));
         self.launch(from, to, number, hello);
     }
 
@@ -115,14 +115,14 @@ impl World {
         }
     }
 
-    pub(super) fn on_hello(&mut self, host: HostId, from: HostId, link: u64, greeting: Greeting) {
+    pub(super) fn on_hello(&mut self, host: HostId, from: HostId, link: u64, greeting: Hello) {
         let node = &self.process_mut(host).node;
-        let answer = Box::new(node.greeting());
-        let cargo = node.greet(greeting).map_or(Cargo::Reset, |()| Cargo::Welcome(answer));
+        let answer = Box::new(node.hello());
+        let cargo = node.on_hello(greeting).map_or(Cargo::Reset, |()| Cargo::Welcome(answer));
         self.launch(host, from, link, cargo);
     }
 
-    pub(super) fn on_welcome(&mut self, host: HostId, from: HostId, link: u64, greeting: Greeting) {
+    pub(super) fn on_welcome(&mut self, host: HostId, from: HostId, link: u64, greeting: Hello) {
         let process = self.process_mut(host);
         let Some(current) = process.links.get_mut(&from).filter(|it| it.number == link) else {
             return;
@@ -130,7 +130,7 @@ impl World {
         let LinkState::Dialing { waiting, .. } = &mut current.state else { return };
         let waiting = std::mem::take(waiting);
         current.state = LinkState::Open(greeting.incarnation);
-        if process.node.greet(greeting).is_err() {
+        if process.node.on_hello(greeting).is_err() {
             return self.close(host, from, link);
         }
         for bytes in waiting {

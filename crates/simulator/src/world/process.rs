@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shardline_transaction::replication::{
-    Config, Greeting, Incarnation, NodeId, Peer, Recovery, Time, WriteNumber,
+    Config, Hello, Incarnation, NodeId, Peer, Replay, Time, WriteNumber,
 };
 use shardline_transaction::{Node, Task};
 
@@ -27,8 +27,8 @@ use crate::workload::{Interpreter, Session};
 const JOIN_INTERVAL: Duration = millis(200);
 
 pub(super) enum Input {
-    Hello { from: HostId, link: u64, greeting: Box<Greeting> },
-    Welcome { from: HostId, link: u64, greeting: Box<Greeting> },
+    Hello { from: HostId, link: u64, greeting: Box<Hello> },
+    Welcome { from: HostId, link: u64, greeting: Box<Hello> },
     Reset { from: HostId, link: u64 },
     Packet(Peer, Vec<u8>),
     Synced(WriteNumber),
@@ -119,20 +119,21 @@ impl World {
         config.checkpoint_bytes = self.climate.checkpoint_bytes;
         config.chunk_bytes = self.climate.chunk_bytes;
         config.crowd = self.climate.crowd;
-        config.polls_a_turn = self.climate.polls_a_turn;
-        (config.swamping, config.hubs) = (self.climate.swamping, 1);
+        config.polls_per_turn = self.climate.polls_per_turn;
+        (config.aggregation_threshold, config.aggregators) =
+            (self.climate.aggregation_threshold, 1);
         // Nodes need not agree on it, and this way small clusters have deputies too.
-        config.most_reporters = self.dice.pick(&[1, config.most_reporters]);
-        let mut recovery = Recovery::default();
+        config.max_direct_reporters = self.dice.pick(&[1, config.max_direct_reporters]);
+        let mut replay = Replay::default();
         for write in host.disk.contents.writes() {
-            recovery.replay(write).expect("a node can read its own log");
+            replay.replay(write).expect("a node can read its own log");
         }
         let drift = self.climate.drift;
         let rate = u64::from(self.dice.within(1000 - drift..=1000 + drift));
         let clock = Clock { offset: self.dice.bits() >> self.dice.within(24..=63), rate };
         let now = self.agenda.now();
         let engine = Rc::new(Interpreter(self.workload.clone()));
-        let node = Node::new(config, recovery, engine, clock.read(now));
+        let node = Node::new(config, replay, engine, clock.read(now));
         let node_woken = Arc::new(Flag::default());
         node.set_waker(node_woken.clone().into());
         host.powered = true;
@@ -314,7 +315,7 @@ impl World {
         if process.next_join.is_none_or(|at| now < at) {
             return;
         }
-        let outside = process.node.greeting().cluster.is_none();
+        let outside = process.node.hello().cluster.is_none();
         process.next_join = outside.then_some(now + JOIN_INTERVAL);
         for other in self.join_addresses(host) {
             self.dial(host, other, Vec::new());

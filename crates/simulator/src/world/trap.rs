@@ -10,7 +10,7 @@ use shardline_transaction::replication::CopyState;
 use super::{HostId, World};
 
 const EPOCH_STEPS: [&str; 5] =
-    ["takeover", "handover to", "consent given", "reunion", "epoch begun"];
+    ["failover", "switchover_to", "proposal_accepted", "recovery", "epoch_started"];
 
 #[derive(Clone, Copy, Debug)]
 pub enum Bait {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shardline_sql::{Query, Reply, Script, Session, SqlEngine, Statement};
 use shardline_transaction::replication::{
-    Config, Incarnation, Packet, Peer, Profile, Recovery, Status, Time,
+    Config, Incarnation, Packet, Peer, Profile, Replay, Status, Time,
 };
 use shardline_transaction::{Block, Failure, Node, Request};
 use shardline_value::Result;
@@ -32,7 +32,7 @@ fn new_node(number: u64, engine: SqlEngine) -> Node {
     let name = format!("node-{number}");
     let profile = Profile { machine: name.clone(), name, ..Profile::default() };
     let config = Config { checkpoint_bytes: 1 << 40, ..Config::new(profile, Incarnation(number)) };
-    Node::new(config, Recovery::default(), Rc::new(engine), Time(0))
+    Node::new(config, Replay::default(), Rc::new(engine), Time(0))
 }
 
 impl TestNode {
@@ -54,12 +54,12 @@ impl TestNode {
             test.nodes().flat_map(|one| test.peers.iter().map(move |other| (one, other)))
         {
             if !std::ptr::eq(one, other) {
-                one.greet(other.greeting()).unwrap();
-                other.greet(one.greeting()).unwrap();
+                one.on_hello(other.hello()).unwrap();
+                other.on_hello(one.hello()).unwrap();
             }
         }
-        test.node.found(partitions).unwrap();
-        while !Status::shortcomings(&Vec::from_iter(test.nodes().map(Node::status))).is_empty() {
+        test.node.bootstrap(partitions).unwrap();
+        while !Status::problems(&Vec::from_iter(test.nodes().map(Node::status))).is_empty() {
             test.idle(ROUND_TRIP);
         }
         test
@@ -79,7 +79,7 @@ impl TestNode {
             (self.now.get() + self.round_trip / TURNS_A_ROUND_TRIP, self.network.borrow_mut());
         self.now.set(now);
         while let Some((_, from, packet)) = network.pop_front_if(|(arrival, ..)| *arrival <= now) {
-            let receiver = self.nodes().find(|node| node.greeting().peer().node == packet.to);
+            let receiver = self.nodes().find(|node| node.hello().peer().node == packet.to);
             receiver.unwrap().receive(now, from, &packet.bytes).unwrap();
         }
         for node in self.nodes() {
@@ -88,7 +88,7 @@ impl TestNode {
                 node.synced(now, write.number);
             }
             while let Some(packet) = node.poll_packet() {
-                network.push_back((now + self.round_trip / 2, node.greeting().peer(), packet));
+                network.push_back((now + self.round_trip / 2, node.hello().peer(), packet));
             }
         }
     }

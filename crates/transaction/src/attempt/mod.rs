@@ -8,7 +8,9 @@ use std::rc::{Rc, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
-use shardline_replication::{Incarnation, Moment, NodeId, PartitionId, Peer, Replication, Time};
+use shardline_replication::{
+    Incarnation, LogicalTime, NodeId, PartitionId, Peer, Replication, Time,
+};
 use shardline_store::Space;
 
 use crate::catalog::{Catalog, CatalogVersion};
@@ -65,7 +67,7 @@ pub(crate) struct Attempt {
     /// after every lock had been taken.
     pub last_alone: Option<PartitionId>,
     /// When it sent its first prepare, and whether a partition has had more work after its own.
-    pub prepared_at: Option<(Incarnation, Moment)>,
+    pub prepared_at: Option<(Incarnation, LogicalTime)>,
     prepared_twice: bool,
     pub unanswered: usize,
     answered_at: Time,
@@ -90,8 +92,8 @@ pub(crate) struct Participant {
     pub is_ready: bool,
     was_told_to_prepare: bool,
     /// Where its node was known to be at the attempt's first prepare, and what it has said since.
-    heard: Option<(Incarnation, Moment)>,
-    unopposed_since: Option<(Incarnation, Moment)>,
+    heard: Option<(Incarnation, LogicalTime)>,
+    unopposed_since: Option<(Incarnation, LogicalTime)>,
     /// Who gave the latest answer, and the same once that is where a long read's view stays.
     answered_by: Option<Peer>,
     view_at: Option<Peer>,
@@ -175,7 +177,7 @@ impl Attempt {
     pub fn hand_off(&mut self, replication: &Replication) -> Option<(PartitionId, Handoff)> {
         let changes_catalog = self.versions().draft.is_some();
         let written = self.participants.iter().filter(|(_, p)| p.wrote || changes_catalog);
-        let is_remote = |&id: &PartitionId| replication.tenure(id).is_none();
+        let is_remote = |&id: &PartitionId| replication.term(id).is_none();
         let home = written.map(|(&id, _)| id).min_by_key(is_remote)?;
         let all = self.participants.iter_mut();
         let participants =
@@ -205,7 +207,7 @@ impl Attempt {
     }
 
     /// Once all have voted. `here` is the same as they said, for the home's own locks.
-    pub fn laggards(&self, home: PartitionId, here: (Incarnation, Moment)) -> Laggards {
+    pub fn laggards(&self, home: PartitionId, here: (Incarnation, LogicalTime)) -> Laggards {
         let others = self.participants.iter().map(|(&id, p)| (id, p.unopposed_since, p.heard));
         let all = others.chain([(home, Some(here), self.prepared_at)]);
         let mut late = all.filter(|&(_, since, heard)| {
@@ -260,10 +262,10 @@ impl Attempt {
         let (breadth, retried) = (self.participants.len(), (1..u32::MAX).contains(&self.tries));
         let prepares = matches!(finish, Finish::Prepare { .. });
         if prepares && self.prepared_at.is_none() {
-            self.prepared_at = replication.latest_moment_of(replication.me().node);
+            self.prepared_at = replication.latest_logical_time_of(replication.me().node);
             for (&partition, participant) in &mut self.participants {
                 participant.heard =
-                    replication.latest_moment_of(replication.route(partition).primary.node);
+                    replication.latest_logical_time_of(replication.route(partition).primary.node);
             }
         }
         let participant = self.participants.entry(partition).or_default();
@@ -286,7 +288,7 @@ impl Attempt {
                 catalog,
                 movable,
                 retried,
-                is_tardy: replication.is_ailing() || replication.lag(partition) > TARDY,
+                is_tardy: replication.is_degraded() || replication.extra_delay(partition) > TARDY,
                 breadth: breadth as u32,
                 ops,
                 finish,

@@ -51,7 +51,7 @@ impl Attempt {
             participant.answered < participant.steps
                 && now - participant.heard_at > PATIENCE_IN_THE_WAY
         });
-        late.find(|&(&partition, _)| replication.is_faltering(partition)).map(|(&id, _)| id)
+        late.find(|&(&partition, _)| replication.has_overdue_replica(partition)).map(|(&id, _)| id)
     }
 
     /// Chases unanswered work, and returns a partition that has been given up on.
@@ -66,7 +66,7 @@ impl Attempt {
             let asks = participant.chases.should_ask(replication, partition);
             let tries = self.tries.saturating_add(1);
             let patience = match self.home {
-                Some(_) if replication.is_out_of_reach(partition) => PATIENCE_WHEN_AWAY,
+                Some(_) if replication.is_primary_unreachable(partition) => PATIENCE_WHEN_AWAY,
                 // It is moving. A wide attempt meets some move at every try, and must outlast one.
                 Some(_) if participant.bounced.is_some() => {
                     PATIENCE_A_TRY.min(PATIENCE_WHEN_AWAY * tries)
@@ -82,7 +82,7 @@ impl Attempt {
                 Some(_) => Duration::ZERO,
                 None => participant.chases.excuse(participant.heard_at),
             };
-            if silence > patience + excuse + 2 * leeway + 4 * replication.lag(partition)
+            if silence > patience + excuse + 2 * leeway + 4 * replication.extra_delay(partition)
                 || participant.has_lost_view(replication, partition)
             {
                 return Some(partition);
@@ -105,7 +105,7 @@ impl Participant {
     /// Whether its view is on a node that seems gone, and which the partition has already left.
     fn has_lost_view(&self, replication: &mut Replication, partition: PartitionId) -> bool {
         let left = self.view_at.filter(|&peer| peer != replication.route(partition).primary);
-        left.is_some_and(|peer| replication.is_gone(peer, self.heard_at))
+        left.is_some_and(|peer| replication.is_failed(peer, self.heard_at))
     }
 
     pub(super) fn deliver(
@@ -114,7 +114,7 @@ impl Participant {
         partition: PartitionId,
         work: Work,
     ) {
-        if work.step == 0 && replication.is_out_of_reach(partition) {
+        if work.step == 0 && replication.is_primary_unreachable(partition) {
             self.hold(work, replication.now());
         } else {
             self.tell(replication, partition, ToPrimary::Work(work));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use shardline_transaction::replication::{
-    Config, Incarnation, Malformed, NodeId, Packet, Peer, Profile, Recovery, Time,
+    Config, Incarnation, Malformed, NodeId, Packet, Peer, Profile, Replay, Time,
 };
 use shardline_transaction::{Node, Task};
 
@@ -33,7 +33,7 @@ impl Process {
     pub fn start(rank: usize, log: Vec<Vec<u8>>, rng: &mut Rng) -> Result<Process, Malformed> {
         let config = Config::new(profile(rank), Incarnation(rng.u64(..)));
         let config = Config { checkpoint_bytes: 50_000, chunk_bytes: 50, crowd: 1, ..config };
-        let mut recovery = Recovery::default();
+        let mut recovery = Replay::default();
         log.iter().try_for_each(|write| recovery.replay(write))?;
         let node = Node::new(config, recovery, Rc::new(AnyBytes), Time(0));
         let clients = (0..3).map(|_| Box::pin(client(node.client(), rng.fork())) as _).collect();
@@ -77,8 +77,8 @@ impl Cluster {
         let processes = (0..NODES).map(|rank| Process::start(rank, Vec::new(), rng).unwrap());
         let (in_flight, delivered, cut) = Default::default();
         let mut cluster = Cluster { processes: processes.collect(), in_flight, delivered, cut };
-        cluster.greet();
-        cluster.processes[0].node.found(PARTITIONS).unwrap();
+        cluster.greet_all();
+        cluster.processes[0].node.bootstrap(PARTITIONS).unwrap();
         cluster.run(rng.u32(5..100));
         let victims = match rng.u8(..4) {
             0 => 0..NODES,
@@ -92,14 +92,14 @@ impl Cluster {
             let log = if keeps_disk { cluster.processes[rank].log.clone() } else { Vec::new() };
             cluster.processes[rank] = Process::start(rank, log, rng).unwrap();
         }
-        cluster.greet();
+        cluster.greet_all();
         cluster.run(rng.u32(1..250));
         cluster
     }
 
-    fn greet(&self) {
+    fn greet_all(&self) {
         for (one, other) in (0..NODES * NODES).map(|pair| (pair / NODES, pair % NODES)) {
-            self.processes[one].node.greet(self.processes[other].node.greeting()).unwrap();
+            self.processes[one].node.on_hello(self.processes[other].node.hello()).unwrap();
         }
     }
 
@@ -112,7 +112,7 @@ impl Cluster {
             }
             self.delivered.append(&mut self.in_flight);
             for process in &mut self.processes {
-                let (from, rank) = (process.node.greeting().peer(), process.rank);
+                let (from, rank) = (process.node.hello().peer(), process.rank);
                 let sent = process.step().into_iter().map(|it| (from, rank_of(it.to), it.bytes));
                 let is_cut = |to: usize| self.cut == Some([rank.min(to), rank.max(to)]);
                 self.in_flight.extend(sent.filter(|(_, to, _)| !is_cut(*to)));

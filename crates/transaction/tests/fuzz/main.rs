@@ -115,7 +115,7 @@ fn the_clusters_do_what_is_to_be_damaged() {
     let clusters = (0..50).map(|seed| Cluster::with_a_past(&mut Rng::with_seed(seed)));
     let processes = clusters.flat_map(|cluster| cluster.processes);
     let happened: Vec<_> = processes.flat_map(|it| it.node.counts().into_keys()).collect();
-    let wanted = ["takeover", "reunion", "rows copied", "checkpoint", "message relayed"];
+    let wanted = ["failover", "recovery", "snapshot_installed", "checkpoint", "message_relayed"];
     let transactions = ["commit across partitions", "long read", "catalog fetched"];
     for what in wanted.into_iter().chain(transactions) {
         assert!(happened.contains(&what), "{what} never happened");

@@ -51,11 +51,11 @@ impl Pulse {
         });
         let waits = sql.latency.buckets().filter(|(_, count)| *count > 0);
         Pulse {
-            incarnation: node.greeting().incarnation.0,
+            incarnation: node.hello().incarnation.0,
             millis: server.driver.uptime().as_millis() as u64,
             commits: sql.committed,
             refusals: sql.refused,
-            takeovers: node.counts().get("takeover").copied().unwrap_or(0),
+            takeovers: node.counts().get("failover").copied().unwrap_or(0),
             waits: waits.map(|(bound, count)| (bound.as_micros() as u64, count)).collect(),
             hot_rows: hot_rows.take(HOT_ROWS_SHOWN).collect(),
             copies: status.copies,

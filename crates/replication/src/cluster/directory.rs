@@ -1,0 +1,222 @@
+//! The cluster's members, and for each partition the latest epoch known to be *fully replicated*:
+//! started, with two complete replicas.
+//!
+//! Every entry is monotonic, so the directory is a state-based CRDT: copies merge in any order and
+//! need no owner. Each node keeps all of it on disk. That makes it the tombstone of every partition
+//! that the node ever served, and one that an empty or stale disk relearns by gossip.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Epoch, EpochNumber, Member, MemberState, NodeId, PartitionId};
+
+const CHANGES_REMEMBERED: usize = 2000;
+
+/// Empty until the node belongs to a cluster.
+#[derive(Default)]
+pub(crate) struct Directory {
+    cluster: Option<ClusterId>,
+    members: BTreeMap<NodeId, Member>,
+    /// The members' ids, for sampling without iterating the map.
+    ids: Vec<NodeId>,
+    replicated: Vec<Epoch>,
+    digest: u64,
+    /// The latest changes, each with the digest before it. Only a node that is reported to has any.
+    recent: Option<VecDeque<(u64, Change)>>,
+}
+
+/// Part of a directory, or the whole.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Delta {
+    /// The whole also names the cluster, and lists the partitions in order.
+    pub cluster: Option<ClusterId>,
+    pub members: Vec<Member>,
+    #[serde(with = "crate::epoch::compact")]
+    pub replicated: Vec<(PartitionId, Epoch)>,
+}
+
+impl Delta {
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty() && self.replicated.is_empty()
+    }
+
+    fn brief(&self) -> Change {
+        Change {
+            members: self.members.iter().map(|member| member.profile.id()).collect(),
+            partitions: self.replicated.iter().map(|&(partition, _)| partition).collect(),
+        }
+    }
+}
+
+/// The entries that a delta touched.
+struct Change {
+    members: Vec<NodeId>,
+    partitions: Vec<PartitionId>,
+}
+
+/// A version vector: enough for another node to compute the delta.
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Summary {
+    members: BTreeMap<NodeId, (u64, u32)>,
+    replicated: Vec<EpochNumber>,
+}
+
+fn fingerprint(item: impl std::hash::Hash) -> u64 {
+    // Digests are sums, so the hash must not be linear in its input.
+    fastrand::Rng::with_seed(FxBuildHasher.hash_one(item)).u64(..)
+}
+
+fn member_fingerprint(member: &Member) -> u64 {
+    fingerprint((member.profile.id(), member.version, member.state, member.incarnation))
+}
+
+impl Directory {
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn members(&self) -> &BTreeMap<NodeId, Member> {
+        &self.members
+    }
+
+    /// Every member once, starting at any of them.
+    pub fn members_from(&self, start: usize) -> impl Iterator<Item = NodeId> {
+        let (before, after) = self.ids.split_at(start % self.ids.len().max(1));
+        after.iter().chain(before).copied()
+    }
+
+    pub fn state_of(&self, node: NodeId) -> MemberState {
+        self.members.get(&node).map_or(MemberState::Active, |member| member.state)
+    }
+
+    /// Whether two nodes are known to be on different machines.
+    pub fn are_apart(&self, one: NodeId, other: NodeId) -> bool {
+        let machine = |node| self.members.get(&node).map(|member| &member.profile.machine);
+        machine(one).zip(machine(other)).is_some_and(|(one, other)| one != other)
+    }
+
+    pub fn replicated(&self) -> &[Epoch] {
+        &self.replicated
+    }
+
+    /// Merges a delta, and returns the part that was new. Only a whole directory fills an empty
+    /// one.
+    pub fn merge(&mut self, mut delta: Delta) -> Delta {
+        let digest_before = self.digest;
+        if self.cluster.is_some() {
+            delta.cluster = None;
+            delta.replicated.retain(|&(partition, epoch)| self.mark_replicated(partition, epoch));
+        } else if delta.cluster.is_some()
+            && !delta.replicated.is_empty()
+            && delta.replicated.iter().enumerate().all(|(i, (partition, _))| partition.index() == i)
+        {
+            self.cluster = delta.cluster;
+            self.replicated = delta.replicated.iter().map(|&(_, epoch)| epoch).collect();
+            let prints =
+                delta.replicated.iter().map(|(id, epoch)| fingerprint((*id, epoch.number)));
+            self.digest = prints.fold(0, u64::wrapping_add);
+        } else {
+            return Delta::default();
+        }
+        delta.members.retain(|member| self.update(member));
+        if let Some(recent) = self.recent.as_mut().filter(|_| !delta.is_empty()) {
+            recent.push_front((digest_before, delta.brief()));
+            recent.truncate(CHANGES_REMEMBERED);
+        }
+        delta
+    }
+
+    pub fn set_remembering(&mut self, remembering: bool) {
+        self.recent = remembering.then(|| self.recent.take().unwrap_or_default());
+    }
+
+    /// What has changed since this directory had that digest, if it remembers. That spares a node
+    /// which is a little behind from sending its summary, whose size grows with the cluster's.
+    pub fn delta_since(&self, digest: u64) -> Option<Delta> {
+        let recent = self.recent.as_ref()?;
+        let changes = recent.range(..=recent.iter().position(|(before, _)| *before == digest)?);
+        let members: BTreeSet<_> =
+            changes.clone().flat_map(|(_, change)| &change.members).collect();
+        let partitions: BTreeSet<_> = changes.flat_map(|(_, change)| &change.partitions).collect();
+        Some(Delta {
+            cluster: None,
+            members: members.into_iter().map(|node| self.members[node].clone()).collect(),
+            replicated: partitions
+                .into_iter()
+                .map(|&id| (id, self.replicated[id.index()]))
+                .collect(),
+        })
+    }
+
+    fn mark_replicated(&mut self, partition: PartitionId, epoch: Epoch) -> bool {
+        let known = self.replicated.get_mut(partition.index());
+        let Some(known) = known.filter(|known| known.number < epoch.number) else { return false };
+        let old = std::mem::replace(known, epoch);
+        self.digest = (self.digest.wrapping_sub(fingerprint((partition, old.number))))
+            .wrapping_add(fingerprint((partition, epoch.number)));
+        true
+    }
+
+    fn update(&mut self, member: &Member) -> bool {
+        let newer = self.members.get(&member.profile.id()).is_none_or(|known| known < member);
+        if newer {
+            let old = self.members.insert(member.profile.id(), member.clone());
+            if old.is_none() {
+                self.ids.push(member.profile.id());
+            }
+            self.digest = (self.digest.wrapping_sub(old.as_ref().map_or(0, member_fingerprint)))
+                .wrapping_add(member_fingerprint(member));
+        }
+        newer
+    }
+
+    pub fn summary(&self) -> Summary {
+        let brief = |member: &Member| (member.version, member_fingerprint(member) as u32);
+        Summary {
+            members: self.members.iter().map(|(&id, member)| (id, brief(member))).collect(),
+            replicated: self.replicated.iter().map(|epoch| epoch.number).collect(),
+        }
+    }
+
+    /// What a directory with this summary may lack. For an empty summary, the whole.
+    pub fn delta_for(&self, summary: &Summary) -> Delta {
+        let members = self.members.iter().filter(|&(id, member)| {
+            summary.members.get(id).is_none_or(|&(version, print)| {
+                version <= member.version && print != member_fingerprint(member) as u32
+            })
+        });
+        let replicated = (0..).map(PartitionId).zip(self.replicated.iter().copied());
+        let replicated = replicated.filter(|(partition, epoch)| {
+            summary.replicated.get(partition.index()).is_none_or(|&known| known < epoch.number)
+        });
+        Delta {
+            cluster: self.cluster.filter(|_| summary.replicated.is_empty()),
+            members: members.map(|(_, member)| member.clone()).collect(),
+            replicated: replicated.collect(),
+        }
+    }
+
+    /// Whether a directory with this summary has anything that this one lacks.
+    pub fn is_behind(&self, summary: &Summary) -> bool {
+        self.replicated
+            .iter()
+            .zip(&summary.replicated)
+            .any(|(epoch, &theirs)| epoch.number < theirs)
+            || summary.members.iter().any(|(id, &(version, print))| {
+                self.members.get(id).is_none_or(|member| {
+                    member.version <= version && print != member_fingerprint(member) as u32
+                })
+            })
+    }
+
+    pub fn whole(&self) -> Delta {
+        self.delta_for(&Summary::default())
+    }
+}

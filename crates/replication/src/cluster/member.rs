@@ -1,0 +1,83 @@
+//! A node as the rest of the cluster knows it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Incarnation, NodeId, Peer};
+
+/// What a node is told on its command line.
+#[derive(Clone, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub struct Profile {
+    /// Unique in the cluster, and kept for life.
+    pub name: String,
+    /// Nodes with one label fail together, so they never share a partition.
+    pub machine: String,
+    pub peer_address: String,
+    pub sql_address: String,
+    pub http_address: String,
+}
+
+impl Profile {
+    pub fn id(&self) -> NodeId {
+        NodeId::named(&self.name)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    Active,
+    /// Gives up its partitions. It becomes active again when it is restarted.
+    Draining,
+    /// Drained and no longer counted. It becomes active again when it is restarted.
+    Removed,
+    /// An operator says that it is gone for good, so recoveries no longer wait for it.
+    Lost,
+    /// As `Lost`, and the operator accepts stale or empty rows where it held the last good replica.
+    LostWithData,
+}
+
+impl MemberState {
+    /// Whether the cluster expects the node to be running.
+    pub fn is_present(self) -> bool {
+        matches!(self, MemberState::Active | MemberState::Draining)
+    }
+
+    pub fn is_lost(self) -> bool {
+        matches!(self, MemberState::Lost | MemberState::LostWithData)
+    }
+}
+
+/// Any node may update a member. The greater of two versions wins, so all nodes converge.
+#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub struct Member {
+    pub version: u64,
+    pub state: MemberState,
+    /// The last to announce itself. Each new incarnation does, and so becomes active again.
+    pub incarnation: Incarnation,
+    pub profile: Profile,
+}
+
+impl Member {
+    pub fn is_present(&self) -> bool {
+        self.state.is_present()
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.state == MemberState::Active
+    }
+}
+
+/// What each end of a new connection says first.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Hello {
+    pub profile: Profile,
+    pub incarnation: Incarnation,
+    /// None until the node has bootstrapped or joined a cluster.
+    pub cluster: Option<ClusterId>,
+}
+
+impl Hello {
+    pub fn peer(&self) -> Peer {
+        Peer { node: self.profile.id(), incarnation: self.incarnation }
+    }
+}

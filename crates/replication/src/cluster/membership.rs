@@ -1,0 +1,223 @@
+//! Bootstrapping a cluster, joining one, and anti-entropy for the directory.
+//!
+//! Each node compares digests with the node that it reports to. If they differ, the two exchange
+//! deltas.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::cluster::directory::{Delta, Summary};
+use crate::message::Message;
+use crate::{
+    ClusterId, Epoch, EpochNumber, Hello, Host, Lsn, Member, MemberState, NodeId, PartitionId,
+    Peer, Profile, RecordId, Refusal, Replication, Time, WriteNumber, first_placements,
+};
+
+const ASK_TO_JOIN: Duration = Duration::from_millis(300);
+/// How many directory items a node hands out in a tick. Joiners that are turned away ask again, by
+/// then of others, so a large cluster's first directory spreads without swamping its bootstrap
+/// node.
+const ITEMS_PER_TICK: usize = 50_000;
+
+#[derive(Default)]
+pub(crate) struct Membership {
+    /// The nodes that have sent this one a hello. Some may not be members yet.
+    hellos: BTreeMap<NodeId, Hello>,
+    /// Members that this node could join through, most recently heard last.
+    sponsors: Vec<NodeId>,
+    asked_at: Option<Time>,
+    items_sent: usize,
+    /// The write that holds the directory's latest change.
+    pub changed_in: WriteNumber,
+}
+
+impl Replication {
+    pub fn hello(&self) -> Hello {
+        let (profile, cluster) = (self.cx.config.profile.clone(), self.cx.directory.cluster());
+        Hello { profile, incarnation: self.cx.me.incarnation, cluster }
+    }
+
+    pub fn on_hello(&mut self, hello: Hello) -> Result<(), Refusal> {
+        let node = hello.profile.id();
+        match (self.cx.directory.cluster(), hello.cluster) {
+            (Some(ours), Some(theirs)) if ours != theirs => return Err(Refusal::OtherCluster),
+            (None, Some(_)) => self.sponsor(node),
+            // It may be all that this node knows, if its disk is from before the cluster changed.
+            (Some(_), Some(_)) if !self.cx.directory.members().contains_key(&node) => {
+                self.cx.send(node, &Message::Digest(self.cx.directory.digest()));
+            }
+            _ => {}
+        }
+        if node != self.cx.me.node {
+            self.membership.hellos.insert(node, hello);
+        }
+        Ok(())
+    }
+
+    /// Takes note of who answered at an address to join.
+    pub fn identify_seed(&mut self, address: &str, profile: &Profile) {
+        self.cx.stale_disk.rename(address, &profile.peer_address);
+        self.cx.stale_disk.review(&self.cx.directory);
+    }
+
+    /// The addresses that this node waits to hear from, before it believes its disk.
+    pub fn awaited_seeds(&self) -> Vec<String> {
+        self.cx.stale_disk.unknown_seeds().to_vec()
+    }
+
+    pub fn address_of(&self, node: NodeId) -> Option<String> {
+        let hellos = self.membership.hellos.get(&node).map(|hello| &hello.profile);
+        let listed = self.cx.directory.members().get(&node).map(|member| &member.profile);
+        listed.or(hellos).map(|profile| profile.peer_address.clone())
+    }
+
+    /// The members, or before there is a cluster, those who would be.
+    pub(crate) fn members(&self) -> Vec<Member> {
+        if self.cx.directory.cluster().is_some() {
+            return self.cx.directory.members().values().cloned().collect();
+        }
+        let free = self.membership.hellos.values().filter(|hello| hello.cluster.is_none());
+        let member = |Hello { profile, incarnation, .. }| Member {
+            version: 1,
+            state: MemberState::Active,
+            incarnation,
+            profile,
+        };
+        free.cloned().chain([self.hello()]).map(member).collect()
+    }
+
+    pub fn bootstrap(&mut self, partitions: u32) -> Result<(), Refusal> {
+        if self.cx.directory.cluster().is_some() || !self.membership.sponsors.is_empty() {
+            return Err(Refusal::AlreadyBootstrapped);
+        }
+        let members = self.members();
+        let by_id: BTreeMap<NodeId, &Member> =
+            members.iter().map(|m| (m.profile.id(), m)).collect();
+        let hosts: Vec<Host> = by_id
+            .iter()
+            .map(|(&id, member)| Host { id, machine: &member.profile.machine })
+            .collect();
+        let peer = |node| Peer { node, incarnation: by_id[&node].incarnation };
+        let number = EpochNumber(1);
+        let epochs = first_placements(&hosts, partitions.max(1)).into_iter().map(|at| Epoch {
+            number,
+            primary: peer(at.primary),
+            backup: at.backup.map(peer),
+            arbiter: at.arbiter.map(peer),
+            inherits: RecordId { epoch: number, lsn: Lsn(0) },
+        });
+        let replicated = (0..).map(PartitionId).zip(epochs).collect();
+        let founders: Vec<NodeId> = by_id.into_keys().collect();
+        let cluster = Some(ClusterId(self.cx.rng.u64(1..)));
+        self.on_delta(Delta { cluster, members, replicated });
+        for node in founders {
+            self.cx.send(node, &Message::Digest(self.cx.directory.digest()));
+        }
+        Ok(())
+    }
+
+    pub fn set_member_state(&mut self, node: NodeId, state: MemberState) -> Result<(), Refusal> {
+        self.cx.directory.cluster().ok_or(Refusal::NotBootstrapped)?;
+        let members = self.cx.directory.members();
+        let member = members.get(&node).ok_or(Refusal::NoSuchNode)?;
+        let last = members.iter().all(|(&other, member)| other == node || !member.is_active());
+        if last && state != MemberState::Active {
+            return Err(Refusal::LastNode);
+        }
+        if member.state != state {
+            self.publish(Member { version: member.version + 1, state, ..member.clone() });
+        }
+        Ok(())
+    }
+
+    fn publish(&mut self, member: Member) {
+        let delta = Delta { members: vec![member], ..Delta::default() };
+        self.cx.announce(delta.clone(), std::iter::empty());
+        self.on_delta(delta);
+    }
+
+    /// Enters this incarnation in the directory, if it is not there.
+    pub(crate) fn register(&mut self) {
+        let (me, profile) = (self.cx.me, self.cx.config.profile.clone());
+        let listed = self.cx.directory.members().get(&me.node);
+        if self.cx.directory.cluster().is_some()
+            && listed.is_none_or(|member| member.incarnation != me.incarnation)
+        {
+            let version = listed.map_or(1, |member| member.version.saturating_add(1));
+            let (state, incarnation) = (MemberState::Active, me.incarnation);
+            self.publish(Member { version, state, incarnation, profile });
+        }
+    }
+
+    pub(crate) fn on_delta(&mut self, delta: Delta) {
+        let new = self.cx.merge_delta(delta);
+        if new.is_empty() {
+            return;
+        }
+        self.membership.changed_in = self.cx.log.horizon();
+        if new.cluster.is_some() {
+            self.cx.outbox.cluster = new.cluster;
+            self.cx.routes = self.cx.directory.replicated().to_vec();
+            self.take_up_roles();
+        }
+        for (partition, epoch) in new.replicated {
+            if let Some(replica) = self.replicas.get_mut(&partition) {
+                replica.epoch_state.advance_to(epoch);
+            }
+            self.learn(partition, epoch);
+        }
+        self.register();
+        self.tick_soon();
+    }
+
+    /// Remembers a member that this node, which has no cluster, can ask for the directory.
+    pub(crate) fn sponsor(&mut self, node: NodeId) {
+        self.membership.sponsors.retain(|&other| other != node);
+        self.membership.sponsors.push(node);
+        self.ask_to_join();
+    }
+
+    fn ask_to_join(&mut self) {
+        let Membership { sponsors, asked_at, .. } = &mut self.membership;
+        if asked_at.is_none_or(|at| self.cx.now - at >= ASK_TO_JOIN) && !sponsors.is_empty() {
+            *asked_at = Some(self.cx.now);
+            sponsors.rotate_right(1);
+            let summary = Summary::default();
+            self.cx.send(sponsors[0], &Message::Summary { summary, wants_summary: false });
+        }
+    }
+
+    pub(crate) fn on_digest(&mut self, from: NodeId, digest: u64) {
+        self.on_parent_reply(from);
+        if !self.cx.agrees_with(from, digest) {
+            let summary = self.cx.directory.summary();
+            self.cx.send(from, &Message::Summary { summary, wants_summary: true });
+        }
+    }
+
+    pub(crate) fn on_summary(&mut self, from: NodeId, theirs: &Summary, wants_summary: bool) {
+        if self.membership.items_sent > ITEMS_PER_TICK {
+            return;
+        }
+        let delta = self.cx.directory.delta_for(theirs);
+        self.membership.items_sent += delta.replicated.len() + delta.members.len();
+        if !delta.is_empty() {
+            self.cx.send(from, &Message::Delta(delta));
+        }
+        if wants_summary && self.cx.directory.is_behind(theirs) {
+            let summary = self.cx.directory.summary();
+            self.cx.send(from, &Message::Summary { summary, wants_summary: false });
+        }
+    }
+
+    pub(crate) fn gossip(&mut self) {
+        self.membership.items_sent = 0;
+        if self.cx.directory.cluster().is_none() {
+            return self.ask_to_join();
+        }
+        self.push_deltas();
+        if self.report_if_due() {
+            self.adopt_orphans();
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! Cluster metadata: the members, where each partition is, and where it should move.
+
+pub(crate) mod balancer;
+pub(crate) mod directory;
+pub(crate) mod hold_down;
+pub(crate) mod member;
+pub(crate) mod membership;
+pub(crate) mod placement;
+pub(crate) mod placement_driver;
+pub(crate) mod reports;

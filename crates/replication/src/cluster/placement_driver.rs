@@ -1,0 +1,246 @@
+//! The placement driver: runs the balancer on the system partition's primary, and paces the moves.
+//!
+//! It has only soft state, and only advises. Each primary makes its own switchovers, safely
+//! whatever it is told, and a new driver starts again from the directory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::cluster::hold_down::HoldDown;
+use crate::cluster::reports::report_interval;
+use crate::context::Context;
+use crate::message::{Loads, Message, NodeStats, Topic};
+use crate::{Epoch, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan};
+
+/// A node that is back within this time gets its own partitions again, and catches up by the log.
+const ABSENCE: Duration = Duration::from_secs(20);
+const REPEAT: Duration = Duration::from_millis(250);
+/// How many moves a node takes part in at once.
+const MAX_MOVES_PER_NODE: usize = 4;
+/// A move pauses its partition for a few fsyncs, two or three times. So that well under one
+/// transaction in a hundred meets a pause, moving every partition takes this long if all are busy.
+const TURNOVER: Duration = Duration::from_secs(16);
+const FEWEST_PARTITIONS: u32 = 256;
+const BUSY_LOAD: u32 = 100;
+/// After so many intervals without a report, a node is asked for one, and then counts as down. A
+/// report through a collector can take two.
+const OVERDUE: u32 = 3;
+const DOWN: u32 = 5;
+
+pub(crate) struct PlacementDriver {
+    started_at: Time,
+    called_at: Time,
+    heard: BTreeMap<NodeId, (Time, Loads)>,
+    hold_down: HoldDown,
+    /// When it last looked at every node and partition, and the directory's digest then. None if it
+    /// has since heard of a node that was down.
+    surveyed: Option<(Time, u64)>,
+    wanted: Vec<Placement>,
+    /// The hosts that `wanted` was planned for, and when.
+    hosts: BTreeSet<NodeId>,
+    planned_at: Option<Time>,
+    /// The loads that it was planned for, and the directory's digest then.
+    planned_from: (BTreeMap<PartitionId, u32>, u64),
+    /// Active members that are not hosts, and since when that has been so of this incarnation.
+    left_out: BTreeMap<Peer, Time>,
+    /// Moves under way: the epoch whose primary was last told, and when.
+    moving: BTreeMap<PartitionId, (Epoch, Time)>,
+    /// When the next busy partition may start to move.
+    next_turn: Time,
+}
+
+fn nodes(placement: &Placement) -> impl Iterator<Item = NodeId> + use<> {
+    [placement.primary].into_iter().chain(placement.backup).chain(placement.arbiter)
+}
+
+fn active_peers(cx: &Context) -> impl Iterator<Item = Peer> {
+    let active = cx.directory.members().iter().filter(|(_, member)| member.is_active());
+    active.map(|(&node, member)| Peer { node, incarnation: member.incarnation })
+}
+
+impl PlacementDriver {
+    pub fn new(cx: &Context) -> PlacementDriver {
+        PlacementDriver {
+            started_at: cx.now,
+            called_at: cx.now,
+            heard: BTreeMap::new(),
+            hold_down: HoldDown::default(),
+            surveyed: None,
+            // Not from the directory, which does not yet show the move that brought the placement
+            // driver here.
+            wanted: cx.routes.iter().map(Epoch::placement).collect(),
+            hosts: BTreeSet::new(),
+            planned_at: None,
+            planned_from: Default::default(),
+            left_out: BTreeMap::new(),
+            moving: BTreeMap::new(),
+            next_turn: cx.now,
+        }
+    }
+
+    pub fn hear_of(&mut self, cx: &Context, node: NodeId, NodeStats { loads, health }: NodeStats) {
+        // A node on hold-down is planned for like one that has stopped.
+        self.hold_down.on_report(node, health, &cx.directory, cx.now);
+        if self.hold_down.holds(node, cx.now) {
+            return;
+        }
+        if !self.is_up(cx, node) {
+            self.surveyed = None;
+        }
+        self.heard.insert(node, (cx.now, loads));
+    }
+
+    fn silence(&self, cx: &Context, node: NodeId) -> Duration {
+        cx.now - self.heard.get(&node).map_or(self.started_at, |&(at, _)| at)
+    }
+
+    fn is_up(&self, cx: &Context, node: NodeId) -> bool {
+        self.heard.contains_key(&node)
+            && self.silence(cx, node) < DOWN * report_interval(cx)
+            && !self.hold_down.holds(node, cx.now)
+    }
+
+    fn current_hosts(&self, cx: &Context) -> BTreeSet<NodeId> {
+        let active = cx.directory.members().iter().filter(|(_, member)| member.is_active());
+        let is_host = |&node: &NodeId| {
+            let was_host = self.planned_at.is_none() || self.hosts.contains(&node);
+            self.is_up(cx, node) || was_host && self.silence(cx, node) < ABSENCE
+        };
+        active.map(|(&node, _)| node).filter(is_host).collect()
+    }
+
+    fn misplaced(&self, cx: &Context) -> impl Iterator<Item = PartitionId> {
+        let pairs = cx.directory.replicated().iter().zip(&self.wanted).zip(0..);
+        pairs.filter(|((epoch, to), _)| epoch.placement() != **to).map(|(_, id)| PartitionId(id))
+    }
+
+    pub fn moves_wanted(&self, cx: &Context) -> Option<u32> {
+        // A node that has only just started is about to report, and the plan will then change.
+        let is_away = |peer: &Peer| {
+            self.left_out.get(peer).is_some_and(|&since| cx.now - since > 4 * report_interval(cx))
+        };
+        let expected = active_peers(cx).filter(|peer| !is_away(peer)).map(|peer| peer.node);
+        let current = self.planned_at.is_some() && expected.eq(self.hosts.iter().copied());
+        current.then(|| self.misplaced(cx).count() as u32)
+    }
+
+    /// Returns whether moves are under way.
+    pub fn tick(&mut self, cx: &mut Context) -> bool {
+        // A survey takes time in proportion to the cluster, so one at rest is surveyed seldom.
+        let is_fresh =
+            |(at, digest)| digest == cx.directory.digest() && cx.now - at < report_interval(cx);
+        if !self.surveyed.is_some_and(is_fresh) {
+            self.surveyed = Some((cx.now, cx.directory.digest()));
+            self.survey(cx);
+        }
+        for (&partition, (told, told_at)) in &mut self.moving {
+            let epoch = cx.route(partition);
+            if epoch != *told || cx.now - *told_at >= REPEAT {
+                (*told, *told_at) = (epoch, cx.now);
+                cx.tell(epoch.primary.node, partition, Topic::Move(self.wanted[partition.index()]));
+            }
+        }
+        !self.moving.is_empty()
+    }
+
+    fn survey(&mut self, cx: &mut Context) {
+        if cx.now - self.called_at >= report_interval(cx) {
+            self.request_overdue_reports(cx);
+        }
+        let hosts = self.current_hosts(cx);
+        let left_out = active_peers(cx).filter(|peer| !hosts.contains(&peer.node));
+        let since = |peer| (peer, self.left_out.get(&peer).copied().unwrap_or(cx.now));
+        self.left_out = left_out.map(since).collect();
+        let due = self.planned_at.is_none_or(|at| cx.now - at >= 4 * report_interval(cx));
+        if due || hosts != self.hosts {
+            self.replan(cx, hosts);
+        }
+        self.start_moves(cx);
+    }
+
+    /// A node may have lost its disk, missed a failover, or have a collector that is out of reach.
+    fn request_overdue_reports(&mut self, cx: &mut Context) {
+        self.called_at = cx.now;
+        let expected = cx.directory.members().iter().filter(|(_, member)| member.is_present());
+        let is_overdue = |&node: &NodeId| self.silence(cx, node) >= OVERDUE * report_interval(cx);
+        for node in expected.map(|(&node, _)| node).filter(is_overdue).collect::<Vec<_>>() {
+            cx.send(node, &Message::WantReport);
+        }
+    }
+
+    /// The oldest reports come first, so that after a move the new primary's figure wins.
+    fn loads(&self, cx: &Context) -> BTreeMap<PartitionId, u32> {
+        let busy = self.heard.iter().filter(|(_, (_, loads))| !loads.is_empty());
+        let mut reports: Vec<_> = busy.filter(|r| self.is_up(cx, *r.0)).map(|r| r.1).collect();
+        reports.sort_by_key(|(at, _)| at);
+        reports.into_iter().flat_map(|(_, loads)| loads.iter().copied()).collect()
+    }
+
+    fn replan(&mut self, cx: &Context, hosts: BTreeSet<NodeId>) {
+        let from = (self.loads(cx), cx.directory.digest());
+        self.planned_at = Some(cx.now);
+        if hosts == self.hosts && from == self.planned_from {
+            return;
+        }
+        let members = cx.directory.members();
+        let host = |&id: &NodeId| Host { id, machine: &members[&id].profile.machine };
+        let listed: Vec<Host> = hosts.iter().map(host).collect();
+        let shards = self.wanted.iter().zip(&cx.routes).zip(0..).map(|((wanted, actual), id)| {
+            let possible = nodes(wanted).all(|node| hosts.contains(&node));
+            let load = from.0.get(&PartitionId(id)).copied().unwrap_or(0);
+            Shard { placement: if possible { *wanted } else { actual.placement() }, load }
+        });
+        if !listed.is_empty() {
+            self.wanted = plan(&listed, &shards.collect::<Vec<_>>());
+        }
+        (self.hosts, self.planned_from) = (hosts, from);
+    }
+
+    fn start_moves(&mut self, cx: &Context) {
+        // Machines that are merely down are no reason to give up a backup or an arbiter.
+        let active = cx.directory.members().values().filter(|member| member.is_active());
+        let roles = active.map(|m| &m.profile.machine).collect::<BTreeSet<_>>().len().min(3);
+        let possible = |partition: &PartitionId| {
+            let wanted = &self.wanted[partition.index()];
+            nodes(wanted).count() >= roles && nodes(wanted).all(|node| self.is_up(cx, node))
+        };
+        let mut due: Vec<PartitionId> = self.misplaced(cx).filter(possible).collect();
+        // The placement driver leaves last. Its successor plans afresh, and could undo half-made
+        // moves.
+        if due.len() > 1 && self.wanted[PartitionId::SYSTEM.index()].primary != cx.me.node {
+            due.retain(|&id| id != PartitionId::SYSTEM || self.moving.contains_key(&id));
+        }
+        let (old, new): (Vec<_>, Vec<_>) =
+            due.into_iter().partition(|id| self.moving.contains_key(id));
+
+        let mut busy: BTreeMap<NodeId, usize> = BTreeMap::new();
+        let mut moving = BTreeMap::new();
+        for partition in old.into_iter().chain(new) {
+            let (route, wanted) = (cx.route(partition), self.wanted[partition.index()]);
+            let involved = [route.primary.node, wanted.primary].into_iter().chain(wanted.backup);
+            let involved: BTreeSet<NodeId> = involved.collect();
+            let told = self.moving.get(&partition).copied();
+            let has_room = involved.iter().all(|n| busy.get(n) < Some(&MAX_MOVES_PER_NODE));
+            if told.is_some() || has_room && self.take_turn(cx, partition) {
+                involved.into_iter().for_each(|node| *busy.entry(node).or_default() += 1);
+                moving.insert(partition, told.unwrap_or((route, Time::default())));
+            }
+        }
+        self.moving = moving;
+    }
+
+    /// Whether a partition may start to move now.
+    fn take_turn(&mut self, cx: &Context, partition: PartitionId) -> bool {
+        if self.planned_from.0.get(&partition) < Some(&BUSY_LOAD) {
+            return true;
+        }
+        let has_come = self.next_turn <= cx.now;
+        if has_come {
+            // Unused slots carry over from one survey to the next.
+            let unused = (cx.now - self.next_turn).min(report_interval(cx));
+            let gap = TURNOVER / FEWEST_PARTITIONS.max(cx.routes.len() as u32);
+            self.next_turn = Time(cx.now.0 - unused.as_micros() as u64) + gap;
+        }
+        has_come
+    }
+}

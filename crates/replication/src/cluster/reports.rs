@@ -1,0 +1,145 @@
+//! The tree by which the placement driver hears from every node, and directory changes reach every
+//! node, without any one of them talking to all.
+//!
+//! In a small cluster each node reports to the driver. In a large one it reports to one of √N
+//! *collectors*, which pass reports up and deltas down. The collectors follow from the directory,
+//! and nodes need not agree on them: any node forwards what it is sent, and the driver asks nodes
+//! that it has not heard of to report directly.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::message::{Message, NodeStats, Report};
+use crate::{NodeId, PartitionId, Replication, Time};
+
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(250);
+/// Keeps what a collector or the placement driver hears in a second the same at any size.
+const INTERVAL_PER_REPORTER: Duration = Duration::from_millis(60);
+
+#[derive(Default)]
+pub(crate) struct Reports {
+    sent_at: Time,
+    /// When the node that this one reports to, or the placement driver, last answered.
+    answered_at: Time,
+    parent: Option<NodeId>,
+    to_pass_on: BTreeMap<NodeId, NodeStats>,
+    /// Those who have reported here lately: when, and the digest that each should have by now.
+    reporters: BTreeMap<NodeId, (Time, u64)>,
+    spread_at: Time,
+}
+
+pub(crate) fn report_interval(cx: &Context) -> Duration {
+    (INTERVAL_PER_REPORTER * cx.directory.members().len().isqrt() as u32).max(SHORTEST_INTERVAL)
+}
+
+fn driver(cx: &Context) -> NodeId {
+    cx.route(PartitionId::SYSTEM).primary.node
+}
+
+fn present(cx: &Context) -> impl Iterator<Item = NodeId> {
+    cx.directory.members().iter().filter(|(_, member)| member.is_present()).map(|(&node, _)| node)
+}
+
+/// The node that this one reports to.
+fn parent(cx: &Context) -> NodeId {
+    let others: Vec<NodeId> = present(cx).filter(|&node| node != driver(cx)).collect();
+    let collectors = others.len().isqrt();
+    match others.binary_search(&cx.me.node) {
+        Ok(rank) if others.len() > cx.config.max_direct_reporters && rank >= collectors => {
+            others[rank % collectors]
+        }
+        _ => driver(cx),
+    }
+}
+
+impl Replication {
+    /// Reports if it is time to, and returns whether it was.
+    pub(crate) fn report_if_due(&mut self) -> bool {
+        let (now, interval) = (self.cx.now, report_interval(&self.cx));
+        let elapsed = now - self.reports.sent_at;
+        if elapsed < interval {
+            return false;
+        }
+        self.cx.load = 0;
+        for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
+            leader.load.sample(elapsed);
+            self.cx.load = self.cx.load.saturating_add(leader.load.rate);
+        }
+        let parent = parent(&self.cx);
+        (self.reports.sent_at, self.reports.parent) = (now, Some(parent));
+        self.report_to(parent);
+
+        let (cx, reports) = (&mut self.cx, &mut self.reports);
+        reports.reporters.retain(|_, (at, _)| now - *at < 2 * interval);
+        cx.directory.set_remembering(!reports.reporters.is_empty());
+        // Any member will do to keep the directory fresh.
+        if now - reports.answered_at > 2 * interval {
+            let others: Vec<NodeId> = present(cx).collect();
+            if let Some(node) = cx.rng.choice(others) {
+                cx.send(node, &Message::Digest(cx.directory.digest()));
+            }
+        }
+        true
+    }
+
+    pub(crate) fn report_to(&mut self, node: NodeId) {
+        let loads = self.replicas.iter().filter_map(|(&partition, replica)| {
+            Some((partition, replica.leader.as_ref()?.load.rate)).filter(|&(_, rate)| rate > 0)
+        });
+        let report = Report {
+            digest: self.cx.directory.digest(),
+            stats: NodeStats { loads: loads.collect(), health: self.cx.monitor.health() },
+            passed_on: std::mem::take(&mut self.reports.to_pass_on),
+        };
+        self.cx.send(node, &Message::Report(report));
+    }
+
+    pub(crate) fn on_report(&mut self, from: NodeId, Report { digest, stats, passed_on }: Report) {
+        let (cx, reports) = (&mut self.cx, &mut self.reports);
+        if let Some(driver) = &mut self.driver {
+            for (node, stats) in passed_on.into_iter().chain([(from, stats)]) {
+                driver.hear_of(cx, node, stats);
+            }
+        } else {
+            // Only one step, or nodes that took each other for the placement driver would keep a
+            // dead one alive.
+            reports.to_pass_on.insert(from, stats);
+            cx.redirect(from, PartitionId::SYSTEM);
+        }
+        reports.reporters.insert(from, (cx.now, cx.directory.digest()));
+        cx.directory.set_remembering(true);
+        bring_up_to_date(cx, from, digest);
+    }
+
+    pub(crate) fn on_parent_reply(&mut self, from: NodeId) {
+        if self.reports.parent == Some(from) {
+            self.reports.answered_at = self.cx.now;
+        }
+    }
+
+    /// Where reports are infrequent, pushes deltas without waiting for them.
+    pub(crate) fn push_deltas(&mut self) {
+        let (cx, reports) = (&mut self.cx, &mut self.reports);
+        if report_interval(cx) < 2 * SHORTEST_INTERVAL
+            || cx.now - reports.spread_at < 2 * SHORTEST_INTERVAL
+        {
+            return;
+        }
+        let ours = cx.directory.digest();
+        for (&node, (_, digest)) in reports.reporters.iter_mut().filter(|(_, r)| r.1 != ours) {
+            reports.spread_at = cx.now;
+            bring_up_to_date(cx, node, std::mem::replace(digest, ours));
+        }
+    }
+}
+
+/// If the digests still differ after the delta, the other node asks for the rest.
+fn bring_up_to_date(cx: &mut Context, node: NodeId, digest: u64) {
+    if !cx.agrees_with(node, digest)
+        && let Some(delta) = cx.directory.delta_since(digest)
+    {
+        cx.send(node, &Message::Delta(delta));
+    }
+    cx.send(node, &Message::Digest(cx.directory.digest()));
+}

@@ -1,0 +1,110 @@
+//! Epochs, and the rules by which a node votes on them.
+//!
+//! An epoch is a partition's configuration: the incarnations that serve it. It starts as a
+//! proposal, and is *chosen* once the proposer and one other node of the previous epoch have each
+//! fsynced a *promise* of it. A promise is also a fence: its node does nothing more in any earlier
+//! epoch. Every commit needs both replicas, and the proposer is one of them, so the old epoch has
+//! stopped committing before the new one starts. Any two majorities of an epoch's three nodes
+//! intersect, and each node promises only one successor, so only one is chosen.
+
+pub(crate) mod compact;
+pub(crate) mod recovery;
+pub(crate) mod stale_disk;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{EpochNumber, NodeId, Peer, Placement, RecordId};
+
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Deserialize, Serialize)]
+pub struct Epoch {
+    pub number: EpochNumber,
+    pub primary: Peer,
+    pub backup: Option<Peer>,
+    pub arbiter: Option<Peer>,
+    /// The last record that it takes over from earlier epochs.
+    pub inherits: RecordId,
+}
+
+impl Epoch {
+    pub fn copies(&self) -> impl Iterator<Item = Peer> + use<> {
+        [self.primary].into_iter().chain(self.backup)
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = Peer> + use<> {
+        self.copies().chain(self.arbiter)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.peers().map(|peer| peer.node)
+    }
+
+    /// Whether a node, in any incarnation, is its primary or its backup.
+    pub fn has_copy_on(&self, node: NodeId) -> bool {
+        self.copies().any(|peer| peer.node == node)
+    }
+
+    pub fn placement(&self) -> Placement {
+        let node = |peer: Peer| peer.node;
+        Placement {
+            primary: self.primary.node,
+            backup: self.backup.map(node),
+            arbiter: self.arbiter.map(node),
+        }
+    }
+}
+
+/// A node's persistent state about a partition's epochs. It is monotonic.
+#[derive(Clone, Debug, Eq, Hash, PartialEq, Deserialize, Serialize)]
+pub struct EpochState {
+    /// The latest epoch that wrote one of this node's records, or is known to be fully replicated.
+    /// Being chosen is not enough: a chosen epoch's nodes may not have the log yet.
+    pub established: Epoch,
+    /// Promised proposals above `established`. Any may have been chosen, so recovery needs them
+    /// all.
+    pub promises: Vec<Epoch>,
+}
+
+impl EpochState {
+    pub fn new(established: Epoch) -> EpochState {
+        EpochState { established, promises: Vec::new() }
+    }
+
+    pub fn highest(&self) -> EpochNumber {
+        self.promises.iter().map(|promise| promise.number).fold(self.established.number, Ord::max)
+    }
+
+    /// Whether the node may still act in this epoch.
+    pub fn permits(&self, number: EpochNumber) -> bool {
+        self.highest() <= number
+    }
+
+    pub fn promise(&mut self, proposal: Epoch) {
+        if !self.promises.contains(&proposal) {
+            self.promises.push(proposal);
+        }
+    }
+
+    /// Advances `established` to an epoch, and returns whether that changed anything.
+    pub fn advance_to(&mut self, epoch: Epoch) -> bool {
+        let later = epoch.number > self.established.number;
+        if later {
+            self.established = epoch;
+            self.promises.retain(|promise| promise.number > epoch.number);
+        }
+        later
+    }
+
+    /// Whether `me` may propose a successor to a chosen epoch. The caller must also have every row
+    /// and record that the epoch inherited. Its own promise then stops it from proposing twice.
+    pub fn may_propose(&self, me: Peer, epoch: &Epoch) -> bool {
+        epoch.copies().any(|peer| peer == me) && self.permits(epoch.number)
+    }
+
+    /// Whether `me` may accept another node's proposal, or repeat its acceptance. A restarted node
+    /// may not: its disk might be a stale copy, which lacks an earlier promise.
+    pub fn may_accept(&self, me: Peer, parent: &Epoch, proposal: &Epoch) -> bool {
+        parent.peers().any(|peer| peer == me)
+            && parent.number.0.checked_add(1) == Some(proposal.number.0)
+            && (self.permits(parent.number) || self.promises.contains(proposal))
+    }
+}

@@ -1,0 +1,143 @@
+//! Incremental checkpoints, which bound the log by writing the node's state into it again, a chunk
+//! at a time.
+//!
+//! There are no checkpoint files, and so no I/O burst for commits to queue behind: each chunk is
+//! part of an ordinary group commit. Snapshots are taken at the commit point, which is never rolled
+//! back.
+//!
+//! The directory and each replica have their own *redo point*, from which the log fully describes
+//! them. The one with the oldest is checkpointed, and the log is trimmed up to the next. So the log
+//! stays near its limit, instead of swinging between that and twice as much.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::log::history::History;
+use crate::log::snapshot::SnapshotReader;
+use crate::log::{Entry, RedoPoint};
+use crate::replica::Replicas;
+use crate::replica::transfer::slice_bytes;
+use crate::{PartitionId, Time};
+
+/// Checkpoint bytes are paced one for one with other log bytes, so a checkpoint keeps up with any
+/// load and at most doubles the writes. An idle node writes a chunk this often.
+const INTERVAL: Duration = Duration::from_millis(10);
+/// Checkpointing pauses while an fsync has been outstanding for this long.
+const STALL: Duration = Duration::from_millis(20);
+/// The most that one turn adds, after a turn that wrote as much itself.
+const MAX_CHUNKS_PER_TURN: u64 = 16;
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum Subject {
+    Directory,
+    Replica(PartitionId),
+}
+
+#[derive(Default)]
+pub(crate) struct Checkpointer {
+    directory: RedoPoint,
+    /// What is to be checkpointed, the oldest last.
+    due: Vec<Subject>,
+    /// The rows being written, and their replica's redo point once they are.
+    rows: Option<(PartitionId, RedoPoint, SnapshotReader)>,
+    wrote_at: Time,
+    wrote_at_bytes: u64,
+}
+
+impl Checkpointer {
+    pub fn new(directory: RedoPoint) -> Checkpointer {
+        Checkpointer { directory, ..Checkpointer::default() }
+    }
+
+    /// Releases the log before the oldest redo point, and decides what to checkpoint next.
+    pub fn consider(&mut self, cx: &mut Context, replicas: &Replicas) {
+        let subjects = replicas.iter().map(|(&partition, replica)| {
+            let bytes = replica.history.as_ref().map_or(0, History::bytes);
+            (replica.redo_point, Subject::Replica(partition), bytes)
+        });
+        let mut subjects: Vec<_> =
+            subjects.chain([(self.directory, Subject::Directory, 0)]).collect();
+        subjects.sort_unstable();
+        cx.log.keep_from(subjects[0].0);
+
+        // One is due if the log would be too long by the time that it and the older ones are done.
+        let arriving = replicas.values().map(|replica| replica.receiver.bytes());
+        let rows: u64 = subjects.iter().map(|&(.., bytes)| bytes).chain(arriving).sum();
+        let (limit, mut end) = (cx.config.checkpoint_bytes + 2 * rows, cx.log.bytes());
+        let mut count = 0;
+        for (rank, (redo_point, _, bytes)) in subjects.iter().enumerate() {
+            end += bytes;
+            if end - redo_point.bytes > limit {
+                count = rank + 1;
+            }
+        }
+        if self.is_idle() {
+            self.wrote_at_bytes = cx.log.bytes();
+        }
+        let under_way = self.rows.as_ref().map(|(partition, ..)| Subject::Replica(*partition));
+        let due = subjects[..count].iter().rev().map(|&(_, subject, _)| subject);
+        self.due = due.filter(|&subject| Some(subject) != under_way).collect();
+    }
+
+    fn is_idle(&self) -> bool {
+        self.rows.is_none() && self.due.is_empty()
+    }
+
+    /// Writes a chunk if one is due, and returns when the next will be.
+    pub fn turn(&mut self, cx: &mut Context, replicas: &mut Replicas) -> Time {
+        if self.is_idle() {
+            return Time::NEVER;
+        }
+        let (start, piece) = (cx.log.bytes(), slice_bytes(cx) as u64);
+        if cx.now < self.wrote_at + INTERVAL && start - self.wrote_at_bytes < piece {
+            return self.wrote_at + INTERVAL;
+        }
+        let owed = (start - self.wrote_at_bytes).clamp(piece / 2, MAX_CHUNKS_PER_TURN * 4 * piece);
+        if cx.log.stall(cx.now) < STALL || cx.now - self.wrote_at > STALL {
+            while cx.log.bytes() - start < owed && self.step(cx, replicas) {}
+            *cx.counts.entry("checkpoint_bytes").or_default() += cx.log.bytes() - start;
+            cx.log.exempt_padding();
+            (self.wrote_at, self.wrote_at_bytes) = (cx.now, cx.log.bytes());
+        }
+        cx.now + INTERVAL
+    }
+
+    /// Logs the next chunk, and returns false if there is none for now.
+    fn step(&mut self, cx: &mut Context, replicas: &mut Replicas) -> bool {
+        if self.rows.is_none() && !self.begin_next(cx, replicas) {
+            return false;
+        }
+        if let Some((partition, redo_point, reader)) = &mut self.rows {
+            let chunk = reader.next(slice_bytes(cx)).expect("the last chunk ends the snapshot");
+            let last = chunk.last;
+            cx.log.append(&Entry::Chunk(*partition, chunk));
+            if let Some(replica) = replicas.get_mut(partition).filter(|_| last) {
+                cx.count("checkpoint");
+                replica.redo_point = replica.redo_point.max(*redo_point);
+            }
+            self.rows.take_if(|_| last);
+        }
+        true
+    }
+
+    /// Logs the next subject's metadata, and returns false if nothing is due.
+    fn begin_next(&mut self, cx: &mut Context, replicas: &mut Replicas) -> bool {
+        let redo_point = cx.log.redo_point();
+        match self.due.pop() {
+            None => return false,
+            Some(Subject::Directory) => {
+                cx.log.append(&Entry::Directory(cx.directory.whole()));
+                self.directory = redo_point;
+            }
+            Some(Subject::Replica(partition)) => {
+                let replica = replicas.get_mut(&partition).filter(|r| r.can_checkpoint());
+                let Some(replica) = replica else { return true };
+                match replica.checkpoint(cx) {
+                    Some(reader) => self.rows = Some((partition, redo_point, reader)),
+                    None => replica.redo_point = redo_point,
+                }
+            }
+        }
+        true
+    }
+}

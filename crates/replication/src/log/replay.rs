@@ -1,0 +1,145 @@
+//! Log replay: rebuilds a node's replicas at startup.
+//!
+//! The log may start anywhere before a replica's last complete checkpoint, so its entries are
+//! skipped until one opens it. Replay alone lets a node serve nothing: no epoch names its new
+//! incarnation.
+//!
+//! Replicas are independent, so several threads can each replay a share of them.
+
+use std::collections::BTreeMap;
+
+use crate::cluster::directory::Directory;
+use crate::log::history::History;
+use crate::log::snapshot::SnapshotReceiver;
+use crate::log::{Entry, RedoPoint};
+use crate::{Config, EpochState, Malformed, PartitionId, Replication, Time};
+
+pub struct Replay {
+    /// Partitions are dealt out among so many shares, in the order in which the log names them.
+    shares: usize,
+    share: usize,
+    pub(crate) directory: Directory,
+    pub(crate) directory_redo: RedoPoint,
+    /// None for a partition of another share.
+    pub(crate) partitions: BTreeMap<PartitionId, Option<Recovered>>,
+    /// Where the next write starts.
+    pub(crate) end: RedoPoint,
+}
+
+#[derive(Default)]
+pub(crate) struct Recovered {
+    pub epoch_state: Option<EpochState>,
+    pub history: Option<History>,
+    receiver: SnapshotReceiver,
+    epoch_state_redo: RedoPoint,
+    /// Where the latest snapshot began, and where the latest whole one did.
+    snapshot_began: RedoPoint,
+    history_redo: RedoPoint,
+}
+
+impl Default for Replay {
+    fn default() -> Replay {
+        Replay::share(0, 1)
+    }
+}
+
+impl Replay {
+    /// One of several parallel replays, each of which is given the whole log.
+    pub fn share(share: usize, shares: usize) -> Replay {
+        let (directory, directory_redo, partitions, end) = Default::default();
+        Replay { shares, share, directory, directory_redo, partitions, end }
+    }
+
+    /// Takes each write that the log still holds, in order.
+    pub fn replay(&mut self, write: &[u8]) -> Result<(), Malformed> {
+        let mut rest = write;
+        while !rest.is_empty() {
+            let entry;
+            (entry, rest) = postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
+            self.apply(entry)?;
+        }
+        self.end = self.end.after(write);
+        Ok(())
+    }
+
+    fn apply(&mut self, entry: Entry) -> Result<(), Malformed> {
+        let partition = match entry {
+            Entry::Directory(delta) if self.share == 0 => {
+                if delta.cluster.is_some() {
+                    self.directory_redo = self.end;
+                }
+                self.directory.merge(delta);
+                return Ok(());
+            }
+            Entry::Directory(_) => return Ok(()),
+            Entry::EpochState(partition, _)
+            | Entry::Open(partition, _)
+            | Entry::Reopen(partition, _)
+            | Entry::Records(partition, _)
+            | Entry::Chunk(partition, _)
+            | Entry::Drop(partition) => partition,
+        };
+        let is_ours = self.partitions.len() % self.shares == self.share;
+        match self.partitions.entry(partition).or_insert_with(|| is_ours.then(Recovered::default)) {
+            Some(recovered) => recovered.apply(entry, self.end),
+            None => Ok(()),
+        }
+    }
+
+    /// Adds a later share to the first.
+    pub fn join(mut self, other: Replay) -> Replay {
+        self.partitions.extend(other.partitions.into_iter().filter(|(_, copy)| copy.is_some()));
+        self
+    }
+
+    pub fn finish(self, config: Config, now: Time) -> Replication {
+        Replication::new(config, self, now)
+    }
+}
+
+impl Recovered {
+    fn apply(&mut self, entry: Entry, at: RedoPoint) -> Result<(), Malformed> {
+        match entry {
+            Entry::Directory(_) => {}
+            Entry::EpochState(_, epoch_state) => {
+                (self.epoch_state, self.epoch_state_redo) = (Some(*epoch_state), at);
+            }
+            Entry::Open(_, base) => self.replace(Some(History::new(base, None)), at),
+            Entry::Drop(_) => self.replace(None, at),
+            Entry::Reopen(_, base) if self.history.is_none() => {
+                self.replace(Some(History::new(base, None)), at);
+            }
+            Entry::Reopen(..) => self.snapshot_began = at,
+            Entry::Records(_, run) => {
+                if let Some(history) = &mut self.history {
+                    history.extend(run.after, run.iter()).ok_or(Malformed)?;
+                    history.advance_commit_point(run.commit_point);
+                    history.forget_through(run.commit_point);
+                }
+            }
+            Entry::Chunk(_, chunk) => {
+                if let Some(history) = &mut self.history {
+                    self.receiver.take(&chunk, history);
+                    self.receiver.catch_up(history, usize::MAX);
+                }
+                if chunk.last {
+                    self.history_redo = self.snapshot_began;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn replace(&mut self, history: Option<History>, at: RedoPoint) {
+        (self.history, self.receiver) = (history, SnapshotReceiver::default());
+        (self.snapshot_began, self.history_redo) = (at, at);
+    }
+
+    /// The offset from which the log fully describes it.
+    pub fn redo_point(&self) -> RedoPoint {
+        match self.history {
+            Some(_) => self.epoch_state_redo.min(self.history_redo),
+            None => self.epoch_state_redo,
+        }
+    }
+}

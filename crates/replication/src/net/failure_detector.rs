@@ -1,0 +1,314 @@
+//! The failure detector. It may be wrong either way, which costs latency but never safety.
+//!
+//! Only *watched* nodes are pinged, and a watch lapses unless it is renewed. So a node's heartbeats
+//! go to its few neighbours and to those that it is waiting for, whatever the cluster's size.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::net::health::Health;
+use crate::net::probe_limiter::{MAX_CONCURRENT, PROBE_TTL, ProbeLimiter};
+use crate::{Incarnation, NodeId, Peer, Time};
+
+pub(crate) const PING_INTERVAL: Duration = Duration::from_millis(100);
+const WATCH_TTL: Duration = Duration::from_secs(2);
+/// Long enough for a busy machine's hiccups, short enough to fail over within a second.
+const FAILURE_TIMEOUT: Duration = Duration::from_millis(600);
+/// A peer is given a role only if its last pong is this recent.
+const FRESH: Duration = Duration::from_millis(350);
+/// A pong is overdue after this long plus a few smoothed RTTs.
+const LATE: Duration = Duration::from_millis(30);
+/// An RTT this long most likely includes a retransmission.
+const RESENT: Duration = Duration::from_millis(150);
+const DISK_STALL: Duration = Duration::from_millis(600);
+/// How long a broken connection gets to reconnect: if that is refused, and if it is not answered.
+const REDIAL_REFUSED: Duration = Duration::from_millis(30);
+const REDIAL_SILENT: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct FailureDetector {
+    links: FxHashMap<NodeId, Link>,
+    /// The moving average of the RTT, over all peers.
+    smoothed_rtt: Duration,
+    /// The median of each peer's latest RTT. Unlike the average it is robust to one peer, and
+    /// recovers at once after a cut.
+    median_rtt: Duration,
+    /// Added to every timeout, where several nodes share a machine's CPUs.
+    cpu_allowance: Duration,
+    limiter: ProbeLimiter,
+    /// How many nodes were watched at the last tick only because they were being waited for.
+    probes: usize,
+}
+
+#[derive(Default)]
+struct Link {
+    watched_since: Time,
+    watched_until: Time,
+    probed_at: Option<Time>,
+    ping_at: Time,
+    pinged_at: Time,
+    /// When the first ping since the last pong was sent.
+    awaited_since: Option<Time>,
+    /// Who answered the latest ping to be answered, and when that ping was sent.
+    pong: Option<(Incarnation, Time)>,
+    rtt: Duration,
+    /// How many pings in a row have been beaten by a path probe.
+    beaten: u32,
+    resent_at: Option<Time>,
+    health: Option<Health>,
+    /// Added to every timeout for this peer, since retries and failovers only worsen a congested
+    /// path.
+    extra_delay: Duration,
+    disk_stalled: bool,
+    /// Whether its disk is about to count as stalled, or has only just begun to.
+    disk_in_doubt: bool,
+    /// When the connection first broke since the last pong, and whether it has again.
+    broken: Option<(Time, bool)>,
+}
+
+impl FailureDetector {
+    pub fn new(cpu_allowance: Duration) -> FailureDetector {
+        FailureDetector { cpu_allowance, ..FailureDetector::default() }
+    }
+
+    pub fn watch(&mut self, node: NodeId, now: Time) {
+        let link = self.links.entry(node).or_insert(Link { watched_since: now, ..Link::default() });
+        link.watched_until = now + WATCH_TTL;
+    }
+
+    /// Watches a node for as long as it is asked about, subject to the rate limit. When many are
+    /// probed, one that answers is soon dropped to make room.
+    pub fn probe(&mut self, node: NodeId, now: Time) {
+        let stays = self.probes <= MAX_CONCURRENT || self.overdue(node, now).is_some();
+        match self.links.get_mut(&node) {
+            Some(link) if stays || now < link.watched_until => link.probed_at = Some(now),
+            None if self.limiter.admit(node, now) => self.begin_probe(node, now),
+            _ => {}
+        }
+    }
+
+    fn begin_probe(&mut self, node: NodeId, now: Time) {
+        let link = self.links.entry(node).or_insert(Link { watched_since: now, ..Link::default() });
+        link.probed_at = Some(now);
+    }
+
+    pub fn median_rtt(&self) -> Duration {
+        self.median_rtt
+    }
+
+    pub fn watched_since(&self, node: NodeId) -> Option<Time> {
+        self.links.get(&node).map(|link| link.watched_since)
+    }
+
+    /// Pings a node at the next tick.
+    pub fn ping_now(&mut self, node: NodeId, now: Time) {
+        self.watch(node, now);
+        self.links.entry(node).and_modify(|link| link.ping_at = now);
+    }
+
+    /// Returns the nodes to ping now.
+    pub fn tick(&mut self, now: Time, heard_at: impl Fn(NodeId) -> Time) -> Vec<NodeId> {
+        for node in self.limiter.tick(now, heard_at) {
+            self.begin_probe(node, now);
+        }
+        self.links.retain(|_, link| {
+            let span =
+                if link.awaited_since.is_some() { WATCH_TTL } else { PROBE_TTL + link.extra_delay };
+            now < link.watched_until || link.probed_at.is_some_and(|at| now - at < span)
+        });
+        self.probes = self.links.values().filter(|link| link.watched_until <= now).count();
+        let heard = self.links.values().filter(|link| link.pong.is_some());
+        let mut rtts: Vec<Duration> = heard.map(|link| link.rtt).collect();
+        rtts.sort_unstable();
+        let middle = rtts.len().saturating_sub(1) / 2;
+        self.median_rtt = rtts.get(middle).copied().unwrap_or_default();
+        // Pings leave on common beats, so that an idle node wakes as seldom as it can.
+        let beat = PING_INTERVAL.as_micros() as u64;
+        let due = self.links.iter_mut().filter(|(_, link)| link.ping_at <= now);
+        due.map(|(&node, link)| {
+            let redialling = link.broken.is_some_and(|(since, _)| now - since < REDIAL_SILENT);
+            let after = if now < link.watched_until { now } else { now + link.extra_delay / 2 };
+            link.ping_at = if redialling { now } else { Time((after.0 / beat + 1) * beat) };
+            link.pinged_at = now;
+            link.awaited_since.get_or_insert(now);
+            node
+        })
+        .collect()
+    }
+
+    /// This node has not run for a while, so its peers' silence means nothing.
+    pub fn reset_all(&mut self, now: Time) {
+        for link in self.links.values_mut() {
+            let Link { watched_until, probed_at, .. } = *link;
+            *link = Link { watched_since: now, watched_until, probed_at, ..Link::default() };
+        }
+    }
+
+    pub fn on_pong(
+        &mut self,
+        from: Peer,
+        sent: Time,
+        their_stall: Duration,
+        own_stall: Duration,
+        now: Time,
+    ) {
+        let Some(link) = self.links.get_mut(&from.node) else { return };
+        if link.pong.is_none_or(|(_, latest)| latest <= sent) {
+            (link.pong, link.rtt) = (Some((from.incarnation, sent)), now - sent);
+            link.awaited_since = (sent < link.pinged_at).then_some(link.pinged_at);
+            if now - sent <= LATE {
+                link.beaten = 0;
+            } else if now - sent > RESENT {
+                link.resent_at = Some(now);
+            }
+            self.smoothed_rtt = (self.smoothed_rtt * 15 + (now - sent).min(FRESH)) / 16;
+            link.broken.take_if(|(since, _)| *since <= sent);
+            // When both disks are slow, a failover would only add to their work.
+            link.disk_stalled = their_stall > DISK_STALL && own_stall < their_stall / 4;
+            link.disk_in_doubt =
+                (DISK_STALL - PING_INTERVAL..DISK_STALL + PING_INTERVAL).contains(&their_stall);
+            if link.disk_in_doubt && !link.disk_stalled {
+                link.ping_at = link.ping_at.min(sent + PING_INTERVAL / 5);
+            }
+        }
+    }
+
+    pub fn set_health(&mut self, node: NodeId, health: Health, extra_delay: Duration) {
+        self.links
+            .entry(node)
+            .and_modify(|link| (link.health, link.extra_delay) = (Some(health), extra_delay));
+    }
+
+    /// The health that a watched node last reported.
+    pub fn health(&self, node: NodeId) -> Option<Health> {
+        self.links.get(&node)?.health
+    }
+
+    pub fn extra_delay(&self, node: NodeId) -> Duration {
+        self.links.get(&node).map_or(Duration::ZERO, |link| link.extra_delay)
+    }
+
+    pub fn was_last_pong_late(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.rtt > LATE)
+    }
+
+    /// Takes a path probe that raced a ping, and returns how many in a row have been twice as fast.
+    pub fn on_path_probe(&mut self, node: NodeId, sent: Time, now: Time) -> u32 {
+        let Some(link) = self.links.get_mut(&node) else { return 0 };
+        let is_first = link.pong.is_some_and(|(_, latest)| latest < sent);
+        let wins = is_first && 2 * (now - sent) < link.rtt;
+        link.beaten = if wins { link.beaten.saturating_add(1) } else { 0 };
+        link.beaten
+    }
+
+    pub fn is_any_degraded(&self) -> bool {
+        self.links.values().any(|link| link.health == Some(Health::Degraded))
+    }
+
+    pub fn on_broken(&mut self, node: NodeId, now: Time) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.broken = Some(link.broken.map_or((now, false), |(since, _)| (since, true)));
+        }
+    }
+
+    /// Whether some peer is about to be declared failed, so that timers should run more often.
+    pub fn is_decision_near(&self, now: Time) -> bool {
+        self.links.values().any(|link| {
+            link.broken.is_some_and(|(since, _)| now - since <= REDIAL_SILENT)
+                || link.disk_in_doubt && link.silence(now) < FRESH
+                || (FRESH..FAILURE_TIMEOUT + PING_INTERVAL).contains(&link.silence(now))
+        })
+    }
+
+    /// Whether a watched peer, known to have been alive at `since`, is considered failed.
+    pub fn is_failed(&self, peer: Peer, since: Time, now: Time) -> bool {
+        self.failure_reason(peer, since, now).is_some()
+    }
+
+    pub fn failure_reason(&self, peer: Peer, since: Time, now: Time) -> Option<&'static str> {
+        let link = self.links.get(&peer.node)?;
+        let replaced = link.pong.is_some_and(|(by, sent)| by != peer.incarnation && sent >= since);
+        let refused = link.broken.is_some_and(|(broke, again)| {
+            now - broke.max(since) >= if again { REDIAL_REFUSED } else { REDIAL_SILENT }
+        });
+        let signs = [
+            (replaced, "it has restarted"),
+            (refused, "its connection broke"),
+            (link.disk_stalled, "its disk has stalled"),
+            (
+                link.silence(now).min(now - since)
+                    > FAILURE_TIMEOUT + link.extra_delay + self.cpu_allowance,
+                "it is silent",
+            ),
+        ];
+        signs.into_iter().find_map(|(holds, why)| holds.then_some(why))
+    }
+
+    pub fn is_silent(&self, node: NodeId, now: Time) -> bool {
+        self.silence(node, now) > FAILURE_TIMEOUT
+    }
+
+    /// Whether one of a node's pongs was retransmitted within the last failure timeout.
+    pub fn was_held_up(&self, node: NodeId, now: Time) -> bool {
+        self.links
+            .get(&node)
+            .and_then(|link| link.resent_at)
+            .is_some_and(|at| now - at < FAILURE_TIMEOUT)
+    }
+
+    pub fn is_disk_stalled(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.disk_stalled)
+    }
+
+    pub fn is_disk_in_doubt(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.disk_in_doubt)
+    }
+
+    /// Whether a watched node has left recent pings unanswered.
+    pub fn is_suspected(&self, node: NodeId, now: Time) -> bool {
+        self.links.get(&node).is_some_and(|link| {
+            link.broken.is_some()
+                || link.silence(now) > FRESH + link.extra_delay + self.cpu_allowance
+        })
+    }
+
+    /// How long a node's pong has been outstanding, if that is unusual. Too little evidence for a
+    /// failover, but enough to ask other nodes about it.
+    pub fn overdue(&self, node: NodeId, now: Time) -> Option<Duration> {
+        let owed = now - self.links.get(&node)?.awaited_since?;
+        (owed > FRESH.min(LATE + 4 * self.smoothed_rtt) + self.extra_delay(node)).then_some(owed)
+    }
+
+    /// Whether a node has answered this one while leaving another unanswered for `owed`, which
+    /// suggests a cut. A node that is merely slow delays all about equally.
+    pub fn has_answered_during(&self, node: NodeId, owed: Duration, now: Time) -> bool {
+        self.live(node, now).is_some() && self.silence(node, now) < owed / 2
+    }
+
+    /// How long ago a node is last known to have been running.
+    pub fn silence(&self, node: NodeId, now: Time) -> Duration {
+        self.links.get(&node).map_or(Duration::MAX, |link| link.silence(now))
+    }
+
+    /// The incarnation that answered a ping sent at or after `since`, if it seems fit.
+    pub fn answered_since(&self, node: NodeId, since: Time) -> Option<Peer> {
+        let link = self.links.get(&node).filter(|l| l.broken.is_none() && !l.disk_stalled)?;
+        let (incarnation, _) = link.pong.filter(|&(_, sent)| sent >= since)?;
+        Some(Peer { node, incarnation })
+    }
+
+    pub fn live(&self, node: NodeId, now: Time) -> Option<Peer> {
+        self.answered_since(node, Time(now.0.saturating_sub(FRESH.as_micros() as u64)))
+    }
+
+    pub fn all_live(&self, now: Time) -> impl Iterator<Item = Peer> {
+        self.links.keys().filter_map(move |&node| self.live(node, now))
+    }
+}
+
+impl Link {
+    fn silence(&self, now: Time) -> Duration {
+        now - self.pong.map_or(self.watched_since, |(_, sent)| sent.max(self.watched_since))
+    }
+}

@@ -1,0 +1,279 @@
+//! Gray-failure detection: whether this node's own disk, network or CPU is slow, though it still
+//! answers.
+//!
+//! Each node judges only itself and reports that in its pongs, so all peers share one view of it.
+//! Only a *healthy* node acts on a peer's being *degraded*. The gap between the two is wide, so
+//! when all suffer together, as on a shared disk, nothing moves. High load alone is never
+//! degradation: moving the work would only overload the next node.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+
+/// A node is degraded when its fsyncs average this long, or its RTTs exceed their minimum by this
+/// much.
+const SLOW_SYNC: Duration = Duration::from_millis(100);
+const SLOW_RTT: Duration = Duration::from_millis(40);
+/// Or when its CPU steal is this much of each second.
+const SLOW_STEAL: Duration = Duration::from_millis(200);
+/// It is healthy when all three are below their limits by this factor.
+const HYSTERESIS: u32 = 3;
+/// Latency up to this multiple of its own timers' lateness is attributed to load.
+const BUSY: u32 = 8;
+
+/// The time constant of the moving averages. The disk's is longer, since healthy disks have slow
+/// spells.
+const MEMORY: Duration = Duration::from_millis(1500);
+const DISK_MEMORY: Duration = Duration::from_secs(3);
+/// A sample has at most a tenth of the weight, and is capped at `WORST` times its limit. So it
+/// takes three long stalls to make a node degraded.
+const WORST: u32 = 5;
+/// The cap on one sample of timer lateness. Also the interval between probes of a suspect disk.
+const SAMPLE: Duration = Duration::from_millis(300);
+/// A slow path still counts against this node for so long after its last RTT sample.
+const PATH_HOLD_DOWN: Duration = Duration::from_secs(3);
+/// Older evidence says nothing about the present.
+const STALE: Duration = Duration::from_secs(1);
+/// A degraded node soon has no work to measure, so it probes its own disk and network for this
+/// long.
+const SELF_TEST_PERIOD: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub(crate) enum Health {
+    #[default]
+    Healthy,
+    Marginal,
+    Degraded,
+}
+
+#[derive(Default)]
+pub(crate) struct HealthMonitor {
+    health: Health,
+    degraded_at: Option<Time>,
+    /// Whether it has had a part in any transaction since the latest fsync.
+    pub has_worked: bool,
+    syncs: Average,
+    /// When the latest fsync ended and how long it took, and the same of the slowest recent one.
+    last_sync: (Time, Duration),
+    worst_sync: (Time, Duration),
+    /// The paths to other machines, and the least excess RTT. If even that is high, the fault is at
+    /// this end.
+    paths: FxHashMap<String, Path>,
+    rtts: Average,
+    lateness: Average,
+    /// The current fraction of CPU steal, and its moving average per second.
+    pub cpu_steal: f32,
+    stolen: Average,
+}
+
+struct Path {
+    /// Distance is not degradation, so an RTT counts only by its excess over the minimum.
+    min_rtt: Duration,
+    /// Since when it has been in use without a break.
+    since: Time,
+    excess: Average,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Average {
+    value: Duration,
+    at: Time,
+}
+
+impl Average {
+    fn add(&mut self, sample: Duration, now: Time) {
+        self.add_over(MEMORY, sample, now);
+    }
+
+    fn add_over(&mut self, memory: Duration, sample: Duration, now: Time) {
+        let (weight, whole) = ((now - self.at).min(memory / 10).as_micros(), memory.as_micros());
+        let sum = sample.as_nanos() * weight + self.value.as_nanos() * (whole - weight);
+        *self = Average { value: Duration::from_nanos((sum / whole) as u64), at: now };
+    }
+}
+
+impl HealthMonitor {
+    pub fn health(&self) -> Health {
+        self.health
+    }
+
+    /// Whether it is healthy by a recent fsync: an idle node may share a slow disk without knowing.
+    pub fn is_proven_healthy(&self, now: Time) -> bool {
+        let (at, took) = self.last_sync;
+        self.health == Health::Healthy && now - at < STALE && took < SLOW_SYNC / HYSTERESIS
+    }
+
+    /// How long the slowest recent fsync took.
+    pub fn worst_sync(&self) -> Duration {
+        self.worst_sync.1
+    }
+
+    pub fn is_healthy_path(&self, machine: &str) -> bool {
+        self.paths.get(machine).is_some_and(|path| path.excess.value < SLOW_RTT / HYSTERESIS)
+    }
+
+    /// Whether to ping a few machines just to get RTT samples.
+    pub fn wants_rtts(&self, now: Time) -> bool {
+        let lags = |path: &Path| {
+            now - path.excess.at < PATH_HOLD_DOWN && path.excess.value >= SLOW_RTT / HYSTERESIS
+        };
+        self.was_recently_degraded(now) || self.paths.values().any(lags)
+    }
+
+    /// Whether every path is slower than this node's load explains. The threshold is twice the
+    /// healthy one, so that common jitter does not single a node out by chance.
+    pub fn is_network_degraded(&self) -> bool {
+        self.rtts.value > 2 * SLOW_RTT / HYSTERESIS + BUSY * self.lateness.value
+    }
+
+    pub fn is_degraded(&self, now: Time) -> bool {
+        self.health != Health::Healthy && self.was_recently_degraded(now)
+    }
+
+    fn was_recently_degraded(&self, now: Time) -> bool {
+        self.degraded_at.is_some_and(|at| now - at < SELF_TEST_PERIOD)
+    }
+
+    /// Whether to probe the disk: at once after a slow fsync, and periodically while a decision
+    /// depends on the result or the node serves only reads.
+    pub fn wants_sync(&self, has_slow_peer: bool, now: Time) -> bool {
+        let (at, took) = self.last_sync;
+        let matters =
+            self.was_recently_degraded(now) || has_slow_peer && self.health == Health::Healthy;
+        took > SLOW_SYNC && self.syncs.value <= SLOW_SYNC
+            || matters && now - at >= SAMPLE
+            || self.has_worked && now - at >= STALE
+    }
+
+    /// Takes the end of an fsync, whose oldest write had waited this long.
+    pub fn on_sync(&mut self, waited: Duration, now: Time) {
+        let took = waited.min(now - self.last_sync.0);
+        (self.last_sync, self.has_worked) = ((now, took), false);
+        if took >= self.worst_sync.1 / 2 || now - self.worst_sync.0 > STALE {
+            self.worst_sync = self.last_sync;
+        }
+        self.syncs.add_over(DISK_MEMORY, took.min(WORST * SLOW_SYNC), now);
+    }
+
+    /// Takes an RTT sample to another machine, and returns the extra delay to allow its replies:
+    /// none after one spike, and up to most of a second on a congested path.
+    pub fn on_rtt(&mut self, machine: &str, took: Duration, now: Time) -> Duration {
+        let (since, excess) = (now, Average { at: now, ..self.rtts });
+        let path =
+            self.paths.entry(machine.into()).or_insert(Path { min_rtt: took, since, excess });
+        if now - path.excess.at >= STALE + took {
+            (path.since, path.excess) = (since, excess);
+        }
+        path.min_rtt = path.min_rtt.min(took);
+        path.excess.add((took - path.min_rtt).min(WORST * SLOW_RTT), now);
+        WORST * path.excess.value.saturating_sub(SLOW_RTT * 2 / 3)
+    }
+
+    /// The least excess among the paths that have been in use for this long. With only one, either
+    /// end may be to blame.
+    fn best_path(&self, age: Duration, now: Time) -> Option<Duration> {
+        let is_used = |path: &&Path| {
+            let ttl =
+                if path.excess.value < SLOW_RTT / HYSTERESIS { STALE } else { PATH_HOLD_DOWN };
+            now - path.excess.at < ttl && now - path.since >= age
+        };
+        // A slow path that has gone silent counts as the slowest.
+        let excess = |path: &Path| match now - path.excess.at < STALE {
+            true => path.excess.value,
+            false => WORST * SLOW_RTT,
+        };
+        let used = || self.paths.values().filter(is_used).map(excess);
+        used().min().filter(|_| used().count() > 1)
+    }
+
+    /// Takes a tick that came this late, and how long the oldest write has waited.
+    pub fn tick(&mut self, late: Duration, stall: Duration, now: Time) {
+        self.lateness.add(late.min(SAMPLE), now);
+        self.stolen.add(Duration::from_secs_f32(self.cpu_steal), now);
+        if stall.is_zero() && now - self.last_sync.0 > STALE {
+            self.syncs.add_over(DISK_MEMORY, Duration::ZERO, now);
+        }
+        // New paths would keep the best low until they had been measured, so old ones come first.
+        match self.best_path(2 * STALE, now).or_else(|| self.best_path(Duration::ZERO, now)) {
+            Some(value) => self.rtts = Average { value, at: now },
+            None => self.rtts.add(Duration::ZERO, now),
+        }
+
+        let [syncs, rtts, stolen, late] =
+            [self.syncs, self.rtts, self.stolen, self.lateness].map(|average| average.value);
+        let busy = BUSY * late;
+        self.health = if syncs > SLOW_SYNC + busy || rtts > SLOW_RTT + busy || stolen > SLOW_STEAL {
+            if !self.was_recently_degraded(now) {
+                tracing::warn!(?syncs, ?rtts, ?stolen, "this node's disk, network or CPU is slow");
+            }
+            self.degraded_at = Some(now);
+            Health::Degraded
+        } else if syncs < SLOW_SYNC / HYSTERESIS
+            && rtts < SLOW_RTT / HYSTERESIS
+            && stolen < SLOW_STEAL / HYSTERESIS
+        {
+            Health::Healthy
+        } else {
+            Health::Marginal
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The health after some heartbeats, each with two RTT samples and a late timer.
+    fn after(monitor: &mut HealthMonitor, beats: u32, rtts: [u64; 2], late: u64) -> Health {
+        for _ in 0..beats {
+            let now = monitor.lateness.at + Duration::from_millis(100);
+            for (machine, took) in ["left", "right"].into_iter().zip(rtts) {
+                monitor.on_rtt(machine, Duration::from_millis(took), now);
+            }
+            monitor.tick(Duration::from_millis(late), Duration::ZERO, now);
+        }
+        monitor.health()
+    }
+
+    fn warmed_up() -> HealthMonitor {
+        let mut monitor = HealthMonitor::default();
+        assert_eq!(after(&mut monitor, 50, [1, 1], 0), Health::Healthy);
+        monitor
+    }
+
+    #[test]
+    fn lasting_delay_on_every_path_is_degradation_until_it_ends() {
+        let mut monitor = warmed_up();
+        assert_eq!(after(&mut monitor, 20, [200, 200], 0), Health::Degraded);
+        assert_eq!(after(&mut monitor, 100, [1, 1], 0), Health::Healthy);
+    }
+
+    #[test]
+    fn marginal_rtts_are_not_a_degraded_network() {
+        let mut monitor = warmed_up();
+        assert_eq!(after(&mut monitor, 100, [20, 20], 0), Health::Marginal);
+        assert!(!monitor.is_network_degraded());
+        after(&mut monitor, 100, [35, 35], 0);
+        assert!(monitor.is_network_degraded());
+    }
+
+    #[test]
+    fn cpu_steal_is_degradation_however_late_the_timers_are() {
+        let mut monitor = warmed_up();
+        monitor.cpu_steal = 0.7;
+        assert_eq!(after(&mut monitor, 10, [40, 40], 40), Health::Degraded);
+        monitor.cpu_steal = 0.0;
+        assert_eq!(after(&mut monitor, 100, [1, 1], 0), Health::Healthy);
+    }
+
+    #[test]
+    fn one_spike_a_slow_peer_distance_and_high_load_are_not_degradation() {
+        assert_ne!(after(&mut warmed_up(), 2, [5000, 5000], 0), Health::Degraded);
+        assert_eq!(after(&mut warmed_up(), 100, [200, 1], 0), Health::Healthy);
+        assert_eq!(after(&mut HealthMonitor::default(), 100, [200, 200], 0), Health::Healthy);
+        assert_eq!(after(&mut warmed_up(), 100, [200, 200], 40), Health::Marginal);
+    }
+}

@@ -1,0 +1,63 @@
+//! The heartbeats by which nodes learn whether their peers, and their peers' disks, are working.
+//!
+//! This is only the exchange. `failure_detector` judges peers from it, and `health` judges this
+//! node.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use crate::message::Message;
+use crate::net::failure_detector::PING_INTERVAL;
+use crate::net::health::Health;
+use crate::{NodeId, Peer, Replication, Time};
+
+/// While its oldest write has waited this long, a node warns the others on its machine.
+const SUSPICIOUS_STALL: RangeInclusive<Duration> =
+    Duration::from_millis(200)..=Duration::from_millis(450);
+
+impl Replication {
+    pub(crate) fn on_ping(&mut self, from: NodeId, sent: Time) {
+        let cx = &mut self.cx;
+        let (disk_stall, health) = (cx.excess_wait(cx.log.stall(cx.now)), cx.monitor.health());
+        cx.send(from, &Message::Pong { sent, disk_stall, health });
+    }
+
+    pub(crate) fn on_pong(&mut self, from: Peer, sent: Time, disk_stall: Duration, health: Health) {
+        let cx = &mut self.cx;
+        let machine = cx.directory.members().get(&from.node).map(|it| &it.profile.machine);
+        let machine = machine.filter(|&machine| *machine != cx.config.profile.machine);
+        let extra_delay = machine.map(|machine| cx.monitor.on_rtt(machine, cx.now - sent, cx.now));
+        cx.detector.set_health(from.node, health, extra_delay.unwrap_or_default());
+        if disk_stall > *SUSPICIOUS_STALL.start() {
+            // It may be this node's disk too, under another machine's name.
+            cx.log.probe_disk();
+        }
+        let own_stall = cx.log.stall(cx.now).max(cx.monitor.worst_sync());
+        cx.detector.on_pong(from, sent.min(cx.now), disk_stall, own_stall, cx.now);
+        cx.on_direct_pong(from.node);
+        if self.cx.detector.is_disk_in_doubt(from.node) {
+            self.tick_soon();
+        }
+    }
+
+    pub(crate) fn on_probe_disk(&mut self, stall: Duration) {
+        let stall = stall.min(*SUSPICIOUS_STALL.end()).as_micros() as u64;
+        self.cx.log.suspect_disk(Time(self.cx.now.0.saturating_sub(stall)));
+    }
+
+    pub(crate) fn warn_of_stall(&mut self) {
+        let (me, cx) = (self.me().node, &mut self.cx);
+        let stall = cx.log.wait(cx.now);
+        if SUSPICIOUS_STALL.contains(&stall) && cx.now - self.warned_at > PING_INTERVAL {
+            self.warned_at = cx.now;
+            let others = cx.directory.members().iter().filter(|&(&node, member)| {
+                node != me
+                    && member.is_present()
+                    && member.profile.machine == cx.config.profile.machine
+            });
+            for node in others.map(|(&node, _)| node).collect::<Vec<_>>() {
+                cx.send(node, &Message::ProbeDisk { stall });
+            }
+        }
+    }
+}

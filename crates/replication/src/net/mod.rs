@@ -1,0 +1,11 @@
+//! Getting messages to peers: packets, routing, failure detection, relaying and aggregation.
+//! Nothing here affects safety.
+
+pub(crate) mod aggregation;
+pub(crate) mod failure_detector;
+pub(crate) mod health;
+pub(crate) mod heartbeat;
+pub(crate) mod packet;
+pub(crate) mod probe_limiter;
+pub(crate) mod relay;
+pub(crate) mod routing;

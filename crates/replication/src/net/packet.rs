@@ -1,0 +1,120 @@
+//! Batches each turn's messages into one packet per destination, and unpacks those that arrive.
+//!
+//! A packet is a cluster id (zero for none) and the sender's logical time, followed by frames. A
+//! frame is a kind, a length and a body. A node's frames to itself take the same path, without
+//! leaving the process.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, LogicalTime, Malformed, NodeId, Packet, Peer};
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Kind {
+    Replication,
+    /// For the layer above.
+    Upper,
+    /// An `Envelope`, then a message, on its way through a third node.
+    Relayed,
+    /// A `Label`, then an upper message, on its way through an aggregator.
+    Aggregated,
+}
+
+#[derive(Deserialize, Serialize)]
+pub(crate) struct Envelope {
+    pub from: Peer,
+    pub to: NodeId,
+    /// Whether the message is for the layer above.
+    pub is_upper: bool,
+}
+
+/// One message of a packet, still encoded.
+#[derive(Clone, Copy)]
+pub struct Frame<'a> {
+    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) sent: LogicalTime,
+    pub(crate) kind: Kind,
+    pub(crate) body: &'a [u8],
+}
+
+/// Splits a packet into its frames.
+pub fn frames(packet: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malformed>> {
+    let header = packet.split_first_chunk();
+    let both = header.map_or(0, |(both, _)| u128::from_le_bytes(*both));
+    let (cluster, sent) =
+        (Some(ClusterId(both as u64)).filter(|id| id.0 != 0), LogicalTime((both >> 64) as u64));
+    let mut rest = header.map_or(packet, |(_, rest)| rest);
+    let next = move |bytes| {
+        let (&[kind, a, b, c, d], bytes) = <[u8]>::split_first_chunk(bytes)?;
+        let (body, bytes) = bytes.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)?;
+        let kind = *[Kind::Replication, Kind::Upper, Kind::Relayed, Kind::Aggregated]
+            .get(usize::from(kind))?;
+        Some((Frame { cluster, sent, kind, body }, bytes))
+    };
+    std::iter::from_fn(move || {
+        let parsed = next(Some(rest).filter(|rest| !rest.is_empty())?);
+        rest = parsed.map_or(&[], |(_, rest)| rest);
+        Some(parsed.map(|(frame, _)| frame).ok_or(Malformed))
+    })
+}
+
+pub(crate) fn encode(value: &impl Serialize, into: &mut Vec<u8>) {
+    postcard::to_io(value, into).expect("writing to memory cannot fail");
+}
+
+pub(crate) struct Outbox {
+    pub cluster: Option<ClusterId>,
+    me: NodeId,
+    own: Vec<u8>,
+    packets: Vec<Packet>,
+    packet_for: FxHashMap<NodeId, usize>,
+}
+
+impl Outbox {
+    pub fn new(me: NodeId) -> Outbox {
+        let (own, packets, packet_for) = Default::default();
+        Outbox { cluster: None, me, own, packets, packet_for }
+    }
+
+    pub fn push(&mut self, to: NodeId, kind: Kind, write_body: impl FnOnce(&mut Vec<u8>)) {
+        let bytes = if to == self.me {
+            &mut self.own
+        } else {
+            let index = *self.packet_for.entry(to).or_insert_with(|| {
+                self.packets.push(Packet { to, bytes: Vec::new() });
+                self.packets.len() - 1
+            });
+            &mut self.packets[index].bytes
+        };
+        if bytes.is_empty() {
+            bytes.reserve(500);
+            bytes.extend([0; 16]);
+        }
+        // Set each time, since the node may have joined a cluster since the packet was begun.
+        bytes[..8].copy_from_slice(&self.cluster.unwrap_or_default().0.to_le_bytes());
+        bytes.extend([kind as u8, 0, 0, 0, 0]);
+        let start = bytes.len();
+        write_body(bytes);
+        let length = u32::try_from(bytes.len() - start).expect("a message is under 4 GB");
+        bytes[start - 4..start].copy_from_slice(&length.to_le_bytes());
+    }
+
+    pub fn has_packet_for(&self, to: NodeId) -> bool {
+        to == self.me || self.packet_for.contains_key(&to)
+    }
+
+    pub fn poll_packet(&mut self, sent: LogicalTime) -> Option<Packet> {
+        let mut packet = self.packets.pop()?;
+        self.packet_for.remove(&packet.to);
+        packet.bytes[8..16].copy_from_slice(&sent.0.to_le_bytes());
+        Some(packet)
+    }
+
+    pub fn has_own_packet(&self) -> bool {
+        !self.own.is_empty()
+    }
+
+    pub fn poll_own_packet(&mut self) -> Option<Vec<u8>> {
+        (!self.own.is_empty()).then(|| std::mem::take(&mut self.own))
+    }
+}

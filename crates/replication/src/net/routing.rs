@@ -1,0 +1,272 @@
+//! Routes the messages of the layer above to a partition's primary: by the cached epoch, by asking
+//! its other nodes when it does not answer, and by a relay when only the path to it is cut.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+use crate::message::Topic;
+use crate::net::packet::{Kind, encode};
+use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, Replication, Time};
+
+/// Those who are asked remember it, so a long silence need be asked about less often.
+const ASK_AGAIN: Duration = Duration::from_millis(20);
+const ASK_AT_LEAST: Duration = Duration::from_millis(100);
+const ASK_ANYWAY: Duration = Duration::from_millis(300);
+const ASK_FOR_OTHERS: Duration = Duration::from_millis(100);
+/// For how long lost messages are suspected. A new primary has a backlog, and more questions hinder it.
+pub(crate) const LOSS_AFTER_BREAK: Duration = Duration::from_secs(1);
+pub(crate) const LOSS_AFTER_CHANGE: Duration = Duration::from_millis(60);
+/// A commit takes several round trips, so a reply is not late before this many RTTs.
+const RTTS_PER_REPLY: u32 = 8;
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_POLLS: u32 = 8;
+const POLL_WINDOW: Duration = Duration::from_millis(100);
+const ASKING_FORGOTTEN: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Routing {
+    asked_at: FxHashMap<PartitionId, Time>,
+    /// Those who have asked where a partition is, and when the last of them did.
+    askers: FxHashMap<PartitionId, (BTreeSet<NodeId>, Time)>,
+    /// How many questions there have been for each partition, and since when.
+    polls: FxHashMap<PartitionId, (u32, Time)>,
+    /// Nodes whose connection has just broken, or that have just become a primary.
+    loss_suspected_until: FxHashMap<NodeId, Time>,
+}
+
+impl Routing {
+    pub fn suspect_loss(&mut self, node: NodeId, until: Time) {
+        let known = self.loss_suspected_until.entry(node).or_default();
+        *known = until.max(*known);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.asked_at.retain(|_, at| now - *at < ASKING_FORGOTTEN);
+        self.askers.retain(|_, (_, at)| now - *at < ASK_ANYWAY);
+        self.polls.retain(|_, (_, since)| now - *since < POLL_WINDOW);
+        self.loss_suspected_until.retain(|_, until| now < *until);
+    }
+}
+
+impl Replication {
+    /// The latest epoch known to be chosen.
+    pub fn route(&self, partition: PartitionId) -> &Epoch {
+        &self.cx.routes[partition.index()]
+    }
+
+    /// Sends a message of the layer above, at most once.
+    pub fn send(&mut self, to: NodeId, message: &impl Serialize) {
+        match self.cx.relays.get(&to).copied() {
+            Some(relay) => self.cx.relay(relay.via, to, true, message),
+            None if self.aggregation.send(&mut self.cx, to, message) => {}
+            None => self.cx.outbox.push(to, Kind::Upper, |bytes| encode(message, bytes)),
+        }
+    }
+
+    /// Whether a message to this node would ride in a packet that is going anyway.
+    pub fn has_packet_for(&self, to: NodeId) -> bool {
+        self.cx.outbox.has_packet_for(to)
+    }
+
+    /// Whether a peer that was heard from at `since` is considered failed. Asking starts a watch on
+    /// it.
+    pub fn is_failed(&mut self, peer: Peer, since: Time) -> bool {
+        self.cx.probe(peer.node) != Some(peer) && self.is_known_failed(peer, since)
+    }
+
+    /// The same, going only by a watch that is already kept.
+    pub fn is_known_failed(&self, peer: Peer, since: Time) -> bool {
+        self.cx.detector.is_failed(peer, since, self.cx.now)
+    }
+
+    /// Tells a node that sent to the wrong primary what this one knows.
+    pub fn redirect(&mut self, to: NodeId, partition: PartitionId) {
+        self.cx.redirect(to, partition);
+    }
+
+    /// Whether the partition's primary is known not to be listening, so that sending is no use.
+    pub fn is_primary_unreachable(&self, partition: PartitionId) -> bool {
+        self.is_unreachable(self.route(partition).primary.node)
+    }
+
+    /// Whether a watched node is unreachable by any path, even if its own messages still arrive.
+    pub fn is_unreachable(&self, node: NodeId) -> bool {
+        self.cx.detector.is_suspected(node, self.cx.now) && !self.cx.relays.contains_key(&node)
+    }
+
+    /// The names of a partition's nodes that do not answer.
+    pub fn silent_nodes(&self, partition: PartitionId) -> Vec<String> {
+        let silent = self.route(partition).nodes();
+        let silent = silent.filter(|&node| self.cx.detector.is_suspected(node, self.cx.now));
+        let members = silent.filter_map(|node| self.cx.directory.members().get(&node));
+        members.map(|member| member.profile.name.clone()).collect()
+    }
+
+    /// Whether messages to or from a partition's primary may have been lost recently. If not, a
+    /// late reply most likely means an overloaded node, and polling would only make that worse.
+    pub fn may_have_lost_messages(&self, partition: PartitionId) -> bool {
+        let primary = self.route(partition).primary.node;
+        self.routing.loss_suspected_until.get(&primary).is_some_and(|&until| self.cx.now < until)
+            || self.cx.relays.contains_key(&primary)
+            || self.cx.detector.is_suspected(primary, self.cx.now)
+            || self.cx.detector.is_disk_stalled(primary)
+            || self.cx.detector.overdue(primary, self.cx.now).is_some()
+    }
+
+    /// How long to wait for an overdue reply before polling.
+    pub fn retry_delay(&self) -> Duration {
+        (RTTS_PER_REPLY * self.cx.detector.median_rtt()).min(MAX_RETRY_DELAY)
+    }
+
+    /// Rate-limits polls to a partition: counts one, and returns whether it may be sent. A few are
+    /// enough to discover that the partition has moved.
+    pub fn admit_poll(&mut self, partition: PartitionId) -> bool {
+        let (asked, _) = self.routing.polls.entry(partition).or_insert((0, self.cx.now));
+        *asked = asked.saturating_add(1);
+        *asked <= MAX_POLLS
+    }
+
+    /// Whether a partition's primary has an overdue pong. Polls would only queue behind it, or be
+    /// lost too.
+    pub fn is_pong_overdue(&self, partition: PartitionId) -> bool {
+        self.is_late(self.route(partition).primary.node)
+    }
+
+    fn is_late(&self, node: NodeId) -> bool {
+        self.cx.detector.overdue(node, self.cx.now).is_some() && !self.cx.relays.contains_key(&node)
+    }
+
+    /// Whether either replica has an overdue pong, so that the partition may not commit soon.
+    pub fn has_overdue_replica(&self, partition: PartitionId) -> bool {
+        self.route(partition).copies().any(|peer| self.is_late(peer.node))
+    }
+
+    /// How much longer than usual a partition's answers may take, because the path there is
+    /// congested.
+    pub fn extra_delay(&self, partition: PartitionId) -> Duration {
+        let primary = self.route(partition).primary.node;
+        self.cx
+            .detector
+            .extra_delay(self.cx.relays.get(&primary).map_or(primary, |relay| relay.via))
+    }
+
+    /// Called while a reply from a partition is overdue: looks for a new primary, or a relay.
+    /// Returns false if the probe is rate-limited; see `probe_limiter`.
+    pub fn rediscover(&mut self, partition: PartitionId) -> bool {
+        let primary = self.route(partition).primary.node;
+        self.probe_soon(primary);
+        let is_watched =
+            primary == self.cx.me.node || self.cx.detector.watched_since(primary).is_some();
+        if is_watched {
+            self.aggregation.doubt(primary);
+            self.ask_around(partition);
+        }
+        is_watched
+    }
+
+    fn ask_around(&mut self, partition: PartitionId) {
+        let (epoch, now) = (self.cx.route(partition), self.cx.now);
+        let asked_at = *self.routing.asked_at.entry(partition).or_insert(now);
+        // A primary that still answers may have been deposed by a backup that neither of us hears.
+        let owed = epoch.copies().filter_map(|peer| self.cx.detector.overdue(peer.node, now)).max();
+        let since = self.cx.detector.watched_since(epoch.primary.node).unwrap_or_default();
+        let pause = match owed {
+            Some(owed) => (owed / 4).clamp(ASK_AGAIN, ASK_AT_LEAST),
+            None if self.may_have_lost_messages(partition) => ASK_AGAIN,
+            None if now - since < ASK_ANYWAY => return,
+            None => ASK_ANYWAY,
+        };
+        if now - asked_at < pause + self.extra_delay(partition) {
+            return;
+        }
+        self.routing.asked_at.insert(partition, now);
+        self.tick_soon();
+        let cx = &mut self.cx;
+        let driver = cx.route(PartitionId::SYSTEM).primary.node;
+        let me = cx.me.node;
+        let others = epoch.nodes().filter(|&node| node != me).count();
+        let is_silent = |&node: &NodeId| {
+            cx.probe(node);
+            cx.detector.is_suspected(node, now) || cx.detector.overdue(node, now).is_some()
+        };
+        let mut asked: BTreeSet<NodeId> = epoch.nodes().collect();
+        if epoch.nodes().filter(is_silent).count() >= others.min(2) {
+            // Two nodes can go on without the third, which may be cut off from them as this one is.
+            asked.extend(cx.spare(&[me]).map(|neighbour| neighbour.node));
+            asked.extend(cx.relays.values().map(|relay| relay.via).chain([driver]));
+        }
+        let (known, primary) = (epoch.number, epoch.primary);
+        let owed = cx.detector.overdue(primary.node, now);
+        for node in asked {
+            cx.tell(node, partition, Topic::Locate { known, primary, owed });
+        }
+    }
+
+    pub(crate) fn on_locate(
+        &mut self,
+        from: NodeId,
+        partition: PartitionId,
+        known: EpochNumber,
+        primary: Peer,
+        owed: Option<Duration>,
+    ) {
+        let (epoch, now) = (self.cx.route(partition), self.cx.now);
+        if epoch.number > known {
+            return self.cx.redirect(from, partition);
+        }
+        let (askers, at) = self.routing.askers.entry(partition).or_default();
+        askers.insert(from);
+        *at = now;
+        // An outsider is asked because the epoch's own nodes do not answer. They may answer it.
+        if epoch.nodes().all(|node| node != self.cx.me.node)
+            && self.routing.asked_at.get(&partition).is_none_or(|&at| now - at >= ASK_FOR_OTHERS)
+            && self.cx.detector.extra_delay(from).is_zero()
+        {
+            self.routing.asked_at.insert(partition, now);
+            for node in epoch.nodes().filter(|&node| node != from) {
+                let question =
+                    Topic::Locate { known: epoch.number, primary: epoch.primary, owed: None };
+                self.cx.tell(node, partition, question);
+            }
+        }
+        // If it has answered here since it stopped answering there, only the path there is cut.
+        if let Some(owed) = owed.filter(|_| primary != self.cx.me)
+            && self.probe_soon(primary.node) == Some(primary)
+            && self.cx.detector.has_answered_during(primary.node, owed, now)
+        {
+            self.cx.tell(from, partition, Topic::WillRelay { epoch: known });
+        }
+    }
+
+    /// A partition has a new epoch.
+    pub(crate) fn answer_askers(&mut self, partition: PartitionId) {
+        for node in self.routing.askers.remove(&partition).unwrap_or_default().0 {
+            self.cx.redirect(node, partition);
+        }
+    }
+
+    /// As `Context::probe`, but if it starts a watch, the first ping does not wait for the beat.
+    fn probe_soon(&mut self, node: NodeId) -> Option<Peer> {
+        if node != self.cx.me.node && self.cx.detector.watched_since(node).is_none() {
+            self.tick_soon();
+        }
+        self.cx.probe(node)
+    }
+
+    pub(crate) fn on_will_relay(
+        &mut self,
+        via: NodeId,
+        partition: PartitionId,
+        epoch: EpochNumber,
+    ) {
+        let (route, now) = (self.cx.route(partition), self.cx.now);
+        let needed = self.cx.detector.overdue(route.primary.node, now).is_some();
+        // A relay doubles the packets, which is no cure for a jam.
+        if route.number == epoch && needed && self.cx.detector.extra_delay(via).is_zero() {
+            self.cx.start_relaying(route.primary.node, via);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Failover, and the change of epoch that switchovers share with it: proposing, accepting, and
+//! entering a chosen epoch.
+
+use std::time::Duration;
+
+use super::{RETRY, Replica};
+use crate::context::Context;
+use crate::message::Topic;
+use crate::net::health::Health;
+use crate::{Epoch, EpochNumber, Peer, Time};
+
+/// After this long without acceptance, a proposer no longer holds up a recovery.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How much longer a node with a degraded network waits before it starts a failover.
+const DEGRADED_DELAY: Duration = Duration::from_secs(2);
+
+pub(super) struct Proposal {
+    parent: Epoch,
+    epoch: Epoch,
+    made_at: Time,
+    repeat_at: Time,
+}
+
+impl Replica {
+    /// Acts on a later epoch that has become known to be chosen.
+    pub fn enter(&mut self, cx: &mut Context) {
+        let epoch = cx.route(self.partition);
+        let proposal = self.proposal.take_if(|proposal| proposal.epoch.number <= epoch.number);
+        (self.entered_at, self.suspected_at) = (cx.now, None);
+        (self.following, self.recovery) = (None, None);
+        let fits =
+            self.history.as_ref().is_some_and(|history| history.commit_point() <= epoch.inherits);
+        let leads = epoch.primary == cx.me && fits && self.may_propose(cx);
+        // A term goes on only if no other primary can have served in between.
+        if !leads || proposal.is_none_or(|proposal| proposal.epoch != epoch) {
+            self.depose(cx);
+        }
+        if leads {
+            self.begin(cx, epoch);
+        }
+    }
+
+    fn may_propose(&self, cx: &Context) -> bool {
+        let epoch = cx.route(self.partition);
+        self.epoch_state.may_propose(cx.me, &epoch)
+            && self.history.as_ref().is_some_and(|history| history.covers(epoch.inherits))
+    }
+
+    pub(super) fn is_failed(&self, cx: &Context, peer: Peer) -> bool {
+        cx.detector.is_failed(peer, self.entered_at, cx.now)
+    }
+
+    pub(super) fn lost_partner(&self, cx: &Context) -> Option<Peer> {
+        cx.route(self.partition).copies().find(|&peer| peer != cx.me && self.is_failed(cx, peer))
+    }
+
+    /// A degraded partner that is worth a failover though it answers. This is optional, so it waits
+    /// for two complete replicas, and is skipped if the arbiter would be no better.
+    fn degraded_partner(&self, cx: &Context) -> Option<Peer> {
+        let epoch = cx.route(self.partition);
+        let partner = epoch.copies().find(|&peer| peer != cx.me && cx.excludes(peer.node))?;
+        let arbiter = epoch.arbiter?.node;
+        let worthwhile = cx.monitor.is_proven_healthy(cx.now)
+            && cx.detector.health(arbiter) == Some(Health::Healthy)
+            && cx.monitor.is_healthy_path(&cx.directory.members().get(&arbiter)?.profile.machine)
+            && (epoch.primary != cx.me || cx.replicated(self.partition).number == epoch.number);
+        worthwhile.then_some(partner)
+    }
+
+    /// The epoch in which this node serves, or soon will, without the help of a recovery.
+    pub(super) fn expects_to_serve(&self, cx: &Context) -> Option<EpochNumber> {
+        if let Some(proposal) = &self.proposal {
+            return (cx.now - proposal.made_at < PROPOSAL_TIMEOUT).then_some(proposal.epoch.number);
+        }
+        let epoch = cx.route(self.partition);
+        let able = match self.lost_partner(cx) {
+            Some(_) => epoch.arbiter.is_some_and(|arbiter| !self.is_failed(cx, arbiter)),
+            None => self.leader.is_some(),
+        };
+        (able && self.may_propose(cx)).then_some(epoch.number)
+    }
+
+    pub(super) fn consider_failover(&mut self, cx: &mut Context) {
+        let epoch = cx.route(self.partition);
+        let lost = self.lost_partner(cx).or_else(|| self.degraded_partner(cx));
+        let lost = lost.filter(|_| self.may_propose(cx));
+        let Some((partner, arbiter)) = lost.zip(epoch.arbiter) else {
+            return self.suspected_at = None;
+        };
+        // Proposing stops this replica for good. A node that is itself cut off should not, or it
+        // would force a failover when the cut heals.
+        let suspected_at = *self.suspected_at.get_or_insert_with(|| {
+            cx.detector.ping_now(arbiter.node, cx.now);
+            cx.now
+        });
+        let fresh = cx.detector.answered_since(arbiter.node, suspected_at) == Some(arbiter);
+        // If this node's own network is bad, its partner only seems silent, and is the better primary.
+        let defers = cx.now - suspected_at < DEGRADED_DELAY
+            && cx.may_only_seem_silent(partner.node, arbiter.node);
+        if fresh && !defers && cx.live(arbiter.node).is_some() {
+            cx.count("failover");
+            if cx.excludes(partner.node) {
+                cx.count("failover_from_degraded_node");
+            }
+            let lost = cx.directory.members().get(&partner.node).map(|member| &member.profile.name);
+            let why = cx
+                .detector
+                .failure_reason(partner, self.entered_at, cx.now)
+                .unwrap_or("it is slow");
+            tracing::warn!(partition = %self.partition, lost, why, "failing over");
+            let third = cx.spare(&[cx.me.node, arbiter.node]).unwrap_or(partner);
+            self.propose(cx, cx.me, Some(arbiter), Some(third));
+        }
+    }
+
+    pub(super) fn propose(
+        &mut self,
+        cx: &mut Context,
+        primary: Peer,
+        backup: Option<Peer>,
+        arbiter: Option<Peer>,
+    ) {
+        assert!(self.may_propose(cx));
+        let parent = cx.route(self.partition);
+        let inherits = self.history.as_ref().expect("a proposer has a copy").tip();
+        let number = parent.number.next();
+        let epoch = Epoch { number, primary, backup, arbiter, inherits };
+        self.promise(cx, epoch);
+        self.proposal = Some(Proposal { parent, epoch, made_at: cx.now, repeat_at: cx.now });
+        if primary != cx.me {
+            self.depose(cx);
+        }
+        self.repeat_proposal(cx);
+    }
+
+    pub(super) fn repeat_proposal(&mut self, cx: &mut Context) {
+        let Some(proposal) = self.proposal.as_mut().filter(|p| p.repeat_at <= cx.now) else {
+            return;
+        };
+        proposal.repeat_at = cx.now + RETRY;
+        let (parent, epoch, me) = (proposal.parent, proposal.epoch, cx.me);
+        if parent.backup.is_none() {
+            // A sole replica has no rival, so its own promise is enough.
+            return self.announce_chosen(cx, &parent, epoch);
+        }
+        for peer in parent.peers().filter(|&peer| peer != me) {
+            let topic = Topic::Propose { parent: Box::new(parent), proposal: Box::new(epoch) };
+            cx.tell_when_synced(peer.node, self.partition, topic);
+        }
+    }
+
+    pub(super) fn on_propose(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        parent: Epoch,
+        proposal: Epoch,
+    ) {
+        if parent != cx.route(self.partition) {
+            cx.redirect(from.node, self.partition);
+        } else if self.epoch_state.may_accept(cx.me, &parent, &proposal) {
+            cx.count("proposal_accepted");
+            self.fence(cx, proposal);
+            self.announce_chosen(cx, &parent, proposal);
+        } else {
+            cx.count("proposal_refused");
+        }
+    }
+
+    /// Promises another node's proposal, or a recovery's, and so stops serving.
+    pub(super) fn fence(&mut self, cx: &mut Context, proposal: Epoch) {
+        self.promise(cx, proposal);
+        self.proposal = None;
+        self.depose(cx);
+    }
+
+    /// Once this node's promise is fsynced the epoch is chosen, and all concerned are told, itself
+    /// included.
+    pub(super) fn announce_chosen(&self, cx: &mut Context, parent: &Epoch, epoch: Epoch) {
+        let leaving = parent.nodes().filter(|&node| epoch.nodes().all(|named| named != node));
+        for node in epoch.nodes().chain(leaving) {
+            cx.tell_when_synced(node, self.partition, Topic::Chosen(Box::new(epoch)));
+        }
+    }
+}

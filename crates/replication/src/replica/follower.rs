@@ -1,0 +1,195 @@
+//! The receiving end of log shipping, at a backup or a learner. Only the primary knows which it is.
+//!
+//! A follower whose log overlaps the primary's continues from the common point. Any other starts a
+//! log at the primary's commit point and acknowledges records at once, while the snapshot is
+//! fetched in the background. That is why writes resume after a failover within a few fsyncs,
+//! however large the partition.
+
+use std::time::Duration;
+
+use super::{RETRY, Replica};
+use crate::context::Context;
+use crate::log::snapshot::{Chunk, SnapshotReceiver};
+use crate::log::{Entry, RecordBatch};
+use crate::message::Topic;
+use crate::replica::transfer::{CANCEL, THROTTLE_LOAD, slice_bytes};
+use crate::{Epoch, EpochNumber, NodeId, Peer, RecordId};
+
+/// A snapshot that has made no progress for this long is given up.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A busy node that has just become a backup delays its snapshot, to clear the failover's backlog
+/// first.
+const SNAPSHOT_DELAY: Duration = Duration::from_millis(700);
+
+#[derive(Clone, Copy)]
+pub(super) struct Following {
+    pub epoch: Epoch,
+    /// The last record known to be on the primary's history.
+    matched: RecordId,
+}
+
+impl Replica {
+    /// The stream that a message belongs to, unless this node is fenced off from it.
+    fn stream(&self, from: Peer, number: EpochNumber) -> Option<Following> {
+        self.following.filter(|Following { epoch, .. }| {
+            (epoch.primary, epoch.number) == (from, number) && self.epoch_state.permits(number)
+        })
+    }
+
+    pub(super) fn on_lead(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        epoch: Epoch,
+        epoch_history: &[RecordId],
+        commit_point: RecordId,
+    ) {
+        if epoch != cx.route(self.partition) {
+            return cx.redirect(from.node, self.partition);
+        }
+        let Some(base) = epoch_history.first() else { return };
+        if epoch.primary != from || from == cx.me || !self.epoch_state.permits(epoch.number) {
+            return;
+        }
+        let shared = self.history.as_ref().and_then(|history| {
+            // This message may be older than records that have since come in the same epoch.
+            let current = history.tip().epoch == epoch.number && history.tip() >= *base;
+            if current { Some(history.tip()) } else { history.last_shared(epoch_history) }
+        });
+        match (shared, &self.history) {
+            (Some(shared), Some(history)) if shared != history.tip() => cx.count("log_truncated"),
+            (Some(shared), _) if shared < commit_point => cx.count("caught_up_from_log"),
+            (Some(_), _) => {}
+            // Nothing is lost: two complete replicas hold all up to the commit point, and this has
+            // no more.
+            (None, _) => self.open_copy(cx, commit_point),
+        }
+        let shared = shared.unwrap_or(commit_point);
+        self.following = Some(Following { epoch, matched: shared });
+        self.needed_at = cx.now;
+        cx.tell(from.node, self.partition, Topic::Follow { epoch: epoch.number, shared });
+    }
+
+    pub(super) fn on_append(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        epoch: EpochNumber,
+        run: RecordBatch,
+    ) {
+        let stream = self.stream(from, epoch).zip(self.history.as_mut());
+        let Some((following, history)) = stream else {
+            return cx.tell(from.node, self.partition, Topic::Gap { epoch });
+        };
+        let Some(last) = history.extend(run.after, run.iter()) else {
+            return cx.tell(from.node, self.partition, Topic::Gap { epoch });
+        };
+        let commit_point = run.commit_point.min(last.lsn);
+        history.advance_commit_point(commit_point);
+        history.forget_through(commit_point);
+        if !run.records.is_empty() {
+            cx.log.append(&Entry::Records(self.partition, RecordBatch { commit_point, ..run }));
+        }
+        if last.epoch == epoch && self.epoch_state.advance_to(following.epoch) {
+            self.log_epoch_state(cx);
+        }
+        self.following = Some(Following { matched: last.max(following.matched), ..following });
+        self.needed_at = cx.now;
+        self.acknowledge(cx);
+    }
+
+    fn acknowledge(&self, cx: &mut Context) {
+        if let Some((Following { epoch, matched }, history)) =
+            self.following.zip(self.history.as_ref())
+            && self.epoch_state.permits(epoch.number)
+        {
+            let complete = history.is_complete();
+            let synced = Topic::Synced { epoch: epoch.number, record_id: matched, complete };
+            cx.tell_when_synced(epoch.primary.node, self.partition, synced);
+        }
+    }
+
+    pub(super) fn on_read_index(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        epoch: EpochNumber,
+        round: u64,
+    ) {
+        if self.stream(from, epoch).is_some() {
+            cx.monitor.has_worked = true;
+            cx.tell(from.node, self.partition, Topic::ReadIndexAck { epoch, round });
+        } else {
+            cx.redirect(from.node, self.partition);
+        }
+    }
+
+    pub(super) fn request_snapshot(&mut self, cx: &mut Context) {
+        if self.receiver.is_under_way() && cx.now - self.rows_at > SNAPSHOT_TIMEOUT {
+            self.receiver = SnapshotReceiver::default();
+        }
+        // Recovery asks more nodes than the primary, and this request must not displace that one.
+        if let Some(Following { epoch, .. }) = self.following.filter(|_| !self.is_fetching())
+            && !(cx.load > THROTTLE_LOAD
+                && epoch.backup == Some(cx.me)
+                && cx.now - self.entered_at < SNAPSHOT_DELAY)
+        {
+            self.request_snapshot_from(cx, &[epoch.primary.node]);
+        }
+    }
+
+    pub(super) fn request_snapshot_from(&mut self, cx: &mut Context, nodes: &[NodeId]) {
+        if let Some(history) = self.history.as_ref().filter(|history| !history.is_complete())
+            && !self.receiver.is_under_way()
+            && cx.now - self.rows_at >= RETRY
+        {
+            self.rows_at = cx.now;
+            for &node in nodes {
+                cx.tell(node, self.partition, Topic::WantSnapshot { base: history.base() });
+            }
+        }
+    }
+
+    /// The sender has few transfers under way, so one that is of no use must be told so at once.
+    pub(super) fn on_chunk(&mut self, cx: &mut Context, from: Peer, chunk: Chunk) {
+        let (partition, snapshot, index, load) =
+            (self.partition, chunk.snapshot, chunk.index, cx.load);
+        let cancel = Topic::ChunkSynced { snapshot, index: CANCEL, load };
+        let Some(history) = self.history.as_mut().filter(|history| !history.is_complete()) else {
+            return cx.tell_when_synced(from.node, partition, cancel);
+        };
+        if !self.receiver.has(&chunk) {
+            // Several nodes may answer a call for rows; the first keeps its turn.
+            if index == 0 && self.receiver.is_under_way() {
+                return cx.tell(from.node, partition, cancel);
+            }
+            if !self.receiver.take(&chunk, history) {
+                // From its primary, it may only have overtaken a record or another chunk.
+                let is_led = self.following.is_some_and(|stream| stream.epoch.primary == from);
+                if !is_led && !self.is_fetching() {
+                    cx.tell(from.node, partition, cancel);
+                }
+                return;
+            }
+            if !chunk.last {
+                cx.log.append(&Entry::Chunk(partition, chunk));
+            }
+            (self.rows_at, self.needed_at) = (cx.now, cx.now);
+        }
+        cx.tell_when_synced(from.node, partition, Topic::ChunkSynced { snapshot, index, load });
+    }
+
+    /// Applies a slice of the records that came while the rows did. Returns whether there are more.
+    pub fn catch_up(&mut self, cx: &mut Context) -> bool {
+        let Some(history) = self.history.as_mut().filter(|_| self.receiver.is_catching_up()) else {
+            return false;
+        };
+        (self.rows_at, self.needed_at) = (cx.now, cx.now);
+        if let Some(last) = self.receiver.catch_up(history, slice_bytes(cx)) {
+            cx.log.append(&Entry::Chunk(self.partition, last));
+            cx.count("snapshot_installed");
+            self.acknowledge(cx);
+        }
+        self.receiver.is_catching_up()
+    }
+}

@@ -1,0 +1,421 @@
+//! The sending end of log shipping. The primary sequences records, logs and sends them in parallel,
+//! and counts one as durable when both disks have it.
+//!
+//! A *term* is an unbroken run of epochs with one primary. The layer above keeps its locks and goes
+//! on appending for as long as the term lasts; between epochs, records wait unsequenced.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::switchover::Switchover;
+use super::{RETIREMENT, RETRY, Replica};
+use crate::cluster::directory::Delta;
+use crate::context::Context;
+use crate::log::history::History;
+use crate::log::{Entry, RecordBatch};
+use crate::message::Topic;
+use crate::{CopyState, Epoch, EpochNumber, Event, Lsn, PartitionId, Peer, RecordId, Time};
+
+/// The most that is sent to a follower beyond what it has fsynced.
+const WINDOW_BYTES: usize = 2 << 20;
+/// A partition keeps this much log for a lost partner, or half the size of its rows if that is more.
+const RETAINED_BYTES: u64 = 4 << 20;
+
+/// What a write or a read must wait for before its result may be given to a client.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Barrier {
+    lsn: Lsn,
+    round: u64,
+}
+
+impl Barrier {
+    /// For a write, whose becoming durable also proves that the epoch is current.
+    pub(crate) fn for_write(lsn: Lsn) -> Barrier {
+        Barrier { lsn, round: 0 }
+    }
+
+    pub fn lsn(self) -> Lsn {
+        self.lsn
+    }
+}
+
+pub(crate) struct Leader {
+    /// The first epoch of the term.
+    pub since: EpochNumber,
+    pub epoch: Epoch,
+    pub load: Load,
+    pub(super) switchover: Option<Switchover>,
+    pub(super) backup: Option<Follower>,
+    pub(super) learner: Option<Follower>,
+    pub(super) durable: RecordId,
+    synced: RecordId,
+    /// ReadIndex rounds, in which the backup confirms that the epoch is current.
+    round_wanted: u64,
+    round_sent: u64,
+    round_sent_at: Time,
+    round_confirmed: u64,
+    /// Until when records below the commit point are kept, for a lost partner to catch up from.
+    pub(super) retain_until: Time,
+}
+
+/// Writes and reads a second, smoothed.
+#[derive(Default)]
+pub(crate) struct Load {
+    pub rate: u32,
+    pub count: u32,
+}
+
+impl Load {
+    pub fn sample(&mut self, over: Duration) {
+        let latest = f64::from(std::mem::take(&mut self.count)) / over.as_secs_f64().max(0.001);
+        let weight = (over.as_secs_f64() / 3.0).min(1.0);
+        self.rate = (latest * weight + f64::from(self.rate) * (1.0 - weight)) as u32;
+    }
+}
+
+pub(super) struct Follower {
+    pub peer: Peer,
+    pub synced: RecordId,
+    pub complete: bool,
+    /// None until it has reported where its log diverges from the primary's.
+    sent: Option<Lsn>,
+    /// The end and size of each run that it has not yet fsynced.
+    in_flight: VecDeque<(Lsn, usize)>,
+    retry_at: Time,
+}
+
+impl Follower {
+    pub fn new(peer: Peer) -> Follower {
+        let (synced, in_flight, retry_at) = Default::default();
+        Follower { peer, synced, complete: false, sent: None, in_flight, retry_at }
+    }
+
+    pub fn is_caught_up(&self, durable: RecordId) -> bool {
+        self.complete && self.synced.lsn.0 + 100 >= durable.lsn.0
+    }
+
+    fn flush(
+        &mut self,
+        cx: &mut Context,
+        partition: PartitionId,
+        epoch: &Epoch,
+        history: &History,
+    ) {
+        let waiting = self.sent.is_none() || !self.in_flight.is_empty() || !self.complete;
+        if waiting && cx.now >= self.retry_at {
+            // Whatever was lost, starting over finds it: the follower says what it has.
+            (self.sent, self.retry_at) = (None, cx.now + RETRY);
+            let (epoch, to) = (Box::new(*epoch), self.peer.incarnation);
+            let (epoch_history, commit_point) = (history.epoch_history(), history.commit_point());
+            cx.tell(
+                self.peer.node,
+                partition,
+                Topic::Lead { epoch, to, epoch_history, commit_point },
+            );
+        }
+        if self.sent.is_some_and(|sent| sent < history.tip().lsn) {
+            self.send_records(cx, partition, epoch.number, history);
+        }
+    }
+
+    fn send_records(
+        &mut self,
+        cx: &mut Context,
+        id: PartitionId,
+        epoch: EpochNumber,
+        history: &History,
+    ) {
+        let Some(after) = self.sent.and_then(|sent| history.id_at(sent)) else {
+            return self.sent = None;
+        };
+        let used: usize = self.in_flight.iter().map(|(_, bytes)| bytes).sum();
+        let Some(room) = WINDOW_BYTES.checked_sub(used) else { return };
+        let mut bytes = 0;
+        let records = history.records_after(after.lsn).take_while(|(_, batch)| {
+            let fits = bytes <= room.min(4 * cx.config.chunk_bytes);
+            bytes += if fits { batch.len() + 1 } else { 0 };
+            fits
+        });
+        let run = RecordBatch::new(after, history.commit_point().lsn, records);
+        let end = Lsn(after.lsn.0 + run.records.len() as u64);
+        if self.in_flight.is_empty() {
+            self.retry_at = cx.now + RETRY;
+        }
+        self.sent = Some(end);
+        self.in_flight.push_back((end, bytes));
+        cx.tell(self.peer.node, id, Topic::Append { epoch, run });
+    }
+}
+
+impl Leader {
+    /// For a read that saw nothing beyond `seen`. The round must begin after the read.
+    pub fn read_barrier(&mut self, seen: Lsn) -> Barrier {
+        self.round_wanted = self.round_sent + 1;
+        Barrier { lsn: seen, round: self.round_wanted }
+    }
+
+    pub fn has_passed(&self, barrier: Barrier) -> bool {
+        self.durable.lsn >= barrier.lsn && self.round_confirmed >= barrier.round
+    }
+
+    /// Whether the epoch's first record is durable, and with it all that the epoch inherited.
+    pub(super) fn has_begun(&self) -> bool {
+        self.durable.epoch == self.epoch.number
+    }
+
+    pub(super) fn is_fully_replicated(&self) -> bool {
+        self.has_begun() && self.backup.as_ref().is_none_or(|backup| backup.complete)
+    }
+
+    fn followers(&mut self) -> impl Iterator<Item = &mut Follower> {
+        self.backup.iter_mut().chain(&mut self.learner)
+    }
+
+    fn follower(&mut self, peer: Peer, epoch: EpochNumber) -> Option<&mut Follower> {
+        let current = epoch == self.epoch.number;
+        self.followers().find(|follower| current && follower.peer == peer)
+    }
+
+    fn send_read_index(&mut self, cx: &mut Context, partition: PartitionId) {
+        let due = self.round_wanted > self.round_sent || cx.now - self.round_sent_at >= RETRY;
+        if self.round_confirmed == self.round_wanted || !due || !self.has_begun() {
+            return;
+        }
+        (self.round_sent, self.round_sent_at) = (self.round_wanted, cx.now);
+        if let Some(backup) = &self.backup {
+            let check = Topic::ReadIndex { epoch: self.epoch.number, round: self.round_sent };
+            cx.tell(backup.peer.node, partition, check);
+        } else {
+            self.round_confirmed = self.round_sent;
+            cx.events.push_back(Event::Advanced(partition));
+        }
+    }
+
+    pub(super) fn state(&self, cx: &Context, partition: PartitionId, sent_bytes: u64) -> CopyState {
+        let is_current = |peer: Peer| {
+            cx.directory.members().get(&peer.node).map(|m| m.incarnation) == Some(peer.incarnation)
+        };
+        match self.backup.iter().chain(&self.learner).find(|follower| !follower.complete) {
+            Some(follower) if self.has_begun() => {
+                CopyState::Copying { to: follower.peer.node, sent_bytes }
+            }
+            None if self.switchover.is_none()
+                && self.is_fully_replicated()
+                && cx.replicated(partition) == self.epoch
+                && self.epoch.peers().all(is_current) =>
+            {
+                CopyState::Primary
+            }
+            _ => CopyState::Changing,
+        }
+    }
+}
+
+impl Replica {
+    /// Starts to lead a chosen epoch, in a new term or continuing the current one.
+    pub(super) fn begin(&mut self, cx: &mut Context, epoch: Epoch) {
+        let history = self.history.as_mut().expect("a primary has a copy");
+        let leader = self.leader.get_or_insert_with(|| {
+            history.truncate(epoch.inherits.lsn);
+            cx.events.push_back(Event::Leading(self.partition, epoch.number));
+            Leader {
+                since: epoch.number,
+                epoch,
+                load: Load::default(),
+                switchover: None,
+                backup: None,
+                learner: None,
+                durable: RecordId::default(),
+                synced: RecordId::default(),
+                round_wanted: 0,
+                round_sent: 0,
+                round_sent_at: cx.now,
+                round_confirmed: 0,
+                retain_until: Time::default(),
+            }
+        });
+        assert_eq!(history.tip(), epoch.inherits, "nothing is sequenced after a proposal");
+        if cx.replicated(self.partition).arbiter.is_some_and(|old| epoch.has_copy_on(old.node)) {
+            leader.retain_until = cx.now + RETIREMENT;
+        }
+        cx.count("epoch_started");
+        leader.epoch = epoch;
+        (leader.backup, leader.learner) = (epoch.backup.map(Follower::new), None);
+        leader.round_sent_at = Time::default();
+        leader.switchover.take_if(|switchover| !switchover.finish_step());
+        // Inherited records become durable only with a record of this epoch, as with Raft's no-op.
+        // Two disks may hold an older record while a third holds a divergent one of a later epoch,
+        // which would win a recovery.
+        history.apply_pending(Vec::new());
+        self.flush(cx);
+    }
+
+    pub(super) fn depose(&mut self, cx: &mut Context) {
+        if let Some((_, history)) = self.leader.take().zip(self.history.as_mut()) {
+            history.truncate(history.tip().lsn);
+            cx.events.push_back(Event::Deposed(self.partition));
+        }
+    }
+
+    /// Sequences, logs and sends the pending records, and starts a ReadIndex round for waiting
+    /// reads.
+    pub fn flush(&mut self, cx: &mut Context) {
+        let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_mut()) else {
+            return;
+        };
+        let (partition, epoch) = (self.partition, leader.epoch);
+        if !self.epoch_state.permits(epoch.number) {
+            return;
+        }
+        let after = history.tip();
+        if !leader.switchover.as_ref().is_some_and(Switchover::is_draining) {
+            history.sequence_pending(epoch.number);
+        }
+        let record_id = history.tip();
+        if record_id != after {
+            let commit_point = history.commit_point().lsn;
+            let run = RecordBatch::new(after, commit_point, history.records_after(after.lsn));
+            cx.log.append(&Entry::Records(partition, run));
+            let synced = Topic::Synced { epoch: epoch.number, record_id, complete: true };
+            cx.tell_when_synced(cx.me.node, partition, synced);
+        }
+        leader.followers().for_each(|follower| follower.flush(cx, partition, &epoch, history));
+        leader.send_read_index(cx, partition);
+        if record_id != after && self.epoch_state.advance_to(epoch) {
+            self.log_epoch_state(cx);
+        }
+    }
+
+    pub(super) fn on_follow(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        epoch: EpochNumber,
+        shared: RecordId,
+    ) {
+        let follower = self.leader.as_mut().and_then(|leader| leader.follower(from, epoch));
+        if let Some((follower, history)) = follower.zip(self.history.as_ref())
+            && follower.sent.is_none()
+            && history.contains(shared)
+        {
+            follower.sent = Some(shared.lsn);
+            follower.in_flight.clear();
+            // Even an empty run, since its answer may be the one that was lost.
+            follower.send_records(cx, self.partition, epoch, history);
+        }
+    }
+
+    pub(super) fn on_gap(&mut self, cx: &mut Context, from: Peer, epoch: EpochNumber) {
+        let follower = self.leader.as_mut().and_then(|leader| leader.follower(from, epoch));
+        if let Some(follower) = follower.filter(|follower| follower.sent.is_some()) {
+            cx.count("stream_repaired");
+            (follower.sent, follower.retry_at) = (None, cx.now);
+            self.flush(cx);
+        }
+    }
+
+    pub(super) fn on_synced(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        epoch: EpochNumber,
+        record_id: RecordId,
+        complete: bool,
+    ) {
+        let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_mut()) else {
+            return;
+        };
+        if record_id.lsn > history.tip().lsn {
+            return;
+        }
+        let mut behind = false;
+        if from == cx.me {
+            leader.synced = leader.synced.max(record_id);
+        } else if let Some(follower) = leader.follower(from, epoch) {
+            // The latest report wins: a learner that fell behind has started again without rows.
+            if (record_id, complete) > (follower.synced, follower.complete) {
+                (follower.synced, follower.complete) = (record_id, complete);
+            }
+            while follower.in_flight.pop_front_if(|(end, _)| *end <= record_id.lsn).is_some() {
+                follower.retry_at = cx.now + RETRY;
+            }
+            behind = follower.sent < Some(history.tip().lsn);
+        }
+
+        let both = leader.backup.as_ref().map_or(leader.synced, |b| b.synced.min(leader.synced));
+        let begins = !leader.has_begun();
+        if both.epoch == leader.epoch.number && both > leader.durable {
+            leader.durable = both;
+            cx.events.push_back(Event::Advanced(self.partition));
+        }
+        if leader.is_fully_replicated() {
+            history.advance_commit_point(leader.durable.lsn);
+            let retaining = cx.now < leader.retain_until
+                && history.tail_bytes() < RETAINED_BYTES.max(history.bytes() / 2);
+            if !retaining {
+                let learnt = leader.learner.as_ref().map(|learner| learner.synced.lsn);
+                history.forget_through(learnt.unwrap_or(leader.durable.lsn));
+            }
+            if cx.replicated(self.partition).number < leader.epoch.number {
+                let replicated = vec![(self.partition, leader.epoch)];
+                cx.announce(Delta { replicated, ..Delta::default() }, leader.epoch.nodes());
+            }
+        }
+        let switching = leader.switchover.is_some();
+        if behind || begins {
+            self.flush(cx);
+        }
+        if switching {
+            self.drive_switchover(cx);
+        }
+    }
+
+    pub(super) fn on_read_index_ack(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        epoch: EpochNumber,
+        round: u64,
+    ) {
+        if let Some(leader) = &mut self.leader
+            && (leader.epoch.backup, leader.epoch.number) == (Some(from), epoch)
+            && (leader.round_confirmed + 1..=leader.round_sent).contains(&round)
+        {
+            leader.round_confirmed = round;
+            cx.events.push_back(Event::Advanced(self.partition));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Incarnation, NodeId};
+
+    #[test]
+    fn a_read_is_not_confirmed_by_a_round_that_was_already_under_way() {
+        let primary = Peer { node: NodeId(1), incarnation: Incarnation(1) };
+        let (number, inherits) = Default::default();
+        let epoch = Epoch { number, primary, backup: None, arbiter: None, inherits };
+        let mut leader = Leader {
+            since: number,
+            epoch,
+            load: Load::default(),
+            switchover: None,
+            backup: None,
+            learner: None,
+            durable: inherits,
+            synced: inherits,
+            round_wanted: 0,
+            round_sent: 0,
+            round_sent_at: Time(0),
+            round_confirmed: 0,
+            retain_until: Time(0),
+        };
+        let before = leader.read_barrier(Lsn::default());
+        leader.round_sent = leader.round_wanted;
+        let after = leader.read_barrier(Lsn::default());
+        leader.round_confirmed = leader.round_sent;
+        assert!(leader.has_passed(before) && !leader.has_passed(after));
+    }
+}

@@ -1,0 +1,271 @@
+//! Runs cold-start recovery. Any node of a stalled partition queries the others, but only the one
+//! that finds itself the leader proposes, which keeps duelling proposers rare. Recovery is always
+//! safe, so the heuristics here for when to start it affect only liveness. The rules are in
+//! [`crate::epoch::recovery`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::{RETRY, Replica};
+use crate::context::Context;
+use crate::log::history::History;
+use crate::message::Topic;
+use crate::{
+    DiskState, Epoch, EpochNumber, Event, NodeId, Peer, RecordId, RecoveryOutcome, Time,
+    decide_recovery,
+};
+
+/// How long answers are trusted to be current, and how long a recovery waits to be accepted.
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    pub missing: BTreeSet<NodeId>,
+    asked: BTreeSet<NodeId>,
+    answers: BTreeMap<NodeId, DiskState>,
+    /// The epochs in which answerers expect to serve.
+    serving: BTreeMap<NodeId, EpochNumber>,
+    /// This node's proposal, and who has yet to accept it.
+    proposed: Option<(Epoch, BTreeSet<NodeId>)>,
+    started_at: Time,
+    repeat_at: Time,
+    /// It goes on until then even if this node sees no trouble itself.
+    requested_until: Time,
+    /// Whether its proposal goes on with rows that may be stale or empty.
+    accepts_loss: bool,
+    /// Since when this node has been the leader, and short of rows.
+    fetching_since: Option<Time>,
+}
+
+impl Recovery {
+    fn start_over(&mut self, now: Time) {
+        let (missing, fetching_since) = (std::mem::take(&mut self.missing), self.fetching_since);
+        let (requested_until, repeat_at) = (self.requested_until, self.repeat_at);
+        *self = Recovery {
+            missing,
+            started_at: now,
+            repeat_at,
+            requested_until,
+            fetching_since,
+            ..Recovery::default()
+        };
+    }
+}
+
+impl Replica {
+    fn answer(&self, cx: &Context) -> DiskState {
+        DiskState {
+            incarnation: cx.me.incarnation,
+            epoch_state: self.epoch_state.clone(),
+            replicated: cx.replicated(self.partition),
+            tip: self.history.as_ref().map(History::tip),
+            complete: self.history.as_ref().is_some_and(History::is_complete),
+        }
+    }
+
+    /// Whether this node would lead a recovery, if only it had the rows.
+    pub(super) fn is_fetching(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| recovery.fetching_since.is_some())
+    }
+
+    fn needs_recovery(&self, cx: &Context) -> bool {
+        let epoch = cx.route(self.partition);
+        if self.expects_to_serve(cx).is_some() {
+            return false;
+        }
+        let is_backing = epoch.backup == Some(cx.me) && self.lost_partner(cx).is_none();
+        !self.epoch_state.permits(epoch.number)
+            || epoch.has_copy_on(cx.me.node) && !is_backing
+            || cx.must_recover(&epoch)
+    }
+
+    pub(super) fn consider_recovery(&mut self, cx: &mut Context) {
+        let requested =
+            self.recovery.as_ref().is_some_and(|recovery| cx.now < recovery.requested_until);
+        if !requested && !self.needs_recovery(cx) {
+            return self.recovery = None;
+        }
+        let (partition, now) = (self.partition, cx.now);
+        let recovery = self.recovery.get_or_insert_with(|| Recovery {
+            started_at: now,
+            // A fresh promise has most likely been chosen, and the announcement is on its way.
+            repeat_at: now + RETRY,
+            ..Recovery::default()
+        });
+        if now < recovery.repeat_at {
+            return;
+        }
+        recovery.repeat_at = now + RETRY + Duration::from_millis(cx.rng.u64(..100));
+        if now - recovery.started_at > TIMEOUT + 2 * cx.log.stall(now) {
+            recovery.start_over(now);
+        }
+        if let Some((proposal, awaited)) = &recovery.proposed {
+            for &node in awaited {
+                let (proposal, answer) = (Box::new(*proposal), recovery.answers[&node].clone());
+                cx.tell(
+                    node,
+                    partition,
+                    Topic::RecoveryPropose { proposal, answer: Box::new(answer) },
+                );
+            }
+        } else {
+            recovery.asked.extend(cx.route(partition).nodes().chain([cx.me.node]));
+            recovery.asked.iter().for_each(|&node| cx.tell(node, partition, Topic::RecoveryQuery));
+        }
+    }
+
+    pub(super) fn on_start_recovery(&mut self, cx: &mut Context, from: Peer) {
+        let fresh = || Recovery { started_at: cx.now, ..Recovery::default() };
+        let recovery = self.recovery.get_or_insert_with(fresh);
+        recovery.requested_until = cx.now + 5 * RETRY;
+        recovery.asked.insert(from.node);
+        self.consider_recovery(cx);
+    }
+
+    pub(super) fn on_recovery_query(&mut self, cx: &mut Context, from: Peer) {
+        cx.redirect(from.node, self.partition);
+        let (answer, serving) = (Box::new(self.answer(cx)), self.expects_to_serve(cx));
+        cx.tell(from.node, self.partition, Topic::RecoveryReply { answer, serving });
+    }
+
+    pub(super) fn on_recovery_reply(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        answer: DiskState,
+        serving: Option<EpochNumber>,
+    ) {
+        let (own, own_serving) = (self.answer(cx), self.expects_to_serve(cx));
+        let Some(recovery) = self.recovery.as_mut().filter(|r| r.proposed.is_none()) else {
+            return;
+        };
+        for (node, answer, serving) in
+            [(from.node, answer, serving), (cx.me.node, own, own_serving)]
+        {
+            recovery.answers.insert(node, answer);
+            recovery.serving.insert(node, serving.unwrap_or_default());
+        }
+        let members = cx.directory.members().keys().copied();
+        let outcome =
+            decide_recovery(&recovery.answers, members, |node| cx.directory.state_of(node));
+        recovery.missing.clear();
+        let highest = recovery.answers.values().map(|answer| answer.epoch_state.highest()).max();
+        let needless = recovery.serving.values().copied().max() >= highest;
+        match outcome {
+            RecoveryOutcome::Missing(nodes) => {
+                for &node in nodes.iter().filter(|&&node| recovery.asked.insert(node)) {
+                    cx.tell(node, self.partition, Topic::RecoveryQuery);
+                }
+                recovery.missing = nodes;
+            }
+            _ if needless || cx.stale_disk.is_in_doubt(cx.now) => {}
+            RecoveryOutcome::NoGoodCopy => cx.count("no_good_replica"),
+            RecoveryOutcome::Lead { leader, .. } if leader != cx.me.node => {
+                cx.tell(leader, self.partition, Topic::StartRecovery);
+            }
+            RecoveryOutcome::Lead { number, loss_accepted, .. } => {
+                recovery.accepts_loss = loss_accepted;
+                if self.gather_rows(cx, loss_accepted) {
+                    self.propose_recovery(cx, number);
+                }
+            }
+        }
+    }
+
+    /// Returns whether the leader has its rows. If not, they are on some former replica's disk.
+    fn gather_rows(&mut self, cx: &mut Context, loss_accepted: bool) -> bool {
+        let recovery = self.recovery.as_mut().expect("a recovery is under way");
+        let Some(history) = &self.history else {
+            assert!(loss_accepted, "a leader has a copy");
+            cx.count("partition_emptied_by_operator");
+            self.open_empty_copy(cx, RecordId::default());
+            return false;
+        };
+        if history.is_complete() {
+            return true;
+        }
+        let since = *recovery.fetching_since.get_or_insert(cx.now);
+        if loss_accepted && !self.receiver.is_under_way() && cx.now - since > TIMEOUT {
+            recovery.fetching_since = None;
+            self.drop_copy(cx);
+        } else {
+            cx.count("recovery_fetched_snapshot");
+            let members: Vec<NodeId> = cx.directory.members().keys().copied().collect();
+            self.request_snapshot_from(cx, &members);
+        }
+        false
+    }
+
+    fn propose_recovery(&mut self, cx: &mut Context, number: EpochNumber) {
+        let recovery = self.recovery.as_mut().expect("a recovery is under way");
+        let (me, route) = (cx.me, cx.route(self.partition));
+        let best_beside = |beside: &[NodeId]| {
+            let apart = recovery.answers.iter().filter(|&(&node, _)| {
+                beside.iter().all(|&other| cx.directory.are_apart(node, other))
+            });
+            let best = apart.max_by_key(|&(&node, a)| (a.complete, a.tip, route.has_copy_on(node)));
+            best.map(|(&node, answer)| Peer { node, incarnation: answer.incarnation })
+        };
+        let backup = best_beside(&[me.node]);
+        let arbiter = backup.and_then(|backup| best_beside(&[me.node, backup.node]));
+        // A partition goes on with one disk only if the cluster has no other machine.
+        if backup.is_none() && cx.directory.members().keys().any(|&n| cx.suits(n, &[me.node])) {
+            if let Some(spare) = cx.spare(&[me.node]) {
+                recovery.asked.insert(spare.node);
+            }
+            return;
+        }
+
+        cx.count("recovery");
+        let number = number.max(route.number.next());
+        let inherits = self.history.as_ref().expect("a leader has a copy").tip();
+        let proposal = Epoch { number, primary: me, backup, arbiter, inherits };
+        recovery.proposed = Some((proposal, recovery.answers.keys().copied().collect()));
+        (recovery.started_at, recovery.repeat_at) = (cx.now, cx.now);
+        self.fence(cx, proposal);
+        self.consider_recovery(cx);
+    }
+
+    pub(super) fn on_recovery_propose(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        proposal: Epoch,
+        answer: &DiskState,
+    ) {
+        // Accepting only if unchanged makes the reported states a consistent snapshot.
+        let unchanged = self.answer(cx) == *answer && self.epoch_state.permits(proposal.number);
+        let repeated = answer.incarnation == cx.me.incarnation
+            && self.epoch_state.promises.contains(&proposal);
+        if unchanged {
+            cx.count("recovery_accepted");
+            self.fence(cx, proposal);
+        }
+        let (proposal, accepted) = (Box::new(proposal), unchanged || repeated);
+        cx.tell_when_synced(from.node, self.partition, Topic::RecoveryAck { proposal, accepted });
+    }
+
+    pub(super) fn on_recovery_ack(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        proposal: Epoch,
+        accepted: bool,
+    ) {
+        let Some(recovery) = &mut self.recovery else { return };
+        let Some((_, awaited)) = recovery.proposed.as_mut().filter(|(own, _)| *own == proposal)
+        else {
+            return;
+        };
+        if !accepted && awaited.contains(&from.node) {
+            cx.count("recovery_refused");
+            recovery.start_over(cx.now);
+        } else if awaited.remove(&from.node) && awaited.is_empty() {
+            tracing::info!(partition = %self.partition, epoch = %proposal.number, "partition recovered");
+            if recovery.accepts_loss {
+                cx.events.push_back(Event::LossAccepted);
+            }
+            self.announce_chosen(cx, &cx.route(self.partition), proposal);
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! Planned switchovers. A primary reaches any placement by three kinds of step: replace the backup
+//! by a learner that has caught up, swap with the backup, or replace the arbiter.
+//!
+//! Each step first drains the log to both new replicas. The proposer may crash straight afterwards,
+//! and the other replica can fail over only if it has all that the epoch inherits.
+
+use std::time::Duration;
+
+use super::Replica;
+use super::primary::{Follower, Leader};
+use crate::context::Context;
+use crate::{Epoch, Event, NodeId, Peer, Placement, Time};
+
+/// A target is forgotten unless the placement driver repeats it.
+const TARGET_TTL: Duration = Duration::from_secs(3);
+/// How long running transactions get to finish before the primary's role moves.
+const QUIESCE_TIMEOUT: Duration = Duration::from_millis(25);
+/// Writes stand still while the log drains. If that takes this long, the step is put off.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(300);
+const BACKOFF: Duration = Duration::from_millis(1200);
+
+/// A primary's progress towards another placement.
+#[derive(Default)]
+pub(crate) struct Switchover {
+    target: Option<(Placement, Time)>,
+    step: Option<(Roles, Phase)>,
+    backoff_until: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Roles {
+    primary: Peer,
+    backup: Option<Peer>,
+    arbiter: Option<Peer>,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    /// No new transactions start, since their locks would not survive the swap.
+    Quiescing {
+        until: Time,
+    },
+    Draining {
+        until: Time,
+    },
+}
+
+impl Switchover {
+    pub(super) fn is_draining(&self) -> bool {
+        matches!(self.step, Some((_, Phase::Draining { .. })))
+    }
+
+    /// Ends the step under way. Returns whether there may be more to take.
+    pub(super) fn finish_step(&mut self) -> bool {
+        self.step = None;
+        self.target.is_some()
+    }
+}
+
+impl Leader {
+    /// Whether the primary's role is about to move.
+    pub fn is_quiescing(&self) -> bool {
+        let step = self.switchover.as_ref().and_then(|switchover| switchover.step);
+        step.is_some_and(|(roles, _)| roles.primary != self.epoch.primary)
+    }
+
+    /// Chooses the next step, or starts the learner that it needs.
+    fn next_step(&mut self, cx: &mut Context, target: Option<Placement>) -> Option<Roles> {
+        let Epoch { primary: me, backup, arbiter, .. } = self.epoch;
+        let now = self.epoch.placement();
+        let target = target.filter(|_| self.is_fully_replicated()).unwrap_or(now);
+        let fit = backup.filter(|backup| !cx.excludes(backup.node));
+        let swap = fit.map(|backup| Roles { primary: backup, backup: Some(me), arbiter });
+
+        let wanted = || [target.primary].into_iter().chain(target.backup);
+        let newcomers = wanted().filter(|&node| !self.epoch.has_copy_on(node));
+        let Some(newcomer) = newcomers.min_by_key(|&node| !cx.directory.are_apart(node, me.node))
+        else {
+            self.learner = None;
+            return if target.primary != me.node {
+                swap
+            } else if target.backup != now.backup {
+                Some(Roles { primary: me, backup: None, arbiter: None })
+            } else if target.arbiter != now.arbiter {
+                let arbiter = match target.arbiter {
+                    Some(node) => Some(cx.live(node)?),
+                    None => None,
+                };
+                Some(Roles { primary: me, backup, arbiter })
+            } else {
+                None
+            };
+        };
+
+        // A newcomer replaces the backup, so the replica that is to go must be the backup first.
+        if let Some(backup) = now.backup
+            && cx.directory.are_apart(newcomer, backup)
+            && (wanted().any(|node| node == backup) || !cx.directory.are_apart(newcomer, me.node))
+        {
+            self.learner = None;
+            return swap;
+        }
+        // A node that was just failed over from may be about to be found degraded.
+        let excluded =
+            cx.excludes(newcomer) || cx.now < self.retain_until && cx.is_healthier_than(newcomer);
+        let Some(peer) = cx.live(newcomer).filter(|_| !excluded) else {
+            self.learner.take_if(|learner| {
+                learner.peer.node != newcomer
+                    || excluded
+                    || cx.detector.is_failed(learner.peer, Time(0), cx.now)
+            });
+            return None;
+        };
+        self.learner.take_if(|learner| learner.peer != peer);
+        if !self.learner.get_or_insert_with(|| Follower::new(peer)).is_caught_up(self.durable) {
+            return None;
+        }
+        let preferred = [target.arbiter, now.arbiter, now.backup];
+        let arbiter = choose_arbiter(cx, &[me.node, newcomer], &preferred);
+        (arbiter.is_some() || target.arbiter.is_none()).then_some(Roles {
+            primary: me,
+            backup: Some(peer),
+            arbiter,
+        })
+    }
+}
+
+fn choose_arbiter(cx: &mut Context, pair: &[NodeId], preferred: &[Option<NodeId>]) -> Option<Peer> {
+    let suitable: Vec<NodeId> =
+        preferred.iter().flatten().copied().filter(|&node| cx.suits(node, pair)).collect();
+    suitable.into_iter().find_map(|node| cx.live(node)).or_else(|| cx.spare(pair))
+}
+
+impl Replica {
+    pub(super) fn on_move(&mut self, cx: &mut Context, target: Placement) {
+        if let Some(leader) = &mut self.leader {
+            leader.switchover.get_or_insert_default().target = Some((target, cx.now + TARGET_TTL));
+            self.drive_switchover(cx);
+        }
+    }
+
+    /// The layer above has no transaction left that a swap would abort.
+    pub fn end_quiescing(&mut self, cx: &mut Context) {
+        let switchover = self.leader.as_mut().and_then(|leader| leader.switchover.as_mut());
+        if let Some(Switchover { step: Some((_, Phase::Quiescing { until })), .. }) = switchover {
+            *until = cx.now;
+            self.drive_switchover(cx);
+        }
+    }
+
+    /// The layer above has a transaction that is worth waiting for.
+    pub fn postpone_switchover(&mut self, cx: &mut Context) {
+        if let Some(switchover) = self.leader.as_mut().and_then(|leader| leader.switchover.as_mut())
+            && let Some((_, Phase::Quiescing { .. })) = switchover.step
+        {
+            cx.count("switchover_postponed_for_transaction");
+            (switchover.step, switchover.backoff_until) = (None, cx.now + QUIESCE_TIMEOUT);
+        }
+    }
+
+    pub(super) fn drive_switchover(&mut self, cx: &mut Context) {
+        let lost_arbiter =
+            cx.route(self.partition).arbiter.filter(|&peer| self.is_failed(cx, peer));
+        let Some(leader) = self.leader.as_mut().filter(|leader| leader.has_begun()) else { return };
+        if !self.epoch_state.permits(leader.epoch.number)
+            || leader.switchover.is_none() && lost_arbiter.is_none()
+        {
+            return;
+        }
+        let mut switchover = leader.switchover.take().unwrap_or_default();
+        let reached = leader.epoch.placement();
+        switchover.target.take_if(|&mut (target, expiry)| target == reached || expiry < cx.now);
+
+        if switchover.step.is_none() && cx.now >= switchover.backoff_until {
+            let Epoch { primary, backup, .. } = leader.epoch;
+            let rescue = lost_arbiter.zip(backup).and_then(|(lost, partner)| {
+                if cx.may_only_seem_silent(lost.node, partner.node) {
+                    return None;
+                }
+                let arbiter = choose_arbiter(cx, &[primary.node, partner.node], &[Some(lost.node)]);
+                Some(Roles { primary, backup, arbiter: Some(arbiter.filter(|&new| new != lost)?) })
+            });
+            let roles =
+                rescue.or_else(|| leader.next_step(cx, switchover.target.map(|(to, _)| to)));
+            switchover.step = roles.map(|roles| {
+                let mut wait = Duration::ZERO;
+                if roles.primary != primary {
+                    wait = QUIESCE_TIMEOUT;
+                    cx.events.push_back(Event::Quiescing(self.partition));
+                }
+                (roles, Phase::Quiescing { until: cx.now + wait })
+            });
+        }
+        let under_way = switchover.target.is_some() || switchover.step.is_some();
+        leader.switchover = (under_way || cx.now < switchover.backoff_until).then_some(switchover);
+        self.advance_step(cx);
+    }
+
+    fn advance_step(&mut self, cx: &mut Context) {
+        // Whatever the last transactions appended is sequenced before the log is frozen.
+        self.flush(cx);
+        let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_ref()) else {
+            return;
+        };
+        let Some(switchover) = &mut leader.switchover else { return };
+        let Some((roles, phase)) = &mut switchover.step else { return };
+        if matches!(*phase, Phase::Quiescing { until } if until <= cx.now) {
+            *phase = Phase::Draining { until: cx.now + DRAIN_TIMEOUT + 2 * cx.log.stall(cx.now) };
+        }
+        let Phase::Draining { until } = *phase else { return };
+        let learner = leader.learner.as_ref().filter(|learner| Some(learner.peer) == roles.backup);
+        if leader.durable == history.tip() && learner.is_none_or(|l| l.synced == history.tip()) {
+            let Roles { primary, backup, arbiter } = *roles;
+            cx.count(match learner {
+                Some(_) => "switchover_to_learner",
+                None if primary != cx.me => "switchover_to_backup",
+                None => "switchover_to_arbiter",
+            });
+            self.propose(cx, primary, backup, arbiter);
+        } else if cx.now > until {
+            cx.count("switchover_postponed");
+            (switchover.step, switchover.backoff_until) = (None, cx.now + BACKOFF);
+            self.flush(cx);
+        }
+    }
+}

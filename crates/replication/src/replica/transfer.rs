@@ -1,0 +1,166 @@
+//! Sends snapshots to the replicas that ask for them, throttled so that rebuilding a node leaves
+//! CPU, disk and network for transactions.
+//!
+//! A snapshot is as of the commit point, which stands still until it has arrived. So the sender
+//! first undoes every later record, and the receiver replays them. For a busy partition that is
+//! seconds of work, and both do it in slices.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shardline_store::Rows;
+
+use crate::context::Context;
+use crate::log::history::History;
+use crate::log::snapshot::{Chunk, SnapshotReader};
+use crate::message::Topic;
+use crate::{NodeId, PartitionId, RecordId, Time};
+
+/// In place of a chunk's index: the receiver wants no more of the snapshot.
+pub(crate) const CANCEL: u64 = u64::MAX;
+/// Receiving a snapshot costs more than sending it, so a receiver above this load is throttled, for
+/// as long as the retained log stays small.
+pub(crate) const THROTTLE_LOAD: u32 = 3000;
+
+const MAX_CONCURRENT: usize = 2;
+/// Shared by the transfers under way. It sets their speed: this much for each round trip and
+/// fsync.
+const WINDOW_CHUNKS: usize = 8;
+const RESEND: Duration = Duration::from_millis(200);
+const GIVE_UP: Duration = Duration::from_secs(2);
+/// A replica asks several times in this long for as long as it wants the rows.
+const REQUEST_TTL: Duration = Duration::from_millis(500);
+
+/// An amount of background work per turn that barely affects transaction latency.
+pub(crate) fn slice_bytes(cx: &Context) -> usize {
+    cx.config.chunk_bytes / 4
+}
+
+#[derive(Default)]
+pub(crate) struct Transfers {
+    waiting: Vec<Want>,
+    active: Vec<Transfer>,
+}
+
+struct Want {
+    partition: PartitionId,
+    to: NodeId,
+    base: RecordId,
+    at: Time,
+}
+
+struct Transfer {
+    want: Want,
+    source: Source,
+    unsynced: VecDeque<Chunk<'static>>,
+    sent_bytes: u64,
+    /// The receiver's, once it has said.
+    load: u32,
+    progress_at: Time,
+    resend_at: Time,
+}
+
+enum Source {
+    Rewinding((RecordId, Rows)),
+    Reading(SnapshotReader),
+}
+
+impl Transfers {
+    pub fn on_want(&mut self, partition: PartitionId, to: NodeId, base: RecordId, at: Time) {
+        let is_same = |other: &Want| (other.partition, other.to) == (partition, to);
+        let want = Want { partition, to, base, at };
+        if let Some(old) = self.waiting.iter_mut().find(|other| is_same(other)) {
+            *old = want;
+        } else if !self.active.iter().any(|transfer| is_same(&transfer.want)) {
+            self.waiting.push(want);
+        }
+    }
+
+    pub fn on_synced(&mut self, snapshot: u64, index: u64, load: u32, now: Time) {
+        self.active.retain_mut(|transfer| {
+            let mut finished = false;
+            let covered = |chunk: &mut Chunk| chunk.snapshot == snapshot && chunk.index <= index;
+            while let Some(chunk) = transfer.unsynced.pop_front_if(covered) {
+                (transfer.load, transfer.progress_at, transfer.resend_at) =
+                    (load, now, now + RESEND);
+                finished |= chunk.last || index == CANCEL;
+            }
+            !finished
+        });
+    }
+
+    pub fn sent_bytes(&self, partition: PartitionId) -> u64 {
+        self.active.iter().filter(|t| t.want.partition == partition).map(|t| t.sent_bytes).sum()
+    }
+
+    /// Does a little of each transfer. Returns whether more could be done at once.
+    pub fn turn<'a>(
+        &mut self,
+        cx: &mut Context,
+        history_of: impl Fn(PartitionId) -> Option<&'a History>,
+    ) -> bool {
+        // The busiest first, since both ends keep all that it writes until they are done.
+        let tail = |want: &Want| history_of(want.partition).map(History::tail_bytes);
+        while self.active.len() < MAX_CONCURRENT
+            && let Some(next) =
+                (0..self.waiting.len()).rev().max_by_key(|&i| tail(&self.waiting[i]))
+        {
+            let want = self.waiting.remove(next);
+            let history = history_of(want.partition).filter(|_| cx.now - want.at < REQUEST_TTL);
+            self.active.extend(history.and_then(History::pin_tip).map(|pinned| Transfer {
+                want,
+                source: Source::Rewinding(pinned),
+                unsynced: VecDeque::new(),
+                sent_bytes: 0,
+                load: u32::MAX,
+                progress_at: cx.now,
+                resend_at: cx.now + RESEND,
+            }));
+        }
+        let (mut more, share) = (false, WINDOW_CHUNKS / self.active.len().max(1));
+        self.active.retain_mut(|transfer| {
+            let stepped = transfer.step(cx, history_of(transfer.want.partition), share);
+            more |= stepped == Some(true);
+            stepped.is_some() && cx.now - transfer.progress_at < GIVE_UP
+        });
+        more
+    }
+}
+
+impl Transfer {
+    /// Returns whether it made progress, or None if it never will.
+    fn step(&mut self, cx: &mut Context, history: Option<&History>, chunks: usize) -> Option<bool> {
+        let reader = match &mut self.source {
+            Source::Reading(reader) => reader,
+            Source::Rewinding(pinned) => {
+                if history?.rewind(pinned, self.want.base, slice_bytes(cx))? {
+                    self.source = Source::Reading(SnapshotReader::new(
+                        cx.rng.u64(..),
+                        std::mem::take(pinned),
+                    ));
+                }
+                (self.progress_at, self.resend_at) = (cx.now, cx.now + RESEND);
+                return Some(true);
+            }
+        };
+        let ease = match history.is_some_and(History::has_long_tail) {
+            true => 1.0,
+            false => (f64::from(THROTTLE_LOAD) / f64::from(self.load)).min(1.0).powi(2),
+        };
+        let window = ((chunks * cx.config.chunk_bytes) as f64 * ease) as usize;
+        let bytes = window.clamp(slice_bytes(cx), cx.config.chunk_bytes);
+        let mut first = self.unsynced.len();
+        if cx.now >= self.resend_at {
+            (first, self.resend_at) = (0, cx.now + RESEND);
+        }
+        let has_room = self.unsynced.len() < (window / bytes).max(1);
+        let chunk = has_room.then(|| reader.next(bytes)).flatten();
+        self.sent_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.len() as u64);
+        let got_on = chunk.is_some();
+        self.unsynced.extend(chunk);
+        for chunk in self.unsynced.range(first..) {
+            cx.tell(self.want.to, self.want.partition, Topic::Chunk(chunk.borrowed()));
+        }
+        Some(got_on)
+    }
+}

@@ -70,7 +70,7 @@ mod tests {
 
     #[test]
     fn only_unknown_outcomes_may_be_stored_beyond_the_acknowledged() {
-        let choice = Choice { workload: "kestrel".into(), riders: None, define: Vec::new() };
+        let choice = Choice { workload: "kestrel".into(), ..Choice::default() };
         let workload = Workload::open(&choice).unwrap();
         let mut tally = Tally::new(&workload);
         (tally.scripts[0].acknowledged, tally.scripts[0].unknown) = (10, 1);

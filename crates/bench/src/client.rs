@@ -4,19 +4,17 @@
 //! stores that id under a unique key. After a lost reply the client asks another node: a success
 //! or a duplicate key then means that the transaction has committed exactly once.
 
-use std::fmt::Write;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use bytes::BytesMut;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use shardline_client::{Cluster, Connection, Failure};
-use tokio_postgres::Row;
-use tokio_postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
+use tokio_postgres::types::ToSql;
 
 use crate::expression::Expression;
+use crate::integer::Integer;
 use crate::link::Link;
 use crate::router::Router;
 use crate::script::{Role, Statement, Step};
@@ -200,15 +198,30 @@ impl Try {
         link: &Link,
         index: usize,
     ) -> Result<Outcome, Failure> {
-        while let Some(statement) = self.reach_statement(script).await? {
+        loop {
+            let statement = match self.reach_statement(script).await {
+                Ok(Some(statement)) => statement,
+                Ok(None) => break,
+                // A pgbench script asserts what it has read by dividing by zero.
+                Err(_) if self.asked_to_commit && !self.in_block => {
+                    return Ok(Outcome::Acknowledged {
+                        summand: 0,
+                        wrong: Some(self.impossible(script)),
+                    });
+                }
+                Err(failure) => return Err(failure),
+            };
             let prepared = link.prepared[index][self.next_step].as_ref();
             let prepared = prepared.expect("every statement is prepared");
             self.execute(statement, prepared, &link.connection).await?;
             self.next_step += 1;
         }
-        let wrong = (self.evaluate(&script.expect)? == 0)
-            .then(|| format!("{} read an impossible answer: {:?}", script.name, &self.values[2..]));
+        let wrong = (self.evaluate(&script.expect)? == 0).then(|| self.impossible(script));
         Ok(Outcome::Acknowledged { summand: self.evaluate(&script.summand)?, wrong })
+    }
+
+    fn impossible(&self, script: &Script) -> String {
+        format!("{} read an impossible answer: {:?}", script.name, &self.values[2..])
     }
 
     /// Takes the steps that need no server, and stops before the first that does.
@@ -244,7 +257,7 @@ impl Try {
         prepared: &tokio_postgres::Statement,
         connection: &Connection,
     ) -> Result<(), Failure> {
-        let parameters = statement.parameters.iter().map(|p| self.evaluate(p).map(Parameter));
+        let parameters = statement.parameters.iter().map(|p| self.evaluate(p).map(Integer));
         let parameters = parameters.collect::<Result<Vec<_>, _>>()?;
         self.in_block = match statement.role {
             Role::Begin => true,
@@ -259,7 +272,7 @@ impl Try {
         let parameters: Vec<_> = parameters.iter().map(|p| p as &(dyn ToSql + Sync)).collect();
         let row = connection.query_one(prepared, &parameters).await?;
         for (column, slot) in &statement.results {
-            self.values[slot.0] = integer(&row, column)?;
+            self.values[slot.0] = row.try_get::<_, Integer>(column.as_str())?.0;
         }
         Ok(())
     }
@@ -268,33 +281,4 @@ impl Try {
         let value = expression.evaluate(&self.values, &mut self.rng);
         value.map_err(|error| Failure::Rejected(error.to_string()))
     }
-}
-
-fn integer(row: &Row, column: &str) -> Result<i64, tokio_postgres::Error> {
-    row.try_get(column).or_else(|_| row.try_get::<_, i32>(column).map(i64::from))
-}
-
-/// An integer sent as text, as pgbench sends it, which suits a parameter of any type.
-#[derive(Debug)]
-struct Parameter(i64);
-
-impl ToSql for Parameter {
-    fn to_sql(
-        &self,
-        _: &Type,
-        out: &mut BytesMut,
-    ) -> Result<IsNull, Box<dyn std::error::Error + Send + Sync>> {
-        write!(out, "{}", self.0)?;
-        Ok(IsNull::No)
-    }
-
-    fn accepts(_: &Type) -> bool {
-        true
-    }
-
-    fn encode_format(&self, _: &Type) -> Format {
-        Format::Text
-    }
-
-    to_sql_checked!();
 }

@@ -3,6 +3,7 @@
 //! Each thread has its own event loop, schedule and tally, so a transaction crosses no thread and
 //! costs one write and one read. Once a second the tallies are taken and added up.
 
+use std::iter::repeat_n;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
@@ -20,12 +21,12 @@ use crate::record::Record;
 use crate::router::{Router, Routing};
 use crate::schedule::{Schedule, Surge};
 use crate::tally::{Tally, Waits, note};
-use crate::workload::Workload;
+use crate::workload::{Script, Workload};
 use crate::{Part, books, report};
 
 const CONNECTING_AT_ONCE: usize = 8;
 /// For a script with a rate of its own, so that one slow answer does not lower that rate.
-const CLIENTS_AN_EXTRA: usize = 4;
+const CLIENTS_PER_EXTRA: usize = 4;
 
 /// The load to offer.
 #[derive(Clone, Debug, clap::Args)]
@@ -149,7 +150,8 @@ pub async fn drive(
         }
         progress.show(workload, &record, elapsed);
     }
-    record.seconds = record.seconds.max(start.elapsed().as_secs_f64() - f64::from(load.warmup));
+    record.seconds =
+        record.seconds.max(record.tally.mix_ended.as_secs_f64() - f64::from(load.warmup));
     if let Some(auditor) = auditor {
         stop_audits.send_replace(true);
         let (audits, wrong) = auditor.await??;
@@ -192,9 +194,12 @@ impl Driver {
         mut start: watch::Receiver<Option<Instant>>,
     ) -> Result<()> {
         let scripts = self.workload.scripts.iter().enumerate().filter(|_| self.runs_extras);
-        let extras: Vec<_> = scripts.filter_map(|(i, s)| Some((i, s.traits.rate?))).collect();
+        let extras = scripts.filter_map(|(index, Script { traits, .. })| {
+            Some((index, traits.rate?, traits.clients.unwrap_or(CLIENTS_PER_EXTRA)))
+        });
+        let extras: Vec<_> = extras.collect();
         // A closed channel means that another thread has failed, and its error is the one told.
-        let clients = match self.connect(extras.len() * CLIENTS_AN_EXTRA).await {
+        let clients = match self.connect(extras.iter().map(|&(.., clients)| clients).sum()).await {
             Ok(clients) => clients,
             Err(error) => return connected.send(Err(error)).or(Ok(())),
         };
@@ -209,14 +214,14 @@ impl Driver {
             surge.rate *= driver.rate / f64::from(driver.load.rate);
         }
         let mix = Rc::new(Schedule::new(start, end, driver.rate, surge)?);
-        let extras = extras.into_iter().map(|(script, rate)| {
-            Ok((Rc::new(Schedule::new(start, end, rate, None)?), Some(script)))
-        });
-        let extras = extras.collect::<Result<Vec<_>>>()?;
+        let mut duties = Vec::new();
+        for (script, rate, clients) in extras {
+            let schedule = Rc::new(Schedule::new(start, end, rate, None)?);
+            duties.extend(repeat_n((schedule, Some(script)), clients));
+        }
+        duties.resize(clients.len(), (mix.clone(), None));
         let mut running = JoinSet::new();
-        for (position, client) in clients.into_iter().enumerate() {
-            let (schedule, only) =
-                extras.get(position / CLIENTS_AN_EXTRA).cloned().unwrap_or((mix.clone(), None));
+        for (client, (schedule, only)) in clients.into_iter().zip(duties) {
             running.spawn_local(driver.clone().serve(client, schedule, only, start));
         }
         while let Some(finished) = running.join_next().await {
@@ -263,6 +268,9 @@ impl Driver {
         let interval = tally.timeline.entry(index).or_default();
         let outcomes = &mut tally.scripts[script];
         let script = &self.workload.scripts[script];
+        if script.traits.share > 0 {
+            tally.mix_ended = ended;
+        }
         outcomes.retries += u64::from(report.retries);
         tally.reconnects += u64::from(report.reconnects);
         match report.outcome {

@@ -9,6 +9,8 @@ mod books;
 mod client;
 mod drive;
 mod expression;
+mod files;
+mod integer;
 mod link;
 mod load;
 mod placement;
@@ -18,6 +20,7 @@ mod router;
 mod schedule;
 mod script;
 mod tally;
+mod variant;
 mod workload;
 
 use std::path::{Path, PathBuf};
@@ -30,6 +33,7 @@ use shardline_client::{Cluster, Patient, Target};
 
 use crate::load::Creation;
 use crate::record::Record;
+use crate::variant::Variant;
 use crate::workload::{Choice, Workload};
 
 /// Load a workload, drive it, and check the books
@@ -63,7 +67,7 @@ pub struct Args {
 /// The steps one at a time, for a run from several machines.
 #[derive(Debug, clap::Subcommand)]
 enum Step {
-    /// List the built-in workloads
+    /// List the built-in workloads and their variants
     List,
     /// Only create a workload's tables and functions, and fill its small tables
     Create {
@@ -83,6 +87,13 @@ enum Step {
         /// Load part I (from 0) of N
         #[arg(long, value_name = "I/N", default_value = "0/1")]
         part: Part,
+    },
+    /// Only make a variant's changes, once all the rows are loaded
+    Setup {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        choice: Choice,
     },
     /// Only check the books
     Check {
@@ -149,6 +160,7 @@ async fn run_whole(args: Args) -> Result<ExitCode> {
     if !args.skip_load && args.part.is_none() {
         load::create(&cluster, &workload, &args.creation).await?;
         load::fill(&cluster, &workload, Part::WHOLE).await?;
+        load::set_up(&cluster, &workload).await?;
     }
     if args.load.seconds == 0 {
         return Ok(ExitCode::SUCCESS);
@@ -168,6 +180,10 @@ async fn run_step(step: Step) -> Result<ExitCode> {
             for workload in Workload::built_in() {
                 let workload = workload?;
                 println!("{:20}{}", workload.choice.workload, workload.about);
+                let variants = Variant::names(&workload.choice.workload);
+                if !variants.is_empty() {
+                    println!("{:20}--variant {}", "", variants.join(" | "));
+                }
             }
         }
         Step::Create { target, choice, creation } => {
@@ -175,6 +191,9 @@ async fn run_step(step: Step) -> Result<ExitCode> {
         }
         Step::Load { target, choice, part } => {
             load::fill(&Cluster::new(&target)?, &Arc::new(Workload::open(&choice)?), part).await?;
+        }
+        Step::Setup { target, choice } => {
+            load::set_up(&Cluster::new(&target)?, &Workload::open(&choice)?).await?;
         }
         Step::Check { target, choice } => {
             let mut server = Patient::connect(&Cluster::new(&target)?, 0).await?;

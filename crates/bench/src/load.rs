@@ -202,6 +202,15 @@ pub async fn fill(cluster: &Cluster, workload: &Arc<Workload>, part: Part) -> Re
     Ok(())
 }
 
+/// Makes the variant's changes.
+pub async fn set_up(cluster: &Cluster, workload: &Workload) -> Result<()> {
+    let mut server = Patient::connect(cluster, 0).await?;
+    for statement in &workload.setup {
+        server.query(statement).await.context("could not set up the variant")?;
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

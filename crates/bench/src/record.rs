@@ -16,7 +16,7 @@ pub struct Record {
     pub part: Part,
     pub rate: u32,
     pub warmup: u32,
-    /// From the end of the warm-up until the last transaction ended.
+    /// From the end of the warm-up until the mix's last transaction ended.
     pub seconds: f64,
     pub interval_ms: u32,
     /// Counted by the first part, before any of them started.

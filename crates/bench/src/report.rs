@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use crate::record::Record;
 use crate::tally::{Interval, Waits};
+use crate::variant::BESIDE;
 use crate::workload::Workload;
 
 const SLOW: Duration = Duration::from_millis(200);
@@ -73,6 +74,12 @@ pub fn finish(
         "rate": record.rate,
         "tps": (groups[0].count() as f64 / record.seconds).round() as u64,
     });
+    if let Some(variant) = &workload.choice.variant {
+        result["variant"] = json!(variant);
+    }
+    if let Some(beside) = workload.groups.iter().position(|group| group == BESIDE) {
+        result["beside_done"] = groups[beside].count().into();
+    }
     add_groups(&mut result, workload, &groups, std::slice::from_ref(&tally.apart));
     let more = [
         ("client_retries", tally.total(|o| o.retries)),

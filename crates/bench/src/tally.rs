@@ -110,6 +110,8 @@ pub struct Tally {
     /// Transactions that fell due but were never sent, because the run ended far behind.
     pub unsent: u64,
     pub reconnects: u64,
+    /// When the mix's last transaction ended. A script beside it may go on for longer.
+    pub mix_ended: Duration,
     /// The first few reasons for a failure.
     pub errors: Vec<String>,
     /// The first few wrong answers.
@@ -124,6 +126,7 @@ impl Tally {
             timeline: BTreeMap::new(),
             unsent: 0,
             reconnects: 0,
+            mix_ended: Duration::ZERO,
             errors: Vec::new(),
             wrong: Vec::new(),
         }
@@ -143,6 +146,7 @@ impl Tally {
             self.timeline.entry(*index).or_default().add(interval);
         }
         self.apart.add(&other.apart);
+        self.mix_ended = self.mix_ended.max(other.mix_ended);
         self.unsent += other.unsent;
         self.reconnects += other.reconnects;
         other.errors.into_iter().for_each(|error| note(&mut self.errors, error));

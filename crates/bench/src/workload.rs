@@ -1,30 +1,31 @@
 //! A workload is a directory of SQL and one manifest; `examples/README.md` describes the files.
 //! Those under `examples/` are built in. No code here knows any of them.
 
-use std::path::{Path, PathBuf};
-
 use anyhow::{Context, Result, ensure};
-use include_dir::{Dir, include_dir};
 use indexmap::IndexMap;
 use rand::{SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 
 use crate::expression::{Constants, Expression, Scope};
+use crate::files::Files;
 use crate::load::Table;
 use crate::script::{self, Step};
+use crate::variant::{BESIDE, Variant};
 
-static BUILT_IN: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../examples");
 const MANIFEST: &str = "workload.toml";
 
 /// The group that holds every transaction of the mix.
 pub const ALL: &str = "all";
 
 /// Which workload, and at what size.
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize, clap::Args)]
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize, clap::Args)]
 pub struct Choice {
     /// A built-in workload (see `bench list`), or the path of a directory that holds one
     #[arg(long, short, default_value = "kestrel")]
     pub workload: String,
+    /// One ordinary change to the application (see `bench list`)
+    #[arg(long, value_name = "NAME")]
+    pub variant: Option<String>,
     /// Short for -D riders=N
     #[arg(long, value_name = "N")]
     pub riders: Option<i64>,
@@ -65,12 +66,14 @@ pub struct Traits {
     pub share: u32,
     /// Or how often a second it runs beside the mix, on connections of its own.
     pub rate: Option<f64>,
+    /// How many connections those are.
+    pub clients: Option<usize>,
     /// The line of the `stored` query that each commit raises by one.
     pub stores: Option<String>,
     /// A variable whose values add up to the line of the `stored` query with the same name.
     pub sums: Option<String>,
-    expect: Option<String>,
-    groups: Vec<String>,
+    pub expect: Option<String>,
+    pub groups: Vec<String>,
 }
 
 pub struct Script {
@@ -96,6 +99,8 @@ pub struct Workload {
     pub distribute: Vec<String>,
     pub functions: Vec<String>,
     pub tables: Vec<Table>,
+    /// The variant's changes, which are made once the tables are filled.
+    pub setup: Vec<String>,
     pub scripts: Vec<Script>,
     /// Sets of scripts whose waits are reported together. The first is `ALL`.
     pub groups: Vec<String>,
@@ -107,20 +112,17 @@ pub struct Workload {
 
 impl Workload {
     pub fn built_in() -> impl Iterator<Item = Result<Self>> {
-        let found = BUILT_IN.dirs().filter(|dir| BUILT_IN.contains(dir.path().join(MANIFEST)));
-        found.map(|dir| {
-            let workload = dir.path().display().to_string();
-            Self::open(&Choice { workload, riders: None, define: Vec::new() })
-        })
+        Files::built_in_with(MANIFEST)
+            .map(|workload| Self::open(&Choice { workload, ..Choice::default() }))
     }
 
     pub fn open(choice: &Choice) -> Result<Self> {
-        let mut files = Files(vec![choice.workload.clone().into()]);
-        let mut manifest = files.manifest()?;
+        let mut files = Files::at(&choice.workload);
+        let mut manifest = manifest(&files)?;
         if let Some(base) = &manifest.base {
-            let mut inherited = Files(vec![base.into()]).manifest()?;
+            let mut inherited = self::manifest(&Files::at(base))?;
             inherited.variables.extend(manifest.variables);
-            files.0.push(base.into());
+            files.fall_back_on(base);
             let Manifest { about, scripts, keys, .. } = manifest;
             manifest = Manifest { about, scripts, keys, ..inherited };
         }
@@ -133,6 +135,12 @@ impl Workload {
             let keys = manifest.keys.shift_remove(&name).unwrap_or_default();
             let script = Script::new(&name, traits, &text, &keys, &constants, &mut groups);
             scripts.push(script.with_context(|| format!("in the script {name}"))?);
+        }
+        let variant = choice.variant.as_ref().map(|name| Variant::open(&choice.workload, name));
+        let variant = variant.transpose()?.unwrap_or_default();
+        if let Some((traits, text)) = variant.beside {
+            let script = Script::new(BESIDE, traits, &text, &[], &constants, &mut groups);
+            scripts.push(script.context("in the variant's script")?);
         }
         ensure!(manifest.keys.is_empty(), "[keys] names a script that [scripts] does not");
         ensure!(scripts.iter().any(|script| script.traits.share > 0), "no script has a share");
@@ -153,10 +161,15 @@ impl Workload {
             schema: statements("schema.sql")?,
             functions: statements("functions.sql").unwrap_or_default(),
             tables: tables.collect::<Result<_>>()?,
+            setup: variant.setup,
             distribute,
             scripts,
             groups,
-            checks: statements("check.sql")?.iter().map(fill).collect::<Result<_>>()?,
+            checks: statements("check.sql")?
+                .iter()
+                .chain(&variant.checks)
+                .map(fill)
+                .collect::<Result<_>>()?,
             stored: fill(&manifest.stored)?,
             constants,
         })
@@ -222,23 +235,9 @@ fn constant(text: &str, constants: &Constants) -> Result<i64> {
     expression.evaluate(&[], &mut SmallRng::seed_from_u64(0))
 }
 
-/// The directories in which a workload's files are looked for, built in or on disk.
-struct Files(Vec<PathBuf>);
-
-impl Files {
-    fn read(&self, name: &str) -> Result<String> {
-        let read = |dir: &Path| match BUILT_IN.get_dir(dir) {
-            Some(_) => Some(BUILT_IN.get_file(dir.join(name))?.contents_utf8()?.to_owned()),
-            None => std::fs::read_to_string(dir.join(name)).ok(),
-        };
-        let found = self.0.iter().find_map(|dir| read(dir));
-        found.with_context(|| format!("could not read {}", self.0[0].join(name).display()))
-    }
-
-    fn manifest(&self) -> Result<Manifest> {
-        let text = self.read(MANIFEST).context("no such workload; try `shardline bench list`")?;
-        Ok(toml::from_str(&text)?)
-    }
+fn manifest(files: &Files) -> Result<Manifest> {
+    let text = files.read(MANIFEST).context("no such workload; try `shardline bench list`")?;
+    Ok(toml::from_str(&text)?)
 }
 
 #[cfg(test)]
@@ -255,8 +254,25 @@ mod tests {
     }
 
     #[test]
+    fn every_variant_changes_something_and_an_unknown_one_is_refused() {
+        let open = |variant: Option<&str>| {
+            let (workload, variant) = ("kestrel".into(), variant.map(String::from));
+            Workload::open(&Choice { workload, variant, ..Choice::default() })
+        };
+        let (plain, names) = (open(None).unwrap(), Variant::names("kestrel"));
+        assert!(!names.is_empty() && open(Some("nothing")).is_err());
+        for name in names {
+            let varied = open(Some(&name)).unwrap();
+            assert!(
+                !varied.setup.is_empty() || varied.scripts.len() > plain.scripts.len(),
+                "{name}"
+            );
+        }
+    }
+
+    #[test]
     fn later_variables_follow_an_override() {
-        let choice = Choice { workload: "kestrel".into(), riders: Some(5000), define: Vec::new() };
+        let choice = Choice { workload: "kestrel".into(), riders: Some(5000), ..Choice::default() };
         assert_eq!(Workload::open(&choice).unwrap().constants["payments"], 500);
         assert!(Workload::open(&Choice { define: vec!["nothing=1".into()], ..choice }).is_err());
     }

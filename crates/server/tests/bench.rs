@@ -29,7 +29,9 @@ fn right(output: &str) -> Value {
 #[test]
 fn every_workload_gets_right_answers() {
     let cluster = Cluster::start(NODES);
-    for line in succeed(shardline().args(["bench", "list"])).lines() {
+    for line in
+        succeed(shardline().args(["bench", "list"])).lines().filter(|it| !it.starts_with(' '))
+    {
         let name = line.split_whitespace().next().unwrap();
         let size = match name {
             _ if name.starts_with("kestrel") => "--riders 20000",
@@ -38,6 +40,17 @@ fn every_workload_gets_right_answers() {
         };
         let words = format!("-w {name} {size} --reset --seconds 1 --clients 16 --audit");
         right(&succeed(&mut bench(&cluster, &words)));
+    }
+}
+
+#[test]
+fn every_variant_gets_right_answers() {
+    let cluster = Cluster::start(NODES);
+    let list = succeed(shardline().args(["bench", "list"]));
+    let variants = list.lines().find_map(|line| line.trim().strip_prefix("--variant ")).unwrap();
+    for name in variants.split(" | ") {
+        let words = format!("--variant {name} --riders 5000 --reset --seconds 1 --clients 16");
+        assert_eq!(right(&succeed(&mut bench(&cluster, &words)))["variant"], name);
     }
 }
 

@@ -1,5 +1,6 @@
 //! The part of a transaction that reaches other partitions.
 
+use std::any::Any;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
@@ -53,6 +54,7 @@ pub struct Savepoint {
     ops: Vec<(PartitionId, u32)>,
     catalog: Option<Rc<Catalog>>,
     dropped: usize,
+    engine_state: Option<Rc<dyn Any>>,
 }
 
 impl Txn {
@@ -138,6 +140,19 @@ impl Txn {
         if too_many == Ok(true) {
             self.shared.state().abort(self.attempt, Abort::Misjudged);
         }
+    }
+
+    /// Waits for the deferred jobs, so that no long work is done on a wrong assumption.
+    pub async fn verify_assumptions(&self) -> Result<(), Abort> {
+        if !self.leads || self.with_attempt(|attempt, _| attempt.deferred == 0)? {
+            return Ok(());
+        }
+        self.with_attempt(|attempt, replication| {
+            attempt.send_to(replication, Finish::Nothing, |_, it| !it.unsent.is_empty());
+        })?;
+        self.shared.state().nudge();
+        self.catch_up().await?;
+        self.all_answered().await
     }
 
     /// Runs the jobs that were deferred for the home, before anything else reads its rows.
@@ -241,6 +256,7 @@ impl Txn {
             savepoint.ops = attempt.participants.iter().map(|(&id, p)| (id, p.ops)).collect();
             savepoint.catalog = Some(attempt.catalog.clone());
             savepoint.dropped = attempt.dropped.len();
+            savepoint.engine_state = attempt.engine_state.clone();
         });
         savepoint
     }
@@ -271,6 +287,7 @@ impl Txn {
             attempt.catalog =
                 savepoint.catalog.as_ref().unwrap_or(&attempt.committed_catalog).clone();
             attempt.dropped.truncate(savepoint.dropped);
+            attempt.engine_state = savepoint.engine_state.clone();
             savepoint.deferred_here > 0 || !attempt.deferred_here.is_empty()
         });
         // Jobs deferred for the home run out of their turn, so they cannot be told apart here.

@@ -1,6 +1,7 @@
 //! A job's handle on its transaction, and the part of it that reads and writes one partition.
 //! The part that reaches other partitions is in `remote`.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use crate::message::Body;
 use crate::primary::{Branch, Primary, Then};
 use crate::state::{Shared, State};
 use crate::writes::Change;
-use crate::{Abort, Activity, Claim, Halt, Mode, Task};
+use crate::{Abort, Activity, Claim, CommandId, Halt, Mode, Task};
 
 /// A branch that has locked this many ranges locks whole spaces instead.
 const MANY_RANGES: usize = 64;
@@ -32,6 +33,7 @@ pub struct Txn {
     pub(crate) catalog: Rc<Catalog>,
     /// For work that was sent on, the task's own number; see `Branch::task`.
     pub(crate) task: Option<u64>,
+    pub(crate) command: Cell<CommandId>,
 }
 
 impl Txn {
@@ -42,7 +44,15 @@ impl Txn {
         leads: bool,
     ) -> Txn {
         let catalog = shared.state().catalogs.latest.clone();
-        Txn { shared: shared.clone(), attempt, here, leads, catalog, task: None }
+        Txn {
+            shared: shared.clone(),
+            attempt,
+            here,
+            leads,
+            catalog,
+            task: None,
+            command: Cell::default(),
+        }
     }
 
     /// The partition whose rows this job can reach directly. None for a step of a block.
@@ -67,7 +77,13 @@ impl Txn {
 
     /// A handle that can reach only this partition.
     pub(crate) fn piece(&self) -> Txn {
-        Txn { leads: false, catalog: self.catalog(), shared: self.shared.clone(), ..*self }
+        Txn {
+            leads: false,
+            catalog: self.catalog(),
+            shared: self.shared.clone(),
+            command: Cell::default(),
+            ..*self
+        }
     }
 
     /// For a piece that runs at its attempt's home: a handle on the whole attempt.
@@ -277,7 +293,7 @@ impl Txn {
         // If the branch is gone, the job hears of it at its next read or at its commit.
         let _ = self.with_primary(|primary, _| {
             assert!(primary.locks.is_exclusive(self.attempt, &key), "a write needs its lock");
-            self.branch(primary).writes.set(key, change);
+            self.branch(primary).writes.set_by(self.command(), key, change);
         });
     }
 
@@ -306,7 +322,7 @@ impl Txn {
                 }
             }
             if !deltas.is_empty() {
-                writes.set(key, Change::Add(deltas));
+                writes.set_by(self.command(), key, Change::Add(deltas));
             }
             Some(())
         });

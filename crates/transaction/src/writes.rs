@@ -7,7 +7,7 @@ use shardline_store::{Batch, Rows, Space, Tree};
 use smallvec::SmallVec;
 
 use crate::ids::{Key, Row, as_bytes};
-use crate::{Engine, FIRST_ENGINE_SPACE};
+use crate::{CommandId, Engine, FIRST_ENGINE_SPACE, Overwritten};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) enum Change {
@@ -54,6 +54,8 @@ pub(crate) struct Writes {
     /// How many changes `take_slice` has gone through.
     #[serde(skip)]
     sliced: usize,
+    #[serde(skip)]
+    latest_command: CommandId,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -63,6 +65,8 @@ struct Written {
     /// The same key's change before this one.
     replaces: Option<usize>,
     is_replaced: bool,
+    #[serde(skip)]
+    command: CommandId,
 }
 
 impl Writes {
@@ -106,6 +110,11 @@ impl Writes {
     }
 
     pub fn set(&mut self, key: Key, change: Change) {
+        self.set_by(CommandId::default(), key, change);
+    }
+
+    pub fn set_by(&mut self, command: CommandId, key: Key, change: Change) {
+        self.latest_command = self.latest_command.max(command);
         if self.changes.len() >= FEW && self.index.is_empty() {
             self.index = self.changes.iter().map(|written| written.key.clone()).zip(0..).collect();
         }
@@ -116,7 +125,11 @@ impl Writes {
         if !self.index.is_empty() {
             self.index.insert(key.clone(), self.changes.len());
         }
-        self.changes.push(Written { key, change, replaces, is_replaced: false });
+        self.changes.push(Written { key, change, replaces, is_replaced: false, command });
+    }
+
+    pub fn latest_command(&self) -> CommandId {
+        self.latest_command
     }
 
     pub fn mark(&self) -> usize {
@@ -145,13 +158,37 @@ impl Writes {
         }
     }
 
+    /// A row as it was before `command`, if that or a later one has changed it.
+    pub fn before(
+        &self,
+        command: CommandId,
+        rows: &Rows,
+        key: &Key,
+        engine: &dyn Engine,
+    ) -> Option<Overwritten> {
+        let written = |at: usize| &self.changes[at];
+        let versions =
+            std::iter::successors(self.position(key).map(written), |it| it.replaces.map(written));
+        let first = versions.take_while(|version| version.command >= command).last()?;
+        let committed = rows.get(key.space(), key.bytes());
+        let row = match first.replaces {
+            Some(at) => written(at).change.applied_to(committed, engine),
+            None => committed.map(Row::from_slice),
+        };
+        Some(Overwritten { by: first.command, row })
+    }
+
+    pub fn keys_in<'a>(&'a self, from: &'a Key, to: &'a Key) -> impl Iterator<Item = &'a Key> {
+        let unindexed = self.changes.iter().take_while(|_| self.index.is_empty());
+        let unindexed =
+            unindexed.map(|written| &written.key).filter(move |key| (from..to).contains(key));
+        self.index.range(from..to).map(|(key, _)| key).chain(unindexed)
+    }
+
     /// A space's rows as this transaction sees them within a range.
     pub fn view(&self, rows: &Rows, from: &Key, to: &Key, engine: &dyn Engine) -> Tree {
         let mut tree = rows.tree(from.space()).clone();
-        let unindexed = self.changes.iter().take_while(|_| self.index.is_empty());
-        let unindexed =
-            unindexed.map(|written| &written.key).filter(|key| (from..to).contains(key));
-        for key in self.index.range(from..to).map(|(key, _)| key).chain(unindexed) {
+        for key in self.keys_in(from, to) {
             match self.read(rows, key, engine) {
                 Some(row) => tree.put(key.bytes(), &row),
                 None => tree.remove(key.bytes()),

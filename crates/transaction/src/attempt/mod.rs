@@ -3,6 +3,7 @@
 
 mod patience;
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::task::Waker;
@@ -60,6 +61,9 @@ pub(crate) struct Attempt {
     pub may_defer: bool,
     pub movable: bool,
     pub deferred: usize,
+    /// How many command ids it has given out; see `commands`.
+    pub commands: u64,
+    pub engine_state: Option<Rc<dyn Any>>,
     pub frozen: bool,
     /// Whether it is a block that waits for its client.
     pub is_between_steps: bool,
@@ -135,6 +139,8 @@ impl Attempt {
             may_defer: false,
             movable: false,
             deferred: 0,
+            commands: 0,
+            engine_state: None,
             frozen: false,
             is_between_steps: false,
             last_alone: None,

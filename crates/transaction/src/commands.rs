@@ -1,0 +1,103 @@
+//! Command ids, as in PostgreSQL: a statement need not see what its transaction has written since
+//! the statement began.
+//!
+//! Locks keep other transactions out, so the only versions to tell apart are the transaction's own.
+//! Each buffered write carries the id of the command that made it, and links to the write that it
+//! replaced. Nothing of this is replicated.
+
+use std::any::Any;
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+use shardline_store::{Space, Tree};
+
+use crate::ids::{Key, Row};
+use crate::{Abort, Txn};
+
+/// The coordinator's ids are this far apart, which leaves room for those that participants make.
+const COORDINATOR_STRIDE: u64 = 1 << 32;
+
+/// Orders the writes of one transaction. An odd id belongs to a command with a snapshot, which sees
+/// only the writes with lower ids. Under an even one, every write is seen.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct CommandId(u64);
+
+impl CommandId {
+    pub fn has_snapshot(self) -> bool {
+        self.0 % 2 == 1
+    }
+
+    /// For work that this command calls, which sees its writes and makes later ones.
+    pub fn without_snapshot(self) -> CommandId {
+        CommandId(self.0.next_multiple_of(2))
+    }
+}
+
+/// A row that has changed since a snapshot.
+pub struct Overwritten {
+    /// The first command to change it.
+    pub by: CommandId,
+    /// What the snapshot sees.
+    pub row: Option<Row>,
+}
+
+impl Txn {
+    /// The id that this job's writes carry.
+    pub fn command(&self) -> CommandId {
+        self.command.get()
+    }
+
+    pub fn set_command(&self, command: CommandId) {
+        self.command.set(command);
+    }
+
+    /// An id with a snapshot, above that of every write so far.
+    pub fn new_command(&self) -> Result<CommandId, Abort> {
+        if self.leads {
+            return self.with_attempt(|attempt, _| {
+                attempt.commands += 1;
+                CommandId(attempt.commands * COORDINATOR_STRIDE + 1)
+            });
+        }
+        let latest = self.with_branch(|branch| branch.writes.latest_command())?;
+        Ok(CommandId(latest.max(self.command()).without_snapshot().0 + 1))
+    }
+
+    /// For a key that has just been read: `None` unless the current command's snapshot differs.
+    pub fn overwritten(&self, space: Space, key: &[u8]) -> Option<Overwritten> {
+        let command = Some(self.command()).filter(|command| command.has_snapshot())?;
+        let state = &mut *self.shared.state();
+        let engine = state.engine.clone();
+        let found = self.in_state(state, |primary, replication| {
+            let rows = primary.rows(replication);
+            self.branch(primary).writes.before(command, rows, &Key::new(space, key), &*engine)
+        });
+        found.ok()?
+    }
+
+    /// Takes a tree that `scan` has just given back to the current command's snapshot.
+    pub fn rewind(&self, tree: &mut Tree, space: Space, from: &[u8], to: Option<&[u8]>) {
+        if !self.command().has_snapshot() || to.is_some_and(|to| from >= to) {
+            return;
+        }
+        let (from, to) = (Key::new(space, from), Key::end(space, to));
+        let keys = self.with_branch(|branch| branch.writes.keys_in(&from, &to).cloned().collect());
+        let keys: Vec<Key> = keys.unwrap_or_default();
+        for key in keys {
+            match self.overwritten(space, key.bytes()).map(|overwritten| overwritten.row) {
+                Some(Some(row)) => tree.put(key.bytes(), &row),
+                Some(None) => tree.remove(key.bytes()),
+                None => {}
+            }
+        }
+    }
+
+    /// What the engine keeps from one step of a transaction to the next. Savepoints restore it.
+    pub fn engine_state(&self) -> Option<Rc<dyn Any>> {
+        self.with_attempt(|attempt, _| attempt.engine_state.clone()).ok()?
+    }
+
+    pub fn set_engine_state(&self, state: Rc<dyn Any>) {
+        let _ = self.with_attempt(|attempt, _| attempt.engine_state = Some(state));
+    }
+}

@@ -47,6 +47,9 @@ impl Connection<'_> {
             true => (Format::Binary, Reader::Binary(BinaryReader::default())),
             false => (Format::Text, Reader::Text(Decoder::new(copy.options.clone()))),
         };
+        if let (Reader::Text(decoder), true) = (&mut reader, copy.checks_header) {
+            decoder.expect_header(insert.copied_columns().to_vec());
+        }
         self.link.output.copy_response(Direction::In, format, types.len());
         self.flush().await?;
 

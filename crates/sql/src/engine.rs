@@ -70,8 +70,11 @@ impl SqlEngine {
         let planned = database.plan_with_inference(query.text(), declared)?;
         let query = Query::new(query.text(), &planned.parameters);
         let (columns, shape) = (planned.columns.clone(), planned.shape);
-        let parameters = planned.copied.as_ref().unwrap_or(&planned.parameters).as_slice().into();
-        Ok(Prepared { query, parameters, columns, shape })
+        let (copied_columns, parameters): (_, Vec<_>) = match &planned.copied {
+            Some(copied) => copied.iter().map(|column| (column.name.clone(), column.ty)).unzip(),
+            None => (Vec::new(), planned.parameters.clone()),
+        };
+        Ok(Prepared { query, parameters: parameters.into(), columns, shape, copied_columns })
     }
 
     /// The partition of the first row that a script must wait for, or else of one that it writes.

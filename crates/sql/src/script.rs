@@ -53,11 +53,17 @@ pub struct Prepared {
     pub(crate) parameters: Rc<[Type]>,
     pub(crate) columns: Option<Rc<[Column]>>,
     pub(crate) shape: u32,
+    pub(crate) copied_columns: Vec<String>,
 }
 
 impl Prepared {
     pub fn parameters(&self) -> &[Type] {
         &self.parameters
+    }
+
+    /// For `COPY FROM`, the names of the columns whose types are its parameters.
+    pub fn copied_columns(&self) -> &[String] {
+        &self.copied_columns
     }
 
     /// `None` if the statement returns no rows.

@@ -195,6 +195,22 @@ fn malformed(message: &str) -> SqlError {
     SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
 }
 
+fn check_header(fields: &[Option<String>], names: &[String]) -> Result<()> {
+    let (given, expected) = (fields.len(), names.len());
+    if given != expected {
+        let counts = format!("got {given}, expected {expected}");
+        return Err(malformed(&format!("wrong number of fields in header line: {counts}")));
+    }
+    match fields.iter().zip(names).zip(1..).find(|((field, name), _)| field.as_ref() != Some(name))
+    {
+        Some(((field, name), number)) => Err(malformed(&format!(
+            "column name mismatch in header line field {number}: got \"{}\", expected \"{name}\"",
+            field.as_deref().unwrap_or_default()
+        ))),
+        None => Ok(()),
+    }
+}
+
 /// Turns a stream of bytes into rows of fields.
 pub struct Decoder {
     options: Options,
@@ -206,6 +222,8 @@ pub struct Decoder {
     quoted: bool,
     escaped: bool,
     line: u64,
+    /// The names that the header must have, if it is checked.
+    names: Option<Vec<String>>,
     finished: bool,
     saw_end_marker: bool,
 }
@@ -220,9 +238,15 @@ impl Decoder {
             quoted: false,
             escaped: false,
             line: 0,
+            names: None,
             finished: false,
             saw_end_marker: false,
         }
+    }
+
+    /// For `HEADER MATCH`.
+    pub fn expect_header(&mut self, names: Vec<String>) {
+        self.names = Some(names);
     }
 
     pub fn feed(&mut self, data: &[u8]) {
@@ -263,6 +287,9 @@ impl Decoder {
             let is_header = self.options.header && self.line == 1;
             if !self.saw_end_marker && !is_header {
                 return self.options.split(line).map(Some);
+            }
+            if let Some(names) = self.names.take() {
+                check_header(&self.options.split(line)?, &names)?;
             }
         }
         Ok(None)

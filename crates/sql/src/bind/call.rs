@@ -7,16 +7,18 @@ use shardline_value::{
     resolve_function, resolve_operator,
 };
 
-use super::grouping::has_aggregate;
 use super::row::unpack_row;
-use super::select::{position_in, sort_key};
-use super::window::{has_window, is_window_function};
+use super::scope::Level;
+use super::select::sort_key;
+use super::window::is_window_function;
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Returns, Routine};
 use crate::parse::tree;
 use crate::plan::{AggregateCall, Expr, Generator, Op, Plan};
 use crate::system::Builtin;
 use crate::{Column, bail, error, refuse};
+
+const INSIDE: &str = "the arguments of an aggregate";
 
 struct Arguments<'n> {
     values: Vec<Typed>,
@@ -66,30 +68,23 @@ impl<'a> Binder<'a> {
             Callee::Row(row, _) => Ok(Typed::new(Expr::Apply(Op::RowText, vec![row]), Type::TEXT)),
             Callee::Set(set) => {
                 let level = self.level();
-                let Some(mut position) = level.generated_column else {
+                if level.clause == Some(INSIDE) {
+                    bail!(
+                        FEATURE_NOT_SUPPORTED,
+                        "aggregate function calls cannot contain set-returning function calls"
+                    );
+                } else if !level.allows_sets {
                     let clause = level.clause.unwrap_or("this clause");
                     bail!(
                         FEATURE_NOT_SUPPORTED,
                         "set-returning functions are not allowed in {clause}"
                     )
-                };
-                let is_plain = |e: &Expr| {
-                    e.uses_only(|column| column < position) && !has_window(e) && !has_aggregate(e)
-                };
-                if !set.arguments.iter().all(is_plain) {
-                    refuse!(
-                        "a set, a window or an aggregate as an argument of a set-returning function"
-                    );
-                }
-                match level.generator.get_or_insert((set.generator, set.arguments.clone())) {
-                    (Generator::Elements, arrays) if set.generator == Generator::Elements => {
-                        position += position_in(arrays, set.arguments[0].clone());
-                    }
-                    known if *known == (set.generator, set.arguments) => {}
-                    _ => refuse!("more than one set-returning function in a select list"),
                 }
                 match &set.columns[..] {
-                    [column] => Ok(Typed::new(Expr::Column(position), column.ty)),
+                    [column] => Ok(Typed::new(
+                        Expr::Apply(Op::Set(set.generator), set.arguments),
+                        column.ty,
+                    )),
                     _ => refuse!("a function that returns rows in a select list"),
                 }
             }
@@ -313,7 +308,9 @@ impl<'a> Binder<'a> {
                     self.stored(default, None, "DEFAULT expressions")?
                 }
             };
-            arguments.push(self.cast(value, parameter.ty, Coercion::Assignment)?);
+            // The argument for a procedure's `OUT` parameter is checked, but not evaluated.
+            let value = self.cast(value, parameter.ty, Coercion::Assignment)?;
+            arguments.push(if parameter.is_input { value } else { Expr::NULL });
         }
         let call = Expr::Apply(Op::Routine(routine.id), arguments);
         Ok(match &routine.returns {
@@ -353,11 +350,36 @@ impl<'a> Binder<'a> {
         })
     }
 
+    /// An aggregate is over the rows of the innermost query whose columns it names. That is known
+    /// only once it is bound, so one that belongs to an outer query is bound again there.
     fn aggregate(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
-        const INSIDE: &str = "the arguments of an aggregate";
-        if let Some(clause) = self.level().clause {
-            bail!(GROUPING_ERROR, "aggregate functions are not allowed in {clause}");
+        let mark = |level: &Level| (level.references, level.captures.len(), level.hoisted.len());
+        let before: Vec<_> = self.levels.iter().map(mark).collect();
+        let bound = self.aggregate_here(name, call)?;
+        let mut levels = self.levels.iter().zip(&before);
+        let owner = levels.rposition(|(level, before)| level.references > before.0);
+        let Some(depth) = owner.filter(|depth| depth + 1 < self.levels.len()) else {
+            return match self.level().clause {
+                None => Ok(bound),
+                Some(INSIDE) => bail!(GROUPING_ERROR, "aggregate function calls cannot be nested"),
+                Some(clause) => {
+                    bail!(GROUPING_ERROR, "aggregate functions are not allowed in {clause}")
+                }
+            };
+        };
+        for (level, (_, captures, hoisted)) in self.levels.iter_mut().zip(before) {
+            level.captures.truncate(captures);
+            level.hoisted.truncate(hoisted);
         }
+        let inner_levels = self.levels.split_off(depth + 1);
+        let inner_tables = self.common_tables.split_off(inner_levels[0].outer_common_tables);
+        let bound = self.aggregate(name, call);
+        self.levels.extend(inner_levels);
+        self.common_tables.extend(inner_tables);
+        Ok(self.taken_from(depth, bound?))
+    }
+
+    fn aggregate_here(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
         let values = call.args().iter().map(|node| match node {
             // `count(DISTINCT (a, b))` only compares its rows, which it can do as arrays.
             Node::RowExpr(row) if name == "count" => {
@@ -379,9 +401,6 @@ impl<'a> Binder<'a> {
         }
         let resolved = resolve_aggregate(name, &types)?;
         let mut inputs = self.cast_all(values, &resolved.arguments)?;
-        if inputs.iter().all(|input| input.columns().is_empty()) && self.uses_outer_row(&inputs) {
-            refuse!("an aggregate of an outer query's columns");
-        }
         let arguments = 0..inputs.len();
         let mut order = Vec::new();
         for item in call.agg_order() {
@@ -411,12 +430,6 @@ impl<'a> Binder<'a> {
             inputs.push(condition);
             inputs.len() - 1
         }))
-    }
-
-    fn uses_outer_row(&self, exprs: &[Expr]) -> bool {
-        let captured = self.levels.iter().flat_map(|level| &level.captures);
-        let captured: Vec<Expr> = captured.map(|(slot, _)| Expr::Variable(*slot)).collect();
-        exprs.iter().any(|expr| expr.contains(&|part| captured.contains(part)))
     }
 }
 

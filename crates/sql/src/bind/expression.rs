@@ -35,6 +35,12 @@ impl Binder<'_> {
         let may_hoist = std::mem::take(&mut self.level().may_hoist);
         let bound = self.expression(node)?;
         self.level().may_hoist = may_hoist;
+        if self.level().allows_sets && super::sets::has_set(&bound.expr) {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "set-returning functions are not allowed in CASE or COALESCE"
+            );
+        }
         Ok(bound)
     }
 

@@ -55,6 +55,7 @@ impl Binder<'_> {
         items: &NodeList,
     ) -> Result<Source> {
         self.check_depth(items.len())?;
+        let clause = self.level().clause.replace("FROM clause of their own query level");
         for item in items {
             first = Some(match first {
                 None => self.source(item)?,
@@ -66,6 +67,7 @@ impl Binder<'_> {
                 }
             });
         }
+        self.level().clause = clause;
         Ok(first.unwrap_or(Source { plan: Plan::row(Vec::new()), names: Vec::new() }))
     }
 
@@ -173,8 +175,16 @@ impl Binder<'_> {
     }
 
     fn join(&mut self, join: &JoinExpr) -> Result<Source> {
-        let left = self.seeing(&[], |binder| binder.source(join.larg()))?;
-        let (right, lateral) = self.source_beside(&left, join.rarg())?;
+        let nullable = |unless| {
+            (![JoinType::JOIN_INNER, unless].contains(&join.jointype)).then_some("an outer join")
+        };
+        let left = self.barring_recursion(nullable(JoinType::JOIN_LEFT), |binder| {
+            binder.seeing(&[], |binder| binder.source(join.larg()))
+        })?;
+        let (right, lateral) = self
+            .barring_recursion(nullable(JoinType::JOIN_RIGHT), |binder| {
+                binder.source_beside(&left, join.rarg())
+            })?;
         let kind = match join.jointype {
             JoinType::JOIN_INNER => JoinKind::Inner,
             JoinType::JOIN_LEFT | JoinType::JOIN_RIGHT => JoinKind::Left,

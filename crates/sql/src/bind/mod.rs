@@ -13,6 +13,7 @@ mod operator;
 mod row;
 mod scope;
 mod select;
+mod sets;
 mod statement;
 mod subquery;
 mod window;

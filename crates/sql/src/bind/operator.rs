@@ -3,6 +3,7 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::A_Expr;
 use pg_raw_parse::raw::A_Expr_Kind::*;
+use pg_raw_parse::raw::SubLinkType;
 use shardline_value::{Coercion, Result, Type, Value, common_type, resolve_operator};
 
 use super::expression::all_of;
@@ -68,6 +69,13 @@ impl Binder<'_> {
                     Expr::apply(Op::Function(resolved.routine), arguments),
                     resolved.result,
                 ))
+            }
+            AEXPR_OP
+                if let (Node::RowExpr(_), Node::SubLink(link)) = (left, right)
+                    && link.sub_link_type == SubLinkType::EXPR_SUBLINK =>
+            {
+                let left = self.fields(left)?;
+                self.compare_with_subquery(symbol, left, link)
             }
             AEXPR_OP | AEXPR_LIKE | AEXPR_ILIKE | AEXPR_SIMILAR => {
                 let (left, right) = (self.fields(left)?, self.fields(right)?);

@@ -10,7 +10,7 @@ use shardline_value::{Result, Type};
 use super::{Binder, Typed};
 use crate::catalog::Table;
 use crate::parse::tree;
-use crate::plan::{Expr, Generator, Op, Slot};
+use crate::plan::{Expr, Op, Slot};
 use crate::{Column, bail, error, job, refuse};
 
 /// One query, while it is being bound.
@@ -24,9 +24,14 @@ pub struct Level {
     pub may_hoist: bool,
     /// The clause being bound, if it may hold no aggregates.
     pub clause: Option<&'static str>,
-    /// The column that a set-returning function may generate, while the select list is being bound.
-    pub generated_column: Option<usize>,
-    pub generator: Option<(Generator, Vec<Expr>)>,
+    /// Whether the clause being bound may hold set-returning functions.
+    pub allows_sets: bool,
+    /// How often its columns have been named, which tells whose rows an aggregate is over.
+    pub references: usize,
+    /// How many `WITH` queries were in view when it began.
+    pub outer_common_tables: usize,
+    /// Whether its `FROM` names the recursive query that it is part of.
+    pub is_recursive_term: bool,
     pub windows: Vec<(String, super::window::Definition)>,
 }
 
@@ -136,7 +141,8 @@ impl Binder<'_> {
         &mut self,
         bind: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<(T, Level)> {
-        self.levels.push(Level::default());
+        self.levels
+            .push(Level { outer_common_tables: self.common_tables.len(), ..Level::default() });
         let bound = self.nested(bind);
         let level = self.levels.pop().unwrap_or_default();
         Ok((bound?, level))
@@ -166,10 +172,10 @@ impl Binder<'_> {
     /// Binds an expression in which aggregates and sets are not allowed.
     pub(super) fn in_clause(&mut self, clause: &'static str, node: Node) -> Result<Typed> {
         let level = self.level();
-        let earlier = (level.clause.replace(clause), level.generated_column.take());
+        let earlier = (level.clause.replace(clause), std::mem::take(&mut level.allows_sets));
         let bound = self.expression(node)?;
         let level = self.level();
-        (level.clause, level.generated_column) = earlier;
+        (level.clause, level.allows_sets) = earlier;
         Ok(bound)
     }
 
@@ -237,7 +243,8 @@ impl Binder<'_> {
     }
 
     /// A value of the row at some level, as the innermost level sees it.
-    fn taken_from(&mut self, depth: usize, value: Typed) -> Typed {
+    pub(super) fn taken_from(&mut self, depth: usize, value: Typed) -> Typed {
+        self.levels[depth].references += 1;
         if depth + 1 == self.levels.len() {
             return value;
         }

@@ -11,11 +11,12 @@ use shardline_value::{Coercion, Result, Type, common_type};
 use super::expression::column_name;
 use super::grouping::{group, has_aggregate};
 use super::scope::Name;
+use super::sets::has_set;
 use super::window::{compute_windows, has_window};
 use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
 use crate::parse::tree;
-use crate::plan::{Expr, Generator, Operator, Order, Plan, SortKey};
+use crate::plan::{Expr, Operator, Order, Plan, SortKey};
 use crate::{Column, bail, refuse};
 
 /// As in PostgreSQL, for the select list and for each clause that groups or sorts.
@@ -57,7 +58,7 @@ impl Binder<'_> {
             binder.level().names = names.collect();
             binder.level().clause = Some("ORDER BY");
             let arrangement = binder.arrangement(select, &targets)?;
-            Ok(arrange(rows.plan, targets, arrangement))
+            Ok(binder.arrange(rows.plan, targets, arrangement))
         })
     }
 
@@ -74,10 +75,10 @@ impl Binder<'_> {
         plan = plan.filter(self.conditions("WHERE", select.where_clause())?);
 
         self.name_windows(select)?;
-        self.level().generated_column = Some(plan.width);
+        self.level().allows_sets = true;
         let mut targets = self.targets(select.target_list(), expected)?;
         let mut arrangement = self.arrangement(select, &targets)?;
-        self.level().generated_column = None;
+        self.level().allows_sets = false;
         if !select.locking_clause().is_empty()
             && targets.iter().any(|(_, value)| has_aggregate(&value.expr))
         {
@@ -89,7 +90,7 @@ impl Binder<'_> {
         }
 
         let keys = select.group_clause().iter().map(|node| self.group_key(node, &targets));
-        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let mut keys = keys.collect::<Result<Vec<_>>>()?;
         let having = tree::present(select.having_clause()).map(|node| {
             let condition = self.expression(node)?;
             self.require(condition, Type::BOOL, "HAVING")
@@ -99,28 +100,37 @@ impl Binder<'_> {
         let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
         let exprs: Vec<&mut Expr> =
             exprs.chain(&mut arrangement.exprs).chain(&mut having).collect();
-        let is_grouped = is_grouped || exprs.iter().any(|expr| has_aggregate(expr));
-        match self.level().generator.take() {
-            Some(_) if is_grouped => refuse!("a set-returning function beside grouping"),
-            Some(_) if exprs.iter().any(|expr| has_window(expr)) => {
-                refuse!("a set-returning function beside a window function")
-            }
-            Some((generator, arguments)) => {
-                let added = if generator == Generator::Elements { arguments.len() } else { 1 };
-                plan = plan.expand(generator, arguments, added);
-            }
-            None if is_grouped => plan = group(plan, keys, exprs, &self.level().names)?,
-            None => {}
+        let is_aggregated = exprs.iter().any(|expr| has_aggregate(expr));
+        if is_aggregated && self.level().is_recursive_term {
+            bail!(
+                INVALID_RECURSION,
+                "aggregate functions are not allowed in a recursive query's recursive term"
+            );
+        }
+        if is_grouped || is_aggregated {
+            let count = keys.len();
+            let mut all: Vec<&mut Expr> = keys.iter_mut().chain(exprs).collect();
+            plan = self.expand_sets(plan, &mut all, count);
+            let keys = all.drain(..count).map(|key| key.clone()).collect();
+            plan = group(plan, keys, all, &self.level().names)?;
         }
         plan = plan.filter(having.map(Expr::into_conjuncts).unwrap_or_default());
         let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
         plan = compute_windows(plan, exprs.chain(&mut arrangement.exprs));
 
         let is_distinct = select.distinct_clause().first().is_some_and(tree::is_absent);
+        // As in PostgreSQL, sets are expanded after the sort, unless it or `DISTINCT` needs them.
+        if is_distinct || arrangement.order.keys.is_empty() || arrangement.exprs.iter().any(has_set)
+        {
+            let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
+            let mut exprs: Vec<_> = exprs.chain(&mut arrangement.exprs).collect();
+            let count = exprs.len();
+            plan = self.expand_sets(plan, &mut exprs, count);
+        }
         if is_distinct {
             plan = distinct(plan, &mut targets, &mut arrangement)?;
         }
-        Ok(arrange(plan, targets, arrangement))
+        Ok(self.arrange(plan, targets, arrangement))
     }
 
     pub(super) fn targets<'n>(
@@ -197,8 +207,15 @@ impl Binder<'_> {
         if !select.locking_clause().is_empty() {
             bail!(FEATURE_NOT_SUPPORTED, "FOR UPDATE is not allowed with UNION/INTERSECT/EXCEPT");
         }
-        let left = self.query(select.larg().map_or(Node::None, Node::SelectStmt), expected)?;
-        let right = self.query(select.rarg().map_or(Node::None, Node::SelectStmt), expected)?;
+        let is_difference = select.op == SetOperation::SETOP_EXCEPT;
+        let counts_rows = select.all && select.op != SetOperation::SETOP_UNION;
+        let mut side = |query: Option<&SelectStmt>, is_barred: bool| {
+            let query = query.map_or(Node::None, Node::SelectStmt);
+            let place = if is_difference { "EXCEPT" } else { "INTERSECT" };
+            self.barring_recursion(is_barred.then_some(place), |it| it.query(query, expected))
+        };
+        let left = side(select.larg(), counts_rows)?;
+        let right = side(select.rarg(), counts_rows || is_difference)?;
         if left.columns.len() != right.columns.len() {
             bail!(SYNTAX_ERROR, "each {name} query must have the same number of columns");
         }
@@ -226,8 +243,9 @@ impl Binder<'_> {
         }
         let is_input = bare_name(node).is_some_and(|name| self.has_own_column(name));
         let target = if is_input { None } else { target_meant(node, targets, "GROUP BY")? };
-        let key =
-            target.map_or_else(|| self.in_clause("GROUP BY", node).map(|key| key.expr), Ok)?;
+        self.level().allows_sets = true;
+        let key = target.map_or_else(|| self.expression(node).map(|key| key.expr), Ok)?;
+        self.level().allows_sets = false;
         if has_aggregate(&key) {
             bail!(GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
         } else if has_window(&key) {
@@ -377,30 +395,37 @@ fn distinct(plan: Plan, targets: &mut Targets, arrangement: &mut Arrangement) ->
     Ok(plan.project(exprs).then(Operator::Distinct((0..targets.len()).collect())))
 }
 
-/// Sorts and limits before computing the targets, so that a function in them runs only for the rows
-/// that are returned.
-fn arrange(mut plan: Plan, targets: Targets, arrangement: Arrangement) -> Rows {
-    let Arrangement { mut order, distinct_on, exprs } = arrangement;
-    let mut row: Vec<Expr> = (0..plan.width).map(Expr::Column).collect();
-    let positions: Vec<usize> = exprs.into_iter().map(|expr| position_in(&mut row, expr)).collect();
-    order.keys.iter_mut().for_each(|key| key.column = positions[key.column]);
-    let columns = targets.iter().map(|(name, value)| Column { name: name.clone(), ty: value.ty });
-    let columns = columns.collect();
-    let outputs = targets.into_iter().map(|(_, value)| {
-        row.iter().position(|known| *known == value.expr).map_or(value.expr, Expr::Column)
-    });
-    let outputs = outputs.collect();
-    plan = plan.project(row);
-    let ordered = |plan: Plan, order: Order| match order.keys.is_empty() && !order.is_limited() {
-        true => plan,
-        false => plan.then(Operator::Order(Box::new(order))),
-    };
-    if !distinct_on.is_empty() {
-        let keys = std::mem::take(&mut order.keys);
-        plan =
-            ordered(plan, Order { keys, count: Expr::NULL, offset: Expr::NULL, is_partial: false });
-        plan =
-            plan.then(Operator::Distinct(distinct_on.iter().map(|&key| positions[key]).collect()));
+impl Binder<'_> {
+    /// Sorts and limits before computing the targets, so that a function in them runs only for the
+    /// rows that are returned.
+    fn arrange(&mut self, mut plan: Plan, targets: Targets, arrangement: Arrangement) -> Rows {
+        let Arrangement { mut order, distinct_on, exprs } = arrangement;
+        let mut row: Vec<Expr> = (0..plan.width).map(Expr::Column).collect();
+        let positions: Vec<_> = exprs.into_iter().map(|expr| position_in(&mut row, expr)).collect();
+        order.keys.iter_mut().for_each(|key| key.column = positions[key.column]);
+        let columns =
+            targets.iter().map(|(name, value)| Column { name: name.clone(), ty: value.ty });
+        let columns = columns.collect();
+        let outputs = targets.into_iter().map(|(_, value)| {
+            row.iter().position(|known| *known == value.expr).map_or(value.expr, Expr::Column)
+        });
+        let mut outputs: Vec<Expr> = outputs.collect();
+        plan = plan.project(row);
+        let ordered = |plan: Plan, order: Order| match order.keys.is_empty() && !order.is_limited()
+        {
+            true => plan,
+            false => plan.then(Operator::Order(Box::new(order))),
+        };
+        if !distinct_on.is_empty() || outputs.iter().any(has_set) {
+            let (keys, count, offset) = (std::mem::take(&mut order.keys), Expr::NULL, Expr::NULL);
+            plan = ordered(plan, Order { keys, count, offset, is_partial: false });
+            if !distinct_on.is_empty() {
+                let columns = distinct_on.iter().map(|&key| positions[key]).collect();
+                plan = plan.then(Operator::Distinct(columns));
+            }
+            let count = outputs.len();
+            plan = self.expand_sets(plan, &mut Vec::from_iter(&mut outputs), count);
+        }
+        Rows { plan: ordered(plan, order).project(outputs), columns }
     }
-    Rows { plan: ordered(plan, order).project(outputs), columns }
 }

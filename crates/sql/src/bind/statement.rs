@@ -28,8 +28,8 @@ pub struct Planned {
     pub parameters: Vec<Type>,
     /// The parameters that arrive as text, because their types were not declared.
     untyped: Vec<usize>,
-    /// For `COPY FROM`, the types of the columns. Its rows are its one parameter.
-    pub copied: Option<Vec<Type>>,
+    /// For `COPY FROM`, the columns. Its rows are its one parameter.
+    pub copied: Option<Vec<Column>>,
     pub columns: Option<Rc<[Column]>>,
     /// A digest of the types that it exchanges with the client.
     pub shape: u32,
@@ -42,7 +42,7 @@ pub struct Bound {
     pub rows: Rows,
     pub tag: Tag,
     pub returns_rows: bool,
-    copied: Option<Vec<Type>>,
+    copied: Option<Vec<Column>>,
 }
 
 impl Bound {
@@ -98,9 +98,9 @@ pub fn plan_statement(database: &Database, text: &str, declared: Vec<Type>) -> R
     let parameters: Vec<Type> = binder.parameters.into_iter().map(settle).collect();
     let needs_reading = |&i: &usize| declared[i] == Type::UNKNOWN && parameters[i] != Type::TEXT;
     let untyped = (0..declared.len()).filter(needs_reading).collect();
-    let types: Vec<Type> =
-        columns.iter().flat_map(|columns| columns.iter()).map(|c| c.ty).collect();
-    let shape = BuildHasherDefault::<DefaultHasher>::default().hash_one((types, &copied)) as u32;
+    let exchanged = columns.as_deref().or(copied.as_deref()).unwrap_or_default();
+    let types: Vec<Type> = exchanged.iter().map(|column| column.ty).collect();
+    let shape = BuildHasherDefault::<DefaultHasher>::default().hash_one(types) as u32;
     Ok(Planned {
         text: text.into(),
         plan,
@@ -201,14 +201,18 @@ impl Binder<'_> {
         let listed = tree::names(copy.attlist()).into_iter().map(|name| table.column_named(name));
         let overriding = OverridingKind::OVERRIDING_SYSTEM_VALUE;
         let mut filler = self.filler(table, listed.collect::<Result<_>>()?, overriding)?;
-        let types: Vec<Type> = filler.columns.iter().map(|&c| table.columns[c].ty.base()).collect();
+        let copied = filler.columns.iter().map(|&position| &table.columns[position]);
+        let copied: Vec<_> = copied
+            .map(|column| Column { name: column.name.clone(), ty: column.ty.base() })
+            .collect();
         (self.parameters, self.slots.0) = (vec![Type::TEXT], 1);
-        let values = types.iter().enumerate().map(|(i, &ty)| Some(Typed::new(Expr::Column(i), ty)));
+        let values =
+            copied.iter().enumerate().map(|(i, it)| Some(Typed::new(Expr::Column(i), it.ty)));
         let row = self.fill(&mut filler, values.collect())?;
         let write = Operator::Write(Box::new(Write::new(table.id, Action::Insert, Vec::new())));
-        let plan = Plan::unpack(Expr::Variable(Slot(0)), types.len()).project(row).then(write);
+        let plan = Plan::unpack(Expr::Variable(Slot(0)), copied.len()).project(row).then(write);
         let rows = Rows { plan: plan.project(Vec::new()), columns: Vec::new() };
-        Ok(Bound { rows, tag: Tag::Copy(0), returns_rows: false, copied: Some(types) })
+        Ok(Bound { rows, tag: Tag::Copy(0), returns_rows: false, copied: Some(copied) })
     }
 
     fn copy_to(&mut self, copy: &CopyStmt) -> Result<Rows> {

@@ -23,8 +23,7 @@ pub fn subquery(kind: SubqueryKind, plan: Plan, captures: Captures) -> Expr {
 
 impl Binder<'_> {
     pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Typed> {
-        let (rows, captures) = self.capturing(|binder| binder.query(link.subselect(), &[]))?;
-        let rows = rows.settled();
+        let (rows, captures) = self.subselect(link)?;
         let (kind, ty) = match (link.sub_link_type, &rows.columns[..]) {
             (EXISTS_SUBLINK, _) => {
                 let plan = rows.plan.project(Vec::new());
@@ -41,6 +40,37 @@ impl Binder<'_> {
         Ok(Typed::new(self.once(kind, rows.plan, captures), ty))
     }
 
+    fn subselect(&mut self, link: &SubLink) -> Result<(Rows, Captures)> {
+        self.barring_recursion(Some("a subquery"), |binder| {
+            binder.capturing(|binder| Ok(binder.query(link.subselect(), &[])?.settled()))
+        })
+    }
+
+    /// `(a, b) op (SELECT …)`, whose query gives one row at most.
+    pub(super) fn compare_with_subquery(
+        &mut self,
+        symbol: &str,
+        left: Vec<Typed>,
+        link: &SubLink,
+    ) -> Result<Typed> {
+        let (rows, captures) = self.subselect(link)?;
+        let right: Vec<Typed> = rows.outputs().collect();
+        check_widths(&left, &right)?;
+        let fields = Expr::Apply(Op::Array, (0..right.len()).map(Expr::Column).collect());
+        let row = self.once(SubqueryKind::Scalar, rows.plan.project(vec![fields]), captures);
+        if !row.is_steady() {
+            let rows = Expr::Apply(Op::Array, vec![row]);
+            return self.quantified_rows(symbol, false, left, rows, right);
+        }
+        let field = |(column, number): (Typed, i64)| {
+            Typed::new(
+                Expr::Apply(Op::Element, vec![row.clone(), Expr::constant(number)]),
+                column.ty,
+            )
+        };
+        self.compare_rows(symbol, left, right.into_iter().zip(1..).map(field).collect())
+    }
+
     /// One column, counted from 1, for `SET (a, b) = (SELECT …)`. The query is run for each.
     pub(super) fn column_of_subquery(
         &mut self,
@@ -48,8 +78,7 @@ impl Binder<'_> {
         number: i32,
         count: i32,
     ) -> Result<Typed> {
-        let (rows, captures) = self.capturing(|binder| binder.query(link.subselect(), &[]))?;
-        let (rows, position) = (rows.settled(), number as usize - 1);
+        let ((rows, captures), position) = (self.subselect(link)?, number as usize - 1);
         if rows.columns.len() != count as usize {
             bail!(SYNTAX_ERROR, "number of columns does not match number of values");
         } else if !rows.plan.is_repeatable() {
@@ -93,10 +122,7 @@ impl Binder<'_> {
         let all = link.sub_link_type == ALL_SUBLINK;
         let mut left = self.fields(link.testexpr())?;
         let mut right: Vec<Typed> = rows.outputs().collect();
-        if left.len() != right.len() {
-            let amount = if left.len() < right.len() { "many" } else { "few" };
-            bail!(SYNTAX_ERROR, "subquery has too {amount} columns");
-        }
+        check_widths(&left, &right)?;
         if left.len() > 1 {
             let array = self.once(SubqueryKind::Rows, rows.plan, captures);
             let mut conditions = Vec::new();
@@ -162,4 +188,12 @@ impl Binder<'_> {
         let op = Op::Quantified { test: Box::new(Op::Compare(Comparison::Equal)), all };
         Ok(Typed::boolean(Expr::Apply(op, vec![Expr::constant(true), answers])))
     }
+}
+
+fn check_widths(left: &[Typed], right: &[Typed]) -> Result<()> {
+    if left.len() != right.len() {
+        let amount = if left.len() < right.len() { "many" } else { "few" };
+        bail!(SYNTAX_ERROR, "subquery has too {amount} columns");
+    }
+    Ok(())
 }

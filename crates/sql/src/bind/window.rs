@@ -63,7 +63,7 @@ impl Binder<'_> {
         call: &FuncCall,
         over: &WindowDef,
     ) -> Result<Typed> {
-        if self.level().generated_column.is_none() {
+        if !self.level().allows_sets {
             let clause = self.level().clause.unwrap_or("HAVING");
             bail!(WINDOWING_ERROR, "window functions are not allowed in {clause}");
         }

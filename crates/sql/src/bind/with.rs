@@ -4,7 +4,7 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{CommonTableExpr, SelectStmt, WithClause};
 use pg_raw_parse::raw::{CTEMaterialize, SetOperation};
-use shardline_value::Result;
+use shardline_value::{Result, Type, common_type};
 
 use super::subquery::subquery;
 use super::{Binder, Rows};
@@ -21,7 +21,17 @@ pub struct CommonTable {
     name: String,
     /// `None` for a write without `RETURNING`.
     rows: Option<Rows>,
-    is_used: bool,
+    /// While its own query is being bound under `RECURSIVE`, whether that may name it.
+    recursion: Option<Recursion>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Recursion {
+    Allowed,
+    Used,
+    BarredWithin(&'static str),
+    /// The query is not a `UNION`.
+    Impossible,
 }
 
 impl Binder<'_> {
@@ -43,7 +53,7 @@ impl Binder<'_> {
                     bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
                 }
                 let (rows, writes) = binder.define(table, clause)?;
-                binder.common_tables.push(CommonTable { name: name.into(), rows, is_used: false });
+                binder.common_tables.push(CommonTable { name: name.into(), rows, recursion: None });
                 let deletes = matches!(table.ctequery(), Node::DeleteStmt(_));
                 written
                     .extend(writes.map(|id| (id, deletes, binder.reads.len(), binder.needs.len())));
@@ -70,11 +80,58 @@ impl Binder<'_> {
         let Some(table) = self.common_tables.iter_mut().rfind(|table| table.name == name) else {
             return Ok(None);
         };
-        table.is_used = true;
+        let reference = format_args!("recursive reference to query \"{name}\" must not appear");
+        match table.recursion {
+            None => {}
+            Some(Recursion::Allowed) => {
+                table.recursion = Some(Recursion::Used);
+                self.levels.last_mut().into_iter().for_each(|level| level.is_recursive_term = true);
+            }
+            Some(Recursion::Used) => bail!(INVALID_RECURSION, "{reference} more than once"),
+            Some(Recursion::BarredWithin(place)) => {
+                bail!(INVALID_RECURSION, "{reference} within {place}")
+            }
+            Some(Recursion::Impossible) => bail!(
+                INVALID_RECURSION,
+                "recursive query \"{name}\" does not have the form non-recursive-term UNION [ALL] recursive-term"
+            ),
+        }
         if table.rows.is_none() {
             bail!(FEATURE_NOT_SUPPORTED, "WITH query \"{name}\" does not have a RETURNING clause");
         }
         Ok(table.rows.clone())
+    }
+
+    /// Binds a part of a query that may not name a recursive query around it, if `place` is given.
+    pub(super) fn barring_recursion<T>(
+        &mut self,
+        place: Option<&'static str>,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let Some(place) = place else { return bind(self) };
+        let mut barred = Vec::new();
+        for (position, table) in self.common_tables.iter_mut().enumerate() {
+            if let Some(state @ (Recursion::Allowed | Recursion::Used)) = table.recursion {
+                table.recursion = Some(Recursion::BarredWithin(place));
+                barred.push((position, state));
+            }
+        }
+        let bound = bind(self)?;
+        barred.into_iter().for_each(|(at, state)| self.common_tables[at].recursion = Some(state));
+        Ok(bound)
+    }
+
+    /// Binds a part of a recursive query, and says whether that names the query itself.
+    fn term(
+        &mut self,
+        itself: CommonTable,
+        term: &SelectStmt,
+        types: &[Type],
+    ) -> Result<(Rows, bool)> {
+        self.common_tables.push(itself);
+        let rows = self.query(Node::SelectStmt(term), types)?;
+        let state = self.common_tables.pop().and_then(|itself| itself.recursion);
+        Ok((rows, state == Some(Recursion::Used)))
     }
 
     /// Gives the rows that the name stands for, and the table that it writes.
@@ -117,27 +174,29 @@ impl Binder<'_> {
         Ok((has_rows.then_some(rows), written))
     }
 
-    /// `None` if the query does not refer to itself.
+    /// `None` for a `UNION` that does not refer to itself.
     fn recursion(&mut self, table: &CommonTableExpr, select: &SelectStmt) -> Result<Option<Rows>> {
+        let name = table.ctename().unwrap_or_default();
+        let itself = |rows, state| CommonTable { name: name.into(), rows, recursion: Some(state) };
         let (SetOperation::SETOP_UNION, Some(seed), Some(step)) =
             (select.op, select.larg(), select.rarg())
         else {
-            return Ok(None);
+            return Ok(Some(self.term(itself(None, Recursion::Impossible), select, &[])?.0));
         };
         if select.with_clause().is_some() {
             refuse!("WITH inside a recursive query");
         }
-        let seed = renamed(table, self.query(Node::SelectStmt(seed), &[])?)?;
+        let barred = itself(None, Recursion::BarredWithin("its non-recursive term"));
+        let seed = renamed(table, self.term(barred, seed, &[])?.0)?;
         let (slot, columns) = (self.slots.take(), seed.columns);
         let last = Rows {
             plan: Plan::unpack(Expr::Variable(slot), columns.len()),
             columns: columns.clone(),
         };
-        let name = table.ctename().unwrap_or_default().to_string();
-        self.common_tables.push(CommonTable { name, rows: Some(last), is_used: false });
         let types: Vec<_> = columns.iter().map(|column| column.ty).collect();
-        let step = self.query(Node::SelectStmt(step), &types)?;
-        if !self.common_tables.pop().is_some_and(|itself| itself.is_used) {
+        let (step, is_recursive) =
+            self.term(itself(Some(last), Recursion::Allowed), step, &types)?;
+        if !is_recursive {
             return Ok(None);
         }
         let is_limited =
@@ -147,6 +206,15 @@ impl Binder<'_> {
         }
         if step.columns.len() != columns.len() {
             bail!(SYNTAX_ERROR, "each UNION query must have the same number of columns");
+        }
+        for ((own, next), number) in types.iter().zip(&step.columns).zip(1..) {
+            let (own, overall) = (own.base(), common_type("UNION", &[*own, next.ty])?.base());
+            if own != overall {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "recursive query \"{name}\" column {number} has type {own} in non-recursive term but type {overall} overall"
+                );
+            }
         }
         let inputs = vec![seed.plan, self.retyped(step, &columns)?];
         let operator = Operator::Recurse { slot, all: select.all };

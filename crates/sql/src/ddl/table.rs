@@ -60,6 +60,9 @@ impl Editor<'_> {
         if !self.is_free(name, create.if_not_exists)? {
             return Ok("CREATE TABLE AS".into());
         }
+        if matches!(create.query(), Node::ExecuteStmt(_)) {
+            refuse!("CREATE TABLE AS EXECUTE");
+        }
         let query = without_closing_clause(tree::text_after(self.text, "as"));
         let planned = self.run.database().plan_text(query, &[])?;
         let (id, mut names) = (self.new_table(name), tree::names(into.col_names()).into_iter());

@@ -5,7 +5,7 @@
 //! whole transaction is run again with nothing deferred. So deferring never changes an answer.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use shardline_transaction::{Call, Halt, PartitionId};
@@ -42,6 +42,13 @@ impl Run {
             Route::Several(list) => {
                 return Box::pin(self.gather_listed(frame, gather, input, list, sink));
             }
+            Route::Range(range) => range.listed(frame).map(|values| match values {
+                Some(values) => {
+                    let partitions = values.map(|value| self.partition_of(&Value::Int(value)));
+                    Vec::from_iter(BTreeSet::from_iter(partitions))
+                }
+                None => self.partitions().collect(),
+            }),
             Route::Numbered(number) => frame.eval(number, &[]).map(|number| {
                 self.partitions()
                     .filter(|partition| number.as_int() == Some(partition.0.into()))

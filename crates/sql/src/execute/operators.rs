@@ -244,6 +244,11 @@ impl Run {
         if is_defined && direction.is_eq() {
             bail!(INVALID_PARAMETER_VALUE, "step size cannot equal zero");
         }
+        for (value, name) in arguments.iter().zip(["start value", "stop value", "step size"]) {
+            if is_defined && matches!(value, Value::Numeric(number) if !number.is_finite()) {
+                bail!(INVALID_PARAMETER_VALUE, "{name} cannot be NaN or infinity");
+            }
+        }
         // A step beyond the type's range is beyond the stop too.
         let next =
             move |last: &Value| add.call(&[last.clone(), step.clone()], &self.session.context).ok();

@@ -8,7 +8,7 @@ use super::access::{Access, Place, Spot, Verb};
 use super::escrow::Tried;
 use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, breathe, nulls};
 use crate::catalog::{Index, Relation, Table};
-use crate::plan::{Intent, KeyPart, Scan};
+use crate::plan::{Intent, KeyPart, Scan, few_between};
 
 /// No encoded value starts with this, so it ends the range of keys that share a prefix.
 const AFTER_ALL: u8 = 0xFF;
@@ -253,17 +253,29 @@ impl Run {
             prefixes = longer.collect();
             named += 1;
         }
-        let is_whole_key = named == columns.len() && index.is_none_or(Index::is_unique);
         let bound = |bound: &Option<(_, bool)>| {
             let bound = bound.as_ref().filter(|_| named == scan.prefix.len());
             bound
                 .map(|(value, inclusive)| frame.eval(value, &[]).map(|v| (v, *inclusive)))
                 .transpose()
         };
-        let (low, high) = (bound(&scan.low)?, bound(&scan.high)?);
+        let (mut low, mut high) = (bound(&scan.low)?, bound(&scan.high)?);
         if low.iter().chain(&high).any(|(value, _)| value.is_null()) {
             return Ok(Vec::new());
         }
+        if let ([(prefix, _)], Some(from), Some(to)) = (&prefixes[..], &low, &high)
+            && Some(columns[named]) == routing
+            && let Some(values) = few_between(from, to)
+        {
+            let values = values.map(Value::Int).map(|value| (self.partition_of(&value), value));
+            let wanted = values.filter(|(at, _)| index.is_some() || Some(*at) == self.here);
+            prefixes = wanted.map(|(at, it)| (extended(prefix, &it, false), Some(at))).collect();
+            (low, high, named) = (None, None, named + 1);
+            if scan.is_backward {
+                prefixes.reverse();
+            }
+        }
+        let is_whole_key = named == columns.len() && index.is_none_or(Index::is_unique);
         let ranges = prefixes.into_iter().map(|(prefix, partition)| {
             let to = (!is_whole_key).then(|| match &high {
                 Some((value, inclusive)) => extended(&prefix, value, *inclusive),

@@ -154,7 +154,12 @@ impl Run {
         if matches!(&plans[..], [only] if only.footprint.is_one_row()) {
             self.txn.expect_lone_read();
         }
-        plans.iter().find(|planned| planned.footprint.scatters)?;
+        plans.iter().zip(steps).find(|(planned, step)| {
+            planned.footprint.scatters(|| {
+                let Step::Statement { values, .. } = step else { return None };
+                Some(self.frame(planned.arguments(values.to_vec(), &self.session.context).ok()?))
+            })
+        })?;
         let mut spaces: Vec<_> = plans.iter().flat_map(|p| p.footprint.spaces(&database)).collect();
         spaces.sort_unstable();
         spaces.dedup();

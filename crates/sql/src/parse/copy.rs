@@ -16,6 +16,8 @@ pub struct Copy {
     pub is_from: bool,
     pub binary: bool,
     pub options: Options,
+    /// Whether the header must name the columns.
+    pub checks_header: bool,
 }
 
 impl Copy {
@@ -33,13 +35,22 @@ impl Copy {
             Some("csv") => Options::csv(),
             Some(other) => bail!(INVALID_PARAMETER_VALUE, "COPY format \"{other}\" not recognized"),
         };
-        let mut escape = None;
+        let (mut escape, mut checks_header) = (None, false);
         for option in statement.options() {
             match option_name(option) {
                 // Rows have no visibility information to freeze.
                 "format" | "freeze" => {}
                 "delimiter" => options.delimiter = one_byte(option)?,
                 "null" => options.null = scalar_text(option.arg()).unwrap_or_default(),
+                "header"
+                    if scalar_text(option.arg())
+                        .is_some_and(|it| it.eq_ignore_ascii_case("match")) =>
+                {
+                    if !statement.is_from {
+                        bail!(FEATURE_NOT_SUPPORTED, "cannot use \"match\" with HEADER in COPY TO");
+                    }
+                    (options.header, checks_header) = (true, true);
+                }
                 "header" => options.header = option_is_on(option)?,
                 name @ ("quote" | "escape") if format.as_deref() != Some("csv") => {
                     bail!(FEATURE_NOT_SUPPORTED, "COPY {name} available only in CSV mode")
@@ -53,7 +64,13 @@ impl Copy {
         options.escape = escape.unwrap_or(options.quote);
         options.validate()?;
         let binary = format.as_deref() == Some("binary");
-        Ok(Copy { query: Query::new(text, &[]), is_from: statement.is_from, binary, options })
+        Ok(Copy {
+            query: Query::new(text, &[]),
+            is_from: statement.is_from,
+            binary,
+            options,
+            checks_header,
+        })
     }
 }
 

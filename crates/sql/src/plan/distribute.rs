@@ -6,7 +6,7 @@ use shardline_value::Result;
 
 use super::{
     Action, Aggregation, Escrow, Expr, Gather, Join, JoinKind, Operator, Order, Plan, Route, Scan,
-    Stage, Write,
+    SortKey, Stage, Write,
 };
 use crate::catalog::{Database, Table};
 use crate::system;
@@ -68,6 +68,11 @@ fn at_coordinator(top: Plan, inputs: Vec<Placed>) -> Placed {
 }
 
 fn place(database: &Database, mut top: Plan) -> Result<Placed> {
+    if let Operator::Order(order) = &top.operator
+        && order.can_be_shared_out()
+    {
+        limit_branches(order, &mut top.inputs[0]);
+    }
     let inputs = std::mem::take(&mut top.inputs).into_iter().map(|input| place(database, input));
     let mut inputs = inputs.collect::<Result<Vec<_>>>()?;
     if top.operator.exprs().into_iter().any(Expr::waits) {
@@ -150,18 +155,55 @@ fn place_order(database: &Database, order: Order, mut input: Placed) -> Placed {
     let width = input.plan.width;
     let top = |order| Plan::leaf(Operator::Order(Box::new(order)), width);
     let mut nearby = order.clone();
-    if let Operator::Scan(scan) = &mut input.plan.operator
-        && scan.try_order(&database.schema.tables[&scan.table], &order.keys)
-    {
+    if arrange_in_order(database, &mut input.plan, &order.keys) {
         nearby.keys.clear();
     }
     if input.keeps_together(|_| false) {
         return input.under(top(nearby), Some);
     }
-    if order.count != Expr::NULL && order.count.is_steady() && order.offset.is_steady() {
+    if order.can_be_shared_out() {
         input = input.under(top(Order { is_partial: true, ..nearby }), Some);
     }
     at_coordinator(top(order), vec![input])
+}
+
+/// Makes each partition's rows come in this order without a sort, if the table's key allows.
+fn arrange_in_order(database: &Database, plan: &mut Plan, keys: &[SortKey]) -> bool {
+    match &mut plan.operator {
+        Operator::Scan(scan) => scan.try_order(&database.schema.tables[&scan.table], keys),
+        Operator::Filter(_) => arrange_in_order(database, &mut plan.inputs[0], keys),
+        Operator::Project(exprs) => keys_below(exprs, keys)
+            .is_some_and(|keys| arrange_in_order(database, &mut plan.inputs[0], &keys)),
+        _ => false,
+    }
+}
+
+fn keys_below(projection: &[Expr], keys: &[SortKey]) -> Option<Vec<SortKey>> {
+    let below =
+        |key: &SortKey| Some(SortKey { column: projection[key.column].as_column()?, ..*key });
+    keys.iter().map(below).collect()
+}
+
+/// The first rows of a `UNION ALL` are among the first of its branches, and those of a left join
+/// come of the first on its left. So those inputs get the limit too, and pass it to their partitions.
+fn limit_branches(order: &Order, plan: &mut Plan) {
+    let count = match &plan.operator {
+        Operator::Append => plan.inputs.len(),
+        Operator::Join(join) if join.kind == JoinKind::Left => {
+            usize::from(order.keys.iter().all(|key| key.column < plan.inputs[0].width))
+        }
+        Operator::Project(exprs) => {
+            if let Some(keys) = keys_below(exprs, &order.keys) {
+                limit_branches(&Order { keys, ..order.clone() }, &mut plan.inputs[0]);
+            }
+            0
+        }
+        _ => 0,
+    };
+    for input in plan.inputs[..count].iter_mut().filter(|input| input.is_repeatable()) {
+        let limit = Operator::Order(Box::new(Order { is_partial: true, ..order.clone() }));
+        *input = std::mem::replace(input, Plan::row(Vec::new())).then(limit);
+    }
 }
 
 fn join_locus(join: &Join, inputs: &[Placed]) -> Locus {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use shardline_fiber::step;
 use shardline_value::{Aggregate, Cast, Context, Function, Value, Volatility};
 
-use super::{Plan, SortKey, Window};
+use super::{Generator, Plan, SortKey, Window};
 use crate::catalog::Oid;
 use crate::execute::Frame;
 use crate::system::Builtin;
@@ -80,6 +80,8 @@ pub enum Op {
     Aggregate(Box<AggregateCall>),
     /// The same, with the order that it needs.
     Window(Box<(Window, Vec<SortKey>)>),
+    /// The same, for a set-returning function in a select list.
+    Set(Generator),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -172,7 +174,7 @@ impl Op {
             Op::Function(function) => function.volatility(),
             Op::Cast(cast) => cast.volatility(),
             Op::Quantified { test, .. } => test.volatility(),
-            Op::RowText | Op::Aggregate(_) | Op::Window(_) => Volatility::Stable,
+            Op::RowText | Op::Aggregate(_) | Op::Window(_) | Op::Set(_) => Volatility::Stable,
             Op::Subquery(subquery) if subquery.plan.is_repeatable() => Volatility::Stable,
             Op::Builtin(builtin) if !builtin.writes() => Volatility::Stable,
             Op::Subquery(_) | Op::Routine(_) | Op::Builtin(_) => Volatility::Volatile,

@@ -8,8 +8,9 @@ use shardline_transaction::Mode;
 
 use super::distribute::first_new_value;
 use super::locking::Touch;
-use super::{Expr, Op, Operator, Plan, Route, Slot};
+use super::{Expr, IntegerRange, Op, Operator, Plan, Route, Slot};
 use crate::catalog::{Database, Oid};
+use crate::execute::Frame;
 
 /// Keeps calls within calls from multiplying the places and the rows.
 const MOST_LISTED: usize = 64;
@@ -23,7 +24,9 @@ pub struct Footprint {
     /// Whether it may visit other partitions too, or needs something that only the coordinator has.
     roams: bool,
     /// Whether it cannot avoid reading all partitions.
-    pub scatters: bool,
+    scatters: bool,
+    /// The ranges for which it reads all partitions, unless they turn out to be short.
+    ranges: Vec<IntegerRange>,
     /// Whether it may write, or do anything else that the footprint does not show.
     pub writes: bool,
     /// The tables that it reads or writes, in functions too.
@@ -67,6 +70,15 @@ impl Footprint {
         matches!((self.reach(), &self.touches[..], &self.tables[..]), (Reach::One(_), [_], [_]))
     }
 
+    /// Whether it reads all partitions. `arguments` is called only if that depends on them.
+    pub fn scatters<'a>(&self, arguments: impl FnOnce() -> Option<Frame<'a>>) -> bool {
+        if self.scatters || self.ranges.is_empty() {
+            return self.scatters;
+        }
+        let Some(frame) = arguments() else { return true };
+        !self.ranges.iter().all(|range| matches!(range.listed(&frame), Ok(Some(_))))
+    }
+
     pub fn spaces<'a>(&'a self, database: &'a Database) -> impl Iterator<Item = Space> {
         let tables = self.tables.iter().map(|table| &database.schema.tables[table]);
         tables.filter(|table| !table.is_reference()).flat_map(|table| table.spaces())
@@ -88,6 +100,9 @@ impl Footprint {
         self.places.retain(|(place, _)| !place.contains(&is_unknown));
         self.touches.retain(|touch| !touch.key.iter().any(|part| part.contains(&is_unknown)));
         self.roams |= self.places.len() < count;
+        let is_open =
+            |range: &mut IntegerRange| range.bounds().iter().any(|b| b.contains(&is_unknown));
+        self.scatters |= self.ranges.extract_if(.., is_open).count() > 0;
     }
 
     /// Adds a plan whose rows are needed.
@@ -137,10 +152,11 @@ impl Footprint {
         let inputs = if touch.is_some() { &[][..] } else { &plan.inputs };
         self.add_touch(touch);
         for (position, input) in inputs.iter().enumerate() {
-            let scattered = self.scatters;
+            let (scattered, ranges) = (self.scatters, self.ranges.len());
             self.add_operator(database, input, is_sent);
             if is_narrowed && position == 1 {
                 self.scatters = scattered;
+                self.ranges.truncate(ranges);
             }
         }
         plan.operator.exprs().into_iter().for_each(|expr| self.add_expr(database, expr));
@@ -196,6 +212,14 @@ impl Footprint {
             let key = touch.key.iter().map(&translated).collect::<Option<_>>();
             self.add_touch(key.map(|key| touch.with_key(key)));
         }
+        for IntegerRange { low, high } in &other.ranges {
+            match translated(&low.0).zip(translated(&high.0)) {
+                Some((from, to)) => {
+                    self.add_range(IntegerRange { low: (from, low.1), high: (to, high.1) });
+                }
+                None => self.scatters = true,
+            }
+        }
         other.tables.iter().for_each(|&table| self.add_table(table));
         self.roams |= other.roams;
         self.scatters |= other.scatters;
@@ -212,6 +236,11 @@ impl Footprint {
                 );
                 self.roams = true;
             }
+            Route::Range(range) => {
+                self.add_place(range.low.0.clone(), Stake::Answer);
+                self.add_range((**range).clone());
+                self.roams = true;
+            }
             Route::Numbered(_) => self.roams = true,
             Route::All => (self.roams, self.scatters) = (true, true),
         }
@@ -222,6 +251,13 @@ impl Footprint {
             Some(known) => self.places[known].1 = stake.min(self.places[known].1),
             None if self.places.len() == MOST_LISTED => self.roams = true,
             None => self.places.push((place, stake)),
+        }
+    }
+
+    fn add_range(&mut self, range: IntegerRange) {
+        match self.ranges.len() {
+            MOST_LISTED.. => self.scatters = true,
+            _ => self.ranges.push(range),
         }
     }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Expr, Operator, Plan, Slot};
+use super::{Expr, IntegerRange, Operator, Plan, Slot};
 use crate::catalog::Schema;
 use crate::job;
 
@@ -28,6 +28,8 @@ pub enum Route {
     One(Expr),
     /// By the elements of an array.
     Several(Expr),
+    /// By the values in a range if it is short, and otherwise all.
+    Range(Box<IntegerRange>),
     /// Not by a value, but by its number.
     Numbered(Expr),
     All,
@@ -72,7 +74,7 @@ impl Gather {
         let mut input = input.clone();
         let share = match &self.route {
             Route::Several(list) => Some(share_list(schema, &mut input, list)),
-            Route::One(_) | Route::Numbered(_) | Route::All => None,
+            Route::One(_) | Route::Range(_) | Route::Numbered(_) | Route::All => None,
         };
         let mut variables = Vec::new();
         input.visit_exprs(&mut |expr| {

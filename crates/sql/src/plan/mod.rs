@@ -3,7 +3,7 @@
 //! The binder makes a plan that reads whole tables and knows nothing of partitions. [`optimize`]
 //! then rewrites it in three passes:
 //!
-//! 1. `pushdown` moves conditions to the scans, which choose their keys, and plans the joins;
+//! 1. `pushdown` moves conditions to the scans, which choose their keys, and `join_order` plans the joins;
 //! 2. `prune` finds the columns that nobody reads;
 //! 3. `distribute` decides what runs where the rows are, and puts a `Gather` above it.
 //!
@@ -16,9 +16,11 @@ mod explain;
 mod expr;
 mod footprint;
 mod gather;
+mod join_order;
 mod locking;
 mod prune;
 mod pushdown;
+mod range;
 mod scan;
 mod window;
 mod write;
@@ -31,6 +33,7 @@ pub use expr::*;
 pub use footprint::{Footprint, Reach, Stake};
 pub use gather::{Credit, Gather, Piece, Route};
 pub use locking::fit_locks;
+pub use range::{IntegerRange, few_between};
 pub use scan::{Intent, KeyPart, Scan};
 use serde::{Deserialize, Serialize};
 use shardline_value::{Function, Result, Value};
@@ -141,7 +144,7 @@ pub struct Order {
     pub keys: Vec<SortKey>,
     pub count: Expr,
     pub offset: Expr,
-    /// Yields the rows before the offset too, since it sees only one partition's share.
+    /// Yields the rows before the offset too, since it sees only a share of the input.
     pub is_partial: bool,
 }
 
@@ -165,6 +168,11 @@ impl SortKey {
 }
 
 impl Order {
+    /// Whether it has a limit that each part of its input can apply for itself.
+    fn can_be_shared_out(&self) -> bool {
+        self.count != Expr::NULL && self.count.is_steady() && self.offset.is_steady()
+    }
+
     pub fn is_limited(&self) -> bool {
         self.count != Expr::NULL || self.offset != Expr::NULL
     }
@@ -325,6 +333,7 @@ macro_rules! list_exprs {
                 Operator::Let(variables) => variables.$iter().map(|(_, expr)| expr).collect(),
                 Operator::Gather(gather) => match &$($mut)? gather.route {
                     Route::One(expr) | Route::Several(expr) | Route::Numbered(expr) => vec![expr],
+                    Route::Range(range) => vec![&$($mut)? range.low.0, &$($mut)? range.high.0],
                     Route::All => vec![],
                 },
                 Operator::Write(write) => {

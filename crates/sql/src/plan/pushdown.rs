@@ -1,10 +1,10 @@
 //! Moves each condition as near to the rows as it can go, and plans joins on the way.
 //!
-//! Tables are joined in the order written, except that the side which names more of its key goes
-//! first. The other side also gets a narrowed plan, if knowing the join's keys would help it.
+//! The right side of a join also gets a narrowed plan, if knowing the join's keys would help it.
 
 use super::access_path::restricted;
-use super::{Comparison, Expr, Join, JoinKind, Op, Operator, Plan, Slots, Subquery, SubqueryKind};
+use super::join_order::is_reorderable;
+use super::{Expr, Join, JoinKind, Op, Operator, Plan, Slot, Slots, Subquery, SubqueryKind};
 use crate::catalog::Database;
 
 /// A side of a join is planned twice, so bigger ones are left alone lest planning take for ever.
@@ -16,14 +16,17 @@ pub fn push_down(database: &Database, slots: &mut Slots, plan: Plan) -> Plan {
     Pusher { database, slots }.push(plan, Vec::new())
 }
 
-struct Pusher<'a> {
+pub(super) struct Pusher<'a> {
     database: &'a Database,
     slots: &'a mut Slots,
 }
 
 impl Pusher<'_> {
     /// Gives the rows of `plan` for which the `conditions` hold, all of which are movable.
-    fn push(&mut self, mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
+    pub(super) fn push(&mut self, mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
+        if is_reorderable(&plan) {
+            return self.order_joins(plan, conditions);
+        }
         let mut take = |passes: &dyn Fn(&Expr) -> bool| -> Vec<Expr> {
             conditions.extract_if(.., |condition| passes(condition)).collect()
         };
@@ -78,35 +81,23 @@ impl Pusher<'_> {
         plan.filter(fixed)
     }
 
+    /// A full join, a semi-join or an anti-join.
     fn join(&mut self, mut join: Join, left: Plan, right: Plan, mut above: Vec<Expr>) -> Plan {
         let width = left.width;
         let is_left = |expr: &Expr| expr.is_movable() && expr.uses_only(|column| column < width);
         let is_right = |expr: &Expr| expr.is_movable() && expr.uses_only(|column| column >= width);
         let unshift = |expr: Expr| expr.with_columns(|column| Expr::Column(column - width));
         let (mut to_left, mut to_right) = (Vec::new(), Vec::new());
-        if join.kind == JoinKind::Inner {
-            join.conditions.append(&mut above);
-            to_left.extend(join.conditions.extract_if(.., |condition| is_left(condition)));
-        }
         if join.kind != JoinKind::Full {
             to_left.extend(above.extract_if(.., |condition| is_left(condition)));
             to_right.extend(join.conditions.extract_if(.., |c| is_right(c)).map(unshift));
         }
-        for condition in std::mem::take(&mut join.conditions) {
-            let key = condition.readings().find(|&(one, comparison, other)| {
-                comparison == Comparison::Equal && is_left(one) && is_right(other)
-            });
-            match key.map(|(one, _, other)| (one.clone(), unshift(other.clone()))) {
-                Some(key) if join.lateral.is_empty() => join.keys.push(key),
-                _ => join.conditions.push(condition),
-            }
-        }
+        join.find_keys(width);
         let (left, right) = (self.push(left, to_left), self.push(right, to_right));
         let should_swap = !join.keys.is_empty()
             && left.size() <= LARGEST_REPLANNED
             && self.cost(&right) < self.cost(&left);
         let plan = match join.kind {
-            JoinKind::Inner if should_swap => self.swapped(join, left, right),
             JoinKind::Semi if should_swap && join.conditions.is_empty() => {
                 self.driven_by_matches(join, left, right)
             }
@@ -121,42 +112,34 @@ impl Pusher<'_> {
         let keys = keys.map(|(position, (_, key))| std::mem::replace(key, Expr::Column(position)));
         let right =
             right.project(keys.collect()).then(Operator::Distinct((0..join.keys.len()).collect()));
-        let kept = (0..left.width).map(Expr::Column).collect();
-        self.swapped(Join { kind: JoinKind::Inner, ..join }, left, right).project(kept)
+        let kept = (right.width..right.width + left.width).map(Expr::Column).collect();
+        let keys = join.keys.into_iter().map(|(left, right)| (right, left)).collect();
+        self.narrowed(Join { kind: JoinKind::Inner, keys, ..join }, right, left).project(kept)
     }
 
-    fn swapped(&mut self, mut join: Join, left: Plan, right: Plan) -> Plan {
-        let (before, after) = (left.width, right.width);
-        let moved = |c| Expr::Column(if c < before { c + after } else { c - before });
-        join.keys = join.keys.into_iter().map(|(left, right)| (right, left)).collect();
-        join.conditions = join.conditions.into_iter().map(|c| c.with_columns(moved)).collect();
-        self.narrowed(join, right, left).project((0..before + after).map(moved).collect())
-    }
-
-    fn narrowed(&mut self, mut join: Join, left: Plan, right: Plan) -> Plan {
-        join.narrowing.clear();
-        let mut narrowed = None;
-        if join.kind != JoinKind::Full
-            && !join.keys.is_empty()
-            && right.size() <= LARGEST_REPLANNED
-            && right.is_repeatable()
-        {
-            let slots: Vec<_> = join.keys.iter().map(|_| self.slots.take()).collect();
-            let conditions = join.keys.iter().zip(&slots).map(|((_, key), &slot)| {
-                Expr::Apply(Op::InSorted, vec![key.clone(), Expr::Variable(slot)])
-            });
-            let candidate = self.push(right.clone(), conditions.collect());
-            if self.cost(&candidate) < self.cost(&right) {
-                (join.narrowing, narrowed) = (slots, Some(candidate));
-            }
-        }
+    pub(super) fn narrowed(&mut self, mut join: Join, left: Plan, right: Plan) -> Plan {
+        let keys = join.keys.iter().filter(|_| join.kind != JoinKind::Full);
+        let keys = keys.map(|(_, key)| key.clone()).collect();
+        let (slots, narrowed) = self.looked_up(&right, keys).unzip();
+        join.narrowing = slots.unwrap_or_default();
         let mut plan = left.join(join, right);
         plan.inputs.extend(narrowed);
         plan
     }
 
+    /// A plan for only the rows whose `keys` are listed in the slots, if that is any cheaper.
+    pub(super) fn looked_up(&mut self, plan: &Plan, keys: Vec<Expr>) -> Option<(Vec<Slot>, Plan)> {
+        if keys.is_empty() || plan.size() > LARGEST_REPLANNED || !plan.is_repeatable() {
+            return None;
+        }
+        let slots: Vec<_> = keys.iter().map(|_| self.slots.take()).collect();
+        let listed = |(key, &slot)| Expr::Apply(Op::InSorted, vec![key, Expr::Variable(slot)]);
+        let candidate = self.push(plan.clone(), keys.into_iter().zip(&slots).map(listed).collect());
+        (self.cost(&candidate) < self.cost(plan)).then_some((slots, candidate))
+    }
+
     /// The cost of the worst scan that the plan cannot avoid.
-    fn cost(&self, plan: &Plan) -> usize {
+    pub(super) fn cost(&self, plan: &Plan) -> usize {
         match (&plan.operator, plan.inputs.as_slice()) {
             (Operator::Scan(scan), _) => scan.cost(&self.database.schema.tables[&scan.table]),
             (Operator::Join(_), [left, _, narrowed]) => self.cost(left).max(self.cost(narrowed)),
@@ -165,7 +148,7 @@ impl Pusher<'_> {
     }
 }
 
-fn is_plain(expr: &Expr) -> bool {
+pub(super) fn is_plain(expr: &Expr) -> bool {
     !matches!(expr, Expr::Apply(..))
 }
 

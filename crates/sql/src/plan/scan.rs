@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use shardline_transaction::Mode;
 
-use super::{Comparison, Expr, Op, Operator, Plan, Route, SortKey};
+use super::{Comparison, Expr, IntegerRange, Op, Operator, Plan, Route, SortKey};
 use crate::catalog::{Oid, Table};
 
 /// The cost of reading a whole table, beside 0 for one key.
@@ -124,12 +124,11 @@ impl Scan {
     }
 
     fn by(&self, table: &Table, index: Option<usize>, conditions: Vec<Expr>) -> Scan {
-        use Comparison::*;
         let mut scan = Scan { index, prefix: vec![], low: None, high: None, ..self.clone() };
         scan.conditions = conditions;
         for &column in scan.key_columns(table) {
-            let find = |wanted| find_comparison(&scan.conditions, column, wanted);
-            if let Some((position, value)) = find(Equal) {
+            let equality = find_comparison(&scan.conditions, column, Comparison::Equal);
+            if let Some((position, value)) = equality {
                 // After a list the scan may stop short, if the combinations would be too many.
                 if scan.has_one_prefix() {
                     scan.conditions.remove(position);
@@ -138,9 +137,7 @@ impl Scan {
             } else if let Some(array) = find_list(&scan.conditions, column) {
                 scan.prefix.push(KeyPart::In(array));
             } else {
-                let bound = |wanted, inclusive| find(wanted).map(|(_, value)| (value, inclusive));
-                scan.low = bound(Greater, false).or_else(|| bound(GreaterOrEqual, true));
-                scan.high = bound(Less, false).or_else(|| bound(LessOrEqual, true));
+                (scan.low, scan.high) = find_bounds(&scan.conditions, column);
                 break;
             }
         }
@@ -166,9 +163,15 @@ impl Scan {
     /// The partitions that may hold rows with the values that the conditions give to `column`.
     pub fn route_by(&self, table: &Table, column: usize) -> Route {
         let conditions = self.all_conditions(table);
-        match find_comparison(&conditions, column, Comparison::Equal) {
-            Some((_, value)) => Route::One(value),
-            None => find_list(&conditions, column).map_or(Route::All, Route::Several),
+        if let Some((_, value)) = find_comparison(&conditions, column, Comparison::Equal) {
+            return Route::One(value);
+        }
+        match (find_list(&conditions, column), find_bounds(&conditions, column)) {
+            (Some(list), _) => Route::Several(list),
+            (None, (Some(low), Some(high))) if table.columns[column].ty.is_integer() => {
+                Route::Range(Box::new(IntegerRange { low, high }))
+            }
+            (None, _) => Route::All,
         }
     }
 
@@ -222,6 +225,17 @@ fn find_comparison(
         })?;
         Some((position, value.clone()))
     })
+}
+
+type Bound = Option<(Expr, bool)>;
+
+fn find_bounds(conditions: &[Expr], column: usize) -> (Bound, Bound) {
+    use Comparison::*;
+    let bound = |wanted, inclusive| {
+        find_comparison(conditions, column, wanted).map(|(_, value)| (value, inclusive))
+    };
+    let low = bound(Greater, false).or_else(|| bound(GreaterOrEqual, true));
+    (low, bound(Less, false).or_else(|| bound(LessOrEqual, true)))
 }
 
 fn find_list(conditions: &[Expr], column: usize) -> Option<Expr> {

@@ -345,8 +345,12 @@ impl Interpreter<'_> {
         let function = self.current()?;
         let (mut rows, mut range) = (Buffer::new(self.run), (0, 0, 0));
         match iteration {
-            Iteration::Rows(query) => {
-                rows = self.run.collect(self.frame, self.planned(&function, *query)?.1).await?
+            Iteration::Rows(query) | Iteration::Elements(query) => {
+                let (unit, plan) = self.planned(&function, *query)?;
+                rows = self.run.collect(self.frame, plan).await?;
+                if rows.is_empty() && matches!(iteration, Iteration::Rows(_)) {
+                    self.store(&unit.stores, &vec![Value::Null; plan.width])?;
+                }
             }
             Iteration::Range { from, to, step, is_reversed, .. } => {
                 range = self.range([*from, *to, *step], *is_reversed).await?;
@@ -365,7 +369,9 @@ impl Interpreter<'_> {
                 {
                     self.frame.set(*counter, Value::Int(first + rounds * step));
                 }
-                Iteration::Rows(query) if (rounds as usize) < rows.len() => {
+                Iteration::Rows(query) | Iteration::Elements(query)
+                    if (rounds as usize) < rows.len() =>
+                {
                     self.store(&self.planned(&function, *query)?.0.stores, &rows[rounds as usize])?;
                 }
                 _ => break Next::Onward,
@@ -381,8 +387,10 @@ impl Interpreter<'_> {
                 elsewhere => break elsewhere,
             }
         };
-        if let (Iteration::Range { .. } | Iteration::Rows(_), Some((found, _))) =
-            (iteration, self.program.counters)
+        if let (
+            Iteration::Range { .. } | Iteration::Rows(_) | Iteration::Elements(_),
+            Some((found, _)),
+        ) = (iteration, self.program.counters)
         {
             self.frame.set(found, (rounds > 0).into());
         }

@@ -141,8 +141,16 @@ pub struct Handler {
 pub enum Iteration {
     Forever,
     While(FragmentId),
-    Range { counter: Slot, from: FragmentId, to: FragmentId, step: FragmentId, is_reversed: bool },
+    Range {
+        counter: Slot,
+        from: FragmentId,
+        to: FragmentId,
+        step: FragmentId,
+        is_reversed: bool,
+    },
     Rows(FragmentId),
+    /// A query for the elements of an array. Unlike `Rows`, none leaves the targets as they were.
+    Elements(FragmentId),
 }
 
 pub struct Raise {

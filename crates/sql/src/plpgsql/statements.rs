@@ -9,6 +9,7 @@ use crate::parse::lexer::{self, Lexer, quote_name};
 use crate::{Severity, bail, refuse};
 
 const CASE_SUBJECT: &str = "case subject";
+const FOREACH_ARRAY: &str = "foreach array";
 
 impl Parser<'_> {
     /// Parses a statement up to its semicolon.
@@ -29,7 +30,9 @@ impl Parser<'_> {
                 self.cursor.at -= 1;
                 Kind::Block(self.block(label)?)
             }
-            keyword @ ("loop" | "while" | "for" | "foreach") => self.iteration(keyword, label)?,
+            keyword @ ("loop" | "while" | "for" | "foreach") => {
+                return self.iteration(keyword, label);
+            }
             "if" => self.conditional()?,
             "case" => return self.case(),
             keyword @ ("exit" | "continue") => self.exit(keyword == "continue")?,
@@ -146,19 +149,14 @@ impl Parser<'_> {
         Ok(kinds)
     }
 
-    fn iteration(&mut self, keyword: &str, label: Option<String>) -> Result<Kind> {
+    fn iteration(&mut self, keyword: &str, label: Option<String>) -> Result<Vec<Kind>> {
         self.enclosed(&label.clone(), true, |parser| {
+            let mut kinds = Vec::new();
             let iteration = match keyword {
                 "loop" => Iteration::Forever,
                 "while" => Iteration::While(parser.expression(&["loop"], Type::BOOL)?),
                 "for" => parser.for_header()?,
-                _ => {
-                    let purpose = Purpose::Store(parser.targets()?);
-                    parser.cursor.expect("in")?;
-                    parser.cursor.expect("array")?;
-                    let array = parser.cursor.until(&["loop"])?;
-                    Iteration::Rows(parser.select(&format!("unnest({array})"), purpose)?)
-                }
+                _ => parser.foreach_header(&mut kinds)?,
             };
             if keyword != "loop" {
                 parser.cursor.expect("loop")?;
@@ -166,8 +164,29 @@ impl Parser<'_> {
             let body = parser.statements(&["end"])?;
             parser.cursor.expect("end")?;
             parser.cursor.expect("loop")?;
-            Ok(Kind::Loop { label, iteration, body })
+            kinds.push(Kind::Loop { label, iteration, body });
+            Ok(kinds)
         })
+    }
+
+    /// Adds what must be done before the loop to `kinds`.
+    fn foreach_header(&mut self, kinds: &mut Vec<Kind>) -> Result<Iteration> {
+        let (line, purpose) = (self.cursor.line(), Purpose::Store(self.targets()?));
+        if self.cursor.sees(&["slice"]) {
+            refuse!("FOREACH with SLICE");
+        }
+        self.cursor.expect("in")?;
+        self.cursor.expect("array")?;
+        let array = self.cursor.until(&["loop"])?;
+        let (slot, name) =
+            (self.declare(FOREACH_ARRAY, Declared::Inferred), quote_name(FOREACH_ARRAY));
+        kinds.push(self.assignment(Target { slot, field: None }, array)?);
+        let is_null = self.select(&format!("{name} IS NULL"), Purpose::Value(Type::BOOL))?;
+        let message = "FOREACH expression must not be null";
+        let kind = failure(SqlState::NULL_VALUE_NOT_ALLOWED, message, Vec::new());
+        let branches = vec![(is_null, vec![Statement { line, kind }])];
+        kinds.push(Kind::If { branches, otherwise: Vec::new() });
+        Ok(Iteration::Elements(self.select(&format!("unnest({name})"), purpose)?))
     }
 
     fn for_header(&mut self) -> Result<Iteration> {

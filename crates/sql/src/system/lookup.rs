@@ -75,6 +75,8 @@ pub static LOOKUPS: &[Lookup] = lookups! {
     pg_get_constraintdef(OID) | pg_get_constraintdef(OID, BOOL) -> TEXT = call.constraint_definition();
     pg_get_viewdef(OID) | pg_get_viewdef(OID, BOOL) -> TEXT =
         call.schema().views.get(&call.oid()).map(|view| view.query.as_str());
+    pg_get_viewdef(TEXT) | pg_get_viewdef(TEXT, BOOL) -> TEXT =
+        call.schema().views.get(&Oid(call.relation(0)? as u32)).map(|view| view.query.as_str());
     pg_get_function_result(OID) -> TEXT = call.routine().and_then(definition::of_result);
     pg_get_function_arguments(OID) -> TEXT = call.routine().map(|it| definition::of_arguments(it, true));
     pg_get_function_identity_arguments(OID) -> TEXT =

@@ -142,3 +142,11 @@ fn a_change_of_schema_that_waits_for_a_long_transaction_lets_others_by() {
     drop(younger);
     assert_eq!(reply(node.wait(change)).error, None);
 }
+
+#[test]
+fn a_short_range_locks_its_keys_whether_they_exist_or_not() {
+    let range = "SELECT sum(n) FROM tallies WHERE id BETWEEN 2 AND 5";
+    assert!(waits(range, "INSERT INTO tallies VALUES (5, 0)"));
+    assert!(!waits(range, "INSERT INTO tallies VALUES (6, 0)"));
+    assert!(!waits("DELETE FROM tallies WHERE id = 1", range));
+}

@@ -33,6 +33,8 @@ pub(super) fn define(table: &mut Table) {
             compile(re, once(flags, "regexp_match")?)?.groups(s)?;
         "substring"(s: text, re: text) -> text =
             compile(re, "")?.groups(s)?.and_then(|groups| groups.into_iter().next());
+        "substring"(s: text, pattern: text, escape: text) -> text =
+            similar_substring(s, pattern, escape_character(escape)?)?;
         "regexp_substr"(s: text, re: text) -> text =
             compile(re, "")?.matcher.matches(s).next().transpose()?.map(|found| &s[whole(&found)]);
         "regexp_replace"(s: text, re: text, with: text) -> text = replace(s, re, with, "")?;
@@ -41,9 +43,9 @@ pub(super) fn define(table: &mut Table) {
         "regexp_split_to_array"(s: text, re: text) -> text_array = compile(re, "")?.split(s)?;
         "regexp_split_to_array"(s: text, re: text, flags: text) -> text_array =
             compile(re, once(flags, "regexp_split_to_array")?)?.split(s)?;
-        "similar_to_escape"(pattern: text) -> text = from_similar(pattern, Some('\\'));
+        "similar_to_escape"(pattern: text) -> text = from_similar(pattern, Some('\\'))?;
         "similar_to_escape"(pattern: text, escape: text) -> text =
-            from_similar(pattern, escape_character(escape)?);
+            from_similar(pattern, escape_character(escape)?)?;
     }
 }
 
@@ -242,11 +244,55 @@ fn translate_escape(escaped: Option<char>) -> Result<String> {
     })
 }
 
-fn from_similar(pattern: &str, escape: Option<char>) -> String {
-    let (mut out, mut in_class, mut chars) = (String::from("^(?:"), false, pattern.chars());
+fn from_similar(pattern: &str, escape: Option<char>) -> Result<String> {
+    Ok(match &similar_parts(pattern, escape)?[..] {
+        [whole] => format!("^(?:{whole})$"),
+        [before, middle, after @ ..] => format!("^(?:{before})({middle})(?:{})$", after.concat()),
+        [] => unreachable!("a pattern has a first part"),
+    })
+}
+
+/// The part of `subject` that matches what lies between the pattern's two separators. What precedes
+/// it is as short as can be and it is as long, which no leftmost-first engine can be told.
+fn similar_substring<'a>(
+    subject: &'a str,
+    pattern: &str,
+    escape: Option<char>,
+) -> Result<Option<&'a str>> {
+    let whole = |regex: &str| compile(&format!("^(?:{regex})$"), "");
+    let parts = similar_parts(pattern, escape)?;
+    let [before, middle, after @ ..] = &parts[..] else {
+        return Ok(whole(&parts[0])?.matcher.is_match(subject)?.then_some(subject));
+    };
+    let split = |text: &str, first: &str, rest: &str, is_greedy: bool| -> Result<Option<usize>> {
+        let (first, rest) = (whole(first)?, whole(rest)?);
+        let mut ends: Vec<_> = text.char_indices().map(|(at, _)| at).chain([text.len()]).collect();
+        if is_greedy {
+            ends.reverse();
+        }
+        for end in ends {
+            if first.matcher.is_match(&text[..end])? && rest.matcher.is_match(&text[end..])? {
+                return Ok(Some(end));
+            }
+        }
+        Ok(None)
+    };
+    let after = after.concat();
+    let start = split(subject, before, &format!("(?:{middle})(?:{after})"), false)?;
+    let Some(rest) = start.map(|start| &subject[start..]) else { return Ok(None) };
+    Ok(split(rest, middle, &after, true)?.map(|end| &rest[..end]))
+}
+
+/// Regular expressions for the parts of a `SIMILAR TO` pattern between its escaped double quotes.
+fn similar_parts(pattern: &str, escape: Option<char>) -> Result<Vec<String>> {
+    let (mut parts, mut out) = (Vec::new(), String::new());
+    let (mut in_class, mut chars) = (false, pattern.chars());
     while let Some(c) = chars.next() {
         match c {
-            _ if Some(c) == escape => out.extend(chars.next().into_iter().flat_map(|c| ['\\', c])),
+            _ if Some(c) == escape => match chars.next() {
+                Some('"') if !in_class => parts.push(std::mem::take(&mut out)),
+                escaped => out.extend(escaped.into_iter().flat_map(|c| ['\\', c])),
+            },
             '\\' => out.push_str(r"\\"),
             '[' | ']' => {
                 in_class = c == '[';
@@ -260,5 +306,11 @@ fn from_similar(pattern: &str, escape: Option<char>) -> String {
             _ => out.push(c),
         }
     }
-    out + ")$"
+    if parts.len() > 2 {
+        let message =
+            "SQL regular expression may not contain more than two escape-double-quote separators";
+        return Err(SqlError::new(crate::SqlState::INVALID_USE_OF_ESCAPE_CHARACTER, message));
+    }
+    parts.push(out);
+    Ok(parts)
 }

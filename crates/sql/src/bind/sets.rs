@@ -1,0 +1,60 @@
+//! Set-returning functions in a select list. Each is bound as a placeholder, and becomes a column of
+//! an `Expand` once the query's grouping and windows are in place.
+
+use super::Binder;
+use super::subquery::subquery;
+use crate::plan::{Expr, Generator, Op, Plan, SubqueryKind};
+
+pub fn has_set(expr: &Expr) -> bool {
+    expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Set(_), _)))
+}
+
+impl Binder<'_> {
+    /// Expands the sets in the first `count` of `exprs`, and puts columns in their place in all.
+    /// As in PostgreSQL, sets advance side by side, and those in another's arguments go first.
+    pub(super) fn expand_sets(
+        &mut self,
+        mut plan: Plan,
+        exprs: &mut [&mut Expr],
+        count: usize,
+    ) -> Plan {
+        loop {
+            let mut sets: Vec<Expr> = Vec::new();
+            for expr in &exprs[..count] {
+                expr.visit(&mut |part| {
+                    if let Expr::Apply(Op::Set(_), arguments) = part
+                        && !arguments.iter().any(has_set)
+                        && !sets.contains(part)
+                    {
+                        sets.push(part.clone());
+                    }
+                });
+            }
+            for (set, column) in sets.iter().zip(plan.width..) {
+                exprs.iter_mut().for_each(|expr| expr.replace(set, column));
+            }
+            let calls = sets.into_iter().filter_map(|set| match set {
+                Expr::Apply(Op::Set(generator), arguments) => Some((generator, arguments)),
+                _ => None,
+            });
+            plan = match <[_; 1]>::try_from(calls.collect::<Vec<_>>()) {
+                Ok([(generator, arguments)]) => plan.expand(generator, arguments, 1),
+                Err(calls) if calls.is_empty() => return plan,
+                Err(calls) => {
+                    let added = calls.len();
+                    let arrays = calls.into_iter().map(|(it, with)| self.set_as_array(it, with));
+                    plan.expand(Generator::Elements, arrays.collect(), added)
+                }
+            };
+        }
+    }
+
+    fn set_as_array(&mut self, generator: Generator, mut arguments: Vec<Expr>) -> Expr {
+        if generator == Generator::Elements {
+            return arguments.remove(0);
+        }
+        let captures: Vec<_> = arguments.into_iter().map(|it| (self.slots.take(), it)).collect();
+        let variables = captures.iter().map(|(slot, _)| Expr::Variable(*slot)).collect();
+        subquery(SubqueryKind::Array, Plan::row(vec![]).expand(generator, variables, 1), captures)
+    }
+}

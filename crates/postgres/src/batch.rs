@@ -72,7 +72,7 @@ impl Connection<'_> {
     pub fn defer(&mut self, sink: Sink) -> &mut Script {
         if !self.transaction.has_statements {
             self.transaction.has_statements = true;
-            if self.is_read_only() && self.transaction.deferrable {
+            if self.modes().read_only && self.modes().deferrable {
                 self.defer(Sink::Nowhere).push_freeze();
             }
         }
@@ -89,10 +89,9 @@ impl Connection<'_> {
     fn session(&mut self) -> Session {
         Session {
             context: self.context(),
-            role: self.settings.current.role.as_ref().unwrap_or(&self.role).clone(),
-            read_only: self.is_read_only(),
+            modes: self.modes(),
             sequences: self.sequences.clone(),
-            settings: self.settings.current.listing(),
+            settings: self.settings.current.clone(),
         }
     }
 
@@ -107,6 +106,9 @@ impl Connection<'_> {
         let mut reply = self.run_script(&script, then).await.unwrap_or_else(Reply::from);
         if let Some(sequences) = reply.sequences.take() {
             self.sequences = sequences;
+        }
+        if let Some(assigned) = reply.assigned.take() {
+            self.change_settings().adopt(assigned);
         }
         if then == Then::Commit && reply.error.is_none() && self.transaction.block.is_some() {
             reply.error = self.commit_block().await.err();

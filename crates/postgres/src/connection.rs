@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_sql::{Sequences, Statement};
+use shardline_sql::{Scopes, Sequences, Settings, Statement};
 use shardline_transaction::Age;
 use shardline_value::{SqlError, SqlState};
 
@@ -13,8 +13,6 @@ use crate::cancel::Listener;
 use crate::extended::{Portals, Statements};
 use crate::link::{Link, within};
 use crate::results::{Shape, Sink};
-use crate::settings::{Scopes, Settings};
-use crate::startup::Login;
 use crate::transaction::Transaction;
 use crate::wire::{Closed, Frame, Message, Signal, Status};
 
@@ -25,9 +23,8 @@ pub struct Connection<'a> {
     pub frontend: &'a Frontend,
     pub link: &'a mut Link,
     pub listener: Listener<'a>,
-    pub role: Rc<str>,
     pub settings: Scopes,
-    /// The settings at login, which RESET goes back to.
+    /// The settings at login, which DISCARD ALL goes back to.
     pub initial_settings: Rc<Settings>,
     /// The settings as the client last heard them.
     reported_settings: Rc<Settings>,
@@ -65,13 +62,15 @@ impl From<Closed> for Stop {
 }
 
 impl<'a> Connection<'a> {
-    pub fn new(frontend: &'a Frontend, link: &'a mut Link, login: Login) -> Connection<'a> {
-        let settings = Rc::new(login.settings);
+    pub fn new(
+        frontend: &'a Frontend,
+        link: &'a mut Link,
+        settings: Rc<Settings>,
+    ) -> Connection<'a> {
         Connection {
             frontend,
             link,
             listener: frontend.connections.listen(),
-            role: login.role.into(),
             settings: Scopes::new(settings.clone()),
             initial_settings: settings.clone(),
             reported_settings: settings,
@@ -161,6 +160,7 @@ impl<'a> Connection<'a> {
         for statement in &statements {
             self.make_room().await?;
             self.transaction.allow(statement)?;
+            self.transaction.has_several = statements.len() > 1;
             match statement {
                 Statement::Query(query) => {
                     self.defer(Sink::Rows(Shape::SIMPLE)).push(query);

@@ -2,24 +2,22 @@
 
 use std::rc::Rc;
 
-use shardline_sql::{Column, Control, Modes, Query, Sequences, Statement};
+use shardline_sql::{
+    Assignment, Column, Control, Modes, Query, Scopes, Sequences, Statement, boolean, on_or_off,
+};
 use shardline_value::{Cast, Coercion, Result, SqlError, SqlState, Type, Value};
 
 use crate::batch::Then;
 use crate::connection::{Connection, Handled};
 use crate::results::{Cursor, Ending, Remainder, Shape, Sink};
-use crate::settings::{Scopes, Settings, boolean, on_or_off};
 use crate::wire::Status;
-
-/// Unlike the other parameters, it belongs to the transaction.
-const READ_ONLY: &str = "transaction_read_only";
 
 impl Connection<'_> {
     pub async fn control(&mut self, control: &Control, shape: Shape) -> Handled {
         // What cannot be taken back must wait to see whether the statements before it succeed.
         if !matches!(
             control,
-            Control::Begin { modes: Modes { read_only: None, .. }, .. }
+            Control::Begin { modes: Modes { read_only: None, deferrable: None, .. }, .. }
                 | Control::Commit { .. }
                 | Control::Execute { .. }
         ) {
@@ -49,14 +47,17 @@ impl Connection<'_> {
             Control::SetSessionCharacteristics(modes) => {
                 self.set_defaults(modes).map(|()| "SET")?
             }
-            Control::Set { name, value: Some(role), local } if name == "role" && role != "none" => {
-                self.set_role(role, *local).await.map(|()| "SET")?
-            }
             Control::Set { name, value, local } => {
-                self.set(name, value.as_deref(), *local).map(|()| "SET")?
+                if *local && !self.transaction.is_open() && !self.transaction.has_several {
+                    let message = "SET LOCAL can only be used in transaction blocks";
+                    self.warn(SqlState::NO_ACTIVE_SQL_TRANSACTION, message);
+                }
+                self.set(name, value.as_deref(), *local).await.map(|()| "SET")?
             }
-            Control::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
-            Control::Reset(None) => self.reset_all().map(|()| "RESET")?,
+            Control::Reset(Some(name)) => self.set(name, None, false).await.map(|()| "RESET")?,
+            Control::Reset(None) => {
+                self.change_settings().assign(&Assignment::ResetAll, false).map(|()| "RESET")?
+            }
             Control::Show(name) => return self.show(name, shape).await,
             Control::Prepare { name, types, query } => {
                 let parsed = self.analyze(Some(Statement::Query(query.clone())), types.clone());
@@ -101,69 +102,79 @@ impl Connection<'_> {
         } else if self.transaction.status == Status::Idle {
             self.warn(SqlState::NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
         }
-        let (read_only, deferrable) = (self.transaction.read_only, self.transaction.deferrable);
-        Ok(chain.then_some(Modes { isolation: None, read_only, deferrable: Some(deferrable) }))
+        let (read_only, deferrable) = (Some(self.modes().read_only), Some(self.modes().deferrable));
+        Ok(chain.then_some(Modes { isolation: None, read_only, deferrable }))
     }
 
     /// Whichever isolation level is asked for, serializable is given.
-    fn set_modes(&mut self, modes: &Modes) -> Result<()> {
-        if modes.read_only == Some(false) && self.is_read_only() && self.transaction.has_statements
-        {
-            let message = "transaction read-write mode must be set before any query";
-            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+    fn set_modes(&mut self, wanted: &Modes) -> Result<()> {
+        let mut modes = self.modes();
+        let is_late = self.transaction.has_statements || self.transaction.has_savepoints();
+        let too_late = |what| {
+            let message = format!("{what} must be set before any query");
+            Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message))
+        };
+        if is_late && wanted.read_only == Some(false) && modes.read_only {
+            return too_late("transaction read-write mode");
+        } else if is_late && wanted.deferrable.is_some() {
+            return too_late("transaction deferrable mode");
         }
-        self.transaction.read_only = Some(modes.read_only.unwrap_or(self.is_read_only()));
-        self.transaction.deferrable = modes.deferrable.unwrap_or(self.transaction.deferrable);
+        modes.read_only = wanted.read_only.unwrap_or(modes.read_only);
+        modes.deferrable = wanted.deferrable.unwrap_or(modes.deferrable);
+        self.transaction.modes = Some(modes);
         Ok(())
     }
 
     fn set_defaults(&mut self, modes: &Modes) -> Result<()> {
-        let Some(read_only) = modes.read_only else { return Ok(()) };
-        self.set("default_transaction_read_only", Some(on_or_off(read_only)), false)
+        for (name, value) in [
+            ("default_transaction_read_only", modes.read_only),
+            ("default_transaction_deferrable", modes.deferrable),
+        ] {
+            if let Some(value) = value {
+                self.change_settings()
+                    .assign(&Assignment::new(name, Some(on_or_off(value)))?, false)?;
+            }
+        }
+        Ok(())
     }
 
     /// A value of none stands for DEFAULT.
-    fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
-        if name == READ_ONLY {
-            let read_only = Some(boolean(name, value.unwrap_or("off"))?);
-            return self.set_modes(&Modes { read_only, ..Modes::default() });
-        }
-        let initial = self.initial_settings.clone();
-        self.change_settings().change(local, |settings: &mut Settings| match value {
-            Some(value) => settings.set(name, value),
-            None => settings.reset(name, &initial),
-        })
+    async fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let flag = || boolean(name, value.unwrap_or("off")).map(Some);
+        let assignment = match name {
+            "transaction_read_only" => {
+                return self.set_modes(&Modes { read_only: flag()?, ..Modes::default() });
+            }
+            "transaction_deferrable" => {
+                return self.set_modes(&Modes { deferrable: flag()?, ..Modes::default() });
+            }
+            "role" if value.is_none() => Assignment::Role(None),
+            "session_authorization" if value.is_none() => Assignment::User(None),
+            _ if Assignment::names_role(name) => {
+                let catalog = self.current_catalog().await?;
+                self.frontend.engine.assignment(&catalog, &self.settings.current, name, value)?
+            }
+            _ => Assignment::new(name, value)?,
+        };
+        self.change_settings().assign(&assignment, local)
     }
 
-    async fn set_role(&mut self, role: &str, local: bool) -> Result<()> {
-        self.frontend.engine.check_membership(&*self.current_catalog().await?, &self.role, role)?;
-        self.change_settings().change(local, |settings| {
-            settings.set_role(role);
-            Ok(())
-        })
-    }
-
-    /// As in PostgreSQL, the role stays.
-    fn reset_all(&mut self) -> Result<()> {
-        let initial = self.initial_settings.clone();
-        self.change_settings().change(false, |settings| {
-            let role = std::mem::replace(settings, Settings::clone(&initial)).role;
-            role.inspect(|role| settings.set_role(role));
-            Ok(())
-        })
-    }
-
-    fn change_settings(&mut self) -> &mut Scopes {
+    pub fn change_settings(&mut self) -> &mut Scopes {
         // A new default is for later transactions.
-        self.transaction.read_only = Some(self.is_read_only());
+        self.transaction.modes = Some(self.modes());
         self.transaction.settings_before.get_or_insert_with(|| self.settings.clone());
         &mut self.settings
     }
 
     pub fn show_columns(&self, name: &str) -> Rc<[Column]> {
         let names = match name {
-            "all" => vec!["name", "setting"],
-            _ => vec![self.settings.current.get(name).map_or(name, |(spelling, _)| spelling)],
+            "all" => vec!["name", "setting", "description"],
+            _ => vec![
+                self.settings
+                    .current
+                    .show(name, self.modes())
+                    .map_or(name, |(spelling, _)| spelling),
+            ],
         };
         names.into_iter().map(|name| Column { name: name.to_owned(), ty: Type::TEXT }).collect()
     }
@@ -171,9 +182,11 @@ impl Connection<'_> {
     async fn show(&mut self, name: &str, shape: Shape) -> Handled {
         let settings = &self.settings.current;
         let rows = match name {
-            "all" => settings.all().map(|(name, value)| vec![name.into(), value.into()]).collect(),
-            READ_ONLY => vec![vec![on_or_off(self.is_read_only()).into()]],
-            _ => vec![vec![settings.get(name)?.1.into()]],
+            "all" => {
+                let row = |(name, value): (&str, &str)| vec![name.into(), value.into(), "".into()];
+                settings.all(self.modes()).into_iter().map(row).collect()
+            }
+            _ => vec![vec![settings.show(name, self.modes())?.1.into()]],
         };
         let remainder = Remainder { rows: rows.into_iter(), ending: Ending::Show };
         self.write_rows(shape, Some(self.show_columns(name)), remainder).await

@@ -37,7 +37,7 @@ impl Connection<'_> {
 
     async fn copy_in(&mut self, copy: &Copy) -> Handled {
         self.run_batch(Then::Continue).await?;
-        if self.is_read_only() {
+        if self.modes().read_only {
             let message = "cannot execute COPY FROM in a read-only transaction";
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message).into());
         }

@@ -23,7 +23,6 @@ mod metrics;
 mod refusal;
 mod results;
 mod scram;
-mod settings;
 mod startup;
 mod transaction;
 mod wire;
@@ -113,7 +112,7 @@ async fn converse(stream: TcpStream, frontend: Rc<Frontend>) {
     let Ok(peer) = stream.set_nodelay(true).and_then(|()| stream.peer_addr()) else { return };
     let mut link = Link::new(stream);
     let closed = match Box::pin(startup::log_in(&frontend, &mut link, peer)).await {
-        Ok(login) => Connection::new(&frontend, &mut link, login).serve().await,
+        Ok(settings) => Connection::new(&frontend, &mut link, settings).serve().await,
         Err(closed) => closed,
     };
     if let Closed::Fatal(error) = closed {

@@ -3,18 +3,19 @@
 //! A failed login never tells whether the role exists, and nothing secret reaches the log.
 
 use std::net::{IpAddr, SocketAddr};
+use std::rc::Rc;
 use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use ring::hmac;
-use shardline_sql::{DATABASE, SUPERUSER, Verifier};
+use shardline_sql::{Assignment, DATABASE, Identity, Role, SUPERUSER, Scopes, Settings, Verifier};
+use shardline_transaction::Catalog;
 use shardline_value::{SqlError, SqlState, utf8};
 
 use crate::link::{Link, within};
 use crate::scram::{Challenge, MECHANISM};
-use crate::settings::Settings;
 use crate::wire::{Authentication, Closed, Fields, violation};
 use crate::{Frontend, cancel, refusal};
 
@@ -25,16 +26,11 @@ const CANCEL_REQUEST: u32 = 80877102;
 const TLS_REQUEST: u32 = 80877103;
 const GSS_REQUEST: u32 = 80877104;
 
-pub struct Login {
-    pub role: String,
-    pub settings: Settings,
-}
-
 pub async fn log_in(
     frontend: &Frontend,
     link: &mut Link,
     peer: SocketAddr,
-) -> Result<Login, Closed> {
+) -> Result<Rc<Settings>, Closed> {
     let startup = Startup { frontend, link, peer, encrypted: false };
     within(Some(LOGIN_TIME_MAX), startup.run()).await.ok_or(Closed::Gone)?
 }
@@ -47,7 +43,7 @@ struct Startup<'a> {
 }
 
 impl Startup<'_> {
-    async fn run(mut self) -> Result<Login, Closed> {
+    async fn run(mut self) -> Result<Rc<Settings>, Closed> {
         let packet = self.negotiate().await?;
         let mut parameters = self.read_parameters(&packet)?;
         let mut take = |name| parameters.extract_if(.., |(key, _)| key == name).last();
@@ -55,7 +51,7 @@ impl Startup<'_> {
         let database = take("database").map(|(_, name)| name).filter(|name| !name.is_empty());
         self.check_room()?;
 
-        let superuser = self.authenticate(&role).await?;
+        let (catalog, entry) = self.authenticate(&role).await?;
         if let Some(name) = database.filter(|name| name != DATABASE) {
             let message = format!("database \"{name}\" does not exist");
             let hint = format!("A cluster has one database, \"{DATABASE}\".");
@@ -63,12 +59,19 @@ impl Startup<'_> {
                 .with_hint(hint)
                 .into());
         }
-        let mut settings = Settings::new(&role, superuser);
-        for (name, value) in &parameters {
-            settings.set(name, value)?;
+        let mut settings = Settings::new(Identity::new(&role, &entry));
+        settings.state_fact("max_connections", &self.frontend.options.max_connections.to_string());
+        let all = entry.settings.iter().chain(&parameters);
+        let (roles, others): (Vec<_>, Vec<_>) = all.partition(|it| Assignment::names_role(&it.0));
+        others.into_iter().try_for_each(|(name, value)| settings.set_at_login(name, value))?;
+        let mut scopes = Scopes::new(Rc::new(settings));
+        for (name, value) in roles {
+            let assignment =
+                self.frontend.engine.assignment(&catalog, &scopes.current, name, Some(value))?;
+            scopes.assign(&assignment, true)?;
         }
         self.link.output.authentication(Authentication::Ok, "");
-        Ok(Login { role, settings })
+        Ok(scopes.current)
     }
 
     /// Answers special requests until the startup message comes.
@@ -132,27 +135,26 @@ impl Startup<'_> {
         Ok(())
     }
 
-    /// Returns whether the role is a superuser.
-    async fn authenticate(&mut self, name: &str) -> Result<bool, Closed> {
+    /// Returns the role, and the catalog that has it.
+    async fn authenticate(&mut self, name: &str) -> Result<(Rc<Catalog>, Role), Closed> {
         let Frontend { options, client, engine, .. } = self.frontend;
         let shuns_tls = options.tls.is_some() && !self.encrypted;
         let is_trusted = !needs_password(name, self.peer.ip(), options.insecure, shuns_tls)?;
         // A node with certificates is in earnest, and the users of its machine are strangers too.
         let is_in_earnest = options.tls.is_some() && !options.insecure;
-        if is_trusted && !is_in_earnest {
-            return Ok(true);
-        }
-        let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
-        let role = engine.role(&catalog, name)?.filter(|role| role.can_login);
-        let (verifier, superuser) = match role {
-            Some(role) => (role.verifier, role.superuser),
-            None => (None, false),
+        let needs_no_proof = is_trusted && !is_in_earnest;
+        // So the superuser gets in while the cluster is down.
+        let catalog = match needs_no_proof {
+            true => client.settled_catalog().unwrap_or_else(|| client.catalog()),
+            false => client.fresh_catalog().await.map_err(refusal::failed)?,
         };
-        if is_trusted && verifier.is_none() {
-            return Ok(true);
-        }
-        if self.challenge(&verifier.unwrap_or_else(|| self.decoy(name))).await? {
-            return Ok(superuser);
+        let role = engine.role(&catalog, name)?.filter(|role| role.can_login);
+        let verifier = role.as_ref().and_then(|role| role.verifier.clone());
+        let is_proven = needs_no_proof
+            || is_trusted && verifier.is_none()
+            || self.challenge(&verifier.unwrap_or_else(|| self.decoy(name))).await?;
+        if let Some(role) = role.filter(|_| is_proven) {
+            return Ok((catalog, role));
         }
         // The name is left out, since people type passwords there by mistake.
         tracing::warn!(peer = %self.peer, "a client failed to log in");

@@ -7,7 +7,7 @@ use std::mem::take;
 use std::rc::Rc;
 use std::time::{Instant, SystemTime};
 
-use shardline_sql::{Control, Statement};
+use shardline_sql::{Control, Scopes, Statement, TransactionModes};
 use shardline_transaction::{Age, Block, Catalog, Client};
 use shardline_value::{Context, Result, SqlError, SqlState};
 
@@ -15,16 +15,16 @@ use crate::batch::Then;
 use crate::connection::{Connection, Handled};
 use crate::extended::check_room;
 use crate::refusal;
-use crate::settings::Scopes;
 use crate::wire::Status;
 
 #[derive(Default)]
 pub struct Transaction {
     pub status: Status,
-    /// None for the session's default.
-    pub read_only: Option<bool>,
-    pub deferrable: bool,
+    /// None for the session's defaults.
+    pub modes: Option<TransactionModes>,
     pub has_statements: bool,
+    /// Whether it is a message of several statements.
+    pub has_several: bool,
     /// Whether any of its statements has been run, rather than only gathered.
     pub has_run: bool,
     /// An error now ends the block, rather than leaving it for the client to roll back.
@@ -42,7 +42,7 @@ struct Savepoint {
     name: String,
     writes: shardline_transaction::Savepoint,
     settings: Scopes,
-    read_only: Option<bool>,
+    modes: TransactionModes,
 }
 
 impl Transaction {
@@ -84,6 +84,10 @@ impl Transaction {
         Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message))
     }
 
+    pub fn has_savepoints(&self) -> bool {
+        !self.savepoints.is_empty()
+    }
+
     fn find_savepoint(&self, name: &str) -> Result<usize> {
         self.savepoints.iter().rposition(|savepoint| savepoint.name == name).ok_or_else(|| {
             let message = format!("savepoint \"{name}\" does not exist");
@@ -109,8 +113,8 @@ impl Connection<'_> {
         context
     }
 
-    pub fn is_read_only(&self) -> bool {
-        self.transaction.read_only.unwrap_or(self.settings.current.default_read_only)
+    pub fn modes(&self) -> TransactionModes {
+        self.transaction.modes.unwrap_or(self.settings.current.default_modes)
     }
 
     pub async fn commit(&mut self) -> Handled {
@@ -128,7 +132,7 @@ impl Connection<'_> {
 
     pub fn roll_back(&mut self) {
         if let Some(settings) = self.end().settings_before {
-            self.settings = settings;
+            self.settings.roll_back(&settings);
         }
     }
 
@@ -157,7 +161,7 @@ impl Connection<'_> {
     }
 
     pub fn savepoint(&mut self, name: &str) -> Result<()> {
-        let transaction = &mut self.transaction;
+        let (modes, transaction) = (self.modes(), &mut self.transaction);
         transaction.require_block("SAVEPOINT")?;
         check_room(transaction.savepoints.len(), "savepoints")?;
         let block = transaction.open_block(&self.frontend.client, &mut self.inherited_age);
@@ -165,7 +169,7 @@ impl Connection<'_> {
             name: name.to_owned(),
             writes: block.savepoint(),
             settings: self.settings.clone(),
-            read_only: transaction.read_only,
+            modes,
         };
         transaction.savepoints.push(savepoint);
         Ok(())
@@ -174,7 +178,10 @@ impl Connection<'_> {
     pub fn release(&mut self, name: &str) -> Result<()> {
         let transaction = &mut self.transaction;
         transaction.require_block("RELEASE SAVEPOINT")?;
-        transaction.savepoints.truncate(transaction.find_savepoint(name)?);
+        let number = transaction.find_savepoint(name)?;
+        // As in PostgreSQL, READ ONLY ends with the savepoint under which it was set.
+        transaction.modes = Some(transaction.savepoints[number].modes);
+        transaction.savepoints.truncate(number);
         Ok(())
     }
 
@@ -186,8 +193,8 @@ impl Connection<'_> {
         transaction.savepoints.truncate(number + 1);
         let savepoint = &transaction.savepoints[number];
         block.roll_back(&savepoint.writes);
-        self.settings = savepoint.settings.clone();
-        transaction.read_only = savepoint.read_only;
+        self.settings.roll_back(&savepoint.settings);
+        transaction.modes = Some(savepoint.modes);
         transaction.status = Status::InBlock;
         Ok(())
     }

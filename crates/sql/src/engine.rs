@@ -11,11 +11,10 @@ use shardline_value::{Context, Result, Type, Value, row};
 use crate::cache::Cache;
 use crate::catalog::{Database, Schema, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks};
-use crate::job::Header;
 use crate::plan::Expr;
 use crate::plan::Stake;
 use crate::script::Entry;
-use crate::{Prepared, Query, Role, Script, Sequences, Session, Statement, bail, parse};
+use crate::{Assignment, Prepared, Query, Role, Script, Settings, Statement, job, parse};
 
 /// How many schemas keep their plans. Several are in use only around a change.
 const SCHEMAS_KEPT: usize = 4;
@@ -31,8 +30,7 @@ struct Caches {
     /// The last catalog seen and its stamp, which spares each job a lookup.
     latest: Cell<Option<(CatalogVersion, Stamp)>>,
     sequence_blocks: SequenceBlocks,
-    /// Its role and its lack of settings are shared by the next job's session, if they can be.
-    last_session: RefCell<Session>,
+    settings: Cache<Rc<Settings>>,
 }
 
 impl SqlEngine {
@@ -86,7 +84,7 @@ impl SqlEngine {
         script: &Script,
     ) -> Option<PartitionId> {
         let database = self.database(catalog).ok()?;
-        let context = &script.session.context;
+        let context = &RefCell::new(script.session.context.clone());
         let mut best: Option<(Stake, PartitionId)> = None;
         for entry in &script.entries {
             let Entry::Statement { query, values, .. } = entry else { continue };
@@ -94,7 +92,8 @@ impl SqlEngine {
             let better =
                 planned.footprint.home().filter(|(_, stake)| best.is_none_or(|(b, _)| *stake < b));
             if let Some((place, stake)) = better {
-                let frame = Frame::new(context, planned.arguments(values.clone(), context).ok()?);
+                let frame =
+                    Frame::new(context, planned.arguments(values.clone(), &context.borrow()).ok()?);
                 let value = frame.eval(place, &[]).ok()?;
                 best = Some((stake, execute::partition_of(&value, partition_count)?));
             }
@@ -111,22 +110,21 @@ impl SqlEngine {
     ) -> Option<Vec<(Value, Type)>> {
         let planned = self.database(catalog).ok()?.plan(&query.source.key).ok()?;
         let exprs = planned.plan.as_ref()?.as_row().filter(|row| !row.iter().any(Expr::waits))?;
-        let frame = Frame::new(context, Vec::new());
+        let context = RefCell::new(context.clone());
+        let frame = Frame::new(&context, Vec::new());
         let row = exprs.iter().zip(planned.columns.as_deref()?);
         row.map(|(expr, column)| Some((frame.eval(expr, &[]).ok()?, column.ty))).collect()
     }
 
-    /// Whether a session that logged in as `user` may take on `role`.
-    pub fn check_membership(&self, catalog: &Catalog, user: &str, role: &str) -> Result<()> {
-        let access = &self.database(catalog)?.schema.access;
-        if !access.roles.contains_key(role) {
-            bail!(INVALID_PARAMETER_VALUE, "role \"{role}\" does not exist");
-        }
-        let is_superuser = access.roles.get(user).is_some_and(|user| user.superuser);
-        if !is_superuser && !access.groups_of(user).contains(role) {
-            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{role}\"");
-        }
-        Ok(())
+    /// Checks a value for a parameter that [names a role](Assignment::names_role).
+    pub fn assignment(
+        &self,
+        catalog: &Catalog,
+        settings: &Settings,
+        name: &str,
+        value: Option<&str>,
+    ) -> Result<Assignment> {
+        settings.assignment(&self.database(catalog)?.schema.access, name, value)
     }
 
     pub fn role(&self, catalog: &Catalog, name: &str) -> Result<Option<Role>> {
@@ -167,19 +165,8 @@ impl SqlEngine {
         self.0.databases.borrow().iter().find(|database| database.stamp == stamp).cloned()
     }
 
-    pub(crate) fn session(&self, Header { context, role, read_only }: Header) -> Session {
-        let mut last = self.0.last_session.borrow_mut();
-        if *last.role != *role {
-            last.role = role.into();
-        }
-        let (role, settings) = (last.role.clone(), last.settings.clone());
-        Session {
-            context: context.into_owned(),
-            role,
-            read_only,
-            sequences: Sequences::default(),
-            settings,
-        }
+    pub(crate) fn settings(&self, bytes: &[u8]) -> Result<Rc<Settings>> {
+        self.0.settings.get_or_make(bytes, || job::decode(bytes).map(Rc::new))
     }
 
     pub(crate) fn sequence_blocks(&self) -> &SequenceBlocks {

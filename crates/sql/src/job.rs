@@ -11,16 +11,19 @@ use shardline_fiber::{extend_in_parts, step};
 use shardline_value::{Context, Result, SqlError, Value};
 use smallvec::SmallVec;
 
-use crate::Sequences;
 use crate::catalog::Oid;
 use crate::execute::Access;
+use crate::{Sequences, TransactionModes};
 
 /// What every job needs of the session that it runs in.
 #[derive(Deserialize, Serialize)]
 pub struct Header<'a> {
     pub context: Cow<'a, Context>,
-    pub role: &'a str,
-    pub read_only: bool,
+    #[serde(with = "serde_bytes")]
+    pub settings: &'a [u8],
+    /// The role whose rights it has, if that is not the session's.
+    pub acting: Option<Oid>,
+    pub modes: TransactionModes,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -29,7 +32,6 @@ pub enum Job<'a> {
     Script {
         #[serde(borrow)]
         steps: SmallVec<[Step<'a>; 1]>,
-        settings: Cow<'a, [(String, String)]>,
         sequences: Cow<'a, Sequences>,
         /// Whether it is a whole transaction, though it runs as a block.
         is_only_step: bool,

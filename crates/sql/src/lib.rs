@@ -24,13 +24,18 @@ mod plan;
 mod plpgsql;
 mod reply;
 mod script;
+mod session;
 mod system;
 
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use engine::SqlEngine;
 pub use parse::{Control, Copy, Modes, Query, Statement};
 pub use reply::{Column, Notice, Outcome, Reply, Severity, Tag};
-pub use script::{Prepared, Script, Sequences, Session, Settings};
+pub use script::{Prepared, Script};
+pub use session::{
+    Assigned, Assignment, Identity, Scopes, Sequences, Session, Settings, TransactionModes,
+    boolean, on_or_off,
+};
 
 /// Builds an error from the name of its SQLSTATE and a format string.
 macro_rules! error {

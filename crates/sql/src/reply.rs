@@ -6,7 +6,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use shardline_value::{SqlError, Type, Value};
 
-use crate::Sequences;
+use crate::{Assigned, Sequences};
 
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Reply {
@@ -18,6 +18,7 @@ pub struct Reply {
     pub notices: Vec<Notice>,
     /// What the session should remember from now on, if that has changed.
     pub sequences: Option<Sequences>,
+    pub assigned: Option<Assigned>,
     /// Nothing was committed, because the results would hold up every node and link that carried
     /// them in one message. Run it as a block, whose results are made where they are wanted.
     pub is_too_big: bool,

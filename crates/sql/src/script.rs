@@ -3,48 +3,11 @@
 use std::borrow::Cow;
 use std::rc::Rc;
 
-use serde::{Deserialize, Serialize};
-use shardline_value::{Context, Type, Value};
+use shardline_value::{Type, Value};
 use smallvec::SmallVec;
 
-use crate::catalog::Oid;
 use crate::job::{self, Header, Job, Step};
-use crate::{Column, Query};
-
-/// All that a statement may know of the connection that sent it.
-#[derive(Clone, Debug, Default)]
-pub struct Session {
-    /// Each script needs a random seed of its own.
-    pub context: Context,
-    pub role: Rc<str>,
-    pub read_only: bool,
-    pub sequences: Sequences,
-    pub settings: Rc<Settings>,
-}
-
-/// The names and values that `current_setting` sees.
-#[derive(Clone, Debug, Default)]
-pub struct Settings {
-    /// They are many, so they travel only with a statement whose own text asks for them.
-    pub(crate) all: Vec<(String, String)>,
-    /// The application's own, which have a dot in their names, always do. After `SET ROLE`,
-    /// so does the name that the session logged in by.
-    custom: Vec<(String, String)>,
-}
-
-impl FromIterator<(String, String)> for Settings {
-    fn from_iter<I: IntoIterator<Item = (String, String)>>(settings: I) -> Settings {
-        let all: Vec<_> = settings.into_iter().collect();
-        let has_role = all.iter().any(|(name, value)| name == "role" && value != "none");
-        let travels =
-            |name: &str| name.contains('.') || (has_role && name == "session_authorization");
-        Settings { custom: all.iter().filter(|(name, _)| travels(name)).cloned().collect(), all }
-    }
-}
-
-/// The number that a session last drew from each sequence, the latest last.
-#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
-pub struct Sequences(pub(crate) Vec<(Oid, i64)>);
+use crate::{Column, Query, Session};
 
 /// A statement whose parameters and result have been given types.
 #[derive(Clone, Debug)]
@@ -133,20 +96,19 @@ impl Script {
     }
 
     fn encode_job(&self, is_only_step: bool) -> Vec<u8> {
-        let Session { context, role, read_only, sequences, settings } = &self.session;
-        let (mut steps, mut all_settings) = (SmallVec::new(), false);
+        let Session { context, modes, sequences, settings } = &self.session;
+        let mut steps = SmallVec::new();
         for entry in &self.entries {
             steps.push(match entry {
                 Entry::Statement { query, shape, values } => {
-                    all_settings |= query.source.reads_settings;
                     Step::Statement { key: &query.source.key, shape: *shape, values: values.into() }
                 }
                 Entry::Freeze => Step::Freeze,
             });
         }
-        let settings = Cow::from(if all_settings { &settings.all } else { &settings.custom });
-        let header = Header { context: Cow::Borrowed(context), role, read_only: *read_only };
+        let (context, settings) = (Cow::Borrowed(context), settings.bytes());
+        let header = Header { context, settings, acting: None, modes: *modes };
         let sequences = Cow::Borrowed(sequences);
-        job::encode(&(header, Job::Script { steps, settings, sequences, is_only_step }))
+        job::encode(&(header, Job::Script { steps, sequences, is_only_step }))
     }
 }

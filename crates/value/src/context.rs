@@ -15,8 +15,6 @@ pub struct Context {
     /// When the transaction began.
     pub now: i64,
     pub statement_start: i64,
-    /// The latest reading of the clock.
-    pub clock: i64,
     pub time_zone: TimeZone,
     random: Random,
     /// Whether a call that would make much work of small arguments should fail instead.
@@ -31,7 +29,6 @@ impl Context {
         Self {
             now,
             statement_start: now,
-            clock: now,
             time_zone: TimeZone::default(),
             random,
             is_planning: false,
@@ -41,6 +38,12 @@ impl Context {
     /// For working out constants. That cannot be canceled, so heavy calls are left for run time.
     pub fn for_planning() -> Self {
         Self { is_planning: true, ..Self::default() }
+    }
+
+    /// This machine's time, unless that is behind the one on which the statement started.
+    pub fn clock(&self) -> i64 {
+        let since_epoch = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        (since_epoch.as_micros() as i64 + UNIX_EPOCH).max(self.statement_start)
     }
 
     /// A copy that draws other random numbers, for work that is sent elsewhere.
@@ -60,7 +63,7 @@ impl Context {
 /// Every job carries a context. Its numbers are large, so they go whole and not as varints.
 impl Serialize for Context {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let numbers = [self.now, self.statement_start, self.clock, self.random.seed as i64];
+        let numbers = [self.now, self.statement_start, self.random.seed as i64];
         let numbers = numbers.map(i64::to_le_bytes);
         (Bytes::new(numbers.as_flattened()), &self.random.draws, &self.time_zone)
             .serialize(serializer)
@@ -70,12 +73,12 @@ impl Serialize for Context {
 impl<'de> Deserialize<'de> for Context {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (numbers, draws, time_zone): (&Bytes, _, _) = Deserialize::deserialize(deserializer)?;
-        let &[now, start, clock, seed] = numbers.as_chunks().0 else {
-            return Err(de::Error::invalid_length(numbers.len(), &"four numbers"));
+        let &[now, start, seed] = numbers.as_chunks().0 else {
+            return Err(de::Error::invalid_length(numbers.len(), &"three numbers"));
         };
-        let [now, statement_start, clock] = [now, start, clock].map(i64::from_le_bytes);
+        let [now, statement_start] = [now, start].map(i64::from_le_bytes);
         let random = Random { seed: u64::from_le_bytes(seed), draws };
-        Ok(Self { now, statement_start, clock, time_zone, random, is_planning: false })
+        Ok(Self { now, statement_start, time_zone, random, is_planning: false })
     }
 }
 

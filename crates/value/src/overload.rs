@@ -33,7 +33,7 @@ fn is_unsupported_function(name: &str) -> bool {
         grouping hashint4 hashint8 hashtext hashtextextended inet_client_addr inet_server_addr \
         inet_server_port int4range int8range make_time mode normalize nth_value numrange \
         overlaps parse_ident percent_rank percentile_cont percentile_disc regexp_instr \
-        regexp_matches regexp_split_to_table row_to_json set_bit set_config setseed sind sinh \
+        regexp_matches regexp_split_to_table row_to_json set_bit setseed sind sinh \
         string_to_table tand tanh timeofday to_ascii trim_array tsrange tstzrange unistr";
     FAMILIES.split(' ').any(|prefix| name.starts_with(prefix))
         || NAMES.split(' ').any(|n| n == name)

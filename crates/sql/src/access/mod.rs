@@ -34,8 +34,12 @@ pub struct Role {
     pub superuser: bool,
     pub can_login: bool,
     pub verifier: Option<Verifier>,
-    /// It has whatever is granted to these.
+    /// It may take on these roles.
     pub member_of: BTreeSet<String>,
+    /// Whether it has their privileges without taking them on.
+    pub inherits: bool,
+    /// What its sessions start with.
+    pub settings: Vec<(String, String)>,
 }
 
 #[derive(Clone, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -54,6 +58,10 @@ pub enum Privilege {
     Truncate,
     Usage,
     Execute,
+    /// Needed but never granted: any of `UPDATE`, `DELETE` and `TRUNCATE`.
+    AnyChange,
+    /// The same, or `INSERT`.
+    AnyWrite,
 }
 
 /// A privilege that a statement cannot run without.
@@ -74,7 +82,15 @@ impl Default for Access {
 
 impl Role {
     pub(crate) fn new(id: Oid) -> Role {
-        Role { id, superuser: false, can_login: false, verifier: None, member_of: BTreeSet::new() }
+        Role {
+            id,
+            superuser: false,
+            can_login: false,
+            verifier: None,
+            member_of: BTreeSet::new(),
+            inherits: true,
+            settings: Vec::new(),
+        }
     }
 }
 
@@ -85,25 +101,51 @@ impl Privilege {
 }
 
 impl Access {
+    pub fn role(&self, id: Oid) -> Option<(&str, &Role)> {
+        self.roles.iter().find(|(_, role)| role.id == id).map(|(name, role)| (&name[..], role))
+    }
+
+    pub fn is_superuser(&self, id: Oid) -> bool {
+        self.role(id).is_some_and(|(_, role)| role.superuser)
+    }
+
     /// A role that has been dropped while it was connected has none.
-    pub fn rights_of(&self, name: &str) -> Rights {
-        match self.roles.get(name) {
+    pub fn rights_of(&self, id: Oid) -> Rights {
+        match self.role(id) {
             None => Rights::Granted(BTreeSet::new()),
-            Some(role) if role.superuser => Rights::Superuser,
-            Some(_) => {
-                let groups = self.groups_of(name);
+            Some((_, role)) if role.superuser => Rights::Superuser,
+            Some((name, _)) => {
+                let groups = self.inherited_by(name);
                 let held = self.grants.iter().filter(|grant| groups.contains(&grant.role[..]));
                 Rights::Granted(held.map(|grant| (grant.object, grant.privilege)).collect())
             }
         }
     }
 
+    /// Whether a role may take on another.
+    pub fn is_member(&self, id: Oid, group: &str) -> bool {
+        self.role(id).is_some_and(|(name, it)| it.superuser || self.groups_of(name).contains(group))
+    }
+
     /// The role itself, and all that it belongs to, however indirectly.
     pub fn groups_of<'a>(&'a self, name: &'a str) -> BTreeSet<&'a str> {
+        self.groups_through(name, |_| true)
+    }
+
+    /// Those of them whose privileges it has.
+    pub fn inherited_by<'a>(&'a self, name: &'a str) -> BTreeSet<&'a str> {
+        self.groups_through(name, |role| role.inherits)
+    }
+
+    fn groups_through<'a>(
+        &'a self,
+        name: &'a str,
+        leads_on: fn(&Role) -> bool,
+    ) -> BTreeSet<&'a str> {
         let (mut groups, mut unseen) = (BTreeSet::new(), vec![PUBLIC, name]);
         while let Some(name) = unseen.pop() {
             if groups.insert(name)
-                && let Some(role) = self.roles.get(name)
+                && let Some(role) = self.roles.get(name).filter(|role| leads_on(role))
             {
                 unseen.extend(role.member_of.iter().map(String::as_str));
             }
@@ -119,9 +161,14 @@ impl Access {
 
 impl Rights {
     pub fn has(&self, need: Need) -> bool {
-        match self {
-            Rights::Superuser => true,
-            Rights::Granted(held) => held.contains(&need),
+        use Privilege::*;
+        let has_any =
+            |all: &[Privilege]| all.iter().any(|&privilege| self.has((need.0, privilege)));
+        match (self, need.1) {
+            (Rights::Superuser, _) => true,
+            (_, AnyChange) => has_any(&[Update, Delete, Truncate]),
+            (_, AnyWrite) => has_any(&[Insert, AnyChange]),
+            (Rights::Granted(held), _) => held.contains(&need),
         }
     }
 
@@ -139,5 +186,11 @@ impl Rights {
 }
 
 pub fn no_such_role(name: &str) -> SqlError {
+    const PREDEFINED: &str = "pg_checkpoint pg_database_owner pg_execute_server_program pg_monitor \
+        pg_read_all_data pg_read_all_settings pg_read_all_stats pg_read_server_files \
+        pg_signal_backend pg_stat_scan_tables pg_write_all_data pg_write_server_files";
+    if PREDEFINED.split(' ').any(|predefined| predefined == name) {
+        return SqlError::unsupported(format!("the predefined role {name}"));
+    }
     error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
 }

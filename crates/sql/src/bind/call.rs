@@ -312,6 +312,7 @@ impl<'a> Binder<'a> {
             let value = self.cast(value, parameter.ty, Coercion::Assignment)?;
             arguments.push(if parameter.is_input { value } else { Expr::NULL });
         }
+        self.needs.push((routine.id, crate::access::Privilege::Execute));
         let call = Expr::Apply(Op::Routine(routine.id), arguments);
         Ok(match &routine.returns {
             _ if routine.returns_set => {

@@ -126,7 +126,10 @@ impl<'a> Binder<'a> {
     }
 
     pub fn optimize(&mut self, plan: Plan) -> Result<Plan> {
-        plan::optimize(self.database, &mut self.slots, plan)
+        let mut plan = plan::optimize(self.database, &mut self.slots, plan)?;
+        let mut seen = rustc_hash::FxHashSet::default();
+        plan.require(&self.needs.iter().copied().filter(|&need| seen.insert(need)).collect());
+        Ok(plan)
     }
 
     /// Runs a step that may recurse.

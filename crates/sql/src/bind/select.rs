@@ -66,7 +66,8 @@ impl Binder<'_> {
         let first_need = self.needs.len();
         let source = self.sources(None, select.from_clause())?;
         if !select.locking_clause().is_empty() {
-            let locked = self.needs[first_need..].to_vec();
+            let mut locked = self.needs[first_need..].to_vec();
+            locked.retain(|(_, privilege)| *privilege == Privilege::Select);
             self.needs.extend(locked.into_iter().map(|(table, _)| (table, Privilege::Update)));
         }
         let mut plan = source.plan;

@@ -154,13 +154,17 @@ impl Binder<'_> {
     /// Starts a scan of each table, which locks all of it. The modes weaker than `SHARE` only keep
     /// the schema from changing, as any statement does.
     fn lock_tables(&mut self, lock: &LockStmt) -> Result<Rows> {
+        const ACCESS_SHARE: i32 = 1;
+        const ROW_EXCLUSIVE: i32 = 3;
         const SHARE: i32 = 5;
         if lock.nowait {
             refuse!("NOWAIT");
         }
-        let (mode, privilege) = match lock.mode {
-            ..=SHARE => (Mode::Shared, Privilege::Select),
-            _ => (Mode::Exclusive, Privilege::Update),
+        let mode = if lock.mode <= SHARE { Mode::Shared } else { Mode::Exclusive };
+        let privilege = match lock.mode {
+            ACCESS_SHARE => Privilege::Select,
+            ROW_EXCLUSIVE => Privilege::AnyWrite,
+            _ => Privilege::AnyChange,
         };
         self.check_depth(lock.relations().len())?;
         let mut plan = Plan::row(Vec::new());

@@ -29,7 +29,7 @@ pub struct Database {
     compiling: RefCell<Vec<(Option<FiberId>, Oid)>>,
     statements: Cache<Rc<Planned>>,
     pieces: Cache<Rc<Piece>>,
-    rights: RefCell<FxHashMap<String, Rc<Rights>>>,
+    rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
 }
 
 impl Database {
@@ -66,13 +66,9 @@ impl Database {
         self.pieces.get_or_make(bytes, || job::decode(bytes).map(Rc::new))
     }
 
-    pub fn rights(&self, role: &str) -> Rc<Rights> {
+    pub fn rights(&self, role: Oid) -> Rc<Rights> {
         let mut known = self.rights.borrow_mut();
-        known.get(role).cloned().unwrap_or_else(|| {
-            let rights = Rc::new(self.schema.access.rights_of(role));
-            known.insert(role.into(), rights.clone());
-            rights
-        })
+        known.entry(role).or_insert_with(|| Rc::new(self.schema.access.rights_of(role))).clone()
     }
 
     pub fn relation(&self, table: Oid) -> Result<Rc<Relation>> {

@@ -20,6 +20,8 @@ pub struct Routine {
     pub is_stable: bool,
     /// It runs with its owner's rights, which are a superuser's, and not with its caller's.
     pub is_definer: bool,
+    /// Its `SET` clauses, with names in lower case.
+    pub settings: Vec<(String, String)>,
     pub language: Language,
     pub body: String,
 }

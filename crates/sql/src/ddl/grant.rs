@@ -105,7 +105,7 @@ impl Editor<'_> {
                 }
             }
         }
-        Ok(tag(statement.is_grant))
+        Ok(if statement.is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
     }
 }
 

@@ -14,6 +14,7 @@ mod rewrite;
 mod role;
 mod routine;
 mod sequence;
+mod setting;
 mod table;
 mod view;
 
@@ -37,11 +38,14 @@ const LONGEST_NAME: usize = 63;
 pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
     Box::pin(async move {
         let tree = Tree::parse(text)?;
-        if let Node::DoStmt(block) = tree.root() {
-            return routine::run_block(run, block).await;
+        match tree.root() {
+            Node::DoStmt(block) => return routine::run_block(run, block).await,
+            Node::VariableSetStmt(set) => return Ok(setting::run(run, set)?),
+            _ => {}
         }
+        let caller = run.current_role();
         let _elevation = is_open_to_caller(run, tree.root()).then(|| run.elevate());
-        let mut editor = Editor::new(run, text)?;
+        let mut editor = Editor { caller, ..Editor::new(run, text)? };
         let tag = match tree.root() {
             Node::VacuumStmt(vacuum) => {
                 // There are no dead rows to reclaim and no statistics to gather.
@@ -75,6 +79,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
             Node::AlterFunctionStmt(alter) => editor.alter_routine(alter)?,
             Node::CreateRoleStmt(create) => editor.create_role(create).map(|()| "CREATE ROLE")?,
             Node::AlterRoleStmt(alter) => editor.alter_role(alter).map(|()| "ALTER ROLE")?,
+            Node::AlterRoleSetStmt(alter) => editor.set_for_role(alter).map(|()| "ALTER ROLE")?,
             Node::DropRoleStmt(drop) => editor.drop_roles(drop).map(|()| "DROP ROLE")?,
             Node::GrantStmt(grant) => editor.grant(grant)?,
             Node::GrantRoleStmt(grant) => editor.grant_role(grant)?,
@@ -92,7 +97,8 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
 /// The few changes that need no superuser.
 fn is_open_to_caller(run: &Run, statement: Node) -> bool {
     match statement {
-        Node::AlterRoleStmt(alter) => role::sets_own_password(alter, &run.session.role),
+        Node::AlterRoleStmt(alter) => role::sets_own_password(run, alter),
+        Node::AlterRoleSetStmt(alter) => role::is_caller(run, alter.role()),
         Node::TruncateStmt(truncate) if truncate.behavior != DropBehavior::DROP_CASCADE => {
             truncate.relations().iter().all(|relation| {
                 let Node::RangeVar(relation) = relation else { return false };
@@ -109,6 +115,8 @@ struct Editor<'a> {
     run: &'a Run,
     /// The statement, from which expressions are cut.
     text: &'a str,
+    /// Whom `CURRENT_USER` stands for.
+    caller: Oid,
     schema: Schema,
     /// The spaces that have gone out of use since the schema was last installed.
     dropped: Vec<Space>,
@@ -117,7 +125,13 @@ struct Editor<'a> {
 impl<'a> Editor<'a> {
     fn new(run: &'a Run, text: &'a str) -> Result<Editor<'a>> {
         run.require_superuser("change the schema")?;
-        Ok(Editor { run, text, schema: run.database().schema.clone(), dropped: Vec::new() })
+        Ok(Editor {
+            run,
+            text,
+            caller: run.current_role(),
+            schema: run.database().schema.clone(),
+            dropped: Vec::new(),
+        })
     }
 
     async fn install(&mut self) -> Flow<()> {

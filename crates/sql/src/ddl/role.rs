@@ -1,12 +1,16 @@
 //! Creating, changing and dropping roles. A password is never kept, and never quoted in an error.
 
 use pg_raw_parse::Node;
-use pg_raw_parse::nodes::{AlterRoleStmt, CreateRoleStmt, DefElem, DropRoleStmt, RoleSpec};
+use pg_raw_parse::nodes::{
+    AlterRoleSetStmt, AlterRoleStmt, CreateRoleStmt, DefElem, DropRoleStmt, RoleSpec,
+};
 use pg_raw_parse::raw::{RoleSpecType, RoleStmtType};
 use shardline_value::{Result, Type, Value, resolve_function};
 
 use super::Editor;
-use crate::access::{PUBLIC, Role, SUPERUSER, Verifier, no_such_role};
+use crate::access::{PUBLIC, Role, SUPERUSER, SUPERUSER_ID, Verifier, no_such_role};
+use crate::catalog::Oid;
+use crate::execute::Run;
 use crate::parse::tree;
 use crate::{bail, error, refuse};
 
@@ -37,6 +41,15 @@ impl Editor<'_> {
         Ok(())
     }
 
+    pub(super) fn set_for_role(&mut self, alter: &AlterRoleSetStmt) -> Result<()> {
+        let (Some(role), None) = (alter.role(), alter.database()) else {
+            refuse!("a setting for all roles, or for a role in one database")
+        };
+        let (run, name) = (self.run, self.role_named(Node::RoleSpec(role))?);
+        let clause = alter.setstmt().map_or(Node::None, Node::VariableSetStmt);
+        super::setting::edit_stored(run, &mut self.role(&name).settings, clause)
+    }
+
     fn configure_role(&mut self, name: &str, option: &DefElem) -> Result<()> {
         match tree::option_name(option) {
             "canlogin" => self.role(name).can_login = tree::option_is_on(option)?,
@@ -45,13 +58,15 @@ impl Editor<'_> {
                 let password = tree::scalar_text(option.arg()).filter(|text| !text.is_empty());
                 self.role(name).verifier = password.map(|text| self.verifier(&text)).transpose()?;
             }
+            "inherit" => self.role(name).inherits = tree::option_is_on(option)?,
             "addroleto" => {
                 for group in tree::members(option.arg()) {
                     self.add_member(&self.role_named(group)?, name)?;
                 }
             }
             // These say what is so anyway.
-            "inherit" if tree::option_is_on(option)? => {}
+            "connectionlimit" if tree::scalar_text(option.arg()).as_deref() == Some("-1") => {}
+            "validUntil" if tree::scalar_text(option.arg()).as_deref() == Some("infinity") => {}
             "createdb" | "createrole" | "isreplication" | "bypassrls"
                 if !tree::option_is_on(option)? => {}
             other => refuse!("the role option {other}"),
@@ -65,7 +80,7 @@ impl Editor<'_> {
         }
         // A salt must be unique, but need not be secret.
         let random = resolve_function("gen_random_uuid", &[] as &[Type])?.routine;
-        let Value::Uuid(salt) = random.call(&[], &self.run.session.context)? else {
+        let Value::Uuid(salt) = random.call(&[], &self.run.context())? else {
             bail!(INTERNAL_ERROR, "could not make a salt")
         };
         Ok(Verifier::parse(password).unwrap_or_else(|| Verifier::new(password, salt.into())))
@@ -82,7 +97,8 @@ impl Editor<'_> {
     }
 
     fn drop_role(&mut self, name: &str) -> Result<()> {
-        if name == SUPERUSER || name == &*self.run.session.role {
+        let in_use = [SUPERUSER_ID, self.caller, self.run.settings().user().id];
+        if in_use.contains(&self.role(name).id) {
             bail!(OBJECT_IN_USE, "role \"{name}\" cannot be dropped");
         }
         let access = &mut self.schema.access;
@@ -113,7 +129,7 @@ impl Editor<'_> {
     /// The name of a role that exists.
     pub(super) fn role_named(&self, node: Node) -> Result<String> {
         let name = match node {
-            Node::RoleSpec(role) => name_of(role, &self.run.session.role),
+            Node::RoleSpec(role) => &name_of(self.run, role, self.caller)?,
             Node::AccessPriv(role) => role.priv_name().unwrap_or_default(),
             _ => "",
         };
@@ -124,15 +140,22 @@ impl Editor<'_> {
     }
 }
 
-pub fn sets_own_password(alter: &AlterRoleStmt, caller: &str) -> bool {
-    alter.role().is_some_and(|role| name_of(role, caller) == caller)
+pub fn sets_own_password(run: &Run, alter: &AlterRoleStmt) -> bool {
+    is_caller(run, alter.role())
         && alter.options().iter().all(|option| tree::option_name(option) == "password")
 }
 
-fn name_of<'a>(role: &'a RoleSpec, caller: &'a str) -> &'a str {
+pub fn is_caller(run: &Run, role: Option<&RoleSpec>) -> bool {
+    let caller = run.current_role();
+    let name = role.and_then(|role| name_of(run, role, caller).ok());
+    name.is_some() && name == run.role_name(caller).ok()
+}
+
+fn name_of(run: &Run, role: &RoleSpec, caller: Oid) -> Result<String> {
     match role.roletype {
-        RoleSpecType::ROLESPEC_CSTRING => role.rolename().unwrap_or_default(),
-        RoleSpecType::ROLESPEC_PUBLIC => PUBLIC,
-        _ => caller,
+        RoleSpecType::ROLESPEC_CSTRING => Ok(role.rolename().unwrap_or_default().into()),
+        RoleSpecType::ROLESPEC_PUBLIC => Ok(PUBLIC.into()),
+        RoleSpecType::ROLESPEC_SESSION_USER => run.role_name(run.settings().user().id),
+        _ => run.role_name(caller),
     }
 }

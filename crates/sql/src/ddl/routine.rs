@@ -21,7 +21,7 @@ use crate::{Column, Tag, bail, error, refuse};
 
 pub async fn run_block(run: &Run, block: &DoStmt) -> Flow<Tag> {
     let mut routine = blank(Oid(0), "inline_code_block");
-    block.args().iter().try_for_each(|option| configure(&mut routine, option))?;
+    block.args().iter().try_for_each(|option| configure(run, &mut routine, option))?;
     if routine.language != Language::PlPgSql {
         bail!(FEATURE_NOT_SUPPORTED, "language \"sql\" does not support inline code execution");
     }
@@ -41,12 +41,13 @@ fn blank(id: Oid, name: &str) -> Routine {
         is_strict: false,
         is_stable: false,
         is_definer: false,
+        settings: Vec::new(),
         language: Language::PlPgSql,
         body: String::new(),
     }
 }
 
-fn configure(routine: &mut Routine, option: &DefElem) -> Result<()> {
+fn configure(run: &Run, routine: &mut Routine, option: &DefElem) -> Result<()> {
     let first = option.arg().as_node_list().map_or(Some(option.arg()), |list| list.first());
     let text = first.and_then(tree::scalar_text).unwrap_or_default();
     match (tree::option_name(option), text.as_str()) {
@@ -59,9 +60,7 @@ fn configure(routine: &mut Routine, option: &DefElem) -> Result<()> {
         ("security", _) => routine.is_definer = tree::option_is_on(option)?,
         // These are hints to PostgreSQL's planner, or say what is so anyway.
         ("parallel" | "cost" | "rows" | "leakproof", _) => {}
-        // It is usual beside SECURITY DEFINER, and changes nothing where there is only one schema.
-        ("set", _) if matches!(option.arg(), Node::VariableSetStmt(set) if set.name() == Some("search_path")) =>
-            {}
+        ("set", _) => super::setting::edit_stored(run, &mut routine.settings, option.arg())?,
         (other, _) => refuse!("the function option {other}"),
     }
     Ok(())
@@ -72,7 +71,7 @@ impl Editor<'_> {
         let name = tree::unqualified(&tree::names(create.funcname()))?;
         let mut routine =
             Routine { is_procedure: create.is_procedure, ..blank(self.schema.new_oid(), name) };
-        create.options().iter().try_for_each(|option| configure(&mut routine, option))?;
+        create.options().iter().try_for_each(|option| configure(self.run, &mut routine, option))?;
         if let Node::ReturnStmt(_) = create.sql_body() {
             routine.body = format!("SELECT {}", tree::text_after(self.text, "return"));
             routine.language = Language::Sql;
@@ -126,7 +125,7 @@ impl Editor<'_> {
         let Some(wanted) = alter.func() else { bail!(SYNTAX_ERROR, "a function is missing") };
         let id = self.find_routine("routine", wanted)?;
         let routine = self.schema.routines.get_mut(&id).expect("the routine was just found");
-        alter.actions().iter().try_for_each(|option| configure(routine, option))?;
+        alter.actions().iter().try_for_each(|option| configure(self.run, routine, option))?;
         Ok(if routine.is_procedure { "ALTER PROCEDURE" } else { "ALTER FUNCTION" })
     }
 

@@ -14,7 +14,8 @@ const OPERATION_STEPS: usize = 16;
 
 /// The variables of one statement, or of one call of a function.
 pub struct Frame<'a> {
-    context: &'a Context,
+    /// A job may change its time zone as it runs.
+    context: &'a RefCell<Context>,
     variables: RefCell<Vec<Value>>,
     /// How often the job had changed the schema when the plans that use this frame were made.
     pub(super) schema_changes: Cell<u32>,
@@ -72,7 +73,7 @@ impl<'a> Lazy<'a> {
 }
 
 impl<'a> Frame<'a> {
-    pub fn new(context: &'a Context, variables: Vec<Value>) -> Frame<'a> {
+    pub fn new(context: &'a RefCell<Context>, variables: Vec<Value>) -> Frame<'a> {
         Frame {
             context,
             variables: RefCell::new(variables),
@@ -167,10 +168,10 @@ impl<'a> Frame<'a> {
         check_interrupt()?;
         let known = || values.iter().filter(|value| !value.is_null());
         Ok(match (op, values) {
-            (Op::Function(function), _) => function.call(values, self.context)?,
+            (Op::Function(function), _) => function.call(values, &self.context.borrow())?,
             (Op::Compare(_), [Value::Null, _] | [_, Value::Null]) => Value::Null,
             (Op::Compare(comparison), [left, right]) => comparison.holds(left.cmp(right)).into(),
-            (Op::Cast(cast), [value]) => cast.apply(value.clone(), self.context)?,
+            (Op::Cast(cast), [value]) => cast.apply(value.clone(), &self.context.borrow())?,
             (Op::Not, [value]) => value.as_bool().map(|truth| !truth).into(),
             (Op::IsNull, [value]) => value.is_null().into(),
             (Op::IsDistinct, [left, right]) => (left != right).into(),
@@ -208,7 +209,7 @@ impl<'a> Frame<'a> {
 
     fn row_text(&self, fields: &[Value]) -> String {
         let fields = fields.iter().map(|field| {
-            let text = field.to_text(self.context);
+            let text = field.to_text(&self.context.borrow());
             let is_special = |c: char| c.is_ascii_whitespace() || "(),\"\\".contains(c);
             match !field.is_null() && (text.is_empty() || text.contains(is_special)) {
                 true => format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\"\"")),

@@ -71,7 +71,10 @@ impl Run {
             let types: Vec<Type> = types.cycle().take(values.len()).collect();
             let planned =
                 self.database.borrow().plan_text(&action.statement(child, key), &types)?;
-            if !self.execute(&planned, values, &mut Charge::new(self)).await?.rows.is_empty() {
+            let elevation = self.elevate();
+            let found = self.execute(&planned, values, &mut Charge::new(self)).await?.rows;
+            drop(elevation);
+            if !found.is_empty() {
                 let (name, described) =
                     (&key.name, self.describe_key(parent, old, &key.parent_columns));
                 let error = error!(

@@ -229,6 +229,7 @@ impl Run {
         if function.routine.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
+        let _overridden = self.override_settings(&function.routine.settings)?;
         let frame = self.frame(arguments);
         // If the place cannot be worked out, the function will meet that error at its proper time.
         let partition = match function.footprint.reach() {
@@ -242,7 +243,7 @@ impl Run {
         let Some(partition) =
             partition.filter(|&partition| is_deferred || Some(partition) != self.here)
         else {
-            return plpgsql::invoke(self, function, &frame).await;
+            return plpgsql::invoke(self, function.clone(), &frame).await;
         };
         let job = Job::Call { function: routine, arguments: frame.into_variables() };
         if is_deferred {
@@ -337,8 +338,9 @@ impl Run {
     }
 
     fn encode(&self, job: &Job) -> Vec<u8> {
-        let (context, role) = (Cow::Owned(self.session.context.fork()), self.current_role());
-        job::encode(&(Header { context, role: &role, read_only: self.session.read_only }, job))
+        let (context, settings) = (Cow::Owned(self.context().fork()), self.settings());
+        let (settings, acting) = (settings.bytes(), self.acting.get());
+        job::encode(&(Header { context, settings, acting, modes: self.modes }, job))
     }
 }
 

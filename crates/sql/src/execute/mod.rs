@@ -23,6 +23,7 @@ mod rights;
 mod scan;
 mod sequence;
 mod serve;
+mod settings;
 mod update;
 mod upsert;
 mod wait;
@@ -40,12 +41,12 @@ pub use sequence::SequenceBlocks;
 pub use serve::run_job;
 use shardline_store::{Batch, Space};
 use shardline_transaction::{Abort, PartitionId, Savepoint, Txn};
-use shardline_value::{Result, SqlError, Value, key};
+use shardline_value::{Context, Result, SqlError, Value, key};
 pub use write::Change;
 
 use crate::catalog::{Database, Oid, Relation, Schema};
 use crate::plan::Credit;
-use crate::{Notice, Sequences, Session, Severity, SqlEngine, bail};
+use crate::{Assigned, Notice, Sequences, Severity, SqlEngine, TransactionModes, bail};
 
 /// About how many rows a job handles between pauses.
 const ROWS_BETWEEN_PAUSES: usize = 1024;
@@ -97,19 +98,20 @@ pub fn partition_of(value: &Value, partition_count: u32) -> Option<PartitionId> 
 /// One job, while it runs.
 pub struct Run {
     pub txn: Txn,
-    pub session: Session,
+    pub modes: TransactionModes,
+    context: RefCell<Context>,
+    assigned: RefCell<Assigned>,
     engine: SqlEngine,
     here: Option<PartitionId>,
     partition_count: u32,
     /// Whether it may call other partitions.
     is_coordinator: bool,
-    /// Whether it acts as the built-in superuser, and so needs no checks.
-    is_elevated: Cell<bool>,
+    /// The role whose rights it has, while that is not the session's.
+    acting: Cell<Option<Oid>>,
     database: RefCell<Rc<Database>>,
     schema_changes: Cell<u32>,
     notices: RefCell<Vec<Notice>>,
-    /// The session's sequences, once they have changed.
-    sequences: RefCell<Option<Sequences>>,
+    sequences: RefCell<Sequences>,
     /// Lent to each statement for its key and its row.
     scratch: Cell<Vec<u8>>,
     work: Cell<usize>,
@@ -135,12 +137,14 @@ impl Drop for Nesting<'_> {
 pub struct Attempt<'a> {
     run: &'a Run,
     savepoint: Savepoint,
+    assigned: Assigned,
     deferrals_left: u32,
 }
 
 impl Attempt<'_> {
     pub fn undo(self) -> Result<()> {
         self.run.txn.roll_back(&self.savepoint);
+        self.run.replace_settings(self.assigned.clone());
         self.run.reload_schema()
     }
 }
@@ -157,7 +161,7 @@ impl Run {
     }
 
     pub fn frame(&self, variables: Vec<Value>) -> Frame<'_> {
-        let frame = Frame::new(&self.session.context, variables);
+        let frame = Frame::new(&self.context, variables);
         frame.schema_changes.set(self.schema_changes.get());
         frame
     }
@@ -207,7 +211,7 @@ impl Run {
     }
 
     pub fn check_writable(&self, action: &str) -> Result<()> {
-        if self.session.read_only {
+        if self.modes.read_only {
             bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {action} in a read-only transaction");
         }
         Ok(())
@@ -219,13 +223,6 @@ impl Run {
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
         (0..self.partition_count).map(PartitionId)
-    }
-
-    pub fn setting(&self, name: &str) -> Option<&str> {
-        let mut settings = self.session.settings.all.iter();
-        settings
-            .find(|(known, _)| known.eq_ignore_ascii_case(name))
-            .map(|(_, value)| value.as_str())
     }
 
     pub fn notify(&self, severity: Severity, report: SqlError) -> Result<()> {
@@ -249,6 +246,7 @@ impl Run {
         Attempt {
             run: self,
             savepoint: self.txn.savepoint(),
+            assigned: self.assigned.borrow().clone(),
             deferrals_left: self.deferrals_left.take(),
         }
     }

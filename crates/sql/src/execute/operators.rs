@@ -251,7 +251,7 @@ impl Run {
         }
         // A step beyond the type's range is beyond the stop too.
         let next =
-            move |last: &Value| add.call(&[last.clone(), step.clone()], &self.session.context).ok();
+            move |last: &Value| add.call(&[last.clone(), step.clone()], &self.context()).ok();
         let values = std::iter::successors(is_defined.then(|| start.clone()), next);
         Ok(values.take_while(move |value| value.cmp(stop) != direction))
     }

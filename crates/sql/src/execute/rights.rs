@@ -1,71 +1,97 @@
 //! Whose rights a job has, and the checks against them.
 //!
-//! Each statement is checked as it starts, on whichever node runs it. Work that a statement sends
-//! on as pieces has been checked already.
+//! A statement is checked before it sends or locks anything. Each piece of it carries the
+//! statement's needs, and is checked again where it runs.
 
 use std::cell::Cell;
-use std::rc::Rc;
 
 use shardline_value::Result;
 
 use super::Run;
-use crate::access::{Need, Privilege, Rights, SUPERUSER};
+use crate::access::{Need, Privilege, SUPERUSER_ID};
 use crate::bail;
+use crate::catalog::Oid;
 
-/// Gives the job the built-in superuser's rights for as long as it lives.
-pub struct Elevation<'a> {
-    is_elevated: &'a Cell<bool>,
-    before: bool,
+/// Gives the job another role's rights for as long as it lives.
+pub struct Acting<'a> {
+    acting: &'a Cell<Option<Oid>>,
+    before: Option<Oid>,
 }
 
-impl Drop for Elevation<'_> {
+impl Drop for Acting<'_> {
     fn drop(&mut self) {
-        self.is_elevated.set(self.before);
+        self.acting.set(self.before);
     }
 }
 
 impl Run {
-    pub fn elevate(&self) -> Elevation<'_> {
-        Elevation { is_elevated: &self.is_elevated, before: self.is_elevated.replace(true) }
+    pub fn act_as(&self, role: Oid) -> Acting<'_> {
+        Acting { acting: &self.acting, before: self.acting.replace(Some(role)) }
     }
 
-    pub fn current_role(&self) -> Rc<str> {
-        match self.is_elevated.get() && *self.session.role != *SUPERUSER {
-            true => SUPERUSER.into(),
-            false => self.session.role.clone(),
+    /// Acts as the built-in superuser.
+    pub fn elevate(&self) -> Acting<'_> {
+        self.act_as(SUPERUSER_ID)
+    }
+
+    #[inline]
+    pub fn current_role(&self) -> Oid {
+        self.acting.get().unwrap_or_else(|| self.session_role())
+    }
+
+    /// The role whose rights the client's own statements have.
+    #[inline]
+    pub fn session_role(&self) -> Oid {
+        self.assigned.borrow().current.role().id
+    }
+
+    /// Fails if the role has been dropped.
+    pub fn role_name(&self, role: Oid) -> Result<String> {
+        match self.database.borrow().schema.access.role(role) {
+            Some((name, _)) => Ok(name.into()),
+            None => bail!(UNDEFINED_OBJECT, "invalid role OID: {}", role.0),
         }
     }
 
     #[inline]
     pub fn require(&self, needs: &[Need]) -> Result<()> {
-        if self.is_elevated.get() || needs.is_empty() {
+        self.require_of(self.current_role(), needs)
+    }
+
+    #[inline]
+    pub fn require_of(&self, role: Oid, needs: &[Need]) -> Result<()> {
+        if role == SUPERUSER_ID || needs.is_empty() {
             return Ok(());
         }
         let database = self.database.borrow();
-        database.rights(&self.session.role).require(&database.schema, needs)
+        database.rights(role).require(&database.schema, needs)
+    }
+
+    pub fn may(&self, object: Oid, privilege: Privilege) -> bool {
+        let role = self.current_role();
+        role == SUPERUSER_ID || self.database.borrow().rights(role).has((object, privilege))
     }
 
     /// `action` completes "permission denied to".
     pub fn require_superuser(&self, action: &str) -> Result<()> {
-        match *self.database.borrow().rights(&self.current_role()) {
-            Rights::Superuser => Ok(()),
-            Rights::Granted(_) => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to {action}"),
+        if !self.database.borrow().schema.access.is_superuser(self.current_role()) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to {action}");
         }
+        Ok(())
     }
 
-    /// Whoever may insert into a table may draw from the sequences of its columns.
-    pub fn require_on_sequence(&self, name: &str, privilege: Privilege) -> Result<()> {
-        if self.is_elevated.get() {
+    /// Any of the privileges will do. Whoever may insert into a table has `USAGE` on the sequences
+    /// of its columns.
+    pub fn require_on_sequence(&self, sequence: Oid, privileges: &[Privilege]) -> Result<()> {
+        let may_insert = || {
+            let owner = self.database.borrow().schema.sequences.get(&sequence)?.owner;
+            owner.filter(|&(table, _)| self.may(table, Privilege::Insert))
+        };
+        if privileges.iter().any(|&privilege| self.may(sequence, privilege))
+            || privileges.contains(&Privilege::Usage) && may_insert().is_some()
+        {
             return Ok(());
         }
-        let database = self.database();
-        let sequence = database.schema.sequence_named(name)?;
-        let owner = sequence.owner.filter(|_| privilege == Privilege::Usage);
-        let inserting = owner.map(|(table, _)| (table, Privilege::Insert));
-        let mut enough = inserting.into_iter().chain([(sequence.id, Privilege::Update)]);
-        match enough.any(|need| database.rights(&self.session.role).has(need)) {
-            true => Ok(()),
-            false => self.require(&[(sequence.id, privilege)]),
-        }
+        self.require(&[(sequence, privileges[0])])
     }
 }

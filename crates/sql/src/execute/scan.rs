@@ -7,6 +7,7 @@ use shardline_value::{Result, Value, key};
 use super::access::{Access, Place, Spot, Verb};
 use super::escrow::Tried;
 use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, breathe, nulls};
+use crate::access::Privilege;
 use crate::catalog::{Index, Relation, Table};
 use crate::plan::{Intent, KeyPart, Scan, few_between};
 
@@ -96,7 +97,7 @@ impl Run {
                 .map_or(Ok(true), |row| reader.read(key, row, sink))?
         } else {
             let Reader { frame, relation, scan, .. } = *reader;
-            let intent = if self.session.read_only { Intent::Read } else { scan.intent };
+            let intent = if self.modes.read_only { Intent::Read } else { scan.intent };
             if intent == Intent::WriteElsewhere && !relation.escrowed.borrow().is_empty() {
                 match Box::pin(self.read_in_escrow(frame, relation, scan, key)).await? {
                     Tried::Done(row) => return Ok(reader.read(key, &row, sink)?),
@@ -104,7 +105,9 @@ impl Run {
                     Tried::Refused => {}
                 }
             }
-            let mode = if intent == Intent::Write { Mode::Exclusive } else { scan.mode };
+            // The write that the lock is taken for may be one that the role has no right to.
+            let will_write = intent == Intent::Write && self.may(table.id, Privilege::AnyChange);
+            let mode = if will_write { Mode::Exclusive } else { scan.mode };
             let row = self.txn.get(table.space, key, mode).await?;
             row.map_or(Ok(true), |row| reader.read(key, &row, sink))?
         })

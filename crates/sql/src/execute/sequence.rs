@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use shardline_value::Result;
 
 use super::{Flow, Run};
+use crate::access::Privilege;
 use crate::bail;
 use crate::catalog::Sequence;
 
@@ -61,13 +62,14 @@ impl Run {
     /// that the first has drawn from.
     pub fn unused_counter(&self) -> u64 {
         let made = &self.engine.sequence_blocks().counters_made;
-        self.session.context.random().wrapping_add(made.replace(made.get() + 1))
+        self.context().random().wrapping_add(made.replace(made.get() + 1))
     }
 
     pub async fn next_value(&self, name: &str) -> Flow<i64> {
         self.check_writable("nextval()")?;
         let (database, blocks) = (self.database(), self.engine.sequence_blocks());
         let sequence = database.schema.sequence_named(name)?;
+        self.require_on_sequence(sequence.id, &[Privilege::Usage, Privilege::Update])?;
         let (cached, drawn) = blocks.with(sequence, |block| {
             block.drawn += 1;
             (block.left.next(), block.drawn)
@@ -87,8 +89,7 @@ impl Run {
     }
 
     pub fn remember(&self, sequence: &Sequence, number: i64) {
-        let mut sequences = self.sequences.borrow_mut();
-        let sequences = &mut sequences.get_or_insert_with(|| self.session.sequences.clone()).0;
+        let sequences = &mut self.sequences.borrow_mut().0;
         sequences.retain(|(known, _)| *known != sequence.id);
         sequences.push((sequence.id, number));
     }
@@ -97,9 +98,13 @@ impl Run {
     pub fn current_value(&self, name: Option<&str>) -> Result<i64> {
         let database = self.database();
         let wanted = name.map(|name| database.schema.sequence_named(name)).transpose()?;
-        let changed = self.sequences.borrow();
-        let drawn = &changed.as_ref().unwrap_or(&self.session.sequences).0;
-        match (drawn.iter().rfind(|(id, _)| wanted.is_none_or(|wanted| wanted.id == *id)), name) {
+        let drawn = &self.sequences.borrow().0;
+        let last = drawn.iter().rfind(|(id, _)| wanted.is_none_or(|wanted| wanted.id == *id));
+        let last = last.filter(|(id, _)| database.schema.sequences.contains_key(id));
+        if let Some(id) = wanted.map(|wanted| wanted.id).or(last.map(|(id, _)| *id)) {
+            self.require_on_sequence(id, &[Privilege::Usage, Privilege::Select])?;
+        }
+        match (last, name) {
             (Some((_, number)), _) => Ok(*number),
             (None, Some(name)) => bail!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -10,11 +10,10 @@ use smallvec::SmallVec;
 
 use super::access::Answer;
 use super::{Bulk, Charge, Flow, Run, Stop};
-use crate::access::SUPERUSER;
 use crate::bind::Planned;
 use crate::catalog::Table;
 use crate::job::{self, Header, Job, Step};
-use crate::{Outcome, Reply, SqlEngine, Tag, bail, ddl};
+use crate::{Assigned, Outcome, Reply, Sequences, SqlEngine, Tag, bail, ddl};
 
 /// A loop that waits for a write to find nothing would never end if all its writes were assumed to
 /// find something. After this many, work is waited for again.
@@ -24,19 +23,15 @@ const LARGEST_REPLY_BYTES: usize = 32 << 20;
 
 pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<u8>, Halt> {
     let fail = |error: SqlError| Halt::Error(job::encode(&Reply::from(error)));
-    let (header, mut job): (Header, Job) = job::decode(&bytes).map_err(fail)?;
-    let mut session = engine.session(header);
-    let mut is_coordinator = false;
-    if let Job::Script { settings, sequences, .. } = &mut job {
-        session.sequences = std::mem::take(sequences).into_owned();
-        is_coordinator = true;
-        if !settings.is_empty() {
-            session.settings = Rc::new(settings.iter().cloned().collect());
-        }
-    }
+    let (header, job): (Header, Job) = job::decode(&bytes).map_err(fail)?;
+    let is_coordinator = matches!(job, Job::Script { .. });
+    let current = engine.settings(header.settings).map_err(fail)?;
     let run = Run {
         here: txn.here(),
-        is_elevated: Cell::new(*session.role == *SUPERUSER),
+        modes: header.modes,
+        context: RefCell::new(header.context.into_owned()),
+        assigned: RefCell::new(Assigned { current, lasting: Vec::new() }),
+        acting: Cell::new(header.acting),
         partition_count: txn.partition_count(),
         database: RefCell::new(engine.database(&txn.catalog()).map_err(fail)?),
         deferrals_left: Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 }),
@@ -50,11 +45,12 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         depth: Cell::default(),
         is_coordinator,
         txn,
-        session,
         engine,
     };
     let answer = match job {
-        Job::Script { steps, is_only_step, .. } => return run.script(steps, is_only_step).await,
+        Job::Script { steps, sequences, is_only_step } => {
+            return run.script(steps, &sequences, is_only_step).await;
+        }
         Job::Piece { piece, values, must_find_one } => {
             run.piece(piece, values, must_find_one).await
         }
@@ -85,6 +81,7 @@ impl Run {
         must_find_one: bool,
     ) -> Flow<Vec<u8>> {
         let piece = self.database.borrow().piece(bytes)?;
+        self.require(&piece.needs)?;
         let frame = self.frame(Vec::new());
         piece.variables.iter().zip(values).rev().for_each(|(&slot, value)| frame.set(slot, value));
         let (mut rows, mut count, mut charge) = (Vec::new(), 0, Charge::new(self));
@@ -102,8 +99,11 @@ impl Run {
     async fn script(
         &self,
         steps: SmallVec<[Step<'_>; 1]>,
+        sequences: &Sequences,
         is_only_step: bool,
     ) -> Result<Vec<u8>, Halt> {
+        let settings = self.settings();
+        self.sequences.replace(sequences.clone());
         let mut reply = Reply::default();
         let travels = self.here.is_some();
         let mut charge =
@@ -135,7 +135,10 @@ impl Run {
             }
         }
         self.note_finality(true);
-        reply.sequences = self.sequences.take();
+        reply.sequences = Some(self.sequences.take()).filter(|now| now != sequences);
+        if reply.error.is_none() && !Rc::ptr_eq(&settings, &self.settings()) {
+            reply.assigned = Some(self.assigned.borrow().clone());
+        }
         let bytes = job::encode_big(&reply, charge.bytes());
         reply.outcomes.into_iter().for_each(|outcome| drop(Bulk(outcome.rows)));
         if reply.error.is_some() { Err(Halt::Error(bytes)) } else { Ok(bytes) }
@@ -151,6 +154,7 @@ impl Run {
             Step::Freeze => None,
         });
         let plans = plans.collect::<Option<SmallVec<[_; 1]>>>()?;
+        plans.iter().try_for_each(|planned| self.require(&planned.needs)).ok()?;
         if matches!(&plans[..], [only] if only.footprint.is_one_row()) {
             self.txn.expect_lone_read();
         }
@@ -200,7 +204,7 @@ impl Run {
         let Some(plan) = &planned.plan else {
             return Ok(outcome(ddl::run(self, &planned.text).await?));
         };
-        let frame = self.frame(planned.arguments(values, &self.session.context)?);
+        let frame = self.frame(planned.arguments(values, &self.context())?);
         if planned.columns.is_none() {
             return Ok(outcome(planned.tag.with_count(self.perform(&frame, plan, true).await?)));
         }

@@ -9,6 +9,7 @@ use shardline_value::{Result, SqlError, Value};
 use super::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb, check_size};
 use super::operators::Seen;
 use super::{Buffer, Flow, Frame, Row, Run, ShortRow, Sink, breathe};
+use crate::access::Privilege;
 use crate::catalog::{ForeignKey, Index, Relation};
 use crate::error;
 use crate::plan::{Action, Credit, Expr, Plan, Write};
@@ -321,6 +322,9 @@ impl Run {
     pub fn check_row(&self, frame: &Frame, relation: &Relation, row: &[Value]) -> Result<()> {
         let (table, name) = (&relation.table, &relation.table.name);
         let refuse = |error: SqlError| {
+            if !self.may(table.id, Privilege::Select) {
+                return Err(error.with_table(name));
+            }
             let columns: Vec<usize> =
                 table.visible_columns().map(|(position, _)| position).collect();
             let detail = format!("Failing row contains ({}).", self.list(row, &columns));
@@ -382,6 +386,9 @@ impl Run {
         row: &[Value],
         columns: &[usize],
     ) -> String {
+        if !self.may(relation.table.id, Privilege::Select) {
+            return "Key".into();
+        }
         format!(
             "Key ({})=({})",
             relation.table.column_names(columns).join(", "),
@@ -392,7 +399,7 @@ impl Run {
     fn list(&self, row: &[Value], columns: &[usize]) -> String {
         let texts = columns.iter().map(|&column| match &row[column] {
             Value::Null => "null".into(),
-            value => value.to_text(&self.session.context),
+            value => value.to_text(&self.context()),
         });
         texts.collect::<Vec<_>>().join(", ")
     }

@@ -4,12 +4,12 @@ use pg_raw_parse::Node;
 use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::{TransactionStmt, VariableSetStmt};
 use pg_raw_parse::raw::{DiscardMode, TransactionStmtKind, VariableSetKind};
-use shardline_value::{Result, Type};
+use shardline_value::{Context, Interval, Result, Type, Value};
 
 use super::Query;
-use super::lexer::Lexer;
+use super::lexer::{Lexer, quote_if_needed};
 use super::tree::{self, option_is_on, option_name, scalar_text};
-use crate::refuse;
+use crate::{bail, refuse};
 
 #[derive(Clone, Debug)]
 pub enum Control {
@@ -66,7 +66,7 @@ impl Control {
         let owned = |name: Option<&str>| name.unwrap_or_default().to_string();
         Ok(Some(match node {
             Node::TransactionStmt(statement) => transaction(statement)?,
-            Node::VariableSetStmt(statement) => set(statement)?,
+            Node::VariableSetStmt(statement) => Control::of_set(statement)?,
             Node::VariableShowStmt(show) => Control::Show(owned(show.name()).to_ascii_lowercase()),
             Node::PrepareStmt(prepare) => {
                 let types = prepare.argtypes().iter().map(|name| tree::resolve_type(Some(name)));
@@ -89,6 +89,28 @@ impl Control {
             _ => return Ok(None),
         }))
     }
+
+    pub(crate) fn of_set(statement: &VariableSetStmt) -> Result<Control> {
+        use VariableSetKind::*;
+        let name = statement.name().unwrap_or_default().to_ascii_lowercase();
+        let local = statement.is_local;
+        Ok(match (statement.kind, name.as_str()) {
+            (VAR_SET_VALUE, _) => {
+                let items = statement.args().iter().map(|item| set_item(&name, item));
+                let value = Some(items.collect::<Result<Vec<_>>>()?.join(", "));
+                Control::Set { name, value, local }
+            }
+            (VAR_SET_DEFAULT, _) => Control::Set { name, value: None, local },
+            (VAR_SET_MULTI, "transaction") => Control::SetTransaction(modes(statement.args())?),
+            (VAR_SET_MULTI, "session characteristics") => {
+                Control::SetSessionCharacteristics(modes(statement.args())?)
+            }
+            (VAR_SET_MULTI, _) => refuse!("SET TRANSACTION SNAPSHOT"),
+            (VAR_RESET, _) => Control::Reset(Some(name)),
+            (VAR_RESET_ALL, _) => Control::Reset(None),
+            _ => refuse!("SET FROM CURRENT"),
+        })
+    }
 }
 
 fn transaction(statement: &TransactionStmt) -> Result<Control> {
@@ -108,24 +130,26 @@ fn transaction(statement: &TransactionStmt) -> Result<Control> {
     })
 }
 
-fn set(statement: &VariableSetStmt) -> Result<Control> {
-    use VariableSetKind::*;
-    let name = statement.name().unwrap_or_default().to_ascii_lowercase();
-    let local = statement.is_local;
-    Ok(match (statement.kind, name.as_str()) {
-        (VAR_SET_VALUE, _) => {
-            let values: Vec<String> = statement.args().iter().filter_map(scalar_text).collect();
-            Control::Set { name, value: Some(values.join(", ")), local }
+/// One item of a value.
+fn set_item(name: &str, item: Node) -> Result<String> {
+    if let Node::TypeCast(interval) = item {
+        return hours_east(&scalar_text(interval.arg()).unwrap_or_default());
+    }
+    let text = scalar_text(item).unwrap_or_default();
+    Ok(if name == "search_path" { quote_if_needed(&text) } else { text })
+}
+
+/// For `SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE`.
+fn hours_east(text: &str) -> Result<String> {
+    if text.parse::<f64>().is_ok() {
+        return Ok(text.into());
+    }
+    match Value::from_text(text, Type::INTERVAL, &Context::default())? {
+        Value::Interval(Interval { months: 0, days: 0, micros }) => {
+            Ok((micros as f64 / 3.6e9).to_string())
         }
-        (VAR_SET_DEFAULT, _) => Control::Set { name, value: None, local },
-        (VAR_SET_MULTI, "transaction") => Control::SetTransaction(modes(statement.args())?),
-        (VAR_SET_MULTI, "session characteristics") => {
-            Control::SetSessionCharacteristics(modes(statement.args())?)
-        }
-        (VAR_RESET, _) => Control::Reset(Some(name)),
-        (VAR_RESET_ALL, _) => Control::Reset(None),
-        _ => refuse!("this form of SET"),
-    })
+        _ => bail!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"TimeZone\": \"{text}\""),
+    }
 }
 
 fn modes(options: &NodeList) -> Result<Modes> {

@@ -42,14 +42,11 @@ pub struct Query {
 pub(crate) struct Source {
     text: String,
     pub key: Vec<u8>,
-    pub reads_settings: bool,
 }
 
 impl Query {
     pub(crate) fn new(text: &str, types: &[Type]) -> Query {
-        let reads_settings =
-            Lexer::new(text).any(|token| token.is_any(&["current_setting", "pg_settings"]));
-        let source = Source { text: text.into(), key: statement_key(text, types), reads_settings };
+        let source = Source { text: text.into(), key: statement_key(text, types) };
         Query { source: Rc::new(source), literals: Vec::new() }
     }
 

@@ -211,7 +211,7 @@ impl Expr {
         let may_grow = matches!(op, Op::Function(_));
         let expr = Expr::Apply(op, arguments);
         if is_constant
-            && let Ok(value) = Frame::new(&Context::for_planning(), vec![]).eval(&expr, &[])
+            && let Ok(value) = Frame::new(&Context::for_planning().into(), vec![]).eval(&expr, &[])
             && !(may_grow && value.as_array().is_none() && value.heap_size() > LONGEST_FOLDED)
         {
             return Expr::Constant(value);

@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Expr, IntegerRange, Operator, Plan, Slot};
+use super::{Expr, IntegerRange, Op, Operator, Plan, Slot};
+use crate::access::Need;
 use crate::catalog::Schema;
 use crate::job;
 
@@ -13,6 +14,9 @@ use crate::job;
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Gather {
     pub route: Route,
+    /// Those of its whole statement.
+    #[serde(skip)]
+    needs: Rc<[Need]>,
     #[serde(skip)]
     parcel: OnceCell<Parcel>,
     #[serde(skip)]
@@ -41,6 +45,7 @@ pub struct Piece {
     pub plan: Plan,
     /// The variables whose values travel with it.
     pub variables: Vec<Slot>,
+    pub needs: Rc<[Need]>,
 }
 
 /// A piece, encoded once for all the times that it is sent.
@@ -56,6 +61,7 @@ impl Gather {
     pub fn new(route: Route) -> Gather {
         Gather {
             route,
+            needs: Rc::default(),
             parcel: OnceCell::new(),
             credit: Credit::default(),
             finality: Rc::default(),
@@ -90,8 +96,25 @@ impl Gather {
                 })
         };
         variables.retain(|slot| !is_set_within(slot));
-        let piece = Piece { plan: input, variables };
+        let piece = Piece { plan: input, variables, needs: self.needs.clone() };
         Parcel { bytes: job::encode(&piece), variables: piece.variables, share }
+    }
+}
+
+impl Plan {
+    /// Has each of its pieces check these rights where it runs.
+    pub fn require(&mut self, needs: &Rc<[Need]>) {
+        if let Operator::Gather(gather) = &mut self.operator {
+            gather.needs = needs.clone();
+        }
+        self.inputs.iter_mut().for_each(|input| input.require(needs));
+        for expr in self.operator.exprs_mut() {
+            expr.visit_mut(&mut |expr| {
+                if let Expr::Apply(Op::Subquery(subquery), _) = expr {
+                    subquery.plan.require(needs);
+                }
+            });
+        }
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A read can go early if it depends only on the arguments and nothing before it can write. Its
 //! answer, or its error, is looked at only when its turn comes. If that never comes, all that has
-//! happened is that a lock was taken for nothing.
+//! happened is that a lock was taken for nothing. That lock, and the time that the read took, can be
+//! observed, so the client's own role must have the right to it, even in a `SECURITY DEFINER` function.
 
 use std::cell::RefCell;
 
@@ -55,7 +56,9 @@ pub struct Ahead(RefCell<Vec<(usize, Call)>>);
 impl Ahead {
     pub fn send(&self, run: &Run, frame: &Frame, function: &Function) -> Result<()> {
         let reads = function.opening_reads.iter().filter_map(|read| {
-            let plan = function.units[read.0].as_ref().ok()?.plan.as_ref()?;
+            let unit = function.units[read.0].as_ref().ok()?;
+            run.require(&unit.needs).and(run.require_of(run.session_role(), &unit.needs)).ok()?;
+            let plan = unit.plan.as_ref()?;
             Some((read.0, plan, run.only_remote_partition(frame, plan)?))
         });
         // A lone read gains no round trip, and would take its lock out of the order that was written.

@@ -62,7 +62,7 @@ impl Interpreter<'_> {
         };
         let texts = arguments.iter().map(|value| match value {
             Value::Null => "<NULL>".into(),
-            value => value.to_text(&self.run.session.context),
+            value => value.to_text(&self.run.context()),
         });
         let pieces = raise.pieces.iter().zip(texts.chain([String::new()]));
         let message: String = pieces.map(|(piece, text)| format!("{piece}{text}")).collect();

@@ -19,6 +19,7 @@ pub enum Builtin {
     CurrentUser,
     SessionUser,
     CurrentSetting,
+    SetConfig,
     NextValue,
     CurrentValue,
     LastValue,
@@ -51,6 +52,7 @@ static SIGNATURES: &[Signature] = signatures! {
     current_user() -> NAME = CurrentUser;
     current_setting(TEXT) -> TEXT = CurrentSetting;
     current_setting(TEXT, BOOL) -> TEXT = CurrentSetting;
+    set_config(TEXT, TEXT, BOOL) -> TEXT = SetConfig;
     nextval(TEXT) -> INT8 = NextValue;
     currval(TEXT) -> INT8 = CurrentValue;
     lastval() -> INT8 = LastValue;
@@ -88,38 +90,42 @@ impl Builtin {
 
     pub async fn call(self, run: &Run, arguments: &[Value]) -> Flow<Value> {
         // A lookup needs only its first argument, as `format_type(oid, NULL)` shows.
-        let needed = if matches!(self, Builtin::Lookup(_)) { 1 } else { arguments.len() };
+        let needed = if matches!(self, Builtin::Lookup(_) | Builtin::SetConfig) {
+            1
+        } else {
+            arguments.len()
+        };
         if arguments.iter().take(needed).any(Value::is_null) {
             return Ok(Value::Null);
         }
         let text = |position: usize| arguments[position].as_str().unwrap_or_default();
         let flag = |position: usize| arguments.get(position).and_then(Value::as_bool);
         let relation = || relation_in(text(0));
-        let sequence = |privilege| -> Result<String> {
-            let name = relation()?;
-            run.require_on_sequence(&name, privilege).map(|()| name)
-        };
         Ok(match self {
             Builtin::Lookup(position) => {
-                let (database, role) = (&run.database(), &run.current_role());
+                let database = &run.database();
+                let role = database.schema.access.role(run.current_role()).map_or("", |it| it.0);
                 (LOOKUPS[position].body)(&Call { database, role, arguments })?
             }
-            Builtin::CurrentUser => (*run.current_role()).into(),
-            Builtin::SessionUser => {
-                run.setting("session_authorization").unwrap_or(&run.session.role).into()
-            }
-            Builtin::CurrentSetting => match run.setting(text(0)) {
-                None if flag(1) != Some(true) => {
-                    bail!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{}\"", text(0))
-                }
-                value => value.into(),
+            Builtin::CurrentUser => run.role_name(run.current_role())?.into(),
+            Builtin::SessionUser => run.role_name(run.settings().user().id)?.into(),
+            Builtin::CurrentSetting => match run.settings().show(text(0), run.modes) {
+                Err(_) if flag(1) == Some(true) => Value::Null,
+                shown => shown?.1.into(),
             },
-            Builtin::NextValue => run.next_value(&sequence(Privilege::Usage)?).await?.into(),
+            Builtin::SetConfig => {
+                run.set(text(0), arguments[1].as_str(), flag(2) == Some(true))?;
+                run.settings().show(text(0), run.modes).map_or("", |(_, value)| value).into()
+            }
+            Builtin::NextValue => run.next_value(&relation()?).await?.into(),
             Builtin::CurrentValue => run.current_value(Some(&relation()?))?.into(),
             Builtin::LastValue => run.current_value(None)?.into(),
             Builtin::SetValue => {
                 let value = arguments[1].as_int().unwrap_or_default();
-                let (name, _elevation) = (sequence(Privilege::Update)?, run.elevate());
+                let name = relation()?;
+                let sequence = run.database().schema.sequence_named(&name)?.id;
+                run.require_on_sequence(sequence, &[Privilege::Update])?;
+                let _elevation = run.elevate();
                 ddl::set_sequence(run, &name, value, flag(2).unwrap_or(true)).await?;
                 value.into()
             }

@@ -21,6 +21,7 @@ use crate::catalog::{
     Reaction, Returns, Routine, Schema, Sequence, Table,
 };
 use crate::execute::{Flow, Run};
+use crate::parse::lexer::Lexer;
 
 pub fn rows(run: &Run) -> Vec<Record> {
     let database = run.database();
@@ -104,7 +105,11 @@ fn before(schema: &Schema) -> Vec<String> {
 
 fn role(verb: &str, role_name: &str, role: &Role) -> String {
     let mut sql = format!("{verb} ROLE {}", name(role_name));
-    let options = [(role.superuser, " SUPERUSER"), (role.can_login, " LOGIN")];
+    let options = [
+        (role.superuser, " SUPERUSER"),
+        (role.can_login, " LOGIN"),
+        (!role.inherits, " NOINHERIT"),
+    ];
     sql.extend(options.into_iter().filter_map(|(is_on, word)| is_on.then_some(word)));
     sql.extend(role.verifier.iter().map(|kept| format!(" PASSWORD '{}'", kept.spell())));
     sql
@@ -116,7 +121,22 @@ fn roles(schema: &Schema, sql: &mut Vec<String>) {
     for (member, role) in &schema.access.roles {
         let groups = role.member_of.iter();
         sql.extend(groups.map(|group| format!("GRANT {} TO {}", name(group), name(member))));
+        sql.extend(
+            set_clauses(&role.settings).map(|set| format!("ALTER ROLE {}{set}", name(member))),
+        );
     }
+}
+
+fn set_clauses(settings: &[(String, String)]) -> impl Iterator<Item = String> {
+    settings.iter().map(|(parameter, value)| {
+        let schema =
+            |item: &str| literal(&Lexer::new(item).find_map(|it| it.name()).unwrap_or_default());
+        let value = match parameter.as_str() {
+            "search_path" => value.split(',').map(schema).collect::<Vec<_>>().join(", "),
+            _ => literal(value),
+        };
+        format!(" SET {} TO {value}", name(parameter))
+    })
 }
 
 fn grants(schema: &Schema, sql: &mut Vec<String>) {
@@ -277,6 +297,7 @@ fn routine(schema: &Schema, routine: &Routine, language: Language, body: &str) -
         (routine.is_definer, " SECURITY DEFINER"),
     ];
     sql.extend(options.into_iter().filter_map(|(is_on, words)| is_on.then_some(words)));
+    sql.extend(set_clauses(&routine.settings));
     let language = if language == Language::Sql { "sql" } else { "plpgsql" };
     format!("{sql} LANGUAGE {language} AS {}", literal(body))
 }

@@ -200,7 +200,7 @@ impl Call<'_> {
     fn has_privilege(&self, role: &str, position: usize) -> Result<bool> {
         use Privilege::*;
         let access = &self.schema().access;
-        access.roles.get(role).ok_or_else(|| no_such_role(role))?;
+        let role = access.roles.get(role).ok_or_else(|| no_such_role(role))?.id;
         let (rights, table) = (access.rights_of(role), Oid(self.relation(position)? as u32));
         self.text(position + 1).split(',').try_fold(false, |has_any, name| {
             let all = [Select, Insert, Update, Delete, Truncate];

@@ -8,6 +8,7 @@ mod dump;
 mod information_schema;
 mod lookup;
 mod pg_catalog;
+mod session;
 mod table;
 
 use std::sync::LazyLock;
@@ -17,7 +18,12 @@ use table::SystemTable;
 
 pub static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
     shardline_fiber::unbroken(|| {
-        let all = [cluster::tables(), pg_catalog::tables(), information_schema::tables()];
+        let all = [
+            cluster::tables(),
+            session::tables(),
+            pg_catalog::tables(),
+            information_schema::tables(),
+        ];
         all.into_iter().flatten().collect()
     })
 });

@@ -119,14 +119,6 @@ pub fn tables() -> Vec<SystemTable> {
             "roleid oid, member oid, grantor oid, admin_option bool",
             memberships,
         ),
-        SystemTable::new("pg_settings", "name text, setting text", |run| {
-            run.session
-                .settings
-                .all
-                .iter()
-                .map(|(name, value)| record! { name: name, setting: value })
-                .collect()
-        }),
         SystemTable::new(
             "pg_tables",
             "schemaname name public, tablename name, tableowner name shardline, tablespace name,

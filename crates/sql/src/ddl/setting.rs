@@ -1,0 +1,43 @@
+//! `SET` where the connection does not see it: in a function's body, or kept with a function or a role.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::VariableSetStmt;
+use pg_raw_parse::raw::VariableSetKind;
+use shardline_value::Result;
+
+use crate::execute::Run;
+use crate::{Assignment, Control, Tag, bail, refuse};
+
+pub fn run(run: &Run, statement: &VariableSetStmt) -> Result<Tag> {
+    match Control::of_set(statement)? {
+        Control::Set { name, value, local } => run.set(&name, value.as_deref(), local)?,
+        Control::Reset(Some(name)) => run.set(&name, None, false)?,
+        Control::Reset(None) => run.assign_setting(Assignment::ResetAll, false)?,
+        _ => refuse!("SET TRANSACTION in a function"),
+    }
+    Ok("SET".into())
+}
+
+pub fn edit_stored(run: &Run, stored: &mut Vec<(String, String)>, clause: Node) -> Result<()> {
+    let Node::VariableSetStmt(clause) = clause else { bail!(SYNTAX_ERROR, "expected SET") };
+    let settings = run.settings();
+    let (name, value) = if clause.kind == VariableSetKind::VAR_SET_CURRENT {
+        let name = clause.name().unwrap_or_default().to_ascii_lowercase();
+        let value = settings.show(&name, run.modes)?.1.to_owned();
+        (name, Some(value))
+    } else {
+        match Control::of_set(clause)? {
+            Control::Set { name, value, .. } => (name, value),
+            Control::Reset(Some(name)) => (name, None),
+            Control::Reset(None) => {
+                stored.clear();
+                return Ok(());
+            }
+            _ => refuse!("this form of SET"),
+        }
+    };
+    settings.assignment(&run.database().schema.access, &name, value.as_deref())?;
+    stored.retain(|(known, _)| *known != name);
+    stored.extend(value.map(|value| (name, value)));
+    Ok(())
+}

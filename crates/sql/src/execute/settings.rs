@@ -1,0 +1,87 @@
+//! Settings as a job reads and changes them. The connection takes the changes over from the reply.
+
+use std::cell::Ref;
+use std::rc::Rc;
+
+use shardline_value::{Context, Result};
+
+use super::Run;
+use crate::bail;
+use crate::session::{Assigned, Assignment, Settings};
+
+/// Holds a function's `SET` clauses in force for as long as it lives.
+pub struct Overridden<'a> {
+    run: &'a Run,
+    clauses: &'a [(String, String)],
+    before: Assigned,
+}
+
+impl Drop for Overridden<'_> {
+    fn drop(&mut self) {
+        let mut assigned = self.run.assigned.borrow().clone();
+        for (name, _) in self.clauses {
+            // A plain `SET` within the function outlasts it.
+            let latest = assigned.lasting.iter().find(|it| it.name() == name);
+            let latest = latest.filter(|it| !self.before.lasting.contains(it)).cloned();
+            let value = latest.unwrap_or_else(|| self.before.current.restoration(name));
+            Rc::make_mut(&mut assigned.current).apply(&value);
+        }
+        if assigned.lasting == self.before.lasting
+            && assigned.current.bytes() == self.before.current.bytes()
+        {
+            assigned.current = self.before.current.clone();
+        }
+        self.run.replace_settings(assigned);
+    }
+}
+
+impl Run {
+    pub fn context(&self) -> Ref<'_, Context> {
+        self.context.borrow()
+    }
+
+    pub fn settings(&self) -> Rc<Settings> {
+        self.assigned.borrow().current.clone()
+    }
+
+    /// `None` stands for `DEFAULT`.
+    pub fn set(&self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
+        if self.acting.get().is_some() && Assignment::names_role(name) {
+            let message =
+                format!("cannot set parameter \"{name}\" within security-definer function");
+            bail!(INSUFFICIENT_PRIVILEGE, "{message}");
+        }
+        let assignment = self.settings().assignment(&self.database().schema.access, name, value)?;
+        self.assign_setting(assignment, is_local)
+    }
+
+    pub fn assign_setting(&self, assignment: Assignment, is_local: bool) -> Result<()> {
+        let mut assigned = self.assigned.borrow().clone();
+        Rc::make_mut(&mut assigned.current).apply(&assignment);
+        assigned.current.check_size()?;
+        if !is_local {
+            assigned.lasting.retain(|earlier| earlier.name() != assignment.name());
+            assigned.lasting.push(assignment);
+            Settings::check_size_of(&assigned.lasting)?;
+        }
+        self.replace_settings(assigned);
+        Ok(())
+    }
+
+    pub(super) fn override_settings<'a>(
+        &'a self,
+        clauses: &'a [(String, String)],
+    ) -> Result<Option<Box<Overridden<'a>>>> {
+        if clauses.is_empty() {
+            return Ok(None);
+        }
+        let overridden = Overridden { run: self, clauses, before: self.assigned.borrow().clone() };
+        clauses.iter().try_for_each(|(name, value)| self.set(name, Some(value), true))?;
+        Ok(Some(Box::new(overridden)))
+    }
+
+    pub(super) fn replace_settings(&self, assigned: Assigned) {
+        self.context.borrow_mut().time_zone = assigned.current.time_zone.clone();
+        self.assigned.replace(assigned);
+    }
+}

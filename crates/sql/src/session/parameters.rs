@@ -1,0 +1,332 @@
+//! Every configuration parameter of PostgreSQL 15, and what becomes of it here.
+//!
+//! One that would change an answer takes only the values that are honoured. One that only tunes
+//! PostgreSQL, or asks for less than is given anyway, takes any value. The rest are refused by name.
+
+use shardline_value::{Result, SqlError, TimeZone};
+
+use crate::{bail, error, refuse};
+
+#[derive(Clone, Copy)]
+pub struct Parameter {
+    pub name: &'static str,
+    pub default: &'static str,
+    pub kind: Kind,
+    /// Whether the client is told its value at the start, and at each change.
+    pub is_reported: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Any,
+    Fixed,
+    Boolean,
+    Timeout,
+    TimeZone,
+    /// The function gives a value's usual spelling, or none if it cannot be honoured.
+    Limited(fn(&str) -> Option<&str>),
+}
+
+const fn quiet(name: &'static str, default: &'static str, kind: Kind) -> Parameter {
+    Parameter { name, default, kind, is_reported: false }
+}
+
+const fn reported(name: &'static str, default: &'static str, kind: Kind) -> Parameter {
+    Parameter { name, default, kind, is_reported: true }
+}
+
+const SERVER_VERSION: &str = concat!("15.0 (Shardline ", env!("CARGO_PKG_VERSION"), ")");
+
+pub const MEANINGFUL: &[Parameter] = &[
+    reported("application_name", "", Kind::Any),
+    quiet("array_nulls", "on", Kind::Limited(only_on)),
+    quiet(
+        "backslash_quote",
+        "safe_encoding",
+        Kind::Limited(|it| one_of(it, &["safe_encoding", "on"])),
+    ),
+    quiet("bytea_output", "hex", Kind::Limited(|it| one_of(it, &["hex"]))),
+    quiet("check_function_bodies", "on", Kind::Boolean),
+    reported("client_encoding", "UTF8", Kind::Limited(encoding)),
+    quiet("client_min_messages", "notice", Kind::Limited(|it| one_of(it, MESSAGE_LEVELS))),
+    reported("DateStyle", "ISO, MDY", Kind::Limited(date_style)),
+    quiet("deadlock_timeout", "1s", Kind::Timeout),
+    quiet("default_tablespace", "", Kind::Any),
+    quiet("default_transaction_deferrable", "off", Kind::Boolean),
+    quiet("default_transaction_isolation", "serializable", Kind::Limited(isolation)),
+    reported("default_transaction_read_only", "off", Kind::Boolean),
+    quiet("default_with_oids", "off", Kind::Limited(only_off)),
+    quiet("exit_on_error", "off", Kind::Limited(only_off)),
+    quiet("extra_float_digits", "1", Kind::Limited(|it| one_of(it, &["1", "2", "3"]))),
+    // An idle transaction holds locks that stop even readers, so by default it is not for ever.
+    quiet("idle_in_transaction_session_timeout", "1min", Kind::Timeout),
+    quiet("idle_session_timeout", "0", Kind::Timeout),
+    reported("in_hot_standby", "off", Kind::Fixed),
+    reported("integer_datetimes", "on", Kind::Fixed),
+    reported("IntervalStyle", "postgres", Kind::Limited(|it| one_of(it, &["postgres"]))),
+    reported("is_superuser", "off", Kind::Fixed),
+    quiet("lc_monetary", "C", Kind::Limited(c_locale)),
+    quiet("lc_numeric", "C", Kind::Limited(c_locale)),
+    quiet("lc_time", "C", Kind::Limited(c_locale)),
+    quiet("lock_timeout", "0", Kind::Timeout),
+    quiet(
+        "password_encryption",
+        "scram-sha-256",
+        Kind::Limited(|it| one_of(it, &["scram-sha-256"])),
+    ),
+    quiet("quote_all_identifiers", "off", Kind::Limited(only_off)),
+    quiet("role", "none", Kind::Any),
+    quiet("search_path", "\"$user\", public", Kind::Any),
+    reported("server_encoding", "UTF8", Kind::Fixed),
+    reported("server_version", SERVER_VERSION, Kind::Fixed),
+    reported("session_authorization", "", Kind::Any),
+    quiet(
+        "session_replication_role",
+        "origin",
+        Kind::Limited(|it| one_of(it, &["origin", "local"])),
+    ),
+    reported("standard_conforming_strings", "on", Kind::Limited(only_on)),
+    quiet("statement_timeout", "0", Kind::Timeout),
+    quiet("synchronous_commit", "on", Kind::Limited(|_| Some("on"))),
+    reported("TimeZone", "UTC", Kind::TimeZone),
+    quiet("timezone_abbreviations", "Default", Kind::Limited(|it| one_of(it, &["Default"]))),
+    quiet("transaction_deferrable", "off", Kind::Boolean),
+    quiet("transaction_isolation", "serializable", Kind::Limited(isolation)),
+    quiet("transaction_read_only", "off", Kind::Boolean),
+    quiet("transform_null_equals", "off", Kind::Limited(only_off)),
+];
+
+/// Facts about the server that clients ask for.
+const FIXED: &str = "
+    block_size=8192 fsync=on hot_standby=off lc_collate=C lc_ctype=C.UTF-8 max_connections=10000
+    max_function_args=100 max_identifier_length=63 max_index_keys=32 max_prepared_transactions=0
+    max_replication_slots=0 max_wal_senders=0 server_version_num=150000 shared_preload_libraries=
+    track_activity_query_size=1kB track_commit_timestamp=off";
+
+/// These tune parts of PostgreSQL that have no counterpart here.
+const WITHOUT_EFFECT: &str = "
+    backend_flush_after=0 client_connection_check_interval=0 commit_delay=0 commit_siblings=5
+    compute_query_id=auto constraint_exclusion=partition cpu_index_tuple_cost=0.005
+    cpu_operator_cost=0.0025 cpu_tuple_cost=0.01 cursor_tuple_fraction=0.1
+    default_statistics_target=100 default_table_access_method=heap
+    default_text_search_config=pg_catalog.simple default_toast_compression=pglz
+    effective_cache_size=4GB effective_io_concurrency=1 enable_async_append=on enable_bitmapscan=on
+    enable_gathermerge=on enable_hashagg=on enable_hashjoin=on enable_incremental_sort=on
+    enable_indexonlyscan=on enable_indexscan=on enable_material=on enable_memoize=on
+    enable_mergejoin=on enable_nestloop=on enable_parallel_append=on enable_parallel_hash=on
+    enable_partition_pruning=on enable_partitionwise_aggregate=off enable_partitionwise_join=off
+    enable_seqscan=on enable_sort=on enable_tidscan=on escape_string_warning=on
+    force_parallel_mode=off from_collapse_limit=8 geqo=on geqo_effort=5 geqo_generations=0
+    geqo_pool_size=0 geqo_seed=0 geqo_selection_bias=2 geqo_threshold=12 gin_fuzzy_search_limit=0
+    gin_pending_list_limit=4MB hash_mem_multiplier=2 jit=off jit_above_cost=100000
+    jit_expressions=on jit_inline_above_cost=500000 jit_optimize_above_cost=500000
+    jit_tuple_deforming=on join_collapse_limit=8 lc_messages=C log_error_verbosity=default
+    log_min_error_statement=error log_min_messages=warning log_parameter_max_length=-1
+    log_parameter_max_length_on_error=0 logical_decoding_work_mem=64MB maintenance_io_concurrency=10
+    maintenance_work_mem=64MB max_parallel_maintenance_workers=2 max_parallel_workers=8
+    max_parallel_workers_per_gather=2 max_stack_depth=2MB min_parallel_index_scan_size=512kB
+    min_parallel_table_scan_size=8MB parallel_leader_participation=on parallel_setup_cost=1000
+    parallel_tuple_cost=0.1 plan_cache_mode=auto random_page_cost=4 recursive_worktable_factor=10
+    row_security=on seq_page_cost=1 stats_fetch_consistency=cache synchronize_seqscans=on
+    tcp_keepalives_count=0 tcp_keepalives_idle=0 tcp_keepalives_interval=0 tcp_user_timeout=0
+    temp_buffers=8MB temp_file_limit=-1 temp_tablespaces= vacuum_cost_delay=0 vacuum_cost_limit=200
+    vacuum_cost_page_dirty=20 vacuum_cost_page_hit=1 vacuum_cost_page_miss=2
+    vacuum_failsafe_age=1600000000 vacuum_freeze_min_age=50000000 vacuum_freeze_table_age=150000000
+    vacuum_multixact_failsafe_age=1600000000 vacuum_multixact_freeze_min_age=5000000
+    vacuum_multixact_freeze_table_age=150000000 wal_sender_timeout=1min wal_skip_threshold=2MB
+    work_mem=4MB xmlbinary=base64 xmloption=content";
+
+/// All the others. A name that ends in `_` stands for those that it begins.
+const MISSING: &str = "
+    allow_ archive_ authentication_timeout autovacuum autovacuum_ backtrace_functions bgwriter_
+    bonjour bonjour_name checkpoint_ cluster_name config_file data_ db_user_namespace debug_
+    dynamic_ event_source extension_destdir external_pid_file full_page_writes hba_file
+    hot_standby_feedback huge_ ident_file ignore_ jit_ krb_ listen_addresses lo_compat_privileges
+    local_preload_libraries log_ logging_collector max_ min_ old_snapshot_threshold port
+    post_auth_delay pre_auth_delay primary_ promote_trigger_file recovery_
+    remove_temp_files_after_crash restart_after_crash restore_command
+    restrict_nonsystem_relation_kind seed segment_size session_preload_libraries shared_ ssl ssl_
+    superuser_reserved_connections synchronous_standby_names syslog_ trace_ track_ unix_socket_
+    update_process_title vacuum_defer_cleanup_age wal_ zero_damaged_pages";
+
+pub const MESSAGE_LEVELS: &[&str] = &[
+    "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error",
+];
+
+const TIME_UNITS: [(&str, u64); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+pub fn parameters() -> impl Iterator<Item = Parameter> {
+    let pairs = |list: &'static str| list.split_whitespace().filter_map(|it| it.split_once('='));
+    let fixed = pairs(FIXED).map(|(name, value)| quiet(name, value, Kind::Fixed));
+    let without_effect = pairs(WITHOUT_EFFECT).map(|(name, default)| match default {
+        "on" | "off" => quiet(name, default, Kind::Boolean),
+        _ => quiet(name, default, Kind::Any),
+    });
+    MEANINGFUL.iter().copied().chain(fixed).chain(without_effect)
+}
+
+/// `None` for a name with a dot, under which an application may keep what it likes.
+pub fn find(name: &str) -> Result<Option<Parameter>> {
+    if name.contains('.') {
+        return Ok(None);
+    }
+    if let Some(parameter) = parameters().find(|it| it.name.eq_ignore_ascii_case(name)) {
+        return Ok(Some(parameter));
+    }
+    let lower = name.to_ascii_lowercase();
+    let matches = |it: &str| lower == it || it.ends_with('_') && lower.starts_with(it);
+    if MISSING.split_whitespace().any(matches) {
+        refuse!("the configuration parameter {lower}");
+    }
+    Err(unrecognized(name))
+}
+
+/// A value in its usual spelling, if the parameter may be given it.
+pub fn check(name: &str, value: Option<&str>) -> Result<Option<String>> {
+    let (name, kind) = match find(name)? {
+        Some(parameter) => (parameter.name, parameter.kind),
+        None if name.split('.').all(is_identifier) => (name, Kind::Any),
+        None => bail!(INVALID_NAME, "invalid configuration parameter name \"{name}\""),
+    };
+    let invalid = |value| {
+        error!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"{name}\": \"{value}\"")
+    };
+    Ok(Some(match (kind, value) {
+        (Kind::Fixed, _) => {
+            bail!(CANT_CHANGE_RUNTIME_PARAM, "parameter \"{name}\" cannot be changed")
+        }
+        (_, None) => return Ok(None),
+        (Kind::Any, Some(value)) => value.to_owned(),
+        (Kind::Boolean, Some(value)) => on_or_off(boolean(name, value)?).to_owned(),
+        (Kind::Timeout, Some(value)) => {
+            spell_timeout(milliseconds(value).ok_or_else(|| invalid(value))?)
+        }
+        (Kind::TimeZone, Some(value)) => {
+            TimeZone::parse(value).map_err(|_| invalid(value))?.name().to_string()
+        }
+        (Kind::Limited(spell), Some(value)) => match spell(value) {
+            Some(spelling) => spelling.to_owned(),
+            None => refuse!("setting {name} to \"{value}\""),
+        },
+    }))
+}
+
+fn is_identifier(word: &str) -> bool {
+    let is_letter = |c: char| c.is_ascii_alphabetic() || c == '_' || !c.is_ascii();
+    word.starts_with(is_letter)
+        && word.chars().all(|c| is_letter(c) || c.is_ascii_digit() || c == '$')
+}
+
+fn one_of(value: &str, choices: &[&'static str]) -> Option<&'static str> {
+    choices.iter().copied().find(|choice| choice.eq_ignore_ascii_case(value))
+}
+
+fn only_on(value: &str) -> Option<&str> {
+    boolean("", value).ok()?.then_some("on")
+}
+
+fn only_off(value: &str) -> Option<&str> {
+    (!boolean("", value).ok()?).then_some("off")
+}
+
+fn c_locale(value: &str) -> Option<&str> {
+    one_of(value, &["C", "POSIX", "C.UTF-8", "C.utf8"])
+}
+
+fn encoding(value: &str) -> Option<&str> {
+    let value = value.replace(|c: char| !c.is_ascii_alphanumeric(), "");
+    match one_of(&value, &["UTF8", "UNICODE", "SQLASCII"])? {
+        "SQLASCII" => Some("SQL_ASCII"),
+        _ => Some("UTF8"),
+    }
+}
+
+fn date_style(value: &str) -> Option<&str> {
+    let honoured = |word: &str| one_of(word.trim(), &["ISO", "MDY", "US"]).is_some();
+    value.split(',').all(honoured).then_some("ISO, MDY")
+}
+
+/// Any level may be asked for, and the strongest is given.
+fn isolation(value: &str) -> Option<&str> {
+    let levels = ["serializable", "repeatable read", "read committed", "read uncommitted"];
+    one_of(value, &levels).map(|_| "serializable")
+}
+
+pub fn boolean(name: &str, value: &str) -> Result<bool> {
+    match value.to_ascii_lowercase().as_str() {
+        "on" | "true" | "t" | "yes" | "y" | "1" => Ok(true),
+        "off" | "false" | "f" | "no" | "n" | "0" => Ok(false),
+        _ => bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" requires a Boolean value"),
+    }
+}
+
+pub fn on_or_off(value: bool) -> &'static str {
+    if value { "on" } else { "off" }
+}
+
+pub fn milliseconds(value: &str) -> Option<u64> {
+    let value = value.trim();
+    let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
+    let scale = match unit {
+        "" => 1,
+        unit => TIME_UNITS.iter().find(|(name, _)| *name == unit)?.1,
+    };
+    let count = (number.trim().parse::<f64>().ok()? * scale as f64).round();
+    (0.0..=f64::from(i32::MAX)).contains(&count).then_some(count as u64)
+}
+
+fn spell_timeout(milliseconds: u64) -> String {
+    let whole = |(_, scale): &&(&str, u64)| milliseconds > 0 && milliseconds.is_multiple_of(*scale);
+    match TIME_UNITS.iter().find(whole) {
+        Some((unit, scale)) => format!("{}{unit}", milliseconds / scale),
+        None => "0".to_owned(),
+    }
+}
+
+pub fn unrecognized(name: &str) -> SqlError {
+    error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+}
+
+impl Parameter {
+    /// A value as `pg_settings` has it, with its unit and its type.
+    pub fn in_base_unit(self, value: &str) -> (String, Option<&'static str>, &'static str) {
+        match self.kind {
+            Kind::Timeout => (milliseconds(value).unwrap_or(0).to_string(), Some("ms"), "integer"),
+            _ if matches!(self.default, "on" | "off") => (value.into(), None, "bool"),
+            _ if self.default.parse::<i32>().is_ok() => (value.into(), None, "integer"),
+            _ => (value.into(), None, "string"),
+        }
+    }
+
+    pub fn is_fixed(self) -> bool {
+        matches!(self.kind, Kind::Fixed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn set(name: &str, value: &str) -> String {
+        check(name, Some(value)).map_or_else(|error| error.code.as_str().into(), Option::unwrap)
+    }
+
+    #[test]
+    fn values_are_shown_as_postgresql_spells_them() {
+        assert_eq!(set("statement_timeout", "1500"), "1500ms");
+        assert_eq!(set("Statement_Timeout", "120 s"), "2min");
+        assert_eq!(set("client_encoding", "'utf-8'"), "UTF8");
+        assert_eq!(set("datestyle", "iso"), "ISO, MDY");
+        assert_eq!(set("default_transaction_isolation", "read committed"), "serializable");
+    }
+
+    #[test]
+    fn what_cannot_be_honoured_is_refused() {
+        assert_eq!(set("DateStyle", "German"), "0A000");
+        assert_eq!(set("wal_level", "logical"), "0A000");
+        assert_eq!(set("statement_timeout", "-1"), "22023");
+        assert_eq!(set("is_superuser", "on"), "55P02");
+        assert_eq!(set("no_such_thing", "1"), "42704");
+    }
+}

@@ -1,0 +1,363 @@
+//! Who a session is, and the values of its parameters.
+//!
+//! Every job carries its session's settings, but only where they differ from the defaults. The
+//! bytes are made once for each change, and are the key to the receiver's cache.
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardline_value::{Result, SqlState, TimeZone};
+
+use super::parameters::{self, MEANINGFUL, MESSAGE_LEVELS, on_or_off, unrecognized};
+use super::{Assigned, TransactionModes};
+use crate::access::{Access, Role, SUPERUSER, SUPERUSER_ID, no_such_role};
+use crate::catalog::Oid;
+use crate::{bail, job, refuse};
+
+/// They travel with every job, to every partition that it visits.
+const MOST_BYTES: usize = 256 << 10;
+
+/// A role as it was when the session took it on. Rights go by the id alone, which is never reused.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Identity {
+    pub(crate) id: Oid,
+    pub(crate) name: String,
+    is_superuser: bool,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Settings {
+    login: Identity,
+    /// From `SET SESSION AUTHORIZATION`.
+    user: Option<Identity>,
+    /// From `SET ROLE`.
+    role: Option<Identity>,
+    /// What `RESET` goes back to. Names are in lower case.
+    at_login: BTreeMap<String, String>,
+    values: BTreeMap<String, String>,
+    #[serde(skip)]
+    parsed: OnceCell<Parsed>,
+    #[serde(skip)]
+    bytes: OnceCell<Vec<u8>>,
+}
+
+/// The values that are needed too often to be looked up.
+#[derive(Clone, Debug)]
+pub struct Parsed {
+    pub time_zone: TimeZone,
+    pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
+    pub idle_in_transaction_timeout: Option<Duration>,
+    pub idle_session_timeout: Option<Duration>,
+    pub default_modes: TransactionModes,
+}
+
+/// A change that has been checked. `None` stands for `DEFAULT`.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Assignment {
+    Value(String, Option<String>),
+    Role(Option<Identity>),
+    User(Option<Identity>),
+    ResetAll,
+}
+
+/// A session's settings, with and without those of `SET LOCAL`. Cheap to clone.
+#[derive(Clone)]
+pub struct Scopes {
+    pub current: Rc<Settings>,
+    session: Rc<Settings>,
+}
+
+impl Identity {
+    pub fn new(name: &str, role: &Role) -> Identity {
+        Identity { id: role.id, name: name.into(), is_superuser: role.superuser }
+    }
+
+    pub fn superuser() -> Identity {
+        Identity { id: SUPERUSER_ID, name: SUPERUSER.into(), is_superuser: true }
+    }
+}
+
+impl Assignment {
+    /// For any parameter but those of [`Assignment::names_role`].
+    pub fn new(name: &str, value: Option<&str>) -> Result<Assignment> {
+        let (value, name) = (parameters::check(name, value)?, name.to_ascii_lowercase());
+        if Assignment::names_role(&name)
+            || name == "transaction_read_only"
+            || name == "transaction_deferrable"
+        {
+            refuse!("setting {name} in this way");
+        }
+        Ok(Assignment::Value(name, value))
+    }
+
+    /// Whether the catalog is needed to check a value.
+    pub fn names_role(name: &str) -> bool {
+        name.eq_ignore_ascii_case("role") || name.eq_ignore_ascii_case("session_authorization")
+    }
+
+    pub(crate) fn name(&self) -> &str {
+        match self {
+            Assignment::Value(name, _) => name,
+            Assignment::Role(_) => "role",
+            Assignment::User(_) => "session_authorization",
+            Assignment::ResetAll => "all",
+        }
+    }
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings::new(Identity::superuser())
+    }
+}
+
+impl std::ops::Deref for Settings {
+    type Target = Parsed;
+
+    #[inline]
+    fn deref(&self) -> &Parsed {
+        self.parsed.get_or_init(|| self.parse())
+    }
+}
+
+impl Settings {
+    pub fn new(login: Identity) -> Settings {
+        let (user, role, at_login, values, parsed, bytes) = Default::default();
+        Settings { login, user, role, at_login, values, parsed, bytes }
+    }
+
+    /// Sets the value that `RESET` goes back to.
+    pub fn set_at_login(&mut self, name: &str, value: &str) -> Result<()> {
+        let Assignment::Value(name, Some(value)) = Assignment::new(name, Some(value))? else {
+            return Ok(());
+        };
+        self.state_fact(&name, &value);
+        self.check_size()
+    }
+
+    /// The same for a parameter that no client can set.
+    pub fn state_fact(&mut self, name: &str, value: &str) {
+        match parameters::find(name) {
+            Ok(Some(parameter)) if parameter.default == value => self.at_login.remove(name),
+            _ => self.at_login.insert(name.into(), value.into()),
+        };
+        (self.parsed, self.bytes) = Default::default();
+    }
+
+    /// What `session_user` gives.
+    pub(crate) fn user(&self) -> &Identity {
+        self.user.as_ref().unwrap_or(&self.login)
+    }
+
+    /// What `current_user` gives, outside functions that run as their owners.
+    #[inline]
+    pub(crate) fn role(&self) -> &Identity {
+        self.role.as_ref().unwrap_or(self.user())
+    }
+
+    /// Checks a value for any parameter, and whether this session may take on a role that it names.
+    pub(crate) fn assignment(
+        &self,
+        access: &Access,
+        name: &str,
+        value: Option<&str>,
+    ) -> Result<Assignment> {
+        if !Assignment::names_role(name) {
+            return Assignment::new(name, value);
+        }
+        let is_role = name.eq_ignore_ascii_case("role");
+        let assignment = if is_role { Assignment::Role } else { Assignment::User };
+        let Some(wanted) = value.filter(|&value| !is_role || value != "none") else {
+            return Ok(assignment(None));
+        };
+        let Some(role) = access.roles.get(wanted) else {
+            let mut error = no_such_role(wanted);
+            if error.code == SqlState::UNDEFINED_OBJECT {
+                error.code = SqlState::INVALID_PARAMETER_VALUE;
+            }
+            return Err(error);
+        };
+        if is_role && !access.is_member(self.user().id, wanted) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{wanted}\"");
+        } else if !is_role && role.id != self.login.id && !access.is_superuser(self.login.id) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set session authorization");
+        }
+        Ok(assignment(Some(Identity::new(wanted, role))))
+    }
+
+    pub(crate) fn apply(&mut self, assignment: &Assignment) {
+        match assignment.clone() {
+            Assignment::Value(name, Some(value)) => _ = self.values.insert(name, value),
+            Assignment::Value(name, None) => self.reset(|it| it == name),
+            Assignment::ResetAll => self.reset(|_| true),
+            Assignment::Role(role) => self.role = role,
+            Assignment::User(user) => (self.user, self.role) = (user, None),
+        }
+        (self.parsed, self.bytes) = Default::default();
+    }
+
+    /// As in PostgreSQL, an application's own parameter stays defined, with an empty value.
+    fn reset(&mut self, is_meant: impl Fn(&str) -> bool) {
+        self.values.retain(|name, value| {
+            if is_meant(name) {
+                value.clear();
+            }
+            !is_meant(name) || name.contains('.') && !self.at_login.contains_key(name)
+        });
+    }
+
+    /// The assignment that would bring a parameter back to the value that it has now.
+    pub(crate) fn restoration(&self, name: &str) -> Assignment {
+        match name {
+            "role" => Assignment::Role(self.role.clone()),
+            "session_authorization" => Assignment::User(self.user.clone()),
+            _ => Assignment::Value(name.into(), self.values.get(name).cloned()),
+        }
+    }
+
+    pub(crate) fn check_size(&self) -> Result<()> {
+        check_size(self.bytes().len())
+    }
+
+    pub(crate) fn check_size_of(assignments: &[Assignment]) -> Result<()> {
+        check_size(job::encode(&assignments).len())
+    }
+
+    pub(crate) fn bytes(&self) -> &[u8] {
+        self.bytes.get_or_init(|| job::encode(self))
+    }
+
+    /// The usual spelling of a parameter's name, and its value.
+    pub fn show<'a>(
+        &'a self,
+        name: &'a str,
+        modes: TransactionModes,
+    ) -> Result<(&'a str, &'a str)> {
+        let (lower, parameter) = (name.to_ascii_lowercase(), parameters::find(name)?);
+        let value = match lower.as_str() {
+            "role" => self.role.as_ref().map(|role| role.name.as_str()),
+            "session_authorization" => Some(self.user().name.as_str()),
+            "is_superuser" => Some(on_or_off(self.role().is_superuser)),
+            "transaction_read_only" => Some(on_or_off(modes.read_only)),
+            "transaction_deferrable" => Some(on_or_off(modes.deferrable)),
+            name => self.values.get(name).or(self.at_login.get(name)).map(String::as_str),
+        };
+        match parameter {
+            Some(parameter) => Ok((parameter.name, value.unwrap_or(parameter.default))),
+            None => Ok((name, value.ok_or_else(|| unrecognized(name))?)),
+        }
+    }
+
+    /// The value of one of PostgreSQL's own parameters.
+    pub fn get(&self, name: &'static str) -> &str {
+        self.show(name, TransactionModes::default()).map_or("", |(_, value)| value)
+    }
+
+    /// What `RESET` would give a parameter, and where its present value came from.
+    pub(crate) fn origin(&self, parameter: parameters::Parameter) -> (&str, &'static str) {
+        let name = parameter.name.to_ascii_lowercase();
+        let at_login = self.at_login.get(&name).map(String::as_str);
+        let source = if at_login.is_some() { "client" } else { "default" };
+        let source = if self.values.contains_key(&name) { "session" } else { source };
+        (at_login.unwrap_or(parameter.default), source)
+    }
+
+    fn parse(&self) -> Parsed {
+        let timeout = |name| {
+            let count = parameters::milliseconds(self.get(name));
+            count.filter(|&count| count > 0).map(Duration::from_millis)
+        };
+        Parsed {
+            time_zone: TimeZone::parse(self.get("timezone")).unwrap_or_default(),
+            statement_timeout: timeout("statement_timeout"),
+            lock_timeout: timeout("lock_timeout"),
+            idle_in_transaction_timeout: timeout("idle_in_transaction_session_timeout"),
+            idle_session_timeout: timeout("idle_session_timeout"),
+            default_modes: TransactionModes {
+                read_only: self.get("default_transaction_read_only") == "on",
+                deferrable: self.get("default_transaction_deferrable") == "on",
+            },
+        }
+    }
+
+    /// Whether the client wants notices of this severity. INFO has no rank, and is always sent.
+    pub fn wants(&self, severity: &str) -> bool {
+        let rank =
+            |level| MESSAGE_LEVELS.iter().position(|known| known.eq_ignore_ascii_case(level));
+        rank(severity).is_none() || rank(severity) >= rank(self.get("client_min_messages"))
+    }
+
+    /// Every parameter but an application's own, in order.
+    pub fn all(&self, modes: TransactionModes) -> Vec<(&'static str, &str)> {
+        let show = |name| Some((name, self.show(name, modes).ok()?.1));
+        let mut all: Vec<_> = parameters::parameters().filter_map(|it| show(it.name)).collect();
+        all.sort_by_key(|(name, _)| name.to_ascii_lowercase());
+        all
+    }
+
+    /// The values that a client must be told, if it last heard those of `known`.
+    pub fn news(&self, known: Option<&Settings>) -> impl Iterator<Item = (&'static str, &str)> {
+        let names = MEANINGFUL.iter().filter(|parameter| parameter.is_reported);
+        names
+            .map(|parameter| (parameter.name, self.get(parameter.name)))
+            .filter(move |&(name, value)| known.is_none_or(|known| known.get(name) != value))
+    }
+}
+
+fn check_size(bytes: usize) -> Result<()> {
+    if bytes > MOST_BYTES {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "a session's settings cannot exceed {MOST_BYTES} bytes");
+    }
+    Ok(())
+}
+
+impl Scopes {
+    pub fn new(settings: Rc<Settings>) -> Scopes {
+        Scopes { current: settings.clone(), session: settings }
+    }
+
+    pub fn assign(&mut self, assignment: &Assignment, is_local: bool) -> Result<()> {
+        let mut changed = self.clone();
+        Rc::make_mut(&mut changed.current).apply(assignment);
+        if !is_local {
+            Rc::make_mut(&mut changed.session).apply(assignment);
+        }
+        changed.current.check_size()?;
+        changed.session.check_size()?;
+        *self = changed;
+        Ok(())
+    }
+
+    /// Takes over what a script has set.
+    pub fn adopt(&mut self, assigned: Assigned) {
+        assigned.lasting.iter().for_each(|it| Rc::make_mut(&mut self.session).apply(it));
+        self.current = assigned.current;
+    }
+
+    /// Goes back to earlier values. An application's own parameters stay defined, and queries that
+    /// read one in a later transaction rely on that.
+    pub fn roll_back(&mut self, earlier: &Scopes) {
+        let later = std::mem::replace(self, earlier.clone()).current;
+        Scopes::keep_defined(&mut self.current, &later);
+        Scopes::keep_defined(&mut self.session, &later);
+    }
+
+    pub fn leave_transaction(&mut self) {
+        if !Rc::ptr_eq(&self.current, &self.session) {
+            Scopes::keep_defined(&mut self.session, &self.current);
+            self.current = self.session.clone();
+        }
+    }
+
+    fn keep_defined(settings: &mut Rc<Settings>, later: &Settings) {
+        for name in later.values.keys().filter(|name| name.contains('.')) {
+            if !settings.values.contains_key(name) && !settings.at_login.contains_key(name) {
+                Rc::make_mut(settings).apply(&Assignment::Value(name.clone(), Some(String::new())));
+            }
+        }
+    }
+}

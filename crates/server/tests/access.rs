@@ -131,7 +131,7 @@ fn a_session_takes_on_only_roles_that_it_belongs_to() {
     assert_eq!(code(gate.batch_execute("SET ROLE shardline")), "42501");
     let url = format!("postgresql://gate@{}/shardline", cluster.sql_address(0));
     let mut sly: postgres::Config = url.parse().unwrap();
-    assert_eq!(code(sly.password(PASSWORD).options("-c role=shardline").connect(NoTls)), "0A000");
+    assert_eq!(code(sly.password(PASSWORD).options("-c role=shardline").connect(NoTls)), "42501");
 
     admin.batch_execute("SET ROLE gate; RESET ALL").unwrap();
     let names = admin.query_one("SELECT current_user || ' ' || session_user", &[]).unwrap();

@@ -22,6 +22,11 @@ pub trait Engine {
     /// It awaits only futures that `txn` gave it. A job from a peer may be malformed.
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>>;
 
+    /// Answers a [`crate::Client::rpc`], at once. It may be malformed or duplicated.
+    fn respond(&self, _request: &[u8]) -> Vec<u8> {
+        Vec::new()
+    }
+
     /// Reads a column that escrow claims can add to.
     fn counter(&self, row: &[u8], column: u16) -> Option<i128>;
 

@@ -39,6 +39,9 @@ pub(crate) enum Message<'a> {
         base: CatalogVersion,
         changes: Bytes,
     },
+    /// For the node's engine; see `rpc`.
+    Rpc(u64, Bytes),
+    RpcResponse(Incarnation, u64, Bytes),
 }
 
 impl Message<'_> {

@@ -122,6 +122,11 @@ impl Node {
                     state.on_gateway_message(number, message);
                 }
             }
+            Message::Rpc(number, request) => {
+                drop(state);
+                self.shared.on_rpc(from, number, &request.0);
+            }
+            Message::RpcResponse(to, number, bytes) => state.on_rpc_response(to, number, bytes.0),
             Message::LatestAge(age) => state.observe(age),
             Message::Saved(receipts) => {
                 receipts.into_iter().for_each(|receipt| state.on_saved(receipt));

@@ -20,6 +20,7 @@ use crate::gateway::Gateway;
 use crate::ids::{Age, AttemptId};
 use crate::message::{Message, ToPrimary};
 use crate::primary::{Branch, Primary};
+use crate::rpc::Rpcs;
 use crate::view::Views;
 
 const AGE_LAG: Duration = Duration::from_millis(100);
@@ -36,6 +37,7 @@ pub(crate) struct State {
     pub catalogs: Catalogs,
     pub receipts: Receipts,
     pub backlog: Backlog,
+    pub rpcs: Rpcs,
     /// Partitions that wait for their transactions to finish before they move.
     pub closing: Vec<PartitionId>,
     pub memory_is_short: bool,
@@ -64,6 +66,7 @@ impl State {
             catalogs: Catalogs::default(),
             receipts: Receipts::default(),
             backlog: Backlog::default(),
+            rpcs: Rpcs::default(),
             closing: Vec::new(),
             memory_is_short: false,
             driver: None,

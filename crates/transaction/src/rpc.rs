@@ -1,0 +1,87 @@
+//! Requests from one node's engine to another's, about what lives in a node and not in a partition:
+//! its sessions. They are no part of any transaction. Each is sent once, and may go unanswered.
+
+use std::task::Waker;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shardline_replication::{Incarnation, NodeId, Peer};
+
+use crate::message::{Bytes, Message};
+use crate::state::{Shared, State};
+use crate::{Client, Txn};
+
+/// The requests that this node waits for, by number.
+#[derive(Default)]
+pub(crate) struct Rpcs(FxHashMap<u64, (Option<Vec<u8>>, Option<Waker>)>);
+
+/// A request in flight. It may be dropped unawaited.
+pub struct Rpc {
+    shared: Shared,
+    number: u64,
+}
+
+impl Rpc {
+    pub async fn response(self, timeout: Duration) -> Option<Vec<u8>> {
+        let response = self.shared.within(timeout, |state, waker| {
+            let (response, waiting) = state.rpcs.0.get_mut(&self.number)?;
+            *waiting = Some(waker.clone());
+            response.take()
+        });
+        response.await
+    }
+}
+
+impl Drop for Rpc {
+    fn drop(&mut self) {
+        self.shared.state().rpcs.0.remove(&self.number);
+    }
+}
+
+impl Client {
+    pub fn node(&self) -> NodeId {
+        self.0.state().replication.me().node
+    }
+
+    /// The members that are expected to be running.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        let members = self.0.state().replication.status().members;
+        members.iter().filter(|it| it.is_present()).map(|it| it.profile.id()).collect()
+    }
+
+    /// Sends bytes to [`crate::Engine::respond`] on a node, which may be this one.
+    pub fn rpc(&self, node: NodeId, request: Vec<u8>) -> Rpc {
+        let state = &mut *self.0.state();
+        let number = state.next_number();
+        state.rpcs.0.insert(number, Default::default());
+        state.send(node, &Message::Rpc(number, Bytes(request)));
+        state.nudge();
+        Rpc { shared: self.0.clone(), number }
+    }
+}
+
+impl Txn {
+    /// For work outside this transaction, on the node that runs this job.
+    pub fn client(&self) -> Client {
+        Client(self.shared.clone())
+    }
+}
+
+impl Shared {
+    pub fn on_rpc(&self, from: Peer, number: u64, request: &[u8]) {
+        let engine = self.state().engine.clone();
+        let response = Bytes(engine.respond(request));
+        self.state().send(from.node, &Message::RpcResponse(from.incarnation, number, response));
+    }
+}
+
+impl State {
+    pub fn on_rpc_response(&mut self, to: Incarnation, number: u64, bytes: Vec<u8>) {
+        if to == self.replication.me().incarnation
+            && let Some((response, waker)) = self.rpcs.0.get_mut(&number)
+        {
+            *response = Some(bytes);
+            waker.take().into_iter().for_each(Waker::wake);
+        }
+    }
+}

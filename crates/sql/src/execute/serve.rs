@@ -161,7 +161,7 @@ impl Run {
         plans.iter().zip(steps).find(|(planned, step)| {
             planned.footprint.scatters(|| {
                 let Step::Statement { values, .. } = step else { return None };
-                Some(self.frame(planned.arguments(values.to_vec(), &self.session.context).ok()?))
+                Some(self.frame(planned.arguments(values.to_vec(), &self.context()).ok()?))
             })
         })?;
         let mut spaces: Vec<_> = plans.iter().flat_map(|p| p.footprint.spaces(&database)).collect();

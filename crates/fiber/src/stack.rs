@@ -2,30 +2,41 @@
 
 use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
+use std::time::Duration;
 
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult};
 
-use crate::{ACCOUNT, Account, Interrupt, Pause, UNCOUNTED, give_way};
+use crate::guard::{self, SCOPE, Scope};
+use crate::{Interrupt, SLICE_START, STEPS, yield_for};
 
-/// SQL is parsed, planned and run by recursion. Only the pages that it reaches take memory.
+/// Far more than a checkpoint allows, for recursion that has none, as in dropping a parse tree.
+/// Only the pages that are reached take memory.
 pub const STACK_BYTES: usize = 512 << 20;
+/// What a checkpoint allows. The frames of a debug build are several times as large.
+const DEPTH_LIMIT_BYTES: usize = if cfg!(debug_assertions) { 32 << 20 } else { 8 << 20 };
+/// A stack that has been deeper than this is unmapped, and not reused.
+const SHALLOW_BYTES: usize = 1 << 20;
 /// Fibers nest: a connection runs a job, and the job a piece of itself.
 const STACKS_KEPT: usize = 4;
 
-type Yielder = corosensei::Yielder<Option<Interrupt>, Pause>;
+type Yielder = corosensei::Yielder<Option<Interrupt>, Duration>;
 
 thread_local! {
-    /// The way out of the innermost fiber. Set only while that fiber's own code runs.
-    static WAY_OUT: Cell<Option<NonNull<Yielder>>> = const { Cell::new(None) };
+    /// The innermost fiber's. Set only while that fiber's own code runs.
+    static YIELDER: Cell<Option<NonNull<Yielder>>> = const { Cell::new(None) };
+    /// An address near the start of the running stack, or 0 if that is not known.
+    static BASE: Cell<usize> = const { Cell::new(0) };
+    static HAS_BEEN_DEEP: Cell<bool> = const { Cell::new(false) };
     static SPARE: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
 }
 
-/// A call that has been set aside.
-pub struct Fiber<T: 'static>(Option<Coroutine<Option<Interrupt>, Pause, T>>);
+/// A call that has been suspended.
+pub struct Fiber<T: 'static>(Option<Coroutine<Option<Interrupt>, Duration, T>>);
 
 pub enum Stop<T: 'static> {
-    Paused(Fiber<T>, Pause),
+    /// With how long there is no use in resuming it.
+    Paused(Fiber<T>, Duration),
     Done(T),
 }
 
@@ -36,8 +47,9 @@ impl<T> Fiber<T> {
             // The kernel promises no more memory, so this one runs as part of its caller.
             return Stop::Done(call());
         };
-        let coroutine = Coroutine::with_stack(stack, |way_out: &Yielder, _| {
-            WAY_OUT.set(Some(NonNull::from(way_out)));
+        let coroutine = Coroutine::with_stack(stack, |yielder: &Yielder, _| {
+            YIELDER.set(Some(NonNull::from(yielder)));
+            mark_base();
             call()
         });
         Fiber(Some(coroutine)).resume(None)
@@ -45,14 +57,15 @@ impl<T> Fiber<T> {
 
     pub fn resume(mut self, interrupt: Option<Interrupt>) -> Stop<T> {
         let mut coroutine = self.0.take().expect("only a resumed fiber is empty");
-        let outer = Outer::leave();
+        let outer = Registers::save();
         let stop = coroutine.resume(interrupt);
+        let has_been_deep = HAS_BEEN_DEEP.get();
         drop(outer);
         match stop {
-            CoroutineResult::Yield(pause) => Stop::Paused(Fiber(Some(coroutine)), pause),
+            CoroutineResult::Yield(rest) => Stop::Paused(Fiber(Some(coroutine)), rest),
             CoroutineResult::Return(output) => {
                 SPARE.with_borrow_mut(|spare| {
-                    if spare.len() < STACKS_KEPT {
+                    if spare.len() < STACKS_KEPT && !has_been_deep {
                         spare.push(coroutine.into_stack());
                     }
                 });
@@ -62,55 +75,93 @@ impl<T> Fiber<T> {
     }
 }
 
-/// A stack cannot be unwound where a panic aborts. So the call is told that it is unwanted and is
-/// run to its end, and its pauses become those of whoever drops it.
+/// The call is canceled and run to its end, and its pauses become those of whoever drops it.
 impl<T> Drop for Fiber<T> {
     fn drop(&mut self) {
         while let Some(coroutine) = self.0.take() {
-            let stop = Fiber(Some(coroutine)).resume(Some(Interrupt::Unwanted));
-            if let Stop::Paused(mut fiber, Pause { rest, .. }) = stop {
+            let stop = Fiber(Some(coroutine)).resume(Some(Interrupt::Canceled));
+            if let Stop::Paused(mut fiber, rest) = stop {
                 self.0 = fiber.0.take();
-                give_way(rest);
+                yield_for(rest);
             }
         }
     }
 }
 
-/// The state of whoever resumed a fiber. It is put back even if the fiber panics.
-struct Outer(Option<NonNull<Yielder>>, Account, usize);
+/// The thread-local state of one stack, while another runs. Dropping it puts it back.
+struct Registers {
+    yielder: Option<NonNull<Yielder>>,
+    base: usize,
+    has_been_deep: bool,
+    steps: usize,
+    slice_start: Option<std::time::Instant>,
+    scope: Scope,
+}
 
-impl Outer {
-    fn leave() -> Outer {
-        Outer(WAY_OUT.take(), ACCOUNT.take(), UNCOUNTED.take())
+impl Registers {
+    #[inline]
+    fn save() -> Registers {
+        Registers {
+            yielder: YIELDER.take(),
+            base: BASE.take(),
+            has_been_deep: HAS_BEEN_DEEP.take(),
+            steps: STEPS.take(),
+            slice_start: SLICE_START.take(),
+            scope: SCOPE.replace(Scope::NONE),
+        }
     }
 }
 
-impl Drop for Outer {
+impl Drop for Registers {
+    #[inline]
     fn drop(&mut self) {
-        WAY_OUT.set(self.0);
-        ACCOUNT.set(self.1);
-        UNCOUNTED.set(self.2);
+        YIELDER.set(self.yielder);
+        BASE.set(self.base);
+        HAS_BEEN_DEEP.set(self.has_been_deep);
+        STEPS.set(self.steps);
+        SLICE_START.set(self.slice_start);
+        SCOPE.set(self.scope);
     }
 }
 
 /// Leaves the innermost fiber, if there is one, until it is resumed.
-pub fn suspend(pause: Pause) -> Option<Interrupt> {
-    let way_out = WAY_OUT.get()?;
+pub fn suspend(rest: Duration) -> Option<Interrupt> {
+    let yielder = YIELDER.get()?;
+    let own = Registers::save();
+    // A budget that this fiber opened goes with it. One that it shares stays with its owner.
+    let budget = if own.scope.owns_budget { guard::close() } else { None };
     // SAFETY: `resume` clears the pointer on the way into a fiber and restores it on the way out,
     // and a fiber sets it only to its own yielder, which lives until the fiber returns.
     #[expect(unsafe_code, reason = "the alternative is to pass the yielder through every call")]
-    let interrupt = unsafe { way_out.as_ref() }.suspend(pause);
-    WAY_OUT.set(Some(way_out));
+    let interrupt = unsafe { yielder.as_ref() }.suspend(rest);
+    budget.into_iter().for_each(guard::open);
     interrupt
 }
 
-/// Makes a call without a pause. For the making of a lazy static, whose lock the next task to want
-/// it would wait on for ever.
+/// Makes a call that neither yields nor is interrupted. For the making of a lazy static, whose lock
+/// the next task to want it would wait on for ever.
 pub fn unbroken<T>(call: impl FnOnce() -> T) -> T {
-    let _outer = Outer::leave();
+    let _outer = Registers::save();
     call()
 }
 
 pub fn current() -> Option<usize> {
-    WAY_OUT.get().map(|way_out| way_out.addr().get())
+    YIELDER.get().map(|yielder| yielder.addr().get())
+}
+
+/// Measures depth from here.
+pub fn mark_base() {
+    BASE.set(position());
+}
+
+pub fn is_too_deep() -> bool {
+    let depth = BASE.get().saturating_sub(position());
+    HAS_BEEN_DEEP.set(HAS_BEEN_DEEP.get() || depth > SHALLOW_BYTES);
+    depth > DEPTH_LIMIT_BYTES
+}
+
+#[inline]
+fn position() -> usize {
+    let local = 0_u8;
+    (&raw const local).addr()
 }

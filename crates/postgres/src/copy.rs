@@ -6,6 +6,7 @@
 use std::mem::take;
 
 use bytes::{Buf, BytesMut};
+use shardline_fiber::guard;
 use shardline_sql::{Column, Copy, Tag};
 use shardline_value::copy::{Decoder, Options};
 use shardline_value::{Context, Result, SqlError, SqlState, Type, Value};
@@ -75,8 +76,8 @@ impl Connection<'_> {
             }
             piece_bytes += frame.body.len();
             row_bytes += frame.body.len();
-            while let Some(row) = reader
-                .next_row(types, done, &context)
+            while let Some(row) = guard(|| reader.next_row(types, done, &context))
+                .map_err(SqlError::from)?
                 .map_err(|error| error.with_context(format!("COPY, line {}", reader.line(count))))?
             {
                 if piece_bytes >= PIECE_BYTES || rows.len() * types.len() >= PIECE_VALUES {
@@ -114,13 +115,15 @@ impl Connection<'_> {
         // Clients expect the binary header in one message with whatever follows it.
         let mut header = BINARY_HEADER;
         for row in rows {
-            self.link.output.copy_data(|data| match options {
-                Some(options) => options.write_row(&row, &context, data),
-                None => {
-                    data.extend(take(&mut header));
-                    tuple(data, &row, columns, |_| Format::Binary, &context);
-                }
-            });
+            self.write_guarded(|output| {
+                output.copy_data(|data| match options {
+                    Some(options) => options.write_row(&row, &context, data),
+                    None => {
+                        data.extend(take(&mut header));
+                        tuple(data, &row, columns, |_| Format::Binary, &context);
+                    }
+                })
+            })?;
             self.spill().await?;
         }
         if options.is_none() {

@@ -7,6 +7,7 @@ use std::mem::replace;
 use std::rc::Rc;
 
 use hashbrown::HashMap;
+use shardline_fiber::guard;
 use shardline_sql::{Column, Control, Prepared, Query, Statement, Tag};
 use shardline_transaction::Catalog;
 use shardline_value::{Context, Result, SqlError, SqlState, Type, Value, utf8};
@@ -246,7 +247,7 @@ impl Connection<'_> {
         let context = self.context();
         let mut values = Vec::with_capacity(given);
         for (number, (&bytes, &ty)) in bind.parameters.iter().zip(&parsed.parameters).enumerate() {
-            let value = decode(bytes, bind.parameter_formats.of(number), ty, &context);
+            let value = guard(|| decode(bytes, bind.parameter_formats.of(number), ty, &context))?;
             values.push(value.map_err(|e| e.with_context(format!("parameter ${}", number + 1)))?);
         }
         let state = PortalState::Bound(values);

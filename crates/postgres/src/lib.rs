@@ -35,7 +35,6 @@ use admission::{Admission, Homes};
 use connection::Connection;
 use link::Link;
 pub use metrics::{Histogram, Metrics};
-use shardline_fiber::Pause;
 use shardline_sql::SqlEngine;
 use shardline_transaction::Client;
 use tokio::net::TcpStream;
@@ -100,11 +99,12 @@ impl Frontend {
 /// Serves one client until it leaves. Spawn it on the node's thread.
 pub async fn serve(stream: TcpStream, frontend: Rc<Frontend>) {
     let client = frontend.client.clone();
-    let pause = async |pause: Pause| {
-        client.rest(pause.rest).await;
-        pause.verdict(client.memory_is_short())
+    let pause = async |rest| {
+        client.rest(rest).await;
+        None
     };
-    shardline_fiber::run(Box::pin(converse(stream, frontend)), pause).await;
+    // A panic outside a guard may have left the conversation half-way, so it closes the connection.
+    _ = shardline_fiber::run(Box::pin(converse(stream, frontend)), pause).await;
 }
 
 async fn converse(stream: TcpStream, frontend: Rc<Frontend>) {

@@ -8,7 +8,7 @@ use shardline_sql::{Column, Notice, Outcome, Tag};
 use shardline_value::{ErrorFields, SqlError, SqlState, Value, copy};
 
 use crate::connection::{Connection, Handled};
-use crate::wire::{Formats, Signal};
+use crate::wire::{Closed, Formats, Output, Signal};
 
 /// Where a statement's outcome goes.
 pub enum Sink {
@@ -83,7 +83,9 @@ impl Connection<'_> {
         if let Some(columns) = shape.described.or(columns) {
             let context = self.display_context();
             for row in remainder.rows.by_ref().take(limit) {
-                self.link.output.data_row(&row, &columns, &shape.formats, &context);
+                self.write_guarded(|output| {
+                    output.data_row(&row, &columns, &shape.formats, &context)
+                })?;
                 self.spill().await?;
             }
         }
@@ -100,6 +102,18 @@ impl Connection<'_> {
             *cursor.borrow_mut() = Some(remainder);
         }
         Ok(())
+    }
+
+    /// Writes values, whose text may be far bigger than they are. The transaction may have committed
+    /// by now, so a failure must not look like a refusal.
+    pub fn write_guarded(&mut self, write: impl FnOnce(&mut Output)) -> Result<(), Closed> {
+        let output = &mut self.link.output;
+        let mark = output.mark();
+        shardline_fiber::guard(|| write(output)).map_err(|failure| {
+            output.truncate(mark);
+            let message = format!("could not send the result: {}", SqlError::from(failure).message);
+            SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message).into()
+        })
     }
 
     pub fn write_notices(&mut self, notices: &[Notice]) {

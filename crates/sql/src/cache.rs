@@ -11,7 +11,7 @@ use std::cell::RefCell;
 use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
-use shardline_value::{Result, check_interrupt};
+use shardline_value::Result;
 
 /// What a generation may weigh. An entry's value is taken to grow with its key.
 const GENERATION_BYTES: usize = 1 << 20;
@@ -44,9 +44,8 @@ impl<T> Default for Cache<T> {
 }
 
 impl<T: Clone> Cache<T> {
-    /// Failures are not kept, nor is what was made under an interrupt. `make` may use the cache.
+    /// Failures are not kept. `make` may use the cache.
     pub fn get_or_make(&self, key: &[u8], make: impl FnOnce() -> Result<T>) -> Result<T> {
-        let make = || make().and_then(|value| check_interrupt().map(|()| value));
         if key.len() >= BIG_KEY_BYTES {
             return self.get_or_make_big(key, make);
         }
@@ -62,18 +61,15 @@ impl<T: Clone> Cache<T> {
     fn get_or_make_big(&self, key: &[u8], make: impl FnOnce() -> Result<T>) -> Result<T> {
         shardline_fiber::step(key.len());
         let hash = FxBuildHasher.hash_one(key);
-        while self.0.borrow().in_the_making.contains(&hash) && shardline_fiber::wait() {
-            check_interrupt()?;
-        }
+        while self.0.borrow().in_the_making.contains(&hash) && shardline_fiber::wait() {}
         if let Some((known, value)) = &self.0.borrow().latest_big
             && **known == *key
         {
             return Ok(value.clone());
         }
         self.0.borrow_mut().in_the_making.insert(hash);
-        let value = make();
-        self.0.borrow_mut().in_the_making.remove(&hash);
-        let value = value?;
+        scopeguard::defer!(_ = self.0.borrow_mut().in_the_making.remove(&hash));
+        let value = make()?;
         if key.len() <= LARGEST_KEY_BYTES {
             self.0.borrow_mut().latest_big = Some((key.into(), value.clone()));
         }

@@ -1,12 +1,13 @@
 //! One node's engine: its caches, and the entry points for connections and for jobs.
 
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 
-use shardline_fiber::{self as fiber, Interrupt, Pause};
+use shardline_fiber::{self as fiber, Interrupt, guard, guard_future};
 use shardline_store::Space;
 use shardline_transaction::{Catalog, CatalogVersion, Engine, Halt, PartitionId, Task, Txn};
-use shardline_value::{Context, Result, Type, Value, row};
+use shardline_value::{Context, Result, SqlError, Type, Value, row};
 
 use crate::cache::Cache;
 use crate::catalog::{Database, Schema, Stamp};
@@ -14,12 +15,13 @@ use crate::execute::{self, Frame, SequenceBlocks};
 use crate::plan::Expr;
 use crate::plan::Stake;
 use crate::script::Entry;
-use crate::{Assignment, Prepared, Query, Role, Script, Settings, Statement, job, parse};
+use crate::{Assignment, Prepared, Query, Reply, Role, Script, Settings, Statement, job, parse};
 
 /// How many schemas keep their plans. Several are in use only around a change.
 const SCHEMAS_KEPT: usize = 4;
 
 /// Cheap to clone. Jobs run on fibers. Call the rest on one too, or long text holds up the thread.
+/// Whatever parses, plans or runs does so under a guard, so a panic in it is only an error.
 #[derive(Clone, Default)]
 pub struct SqlEngine(Rc<Caches>);
 
@@ -40,7 +42,7 @@ impl SqlEngine {
 
     /// Splits text into statements, checks their syntax and tells what kind each is.
     pub fn parse(&self, text: &str) -> Result<Vec<Statement>> {
-        parse::split(text).map(|text| self.classify(text, &[])).collect()
+        guard(|| parse::split(text).map(|text| self.classify(text, &[])).collect())?
     }
 
     /// Like `parse`, but makes hidden parameters of literals, so that statements which differ only
@@ -54,7 +56,7 @@ impl SqlEngine {
             }
             self.classify(text, &[])
         });
-        statements.collect()
+        guard(|| statements.collect())?
     }
 
     fn classify(&self, text: &str, types: &[Type]) -> Result<Statement> {
@@ -64,8 +66,8 @@ impl SqlEngine {
 
     /// Finds the types of a statement's columns, and of the parameters that are not `declared`.
     pub fn prepare(&self, catalog: &Catalog, query: &Query, declared: &[Type]) -> Result<Prepared> {
-        let database = self.database(catalog)?;
-        let planned = database.plan_with_inference(query.text(), declared)?;
+        let planned =
+            guard(|| self.database(catalog)?.plan_with_inference(query.text(), declared))??;
         let query = Query::new(query.text(), &planned.parameters);
         let (columns, shape) = (planned.columns.clone(), planned.shape);
         let (copied_columns, parameters): (_, Vec<_>) = match &planned.copied {
@@ -78,6 +80,15 @@ impl SqlEngine {
     /// The partition of the first row that a script must wait for, or else of one that it writes.
     /// The catalog may be stale.
     pub fn home(
+        &self,
+        catalog: &Catalog,
+        partition_count: u32,
+        script: &Script,
+    ) -> Option<PartitionId> {
+        guard(|| self.find_home(catalog, partition_count, script)).ok()?
+    }
+
+    fn find_home(
         &self,
         catalog: &Catalog,
         partition_count: u32,
@@ -108,12 +119,16 @@ impl SqlEngine {
         query: &Query,
         context: &Context,
     ) -> Option<Vec<(Value, Type)>> {
-        let planned = self.database(catalog).ok()?.plan(&query.source.key).ok()?;
-        let exprs = planned.plan.as_ref()?.as_row().filter(|row| !row.iter().any(Expr::waits))?;
-        let context = RefCell::new(context.clone());
-        let frame = Frame::new(&context, Vec::new());
-        let row = exprs.iter().zip(planned.columns.as_deref()?);
-        row.map(|(expr, column)| Some((frame.eval(expr, &[]).ok()?, column.ty))).collect()
+        guard(|| {
+            let planned = self.database(catalog).ok()?.plan(&query.source.key).ok()?;
+            let exprs =
+                planned.plan.as_ref()?.as_row().filter(|row| !row.iter().any(Expr::waits))?;
+            let context = RefCell::new(context.clone());
+            let frame = Frame::new(&context, Vec::new());
+            let row = exprs.iter().zip(planned.columns.as_deref()?);
+            row.map(|(expr, column)| Some((frame.eval(expr, &[]).ok()?, column.ty))).collect()
+        })
+        .ok()?
     }
 
     /// Checks a value for a parameter that [names a role](Assignment::names_role).
@@ -176,15 +191,20 @@ impl SqlEngine {
 
 impl Engine for SqlEngine {
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
-        let job = Box::pin(execute::run_job(self.clone(), txn.clone(), job));
+        let (engine, handle) = (self.clone(), txn.clone());
+        let job =
+            Box::pin(
+                async move { guard_future(pin!(execute::run_job(engine, handle, job))).await },
+            );
         Box::pin(async move {
             let mut aborted = None;
-            let pause = async |pause: Pause| {
-                let paused = txn.rest(pause.rest).await;
-                aborted = aborted.or(paused.err());
-                aborted.map_or(pause.verdict(txn.memory_is_short()), |_| Some(Interrupt::Unwanted))
+            let pause = async |rest| {
+                aborted = aborted.or(txn.rest(rest).await.err());
+                aborted.map(|_| Interrupt::Canceled)
             };
-            let result = fiber::run(job, pause).await;
+            let result = fiber::run(job, pause).await.flatten().unwrap_or_else(|failure| {
+                Err(Halt::Error(job::encode(&Reply::from(SqlError::from(failure)))))
+            });
             aborted.map_or(result, |abort| Err(abort.into()))
         })
     }

@@ -258,15 +258,6 @@ impl Accumulator {
             _ => return Err(SqlError::mistyped()),
         })
     }
-
-    /// Roughly the memory that this state holds beyond its own size, to budget queries.
-    pub fn heap_size(&self) -> usize {
-        match &self.state {
-            State::Joined { bytes, .. } => bytes.len(),
-            State::Collected(values) => size_of_val(&values[..]),
-            _ => 0,
-        }
-    }
 }
 
 fn combine(operation: Operation, running: &mut Value, next: Value) -> Result<()> {

@@ -43,4 +43,4 @@ pub use time::{Interval, TimeZone};
 pub use types::{Kind, Type};
 pub use value::{Text, Value};
 pub use wire::utf8;
-pub use work::{check_interrupt, one_by_one};
+pub use work::one_by_one;

@@ -104,6 +104,7 @@ impl Value {
             Self::Bytes(bytes) => bytes.len(),
             Self::Numeric(number) => number.heap_size(),
             Self::Array(elements) => {
+                step(elements.len());
                 elements.iter().map(|e| size_of::<Self>() + e.heap_size()).sum()
             }
             _ => 0,

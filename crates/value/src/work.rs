@@ -8,7 +8,7 @@
 //! A function whose work can grow faster than its arguments also counts its steps, and fails rather
 //! than take too many, since nothing can cancel it on that thread.
 
-use shardline_fiber::{self as fiber, Interrupt};
+use shardline_fiber::{self as fiber, Failure, Interrupt};
 
 use crate::{Context, Result, SqlError, SqlState, Value};
 
@@ -34,21 +34,25 @@ pub(crate) fn too_much_work(function: &str) -> SqlError {
     SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, format!("{function} would take too long"))
 }
 
-/// Fails if the running statement has been told to stop.
-#[inline]
-pub fn check_interrupt() -> Result<()> {
-    match fiber::interrupt() {
-        None => Ok(()),
-        Some(interrupt) => Err(interrupted(interrupt)),
-    }
-}
-
-#[cold]
-fn interrupted(interrupt: Interrupt) -> SqlError {
-    match interrupt {
-        Interrupt::Unwanted => SqlError::new(SqlState::QUERY_CANCELED, "canceling statement"),
-        Interrupt::OutOfMemory => SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-            .with_detail("The node is at its memory limit, and the statement makes large values."),
+impl From<Failure> for SqlError {
+    #[cold]
+    fn from(failure: Failure) -> SqlError {
+        let canceled = |cause| {
+            SqlError::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"))
+        };
+        match failure {
+            Failure::Panicked(message) => SqlError::internal("internal error").with_detail(message),
+            Failure::Interrupted(Interrupt::Canceled) => canceled("user request"),
+            Failure::Interrupted(Interrupt::TimedOut) => canceled("statement timeout"),
+            Failure::Interrupted(Interrupt::StackTooDeep) => {
+                SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+            }
+            Failure::Interrupted(Interrupt::OutOfMemory { held_bytes }) => {
+                SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+                    .with_detail(format!("The statement was holding {} MiB.", held_bytes >> 20))
+                    .with_hint("Filter, aggregate or limit the rows, or work in smaller batches.")
+            }
+        }
     }
 }
 
@@ -65,6 +69,7 @@ pub(crate) fn weight(value: &Value) -> usize {
 }
 
 fn array_weight(elements: &[Value]) -> usize {
+    fiber::step(VALUE_STEPS);
     VALUE_STEPS * elements.len() + elements.iter().take(FEW_ELEMENTS).map(weight).sum::<usize>()
 }
 
@@ -93,8 +98,7 @@ fn call_aside(
     arguments: Vec<Value>,
     context: Context,
 ) -> Result<Value> {
-    let result = fiber::aside(move || body(&arguments, &context));
-    result.inspect(|result| fiber::grow(weight(result)))
+    fiber::aside(move || body(&arguments, &context))
 }
 
 /// For a function that knows that it will take this many steps in all. It must pass the error on.

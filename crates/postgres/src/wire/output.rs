@@ -72,6 +72,10 @@ impl Output {
         Mark(self.bytes.len())
     }
 
+    pub fn truncate(&mut self, mark: Mark) {
+        self.bytes.truncate(mark.0);
+    }
+
     /// Copies the messages that lie between two marks of another output.
     pub fn copy(&mut self, other: &Output, from: Mark, to: Mark) {
         self.bytes.put_slice(&other.bytes[from.0..to.0]);

@@ -33,10 +33,9 @@ use crate::parse::tree::{self, Tree};
 use crate::plan::{self, Expr, Op, Plan, Slots};
 use crate::{Column, bail, error};
 
-/// Everything that walks a plan recurses, so this bounds the stack that any of it needs.
+/// Plans are dropped and encoded by recursion that has no checkpoint, and passes over them are
+/// quadratic in their depth.
 const DEEPEST_NESTING: usize = 1000;
-/// Views of views can stand for more than would ever be bound.
-const MOST_STEPS: usize = 4_000_000;
 /// What binding one node costs, in steps of a fiber.
 const BINDING_STEPS: usize = 512;
 
@@ -53,7 +52,6 @@ pub struct Binder<'a> {
     levels: Vec<Level>,
     common_tables: Vec<CommonTable>,
     depth: usize,
-    steps: usize,
     /// The tables and views that have been named.
     pub reads: Vec<Oid>,
     /// The privileges that its own text needs. A view or a default acts with its owner's.
@@ -109,7 +107,6 @@ impl<'a> Binder<'a> {
             levels: Vec::new(),
             common_tables: Vec::new(),
             depth: 0,
-            steps: 0,
             reads: Vec::new(),
             needs: Vec::new(),
         }
@@ -135,9 +132,7 @@ impl<'a> Binder<'a> {
     /// Runs a step that may recurse.
     fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.depth += 1;
-        self.steps += 1;
         shardline_fiber::step(BINDING_STEPS);
-        shardline_value::check_interrupt()?;
         self.check_depth(0)?;
         let bound = bind(self);
         self.depth -= 1;
@@ -145,7 +140,7 @@ impl<'a> Binder<'a> {
     }
 
     fn check_depth(&self, added: usize) -> Result<()> {
-        if self.depth + added > DEEPEST_NESTING || self.steps > MOST_STEPS {
+        if self.depth + added > DEEPEST_NESTING {
             bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
         }
         Ok(())
@@ -159,9 +154,9 @@ impl<'a> Binder<'a> {
     ) -> Result<T> {
         let tree = Tree::parse(text)?;
         let mut binder = Binder::new(self.database, Vec::new());
-        (binder.slots.0, binder.depth, binder.steps) = (self.slots.0, self.depth, self.steps);
+        (binder.slots.0, binder.depth) = (self.slots.0, self.depth);
         let bound = binder.nested(|binder| bind(binder, tree.root()))?;
-        (self.slots, self.steps) = (binder.slots, binder.steps);
+        self.slots = binder.slots;
         Ok(bound)
     }
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use shardline_fiber::{self as fiber, FiberId};
-use shardline_value::{Result, SqlError, Type, check_interrupt};
+use shardline_value::{Result, SqlError, Type};
 
 use super::{Oid, Relation, Schema, Stamp};
 use crate::access::Rights;
@@ -17,7 +17,8 @@ use crate::plan::Piece;
 use crate::plpgsql::Function;
 use crate::{bail, job, parse};
 
-/// How long a chain of functions may be while each waits for the next to be compiled.
+/// How long a chain of functions may be while each waits for the next to be compiled. The rest
+/// are compiled when they are called.
 const DEEPEST_COMPILATION: usize = 100;
 
 pub struct Database {
@@ -77,7 +78,6 @@ impl Database {
         }
         let definition = self.schema.tables.get(&table).ok_or_else(|| unknown(table))?;
         let relation = Rc::new(Relation::new(self, definition)?);
-        check_interrupt()?;
         Ok(self.relations.borrow_mut().entry(table).or_insert(relation).clone())
     }
 
@@ -93,11 +93,8 @@ impl Database {
             bail!(STATEMENT_TOO_COMPLEX, "functions are nested too deeply");
         }
         self.compiling.borrow_mut().push(mine);
-        let function = Function::compile(self, definition);
-        self.compiling.borrow_mut().retain(|entry| *entry != mine);
-        // It keeps the errors of its statements, and an interrupt is no error of theirs.
-        check_interrupt()?;
-        let function = Rc::new(function?);
+        scopeguard::defer!(self.compiling.borrow_mut().retain(|entry| *entry != mine));
+        let function = Rc::new(Function::compile(self, definition)?);
         Ok(self.functions.borrow_mut().entry(routine).or_insert(function).clone())
     }
 }

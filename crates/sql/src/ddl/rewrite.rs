@@ -114,17 +114,13 @@ impl Editor<'_> {
             .collect()
     }
 
-    pub(super) async fn read_share(
-        &self,
-        table: &Table,
-        share: &[PartitionId],
-    ) -> Flow<Buffer<'_>> {
+    pub(super) async fn read_share(&self, table: &Table, share: &[PartitionId]) -> Flow<Buffer> {
         let (frame, scan) = (self.run.frame(Vec::new()), Scan::whole(table, Mode::Shared));
         if table.is_reference() {
             return self.run.collect(&frame, &scan).await;
         }
-        let mut rows = Buffer::new(self.run);
-        let mut keep = |row: &[Value]| rows.push(row.to_vec()).map(|()| true);
+        let mut rows = Buffer::default();
+        let mut keep = |row: &[Value]| rows.keep(row);
         self.run.gather_from(&frame, &Gather::new(Route::All), &scan, share, &mut keep).await?;
         Ok(rows)
     }

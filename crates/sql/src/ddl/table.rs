@@ -8,7 +8,7 @@ use shardline_value::{Result, Type};
 use super::Editor;
 use crate::bind::Binder;
 use crate::catalog::{Attribute, Database, Distribution, Identity, Oid, Table};
-use crate::execute::{Charge, Flow};
+use crate::execute::Flow;
 use crate::parse::lexer::{Lexer, quote_if_needed, quote_name};
 use crate::parse::tree;
 use crate::{Tag, bail, refuse};
@@ -78,7 +78,7 @@ impl Editor<'_> {
             .run
             .database()
             .plan_text(&format!("INSERT INTO {} {query}", quote_name(name)), &[])?;
-        let outcome = self.run.execute(&insert, Vec::new(), &mut Charge::new(self.run)).await?;
+        let outcome = self.run.execute(&insert, Vec::new()).await?;
         Ok(Tag::Select(outcome.tag.count()))
     }
 

@@ -12,7 +12,7 @@ use shardline_transaction::{Mode, PartitionId};
 use shardline_value::{Result, SqlError, Value};
 
 use super::memory::ITEM_STEPS;
-use super::{Charge, Flow, Run, breathe};
+use super::{Flow, Run, breathe};
 use crate::catalog::{Index, Relation};
 use crate::error;
 use crate::job::{self, Job};
@@ -219,7 +219,7 @@ impl Run {
             }
             None => Ok(()),
         };
-        let (replies, _charge) = self.finish_calls(calls, own).await?;
+        let replies = self.finish_calls(calls, own).await?;
         for (positions, reply) in sent.iter().zip(replies) {
             note(positions, job::decode(&reply)?);
         }
@@ -231,7 +231,6 @@ impl Run {
             self.check_room()?;
         }
         let mut answers = Vec::with_capacity(accesses.len());
-        let mut charge = Charge::new(self);
         for Access { space, key, verb } in accesses {
             breathe!(self, ROWS_AN_ACCESS);
             let mode = match &verb {
@@ -239,7 +238,7 @@ impl Run {
                     let tree = self.lock_range(space, &key, to, Mode::Shared).await?;
                     let mut rows = Vec::new();
                     for (_, row) in tree.range(&key, Some(to)) {
-                        charge.add(size_of::<ByteBuf>() + row.len())?;
+                        shardline_fiber::step(row.len());
                         rows.push(ByteBuf::from(row));
                         breathe!(self);
                     }

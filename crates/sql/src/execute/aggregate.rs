@@ -4,56 +4,44 @@ use rustc_hash::FxHashMap;
 use shardline_value::{Accumulator, Result, SqlError, Value};
 
 use super::operators::Seen;
-use super::{Buffer, Bulk, Charge, Flow, Frame, Row, Run, Sink, breathe};
+use super::{Buffer, Bulk, Flow, Frame, Row, Run, Sink, breathe};
 use crate::job;
 use crate::plan::{AggregateCall, Aggregation, Plan, SortKey, Stage};
 
 /// One aggregate of one group.
-struct State<'a> {
+struct State {
     accumulator: Accumulator,
     /// For an aggregate with `DISTINCT` or `ORDER BY`, which can start only when it has all its rows.
-    held: Option<Box<(Buffer<'a>, Seen<'a>)>>,
+    held: Option<Box<(Buffer, Seen)>>,
 }
 
-impl<'a> State<'a> {
-    fn new(run: &'a Run, call: &AggregateCall) -> State<'a> {
+impl State {
+    fn new(call: &AggregateCall) -> State {
         let must_hold = call.is_distinct || !call.order.is_empty();
-        let held = must_hold.then(|| Box::new((Buffer::new(run), Seen::new(run))));
+        let held = must_hold.then(Box::default);
         State { accumulator: call.aggregate.start(), held }
     }
 
     #[inline]
-    fn add(&mut self, call: &AggregateCall, row: &[Value], charge: &mut Charge) -> Result<()> {
+    fn add(&mut self, call: &AggregateCall, row: &[Value]) -> Result<()> {
         let arguments = &row[call.arguments.clone()];
         if call.filter.is_some_and(|filter| row[filter].as_bool() != Some(true)) {
             return Ok(());
         }
         if let Some((rows, seen)) = self.held.as_deref_mut() {
-            let is_wanted = !call.is_distinct || seen.is_new(arguments)?;
-            return if is_wanted { rows.push(row.to_vec()) } else { Ok(()) };
+            if !call.is_distinct || seen.is_new(arguments) {
+                rows.push(row.to_vec());
+            }
+            return Ok(());
         }
-        self.grow(charge, |accumulator| accumulator.add(arguments))
+        self.accumulator.add(arguments)
     }
 
-    fn merge(&mut self, partial: &Value, charge: &mut Charge) -> Result<()> {
+    fn merge(&mut self, partial: &Value) -> Result<()> {
         let Value::Bytes(bytes) = partial else {
             return Err(SqlError::internal("malformed aggregate"));
         };
-        self.grow(charge, |accumulator| accumulator.merge(job::decode(bytes)?))
-    }
-
-    #[inline]
-    fn grow(
-        &mut self,
-        charge: &mut Charge,
-        change: impl FnOnce(&mut Accumulator) -> Result<()>,
-    ) -> Result<()> {
-        let before = self.accumulator.heap_size();
-        change(&mut self.accumulator)?;
-        match self.accumulator.heap_size().saturating_sub(before) {
-            0 => Ok(()),
-            growth => charge.add(growth),
-        }
+        self.accumulator.merge(job::decode(bytes)?)
     }
 
     async fn finish(mut self, run: &Run, call: &AggregateCall, stage: Stage) -> Flow<Value> {
@@ -82,10 +70,9 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let Aggregation { groups: width, calls, stage } = aggregation;
-        let start = || calls.iter().map(|call| State::new(self, call)).collect::<Vec<_>>();
+        let start = || calls.iter().map(|call| State::new(call)).collect::<Vec<_>>();
         let mut positions = Bulk(FxHashMap::<Row, usize>::default());
         let mut groups = Bulk(Vec::from_iter((*width == 0).then(|| (Row::new(), start()))));
-        let mut charge = Charge::new(self);
         // Rows often come in the order of their groups.
         let mut last = 0;
         let mut add = |row: &[Value]| {
@@ -94,15 +81,13 @@ impl Run {
                 last = positions.get(key).copied().unwrap_or(groups.len());
             }
             if last == groups.len() {
-                charge.add_row(key)?;
-                charge.add(size_of_val(key) + (calls.len() + 1) * size_of::<State>())?;
                 positions.insert(key.to_vec(), last);
                 groups.push((key.to_vec(), start()));
             }
             for (position, (state, call)) in groups[last].1.iter_mut().zip(calls).enumerate() {
                 match stage {
-                    Stage::Final => state.merge(&partials[position], &mut charge)?,
-                    Stage::Whole | Stage::Partial => state.add(call, row, &mut charge)?,
+                    Stage::Final => state.merge(&partials[position])?,
+                    Stage::Whole | Stage::Partial => state.add(call, row)?,
                 }
             }
             Ok(true)

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 
 use super::ShortRow;
 use shardline_fiber::step;
-use shardline_value::{Context, Result, SqlError, Value, check_interrupt};
+use shardline_value::{Context, Result, SqlError, Value};
 
 use crate::plan::{Expr, Op, Slot};
 use crate::{bail, refuse};
@@ -165,7 +165,6 @@ impl<'a> Frame<'a> {
     /// Applies an operation that needs all its arguments and nothing else.
     pub(super) fn apply(&self, op: &Op, values: &[Value]) -> Result<Value> {
         step(OPERATION_STEPS);
-        check_interrupt()?;
         let known = || values.iter().filter(|value| !value.is_null());
         Ok(match (op, values) {
             (Op::Function(function), _) => function.call(values, &self.context.borrow())?,

@@ -6,7 +6,7 @@
 use rustc_hash::FxHashSet;
 use shardline_value::{Type, Value};
 
-use super::{Boxed, Change, Charge, Flow, Row, Run};
+use super::{Boxed, Change, Flow, Row, Run};
 use crate::catalog::{ForeignKey, Reaction, Relation, Table};
 use crate::parse::lexer::quote_name;
 use crate::{error, refuse};
@@ -19,7 +19,6 @@ impl Run {
         changes: &'a [Change],
     ) -> Boxed<'a, ()> {
         Box::pin(async move {
-            let _nesting = self.nest()?;
             let database = self.database();
             // A cascade through one key may remove the rows that another key would object for.
             for is_checking in [false, true] {
@@ -72,7 +71,7 @@ impl Run {
             let planned =
                 self.database.borrow().plan_text(&action.statement(child, key), &types)?;
             let elevation = self.elevate();
-            let found = self.execute(&planned, values, &mut Charge::new(self)).await?.rows;
+            let found = self.execute(&planned, values).await?.rows;
             drop(elevation);
             if !found.is_empty() {
                 let (name, described) =

@@ -12,7 +12,7 @@ use shardline_transaction::{Call, Halt, PartitionId};
 use shardline_value::{Result, SqlError, Value, row};
 
 use super::memory::ITEM_STEPS;
-use super::{Boxed, Charge, Flow, Frame, Run, ShortRow, Sink, Stop, breathe};
+use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe};
 use crate::access::Privilege;
 use crate::catalog::Oid;
 use crate::job::{self, Header, Job};
@@ -128,7 +128,7 @@ impl Run {
             false => Ok(true),
         };
         let wants_more = matches!(own, Ok(true));
-        let (replies, _charge) = self.finish_calls(calls, own.map(drop)).await?;
+        let replies = self.finish_calls(calls, own.map(drop)).await?;
         for reply in replies.iter().take_while(|_| wants_more) {
             if !self.unpack(reply, input.width, sink).await? {
                 return Ok(false);
@@ -303,8 +303,8 @@ impl Run {
         &self,
         calls: Vec<Call>,
         mut outcome: Flow<()>,
-    ) -> Flow<(Vec<Vec<u8>>, Charge<'_>)> {
-        let (mut replies, mut charge) = (Vec::with_capacity(calls.len()), Charge::new(self));
+    ) -> Flow<Vec<Vec<u8>>> {
+        let mut replies = Vec::with_capacity(calls.len());
         for call in calls {
             if matches!(outcome, Err(Stop::Abort(_))) {
                 break;
@@ -314,12 +314,13 @@ impl Run {
                 _ if outcome.is_err() => {}
                 Err(error) => outcome = Err(error),
                 Ok(reply) => {
-                    outcome = charge.add(reply.len()).map_err(Stop::Error);
+                    shardline_fiber::adopt(reply.len());
+                    shardline_fiber::step(reply.len());
                     replies.push(reply);
                 }
             }
         }
-        outcome.map(|()| (replies, charge))
+        outcome.map(|()| replies)
     }
 
     /// Work for the home is deferred only around a crowded row, which is best locked last.

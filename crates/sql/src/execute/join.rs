@@ -22,8 +22,8 @@ const MOST_MATCHES_UNPAUSED: usize = 1000;
 type Key = SmallVec<[Value; 2]>;
 
 /// The right side's rows, by their keys.
-struct Lookup<'a> {
-    rows: Buffer<'a>,
+struct Lookup {
+    rows: Buffer,
     by_key: Bulk<FxHashMap<Key, SmallVec<[usize; 1]>>>,
     most_matches: usize,
 }
@@ -31,7 +31,7 @@ struct Lookup<'a> {
 /// Makes the rows that come of one left row after another.
 struct Pairing<'a> {
     join: &'a Join,
-    right: &'a Lookup<'a>,
+    right: &'a Lookup,
     left_width: usize,
     right_width: usize,
     joined: Row,
@@ -112,9 +112,10 @@ impl Run {
         let may_flow = matches!(inputs[0].operator, Operator::Scan(_))
             && join.lateral.is_empty()
             && !join.conditions.iter().any(Expr::waits);
-        let mut left = Buffer::new(self);
+        let mut left = Buffer::default();
         let mut keep = |row: &[Value]| {
-            left.push(row.to_vec()).map(|()| !may_flow || left.len() <= most_narrowed)
+            left.push(row.to_vec());
+            Ok(!may_flow || left.len() <= most_narrowed)
         };
         if !self.stream(frame, &inputs[0], &mut keep).await? {
             drop(left);
@@ -174,9 +175,8 @@ impl Run {
             && self.emit_unmatched(pairing, sink).await?)
     }
 
-    async fn lookup(&self, frame: &Frame<'_>, join: &Join, input: &Plan) -> Flow<Lookup<'_>> {
-        let mut rows = self.collect(frame, input).await?;
-        rows.charge.add(rows.rows.len() * 2 * size_of::<Key>())?;
+    async fn lookup(&self, frame: &Frame<'_>, join: &Join, input: &Plan) -> Flow<Lookup> {
+        let rows = self.collect(frame, input).await?;
         let (mut by_key, mut most_matches) = (Bulk(FxHashMap::<Key, SmallVec<_>>::default()), 0);
         for (position, row) in rows.iter().enumerate() {
             if let Some(key) = key_of(frame, join.keys.iter().map(|(_, key)| key), row)? {

@@ -2,11 +2,12 @@
 //!
 //! Rows are pushed: an operator hands each of its rows to a sink, which cannot wait. So a scan, its
 //! filter, a projection and an aggregate make one loop, and only an operator that needs all its
-//! input, or must itself wait, keeps rows. What it keeps is charged to the job's memory.
+//! input, or must itself wait, keeps rows.
 //!
 //! A job shares its thread with the whole node, so every loop that can be long counts its work and
 //! pauses now and then. Between those pauses it may still be set aside, in the middle of any call
-//! that counts its steps, so no borrow of a cache is held across one.
+//! that counts its steps, so no borrow of a cache is held across one. Those calls also unwind a job
+//! that is canceled or over its budget, so nothing here checks sizes or depths.
 
 mod access;
 mod aggregate;
@@ -36,7 +37,7 @@ use std::rc::Rc;
 
 pub use access::Access;
 pub use eval::Frame;
-pub use memory::{Buffer, Bulk, Charge};
+pub use memory::{Buffer, Bulk, ITEM_STEPS};
 pub use sequence::SequenceBlocks;
 pub use serve::run_job;
 use shardline_store::{Batch, Space};
@@ -50,8 +51,6 @@ use crate::{Assigned, Notice, Sequences, Severity, SqlEngine, TransactionModes, 
 
 /// About how many rows a job handles between pauses.
 const ROWS_BETWEEN_PAUSES: usize = 1024;
-/// How deeply functions and cascades may call each other.
-const DEEPEST_CALLS: u32 = 400;
 
 pub type Row = Vec<Value>;
 /// A row that is not kept, and so is not worth an allocation.
@@ -115,21 +114,10 @@ pub struct Run {
     /// Lent to each statement for its key and its row.
     scratch: Cell<Vec<u8>>,
     work: Cell<usize>,
-    memory: Cell<usize>,
-    depth: Cell<u32>,
     /// How much more work may be deferred. It is 0 wherever an error could be caught.
     deferrals_left: Cell<u32>,
     /// The finality of the write that was last waited for, until more work is sent.
     latest_write: Cell<Option<Rc<Credit>>>,
-}
-
-/// Counts one level of nesting for as long as it lives.
-pub struct Nesting<'a>(&'a Cell<u32>);
-
-impl Drop for Nesting<'_> {
-    fn drop(&mut self) {
-        self.0.update(|depth| depth - 1);
-    }
 }
 
 /// The start of work whose errors will be caught. Nothing is deferred while it lives, since a
@@ -226,20 +214,8 @@ impl Run {
     }
 
     pub fn notify(&self, severity: Severity, report: SqlError) -> Result<()> {
-        // Notices are kept until the job ends, and so is their charge.
-        let mut charge = Charge::new(self);
-        charge.add(size_of::<shardline_value::ErrorFields>() + report.message.len())?;
-        std::mem::forget(charge);
         self.notices.borrow_mut().push(Notice { severity, report });
         Ok(())
-    }
-
-    pub fn nest(&self) -> Result<Nesting<'_>> {
-        if self.depth.get() >= DEEPEST_CALLS {
-            bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
-        }
-        self.depth.update(|depth| depth + 1);
-        Ok(Nesting(&self.depth))
     }
 
     pub fn attempt(&self) -> Attempt<'_> {

@@ -5,7 +5,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_value::{Function, Interval, Result, Value};
 
-use super::{Boxed, Buffer, Bulk, Charge, Flow, Frame, Row, Run, Sink, breathe};
+use super::{Boxed, Buffer, Bulk, Flow, Frame, Row, Run, Sink, breathe};
 use crate::plan::{Action, Expr, Generator, Operator, Plan, Route, Slot};
 use crate::{bail, system};
 
@@ -114,9 +114,9 @@ impl Run {
         Ok(())
     }
 
-    pub async fn collect(&self, frame: &Frame<'_>, plan: &Plan) -> Flow<Buffer<'_>> {
-        let mut rows = Buffer::new(self);
-        self.stream(frame, plan, &mut |row| rows.push(row.to_vec()).map(|()| true)).await?;
+    pub async fn collect(&self, frame: &Frame<'_>, plan: &Plan) -> Flow<Buffer> {
+        let mut rows = Buffer::default();
+        self.stream(frame, plan, &mut |row| rows.keep(row)).await?;
         Ok(rows)
     }
 
@@ -263,12 +263,12 @@ impl Run {
         columns: &[usize],
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let mut seen = Seen::new(self);
+        let mut seen = Seen::default();
         let mut key = Vec::new();
         let mut pass = |row: &[Value]| {
             key.clear();
             key.extend(columns.iter().map(|&column| row[column].clone()));
-            Ok(!seen.is_new(&key)? || sink(row)?)
+            Ok(!seen.is_new(&key) || sink(row)?)
         };
         self.stream(frame, input, &mut pass).await
     }
@@ -282,18 +282,17 @@ impl Run {
         all: bool,
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let (mut counts, mut charge) =
-            (Bulk(FxHashMap::<Row, usize>::default()), Charge::new(self));
+        let mut counts = Bulk(FxHashMap::<Row, usize>::default());
         let mut count = |row: &[Value]| {
             *counts.entry(row.to_vec()).or_default() += 1;
-            charge.add_row(row).map(|()| true)
+            Ok(true)
         };
         self.stream(frame, &inputs[1], &mut count).await?;
-        let mut seen = Seen::new(self);
+        let mut seen = Seen::default();
         let mut pass = |row: &[Value]| {
             let is_shared =
                 counts.get_mut(row).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
-            Ok(!(all || seen.is_new(row)?) || is_shared != wants_shared || sink(row)?)
+            Ok(!(all || seen.is_new(row)) || is_shared != wants_shared || sink(row)?)
         };
         self.stream(frame, &inputs[0], &mut pass).await
     }
@@ -306,13 +305,13 @@ impl Run {
         all: bool,
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let mut seen = Seen::new(self);
+        let mut seen = Seen::default();
         let mut input = &inputs[0];
         loop {
-            let mut fresh = Buffer::new(self);
+            let mut fresh = Buffer::default();
             let mut keep = |row: &[Value]| {
-                if all || seen.is_new(row)? {
-                    fresh.push(row.to_vec())?;
+                if all || seen.is_new(row) {
+                    fresh.push(row.to_vec());
                 }
                 Ok(true)
             };
@@ -335,21 +334,11 @@ fn side_by_side(arrays: &[Value]) -> impl Iterator<Item = Value> {
 }
 
 /// The rows that have been seen so far.
-pub(super) struct Seen<'a> {
-    rows: Bulk<FxHashSet<Row>>,
-    charge: Charge<'a>,
-}
+#[derive(Default)]
+pub(super) struct Seen(Bulk<FxHashSet<Row>>);
 
-impl<'a> Seen<'a> {
-    pub fn new(run: &'a Run) -> Seen<'a> {
-        Seen { rows: Bulk::default(), charge: Charge::new(run) }
-    }
-
-    pub fn is_new(&mut self, row: &[Value]) -> Result<bool> {
-        if self.rows.contains(row) {
-            return Ok(false);
-        }
-        self.charge.add_row(row)?;
-        Ok(self.rows.insert(row.to_vec()))
+impl Seen {
+    pub fn is_new(&mut self, row: &[Value]) -> bool {
+        !self.0.contains(row) && self.0.insert(row.to_vec())
     }
 }

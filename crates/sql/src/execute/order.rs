@@ -65,8 +65,8 @@ impl Run {
         input: &Plan,
         keys: &[SortKey],
         count: usize,
-    ) -> Flow<Buffer<'_>> {
-        let mut best = Buffer::new(self);
+    ) -> Flow<Buffer> {
+        let mut best = Buffer::default();
         let mut has_threshold = false;
         let mut consider = |row: &[Value]| {
             if !has_threshold || SortKey::compare(keys, row, &best[count - 1]).is_lt() {

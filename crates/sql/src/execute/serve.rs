@@ -1,15 +1,17 @@
 //! Where a job comes in and its answer goes out.
 
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 
+use shardline_fiber::{guard_future, step};
 use shardline_store::Space;
 use shardline_transaction::{Halt, Txn};
 use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
 
 use super::access::Answer;
-use super::{Bulk, Charge, Flow, Run, Stop};
+use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::Planned;
 use crate::catalog::Table;
 use crate::job::{self, Header, Job, Step};
@@ -41,8 +43,6 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         latest_write: Cell::default(),
         scratch: Cell::default(),
         work: Cell::default(),
-        memory: Cell::default(),
-        depth: Cell::default(),
         is_coordinator,
         txn,
         engine,
@@ -68,6 +68,33 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     })
 }
 
+/// About how many bytes the rows of a reply take.
+struct ReplySize {
+    bytes: usize,
+    limit: usize,
+}
+
+impl ReplySize {
+    fn up_to(limit: usize) -> ReplySize {
+        ReplySize { bytes: 0, limit }
+    }
+
+    fn add(&mut self, row: &[Value]) -> Result<()> {
+        let bytes =
+            size_of::<Row>() + size_of_val(row) + row.iter().map(Value::heap_size).sum::<usize>();
+        self.bytes += bytes;
+        step(bytes);
+        if self.is_exceeded() {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "the reply is too big to travel");
+        }
+        Ok(())
+    }
+
+    fn is_exceeded(&self) -> bool {
+        self.bytes > self.limit
+    }
+}
+
 /// No client sees this, since it makes the transaction run again.
 fn misjudged() -> Stop {
     SqlError::internal("deferred work did not go as assumed").into()
@@ -84,13 +111,14 @@ impl Run {
         self.require(&piece.needs)?;
         let frame = self.frame(Vec::new());
         piece.variables.iter().zip(values).rev().for_each(|(&slot, value)| frame.set(slot, value));
-        let (mut rows, mut count, mut charge) = (Vec::new(), 0, Charge::new(self));
+        let (mut rows, mut count) = (Vec::new(), 0);
         let mut append = |values: &[Value]| {
             let before = rows.len();
             let values = if values.is_empty() { &[Value::Null] } else { values };
             values.iter().for_each(|value| row::push(value, &mut rows));
             count += 1;
-            charge.add(rows.len() - before).map(|()| true)
+            step(rows.len() - before);
+            Ok(true)
         };
         self.stream_inline(&frame, &piece.plan, &mut append).await?;
         if must_find_one && count != 1 { Err(misjudged()) } else { Ok(rows) }
@@ -106,8 +134,7 @@ impl Run {
         self.sequences.replace(sequences.clone());
         let mut reply = Reply::default();
         let travels = self.here.is_some();
-        let mut charge =
-            Charge::up_to(self, if travels { LARGEST_REPLY_BYTES } else { usize::MAX });
+        let mut size = ReplySize::up_to(if travels { LARGEST_REPLY_BYTES } else { usize::MAX });
         let is_whole = self.here.is_some() || is_only_step;
         if is_whole && let Some(spaces) = self.plan_reads(&steps) {
             Box::pin(self.txn.freeze(&spaces)).await?;
@@ -115,12 +142,16 @@ impl Run {
         for step in steps {
             let outcome = match step {
                 Step::Statement { key, shape, values } => {
-                    self.statement(key, shape, values.into_owned(), &mut charge).await
+                    let statement =
+                        pin!(self.statement(key, shape, values.into_owned(), &mut size));
+                    guard_future(statement)
+                        .await
+                        .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
                 }
                 Step::Freeze => Box::pin(self.freeze_everything()).await,
             };
             match outcome {
-                Err(Stop::Error(_)) if charge.is_exceeded() => {
+                Err(Stop::Error(_)) if size.is_exceeded() => {
                     let reply = Reply { is_too_big: true, ..Reply::default() };
                     return Err(Halt::Error(job::encode(&reply)));
                 }
@@ -139,7 +170,7 @@ impl Run {
         if reply.error.is_none() && !Rc::ptr_eq(&settings, &self.settings()) {
             reply.assigned = Some(self.assigned.borrow().clone());
         }
-        let bytes = job::encode_big(&reply, charge.bytes());
+        let bytes = job::encode_big(&reply, size.bytes);
         reply.outcomes.into_iter().for_each(|outcome| drop(Bulk(outcome.rows)));
         if reply.error.is_some() { Err(Halt::Error(bytes)) } else { Ok(bytes) }
     }
@@ -182,23 +213,27 @@ impl Run {
         key: &[u8],
         shape: Option<u32>,
         values: Vec<Value>,
-        charge: &mut Charge<'_>,
+        size: &mut ReplySize,
     ) -> Flow<Outcome> {
         let planned = self.database.borrow().plan(key)?;
         if shape.is_some_and(|shape| shape != planned.shape) {
             bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
         }
-        let mut outcome = self.execute(&planned, values, charge).await?;
+        let mut outcome = self.execute_within(&planned, values, size).await?;
         outcome.columns = planned.columns.clone().filter(|_| shape.is_none());
         Ok(outcome)
     }
 
-    /// Runs a statement in a frame of its own. Its rows are added to `charge`.
-    pub async fn execute(
+    /// Runs a statement in a frame of its own.
+    pub async fn execute(&self, planned: &Planned, values: Vec<Value>) -> Flow<Outcome> {
+        self.execute_within(planned, values, &mut ReplySize::up_to(usize::MAX)).await
+    }
+
+    async fn execute_within(
         &self,
         planned: &Planned,
         values: Vec<Value>,
-        charge: &mut Charge<'_>,
+        size: &mut ReplySize,
     ) -> Flow<Outcome> {
         self.require(&planned.needs)?;
         let Some(plan) = &planned.plan else {
@@ -211,7 +246,7 @@ impl Run {
         let mut rows = Bulk(Vec::new());
         let mut keep = |row: &[Value]| {
             rows.push(row.to_vec());
-            charge.add_row(row).map(|()| true)
+            size.add(row).map(|()| true)
         };
         self.stream_inline(&frame, plan, &mut keep).await?;
         Ok(Outcome {

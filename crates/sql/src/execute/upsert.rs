@@ -67,7 +67,7 @@ impl Run {
         arbiters: &[&Index],
         rows: &[Row],
         taken: &mut BTreeSet<Spot>,
-    ) -> Flow<Buffer<'_>> {
+    ) -> Flow<Buffer> {
         let spots_of = |row: &[Value]| -> Vec<Spot> {
             let unique = arbiters.iter().filter(|index| Relation::must_be_unique(index, row));
             unique.map(|index| Spot::of_entry(self, relation, index, row)).collect()
@@ -81,7 +81,7 @@ impl Run {
         let updates = matches!(write.action, Action::Upsert(_));
         let mut found = self.occupants(relation, &spots, updates).await?.into_iter();
 
-        let (mut olds, mut news) = (Vec::new(), Buffer::new(self));
+        let (mut olds, mut news) = (Vec::new(), Buffer::default());
         for (row, spots) in rows.iter().zip(&spots) {
             breathe!(self, ROWS_AN_ACCESS);
             let occupant = found.by_ref().take(spots.len()).fold(None, Option::or);
@@ -105,7 +105,7 @@ impl Run {
             };
             taken.extend(spots_of(&new));
             olds.push(occupant);
-            news.push(new)?;
+            news.push(new);
         }
         let changes = olds.iter().zip(news.iter());
         let changes: Vec<_> =

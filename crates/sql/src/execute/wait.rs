@@ -87,7 +87,7 @@ impl Run {
         if kind == SubqueryKind::Rows && subquery.plan.width == 0 && subquery.plan.writes() {
             return Box::pin(self.perform(frame, &subquery.plan, false)).await.map(|_| Value::Null);
         }
-        let mut rows = Buffer::new(self);
+        let mut rows = Buffer::default();
         let mut take = |row: &[Value]| -> Result<bool> {
             if kind == SubqueryKind::Scalar && !rows.is_empty() {
                 bail!(
@@ -95,7 +95,7 @@ impl Run {
                     "more than one row returned by a subquery used as an expression"
                 );
             }
-            rows.push(row.to_vec())?;
+            rows.push(row.to_vec());
             Ok(kind != SubqueryKind::Exists)
         };
         self.stream(frame, &subquery.plan, &mut take).await?;

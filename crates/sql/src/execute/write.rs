@@ -73,7 +73,7 @@ impl Run {
         } else if write.is_postponed {
             rows.rows.retain(|row| !frame.has_changed(&relation, row));
         }
-        let mut updated = Buffer::new(self);
+        let mut updated = Buffer::default();
         let changes: Vec<Change> = match &write.action {
             Action::InsertOrSkip(arbiters) => {
                 return self.upsert(frame, write, arbiters, &rows, sink).await;
@@ -85,7 +85,7 @@ impl Run {
             Action::Delete => rows.iter().map(|row| Change { old: Some(row), new: None }).collect(),
             Action::Update | Action::UpdateInPlace => {
                 for row in rows.iter() {
-                    updated.push(self.assign(frame, write, &relation, row).await?)?;
+                    updated.push(self.assign(frame, write, &relation, row).await?);
                     breathe!(self);
                 }
                 let pairs = rows.iter().zip(updated.iter());
@@ -141,11 +141,11 @@ impl Run {
     }
 
     /// A row that a join has matched several times is changed only once.
-    fn once_each<'a>(&'a self, relation: &Relation, mut rows: Buffer<'a>) -> Result<Buffer<'a>> {
-        let mut seen = Seen::new(self);
+    fn once_each(&self, relation: &Relation, mut rows: Buffer) -> Result<Buffer> {
+        let mut seen = Seen::default();
         for row in std::mem::take(&mut rows.rows) {
             let key: Row = relation.table.key.iter().map(|&column| row[column].clone()).collect();
-            if seen.is_new(&key)? {
+            if seen.is_new(&key) {
                 rows.rows.push(row);
             }
         }

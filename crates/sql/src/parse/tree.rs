@@ -9,7 +9,7 @@ use shardline_value::{Result, Type};
 use super::lexer::{Kind, Lexer};
 use crate::{bail, error, refuse};
 
-/// These bound the memory that one statement's tree and plan take.
+/// PostgreSQL's parser allocates outside the budget, so these bound its tree.
 const MOST_BYTES: usize = 16 << 20;
 const MOST_TOKENS: usize = 1_000_000;
 /// PostgreSQL's parser cannot pause, so it reads a longer text on another thread.
@@ -35,7 +35,7 @@ impl Tree {
             parse(text)
         } else {
             let text = text.to_owned();
-            fiber::grow(TREE_BYTES_PER_BYTE * text.len());
+            fiber::adopt(TREE_BYTES_PER_BYTE * text.len());
             fiber::aside(move || parse(&text))
         };
         match parsed {

@@ -24,7 +24,7 @@ const LONGEST_FOLDED: usize = 16 << 10;
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Slot(pub usize);
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Debug, Deserialize, Serialize)]
 pub enum Expr {
     Constant(Value),
     /// A column of the row at hand.
@@ -179,6 +179,19 @@ impl Op {
             Op::Builtin(builtin) if !builtin.writes() => Volatility::Stable,
             Op::Subquery(_) | Op::Routine(_) | Op::Builtin(_) => Volatility::Volatile,
             _ => Volatility::Immutable,
+        }
+    }
+}
+
+/// Counts its work, since copies of copies can grow without bound.
+impl Clone for Expr {
+    fn clone(&self) -> Expr {
+        step(VISIT_STEPS);
+        match self {
+            Expr::Constant(value) => Expr::Constant(value.clone()),
+            Expr::Column(column) => Expr::Column(*column),
+            Expr::Variable(slot) => Expr::Variable(*slot),
+            Expr::Apply(op, arguments) => Expr::Apply(op.clone(), arguments.clone()),
         }
     }
 }

@@ -13,7 +13,7 @@ use super::program::*;
 use super::raise::error_items;
 use crate::bind::Binder;
 use crate::catalog::{Language, Returns};
-use crate::execute::{Boxed, Buffer, Charge, Flow, Frame, Row, Run, Stop, breathe};
+use crate::execute::{Boxed, Buffer, Flow, Frame, ITEM_STEPS, Row, Run, Stop, breathe};
 use crate::plan::{Expr, Plan, Slot};
 use crate::{Tag, bail, ddl, error};
 
@@ -29,7 +29,7 @@ pub(super) struct Interpreter<'a> {
     line: Cell<usize>,
     ahead: Ahead,
     /// The rows of a function that returns a set.
-    results: RefCell<Buffer<'a>>,
+    results: RefCell<Buffer>,
     /// The errors that are being handled, the innermost last.
     handling: RefCell<Vec<SqlError>>,
 }
@@ -45,7 +45,7 @@ type FewValues = SmallVec<[Value; 2]>;
 
 /// The frame holds the arguments.
 pub async fn invoke(run: &Run, function: Rc<Function>, frame: &Frame<'_>) -> Flow<Value> {
-    let _nesting = run.nest()?;
+    shardline_fiber::step(ITEM_STEPS);
     frame.fill(&function.initial_values);
     let interpreter = Interpreter {
         run,
@@ -54,7 +54,7 @@ pub async fn invoke(run: &Run, function: Rc<Function>, frame: &Frame<'_>) -> Flo
         function: RefCell::new(function.clone()),
         line: Cell::new(0),
         ahead: Ahead::default(),
-        results: RefCell::new(Buffer::new(run)),
+        results: RefCell::new(Buffer::default()),
         handling: RefCell::default(),
     };
     let routine = &function.routine;
@@ -343,7 +343,7 @@ impl Interpreter<'_> {
         body: &'a [Statement],
     ) -> Flow<Next<'a>> {
         let function = self.current()?;
-        let (mut rows, mut range) = (Buffer::new(self.run), (0, 0, 0));
+        let (mut rows, mut range) = (Buffer::default(), (0, 0, 0));
         match iteration {
             Iteration::Rows(query) | Iteration::Elements(query) => {
                 let (unit, plan) = self.planned(&function, *query)?;
@@ -418,12 +418,13 @@ impl Interpreter<'_> {
             Some(value) => self.row(value).await?,
             None => self.outputs().into_vec(),
         };
-        Ok(self.results.borrow_mut().push(row)?)
+        self.results.borrow_mut().push(row);
+        Ok(())
     }
 
     async fn return_query(&self, query: FragmentId) -> Flow<()> {
         let (function, earlier) = (self.current()?, self.results.borrow().len());
-        let mut keep = |row: &[Value]| self.results.borrow_mut().push(row.to_vec()).map(|()| true);
+        let mut keep = |row: &[Value]| self.results.borrow_mut().keep(row);
         self.run.stream(self.frame, self.planned(&function, query)?.1, &mut keep).await?;
         self.count((self.results.borrow().len() - earlier) as u64);
         Ok(())
@@ -442,10 +443,9 @@ impl Interpreter<'_> {
             values = self.row(arguments).await?;
         }
         let mut last = None;
-        let mut charge = Charge::new(self.run);
         for statement in crate::parse::split(text) {
             let planned = self.run.database().plan_text(statement, &types)?;
-            last = Some((self.run.execute(&planned, values.clone(), &mut charge).await?, planned));
+            last = Some((self.run.execute(&planned, values.clone()).await?, planned));
         }
         let Some((outcome, planned)) = last else { return Ok(()) };
         if let Some((_, row_count)) = self.program.counters {

@@ -6,11 +6,11 @@ use super::cursor::Cursor;
 use super::program::*;
 use crate::bind::Precedence;
 use crate::catalog::{Language, Parameter, Returns, Routine};
+use crate::execute::ITEM_STEPS;
 use crate::parse::tree::Tree;
 use crate::plan::Slot;
 use crate::{bail, error, parse, refuse};
 
-const DEEPEST_NESTING: usize = 100;
 /// The name of a variable that no body can spell by accident.
 pub const ROW_COUNT: &str = "row count";
 
@@ -22,7 +22,6 @@ pub struct Parser<'a> {
     /// The blocks and loops around this point: each one's label, and whether it is a loop.
     pub enclosing: Vec<(Option<String>, bool)>,
     pub handlers_open: usize,
-    depth: usize,
 }
 
 pub fn parse(routine: &Routine) -> Result<Program> {
@@ -38,8 +37,7 @@ pub fn parse(routine: &Routine) -> Result<Program> {
     };
     let cursor = Cursor::new(&routine.body);
     let (scope, enclosing) = Default::default();
-    let mut parser =
-        Parser { cursor, routine, program, scope, enclosing, handlers_open: 0, depth: 0 };
+    let mut parser = Parser { cursor, routine, program, scope, enclosing, handlers_open: 0 };
     parser.declare_parameters();
     match routine.language {
         Language::Sql => parser.plain_sql()?,
@@ -273,17 +271,13 @@ impl Parser<'_> {
     }
 
     pub fn statements(&mut self, ends: &[&str]) -> Result<Vec<Statement>> {
-        self.depth += 1;
-        if self.depth > DEEPEST_NESTING {
-            bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
-        }
+        shardline_fiber::step(ITEM_STEPS);
         let mut statements = Vec::new();
         while !self.cursor.sees(ends) {
             let line = self.cursor.line();
             statements.extend(self.statement()?.into_iter().map(|kind| Statement { line, kind }));
             self.cursor.expect(";")?;
         }
-        self.depth -= 1;
         Ok(statements)
     }
 

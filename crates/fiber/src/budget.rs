@@ -1,0 +1,66 @@
+//! How much memory a statement may hold.
+//!
+//! It is charged what the allocator hands out while it runs, less what it frees. Beyond a small
+//! allowance, **it may hold no more than the node has left.** So one statement gets half of the free
+//! memory, several share it without knowing of each other, and one that doubles between two
+//! checkpoints still fits.
+
+use std::cell::Cell;
+
+use crate::meter;
+
+/// Allowed even on a full node, so that its rows can still be read and deleted.
+const ALLOWANCE: isize = 8 << 20;
+/// Allowed on any node. Copying or freeing much more would stall it.
+const CEILING: isize = 2 << 30;
+
+/// Gives the bytes that the process may still take, which is negative past its limit.
+/// Only statements that are over their allowance ask.
+pub type Headroom = &'static (dyn Fn() -> isize + Sync);
+
+thread_local! {
+    pub static HEADROOM: Cell<Option<Headroom>> = const { Cell::new(None) };
+}
+
+/// Applies to the statements that run on this thread.
+pub fn set_headroom(headroom: Headroom) {
+    HEADROOM.set(Some(headroom));
+}
+
+/// Charges the running statement for memory that was allocated elsewhere, such as a peer's reply.
+pub fn adopt(bytes: usize) {
+    meter::allocated(bytes);
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Budget {
+    held: isize,
+    /// The most headroom that there has been since it passed its allowance.
+    best_headroom: Option<isize>,
+}
+
+impl Budget {
+    /// Freeing what others allocated earns no credit.
+    #[inline]
+    pub fn charge(&mut self, bytes: isize) {
+        self.held = self.held.wrapping_add(bytes).max(0);
+    }
+
+    /// If it holds too much, says how much.
+    pub fn overdraft(&mut self) -> Option<usize> {
+        if self.held <= ALLOWANCE {
+            self.best_headroom = None;
+            return None;
+        }
+        let (mut held, mut limit) = (self.held, CEILING);
+        if let Some(headroom) = HEADROOM.get().map(|headroom| headroom()) {
+            let best = self.best_headroom.map_or(headroom, |best| best.max(headroom));
+            self.best_headroom = Some(best);
+            // Messages that it has sent are freed by others. It cannot hold more than the process
+            // has grown by, and that corrects the count.
+            held = held.min(ALLOWANCE + (best - headroom));
+            limit = limit.min(headroom);
+        }
+        (held > limit).then_some(held.unsigned_abs())
+    }
+}

@@ -1,0 +1,159 @@
+//! Guards: the scopes that a checkpoint may unwind, and at which a panic stops.
+//!
+//! The outermost guard opens a budget. Those inside it draw on the same, even on nested fibers.
+
+use std::any::Any;
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::pin::Pin;
+use std::task::Poll;
+
+use crate::budget::Budget;
+use crate::{current, meter, stack};
+
+/// Why a checkpoint unwound a guard.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Interrupt {
+    Canceled,
+    TimedOut,
+    OutOfMemory { held_bytes: usize },
+    StackTooDeep,
+}
+
+/// Why guarded code did not finish.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Failure {
+    Interrupted(Interrupt),
+    Panicked(String),
+}
+
+/// The guards of one fiber.
+#[derive(Clone, Copy)]
+pub struct Scope {
+    is_guarded: bool,
+    /// Whether one of them is the outermost.
+    pub owns_budget: bool,
+    /// A second unwinding would abort. `thread::panicking` cannot tell, as fibers yield meanwhile.
+    is_unwinding: bool,
+    pending: Option<Interrupt>,
+}
+
+/// The open budget, and the meter's reading when it was last charged.
+#[derive(Clone, Copy)]
+struct Account(Budget, isize);
+
+thread_local! {
+    pub static SCOPE: Cell<Scope> = const { Cell::new(Scope::NONE) };
+    static ACCOUNT: Cell<Option<Account>> = const { Cell::new(None) };
+}
+
+impl Scope {
+    pub const NONE: Scope =
+        Scope { is_guarded: false, owns_budget: false, is_unwinding: false, pending: None };
+}
+
+/// Makes a budget the open one.
+#[inline]
+pub fn open(budget: Budget) {
+    ACCOUNT.set(Some(Account(budget, meter::net_bytes())));
+}
+
+/// Takes the open budget, charged up to now.
+#[inline]
+pub fn close() -> Option<Budget> {
+    let Account(mut budget, reading) = ACCOUNT.take()?;
+    budget.charge(meter::net_bytes().wrapping_sub(reading));
+    Some(budget)
+}
+
+/// A copy of the open budget, for work that is done on another thread.
+pub fn share() -> Budget {
+    close().inspect(|&budget| open(budget)).unwrap_or_default()
+}
+
+/// Makes a call under a budget, and catches its panics.
+#[inline]
+pub fn guard<T>(call: impl FnOnce() -> T) -> Result<T, Failure> {
+    guard_with(&mut Budget::default(), call)
+}
+
+/// The same for a future, which must not be polled again after a failure.
+pub fn guard_future<F: Future>(
+    mut future: Pin<&mut F>,
+) -> impl Future<Output = Result<F::Output, Failure>> {
+    let mut budget = Budget::default();
+    poll_fn(move |cx| match guard_with(&mut budget, || future.as_mut().poll(cx)) {
+        Ok(poll) => poll.map(Ok),
+        Err(failure) => Poll::Ready(Err(failure)),
+    })
+}
+
+#[inline]
+pub fn guard_with<T>(budget: &mut Budget, call: impl FnOnce() -> T) -> Result<T, Failure> {
+    let (outer, is_outermost) = (SCOPE.get(), ACCOUNT.get().is_none());
+    SCOPE.set(Scope { is_guarded: true, owns_budget: outer.owns_budget || is_outermost, ..outer });
+    if is_outermost {
+        open(*budget);
+    }
+    let result = catch(call);
+    if is_outermost {
+        *budget = close().unwrap_or_default();
+    }
+    // An interrupt that is still meant comes again at the next pause.
+    SCOPE.set(outer);
+    result
+}
+
+#[inline]
+pub fn catch<T>(call: impl FnOnce() -> T) -> Result<T, Failure> {
+    catch_unwind(AssertUnwindSafe(call)).map_err(explain)
+}
+
+#[cold]
+fn explain(payload: Box<dyn Any + Send>) -> Failure {
+    payload.downcast::<Failure>().map(|failure| *failure).unwrap_or_else(|payload| {
+        let text = payload.downcast_ref::<String>().map(String::as_str);
+        Failure::Panicked(text.or(payload.downcast_ref().copied()).unwrap_or_default().into())
+    })
+}
+
+/// Has the current guard, if there is one, unwound at its next checkpoint.
+pub fn interrupt(interrupt: Interrupt) {
+    SCOPE.with(|scope| {
+        scope.update(|old| Scope { pending: old.is_guarded.then_some(interrupt), ..old });
+    });
+}
+
+/// Unwinds the current guard if it must stop.
+pub fn enforce() {
+    let scope = SCOPE.get();
+    if !scope.is_guarded || scope.is_unwinding {
+        return;
+    }
+    let interrupt = scope.pending.or_else(crate::workers::cancellation).or_else(|| {
+        let mut budget = close()?;
+        let overdraft = budget.overdraft();
+        open(budget);
+        overdraft.map(|held_bytes| Interrupt::OutOfMemory { held_bytes })
+    });
+    if let Some(interrupt) = interrupt.or(stack::is_too_deep().then_some(Interrupt::StackTooDeep)) {
+        raise(Failure::Interrupted(interrupt));
+    }
+}
+
+/// Unwinds, without calling the panic hook.
+pub fn raise(failure: Failure) -> ! {
+    begin_unwinding();
+    resume_unwind(Box::new(failure))
+}
+
+fn begin_unwinding() {
+    SCOPE.set(Scope { is_unwinding: true, ..SCOPE.get() });
+}
+
+/// For the panic hook, which must call it. Returns whether a guard or a fiber will catch the panic.
+pub fn contain_panic() -> bool {
+    begin_unwinding();
+    SCOPE.get().is_guarded || current().is_some()
+}

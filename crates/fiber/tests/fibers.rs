@@ -1,19 +1,38 @@
-//! Code with no `await` in it still lets its thread go.
+//! Code with no `await` in it still lets its thread go, and is stopped when it must be.
 
+use std::alloc::System;
 use std::cell::Cell;
-use std::future::{pending, poll_fn};
+use std::future::poll_fn;
+use std::hint::black_box;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::mpsc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
-use shardline_fiber::{Interrupt, Pause, aside, interrupt, run, step};
+use shardline_fiber::{
+    Failure, Interrupt, Metered, aside, guard, guard_future, run, set_headroom, step, step_freeing,
+};
+
+#[global_allocator]
+static ALLOCATOR: Metered<System> = Metered(System);
+
+const MIB: usize = 1 << 20;
 
 fn poll<F: Future>(future: Pin<&mut F>) -> Poll<F::Output> {
     future.poll(&mut Context::from_waker(Waker::noop()))
 }
 
-async fn one_turn(_: Pause) -> Option<Interrupt> {
+fn finish<F: Future>(future: F) -> F::Output {
+    let mut future = pin!(future);
+    loop {
+        if let Poll::Ready(output) = poll(future.as_mut()) {
+            return output;
+        }
+    }
+}
+
+async fn one_turn(_: Duration) -> Option<Interrupt> {
     let mut waited = false;
     poll_fn(
         |_| if std::mem::replace(&mut waited, true) { Poll::Ready(None) } else { Poll::Pending },
@@ -21,13 +40,23 @@ async fn one_turn(_: Pause) -> Option<Interrupt> {
     .await
 }
 
-fn until_interrupted() -> Interrupt {
+/// Makes a call under a guard, on a fiber that is never interrupted.
+fn guarded<T: 'static>(call: impl FnOnce() -> T + 'static) -> Result<T, Failure> {
+    finish(run(Box::pin(async { guard(call) }), one_turn)).flatten()
+}
+
+fn spin() {
     loop {
         step(100);
-        if let Some(interrupt) = interrupt() {
-            return interrupt;
-        }
     }
+}
+
+fn hold(mebibytes: usize) -> Vec<Vec<u8>> {
+    (0..mebibytes).map(|_| black_box(vec![0; MIB])).inspect(|_| step(1)).collect()
+}
+
+fn is_out_of_memory<T>(result: Result<T, Failure>) -> bool {
+    matches!(result, Err(Failure::Interrupted(Interrupt::OutOfMemory { .. })))
 }
 
 #[test]
@@ -46,32 +75,95 @@ fn a_loop_that_waits_for_its_own_thread_ends() {
 }
 
 #[test]
-fn a_call_that_is_set_aside_does_not_block_the_thread() {
+fn a_call_on_a_worker_does_not_block_the_thread() {
     let (sender, receiver) = mpsc::channel();
     let mut task = pin!(run(Box::pin(async { aside(move || receiver.recv()) }), one_turn));
     assert!(poll(task.as_mut()).is_pending());
     sender.send(7).unwrap();
-    let output = std::iter::repeat_with(|| poll(task.as_mut())).find(Poll::is_ready);
-    assert_eq!(output, Some(Poll::Ready(Ok(7))));
+    assert_eq!(finish(task), Ok(Ok(7)));
 }
 
 #[test]
-fn an_interrupt_reaches_only_its_own_fiber() {
-    let inner =
-        run(Box::pin(async { until_interrupted() }), async |_| Some(Interrupt::OutOfMemory));
-    let outer = run(Box::pin(async { (inner.await, interrupt()) }), one_turn);
-    assert_eq!(poll(pin!(outer)), Poll::Ready((Interrupt::OutOfMemory, None)));
-    assert_eq!(interrupt(), None);
+fn an_interrupt_unwinds_only_the_innermost_guard() {
+    let work = async { (guard(spin), step(MIB)).0 };
+    let result = finish(run(Box::pin(work), async |_| Some(Interrupt::TimedOut)));
+    assert_eq!(result, Ok(Err(Failure::Interrupted(Interrupt::TimedOut))));
 }
 
 #[test]
-fn a_task_that_is_dropped_in_a_pause_is_told_and_frees_what_it_held() {
-    let told = Rc::new(Cell::new(None));
-    let held = told.clone();
-    let endless = async move {
-        held.set(Some(until_interrupted()));
-        pending::<()>().await;
+fn a_task_that_is_dropped_in_a_pause_is_unwound_and_so_is_its_worker() {
+    let (sender, receiver) = mpsc::channel();
+    let endless = move || {
+        sender.send(()).unwrap();
+        spin();
     };
-    assert!(poll(pin!(run(Box::pin(endless), one_turn))).is_pending());
-    assert_eq!((told.get(), Rc::strong_count(&told)), (Some(Interrupt::Unwanted), 1));
+    let mut task = Box::pin(run(Box::pin(async { guard(|| aside(endless)) }), one_turn));
+    while receiver.try_recv().is_err() {
+        assert!(poll(task.as_mut()).is_pending());
+    }
+    drop(task);
+    assert_eq!(receiver.recv(), Err(mpsc::RecvError));
+}
+
+#[test]
+fn a_panic_stops_at_its_guard_or_else_at_its_fiber() {
+    let panicked = Err::<(), _>(Failure::Panicked("oops".into()));
+    assert_eq!(guarded(|| panic!("oops")), panicked);
+    assert_eq!(guarded(|| aside(|| panic!("oops"))), panicked);
+    assert_eq!(finish(run(Box::pin(async { panic!("oops") }), one_turn)), panicked);
+}
+
+#[test]
+fn endless_recursion_is_stopped() {
+    fn descend(depth: usize) -> usize {
+        step(8);
+        if black_box(true) { black_box(descend(depth + 1)) } else { depth }
+    }
+    let too_deep = Err(Failure::Interrupted(Interrupt::StackTooDeep));
+    assert_eq!(guarded(|| descend(0)), too_deep);
+    assert_eq!(guarded(|| aside(|| descend(0))), too_deep);
+}
+
+#[test]
+fn workers_and_nested_fibers_draw_on_one_budget() {
+    set_headroom(&|| 0);
+    assert!(guarded(|| (0..100).for_each(|_| drop(hold(5)))).is_ok());
+    assert!(is_out_of_memory(guarded(|| (hold(5), hold(5)))));
+    assert!(is_out_of_memory(guarded(|| (hold(5), aside(|| hold(5))))));
+    assert!(is_out_of_memory(guarded(|| (aside(|| hold(5)), hold(5)))));
+    let nested = async { (hold(5), run(Box::pin(async { guard(|| hold(5)) }), one_turn).await).1 };
+    let outer = async { guard_future(pin!(nested)).await };
+    assert!(is_out_of_memory(finish(run(Box::pin(outer), one_turn)).flatten().flatten().flatten()));
+}
+
+#[test]
+fn a_paused_statement_is_not_charged_for_others() {
+    set_headroom(&|| 0);
+    let work = async { guard(|| hold(5)) };
+    let mut tasks = Vec::new();
+    let mut task = pin!(run(Box::pin(work), one_turn));
+    let result = loop {
+        match poll(task.as_mut()) {
+            Poll::Ready(result) => break result,
+            Poll::Pending => tasks.push(guarded(|| hold(5)).unwrap()),
+        }
+    };
+    assert!(result.flatten().is_ok());
+}
+
+#[test]
+fn others_run_and_fail_while_a_statement_frees_its_memory() {
+    struct Big;
+    impl Drop for Big {
+        fn drop(&mut self) {
+            (0..1_000_000).for_each(|_| step_freeing(100));
+        }
+    }
+    set_headroom(&|| 0);
+    let mut task = pin!(run(Box::pin(async { guard(|| (Big, hold(100))) }), one_turn));
+    while !std::thread::panicking() {
+        assert!(poll(task.as_mut()).is_pending());
+    }
+    let other = guarded(|| hold(100));
+    assert!(is_out_of_memory(finish(task).flatten()) && is_out_of_memory(other));
 }

@@ -12,9 +12,10 @@ mod ports;
 use std::process::ExitCode;
 
 use clap::Parser;
+use shardline_fiber::Metered;
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: Metered<allocator::Allocator> = Metered(allocator::Allocator);
 
 /// A sharded in-memory SQL database that speaks the PostgreSQL protocol.
 #[derive(Parser)]

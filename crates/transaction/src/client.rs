@@ -74,10 +74,6 @@ impl Client {
         self.0.rest(span).await;
     }
 
-    pub fn memory_is_short(&self) -> bool {
-        self.0.state().memory_is_short
-    }
-
     /// Opens a block. After an abort, pass the old block's age so that the retry cannot starve.
     pub fn begin(&self, age: Option<Age>) -> Block {
         let age = age.unwrap_or_else(|| self.0.state().new_age());

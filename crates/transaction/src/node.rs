@@ -341,6 +341,11 @@ impl Node {
         self.shared.state().replication.set_member_state(node, state)
     }
 
+    /// For the panic hook: whether unwinding now could leave the protocols' state half changed.
+    pub fn is_mid_change(&self) -> bool {
+        self.shared.is_borrowed()
+    }
+
     pub fn set_memory_short(&self, short: bool) {
         self.shared.state().memory_is_short = short;
     }

@@ -178,6 +178,10 @@ impl Shared {
         self.0.borrow_mut()
     }
 
+    pub fn is_borrowed(&self) -> bool {
+        self.0.try_borrow_mut().is_err()
+    }
+
     /// Waits until `check` gives something. Each time that it does not, it must leave the waker
     /// with whatever it is waiting for.
     pub async fn until<T>(&self, mut check: impl FnMut(&mut State, &Waker) -> Option<T>) -> T {

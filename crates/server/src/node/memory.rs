@@ -3,10 +3,15 @@
 //! The limit is on resident memory, since that is what the kernel kills for. But deleted rows leave
 //! holes that the allocator reuses and seldom returns, so a node over its limit may grow again once
 //! its rows have shrunk by a tenth.
+//!
+//! Big statements ask for the headroom as they grow, and what they free is returned when they end.
 
 use std::cell::Cell;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::thread;
 
 use shardline_replication::WriteNumber;
 use shardline_transaction::Node;
@@ -23,15 +28,27 @@ const CALM_AGAIN: u32 = 25;
 /// One that has been busy waits longer, since its next burst would pay for every page again.
 const CALM_ONCE_GROWN: u32 = 50;
 const LARGE: u64 = 512 << 20;
+/// How many checks after a big statement its memory is returned. Its result may outlive it.
+const PURGE_AFTER_CHECKS: [u32; 3] = [1, 5, 25];
 
 pub struct MemoryWatch {
     pub limit: u64,
-    statm: Option<File>,
+    gauge: &'static Gauge,
     /// While resident memory is over the limit: the size of the rows when it got there.
     rows_at_limit: Cell<Option<u64>>,
     short: Cell<bool>,
     has_grown: Cell<bool>,
     last: Cell<Sighting>,
+}
+
+/// The part that other threads use.
+#[derive(Default)]
+struct Gauge {
+    statm: Option<File>,
+    /// What has been freed by deleting rows while over the limit, and can be used again.
+    holes: AtomicU64,
+    checks_since_asked: AtomicU32,
+    is_purging: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -43,10 +60,18 @@ struct Sighting {
 }
 
 impl MemoryWatch {
+    /// Call it on the thread that runs statements, whose budgets it sets.
     pub fn new(limit: Option<u64>) -> MemoryWatch {
+        let limit = limit.or_else(|| Some(available()? / 5 * 4)).unwrap_or(u64::MAX);
+        let statm = File::open("/proc/self/statm").ok();
+        let gauge = Gauge { statm, checks_since_asked: u32::MAX.into(), ..Gauge::default() };
+        let gauge: &Gauge = Box::leak(Box::new(gauge));
+        if gauge.resident().is_some() {
+            shardline_fiber::set_headroom(Box::leak(Box::new(move || gauge.headroom(limit))));
+        }
         MemoryWatch {
-            limit: limit.or_else(|| Some(available()? / 5 * 4)).unwrap_or(u64::MAX),
-            statm: File::open("/proc/self/statm").ok(),
+            limit,
+            gauge,
             rows_at_limit: Cell::new(None),
             short: Cell::new(false),
             has_grown: Cell::new(false),
@@ -57,10 +82,13 @@ impl MemoryWatch {
     pub fn check(&self, node: &Node, written: WriteNumber) {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         self.stay_small(resident, written);
+        self.gauge.purge_if_due();
+        self.gauge.holes.store(0, Relaxed);
         let short = if resident > limit {
             let rows: u64 = node.status().copies.iter().map(|copy| copy.bytes).sum();
             let rows_at_limit = self.rows_at_limit.get().unwrap_or(rows);
             self.rows_at_limit.set(Some(rows_at_limit));
+            self.gauge.holes.store(rows_at_limit.saturating_sub(rows), Relaxed);
             rows >= rows_at_limit / 10 * 9
         } else {
             self.rows_at_limit.set(None);
@@ -100,6 +128,33 @@ impl MemoryWatch {
     }
 
     pub fn resident(&self) -> Option<u64> {
+        self.gauge.resident()
+    }
+}
+
+impl Gauge {
+    fn headroom(&self, limit: u64) -> isize {
+        self.checks_since_asked.store(0, Relaxed);
+        let used = self.resident().unwrap_or(0).saturating_sub(self.holes.load(Relaxed));
+        isize::try_from(limit).unwrap_or(isize::MAX) - used as isize
+    }
+
+    /// Returning a gigabyte takes too long for the node's own thread.
+    fn purge_if_due(&'static self) {
+        let checks = self.checks_since_asked.load(Relaxed);
+        self.checks_since_asked.store(checks.saturating_add(1), Relaxed);
+        if PURGE_AFTER_CHECKS.contains(&checks) && !self.is_purging.swap(true, Relaxed) {
+            let purge = || {
+                mimalloc::collect(true);
+                self.is_purging.store(false, Relaxed);
+            };
+            if thread::Builder::new().name("purge".into()).spawn(purge).is_err() {
+                self.is_purging.store(false, Relaxed);
+            }
+        }
+    }
+
+    fn resident(&self) -> Option<u64> {
         let mut text = [0; 128];
         let length = self.statm.as_ref()?.read_at(&mut text, 0).ok()?;
         let pages: u64 = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;

@@ -9,6 +9,7 @@ mod directory;
 mod disk;
 mod driver;
 mod memory;
+mod panics;
 mod processors;
 mod replay;
 mod starvation;
@@ -59,11 +60,7 @@ pub fn run(args: Args) -> ExitCode {
         LogFormat::Text => log.init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
-    // A node with one thread fewer must not go on answering as if it were well.
-    std::panic::set_hook(Box::new(|panic| {
-        error!(backtrace = %std::backtrace::Backtrace::force_capture(), "{panic}");
-        std::process::abort();
-    }));
+    panics::install_hook();
 
     let thread = std::thread::Builder::new().name("node".into()).stack_size(STACK_BYTES);
     let ended = thread.spawn(move || LocalRuntime::new()?.block_on(serve(args)));
@@ -122,6 +119,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
         max_connections: args.max_connections,
     };
     let driver = Rc::new(Driver::new(node, clock));
+    panics::watch(driver.clone());
     let processors = Processors::choose(&args.dir, args.nodes_on_disk);
     let server = Rc::new(Server {
         peers: Peers::start(driver.clone(), peer_listener, credentials.clone()),

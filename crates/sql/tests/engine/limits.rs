@@ -33,7 +33,7 @@ fn deep_nesting_is_refused() {
         };
         statements(300).iter().for_each(|text| assert_eq!(code_of(&node, text), None));
         for text in statements(20_000) {
-            assert_eq!(code_of(&node, &text), Some(SqlState::STATEMENT_TOO_COMPLEX));
+            assert_eq!(code_of(&node, &text), Some(SqlState::STATEMENT_TOO_COMPLEX), "{text:.50}");
         }
     };
     std::thread::Builder::new().stack_size(STACK_BYTES).spawn(test).unwrap().join().unwrap();
@@ -78,6 +78,7 @@ fn a_node_short_of_memory_refuses_new_rows_and_big_queries() {
         None
     );
     node.node.set_memory_short(true);
+    shardline_fiber::set_headroom(&|| 0);
     let too_big = Some(SqlState::OUT_OF_MEMORY);
     assert_eq!(code_of(&node, "INSERT INTO t VALUES (2)"), too_big);
     assert_eq!(code_of(&node, "SELECT n FROM generate_series(1, 1e9::int) n ORDER BY -n"), too_big);

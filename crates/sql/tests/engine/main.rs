@@ -17,9 +17,14 @@ mod round_trips;
 use std::fmt::Write;
 use std::path::Path;
 
+use mimalloc::MiMalloc;
 use node::TestNode;
+use shardline_fiber::Metered;
 use shardline_sql::Reply;
 use shardline_value::{Context, Value};
+
+#[global_allocator]
+static ALLOCATOR: Metered<MiMalloc> = Metered(MiMalloc);
 
 fn render(reply: &Reply) -> String {
     let mut text = String::new();

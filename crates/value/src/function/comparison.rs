@@ -43,6 +43,12 @@ pub(super) fn define(table: &mut Table) {
         lenient variadic "num_nonnulls"(_: any) -> int4 =
             values.iter().filter(|value| !value.is_null()).count() as i64;
     }
+    // For testing what a bug costs. A release build does not have it.
+    #[cfg(debug_assertions)]
+    functions! {
+        table, _, _;
+        "shardline_panic_if"(is_due: bool) -> bool = if is_due { panic!("as asked") } else { true };
+    }
 }
 
 /// Every pair of types in a family, with the wider of the two.

@@ -1,0 +1,89 @@
+//! No statement harms a node: not by a bug, nor by the memory, stack or time that it wants.
+
+mod harness;
+
+use std::fs;
+
+use harness::{Cluster, eventually};
+use postgres::Client;
+
+const MEMORY_LIMIT_MIB: u64 = 256;
+
+fn code_of(client: &mut Client, sql: &str) -> String {
+    match client.batch_execute(sql) {
+        Ok(()) => "ok".into(),
+        Err(error) => error.code().map_or(error.to_string(), |code| code.code().into()),
+    }
+}
+
+fn number(client: &mut Client, sql: &str) -> i64 {
+    client.query_one(sql, &[]).unwrap().get(0)
+}
+
+/// Wraps `core` in `template`, where `#` stands for what is wrapped.
+fn nest(template: &str, core: &str, depth: usize) -> String {
+    (0..depth).fold(core.into(), |inner, _| template.replace('#', &inner))
+}
+
+/// A line of `/proc/*/status`, in mebibytes.
+fn memory(cluster: &Cluster, node: u16, name: &str) -> u64 {
+    let pid = fs::read_to_string(cluster.node_dir(node).join("pid")).unwrap();
+    let status = fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build can be asked to panic")]
+fn a_panic_costs_one_statement_and_changes_nothing() {
+    let cluster = Cluster::start(3);
+    let mut client = cluster.connect(0);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, v int);
+                 INSERT INTO t SELECT n, 0 FROM generate_series(1, 100) n";
+    client.batch_execute(setup).unwrap();
+    for sql in [
+        "SELECT shardline_panic_if(true)",
+        "UPDATE t SET v = 1 WHERE id = 5 AND shardline_panic_if(v = 0)",
+        "UPDATE t SET v = 1 WHERE shardline_panic_if(id = 77)",
+        "UPDATE t SET v = 1; SELECT count(*) FROM t WHERE shardline_panic_if(id = 77)",
+        "DO $$ BEGIN UPDATE t SET v = 1; PERFORM shardline_panic_if(true); END $$",
+        "ALTER TABLE t ADD CHECK (shardline_panic_if(id = 77))",
+    ] {
+        assert_eq!(code_of(&mut client, sql), "XX000", "{sql}");
+        client.batch_execute("BEGIN; UPDATE t SET v = v + 2; SAVEPOINT s").unwrap();
+        assert_eq!(code_of(&mut client, &sql.replace("v = 0", "v = 2")), "XX000", "{sql}");
+        client.batch_execute("ROLLBACK TO s; UPDATE t SET v = v - 2; COMMIT").unwrap();
+        assert_eq!(number(&mut client, "SELECT count(*) FROM t WHERE v = 0"), 100, "{sql}");
+    }
+    let planned = client.prepare("SELECT shardline_panic_if(true)").unwrap_err();
+    assert_eq!(planned.code().unwrap().code(), "XX000");
+    for node in 0..3 {
+        assert_eq!(number(&mut cluster.connect(node), "SELECT count(*) FROM t"), 100);
+    }
+}
+
+#[test]
+fn a_greedy_statement_stays_within_the_memory_limit_and_gives_it_back() {
+    let limit = format!("{MEMORY_LIMIT_MIB}MiB");
+    let cluster = Cluster::start_with(1, &["--", "--memory-limit", &limit]);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    let views =
+        (1..40).map(|n| format!("v{n}(x) AS NOT MATERIALIZED (SELECT x || x FROM v{})", n - 1));
+    let views = views.collect::<Vec<_>>().join(",");
+    let greedy = [
+        format!("SELECT length({})", nest("row(#)::text", "'\"'", 40)),
+        format!("WITH v0(x) AS (SELECT md5(now()::text)), {views} SELECT length(x) FROM v39"),
+        "SELECT n FROM generate_series(1, 1e9::int) n ORDER BY -n".into(),
+        "SELECT array_agg(n) FROM generate_series(1, 1e9::int) n".into(),
+        "SELECT repeat(n::text, 1000000) FROM generate_series(1, 1e9::int) n".into(),
+        "DO $$ BEGIN LOOP RAISE NOTICE '%', repeat('x', 10000); END LOOP; END $$".into(),
+    ];
+    for (number, sql) in greedy.iter().enumerate() {
+        let code = code_of(&mut client, sql);
+        assert!(["53200", "54000"].contains(&code.as_str()), "{code} for {sql:.80}");
+        assert!(memory(&cluster, 0, "VmHWM") <= MEMORY_LIMIT_MIB, "{sql:.80}");
+        client.batch_execute(&format!("INSERT INTO t VALUES ({number})")).unwrap();
+    }
+    eventually("the memory is given back", || memory(&cluster, 0, "VmRSS") < MEMORY_LIMIT_MIB / 3);
+}

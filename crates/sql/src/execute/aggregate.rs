@@ -70,7 +70,7 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let Aggregation { groups: width, calls, stage } = aggregation;
-        let start = || calls.iter().map(|call| State::new(call)).collect::<Vec<_>>();
+        let start = || calls.iter().map(State::new).collect::<Vec<_>>();
         let mut positions = Bulk(FxHashMap::<Row, usize>::default());
         let mut groups = Bulk(Vec::from_iter((*width == 0).then(|| (Row::new(), start()))));
         // Rows often come in the order of their groups.

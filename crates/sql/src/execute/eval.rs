@@ -207,15 +207,21 @@ impl<'a> Frame<'a> {
     }
 
     fn row_text(&self, fields: &[Value]) -> String {
-        let fields = fields.iter().map(|field| {
+        let mut row = String::from("(");
+        for (position, field) in fields.iter().enumerate() {
             let text = field.to_text(&self.context.borrow());
             let is_special = |c: char| c.is_ascii_whitespace() || "(),\"\\".contains(c);
-            match !field.is_null() && (text.is_empty() || text.contains(is_special)) {
-                true => format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\"\"")),
-                false => text,
+            let is_quoted = !field.is_null() && (text.is_empty() || text.contains(is_special));
+            row.extend((position > 0).then_some(','));
+            row.extend(is_quoted.then_some('"'));
+            for c in text.chars() {
+                step(1);
+                row.extend(matches!(c, '"' | '\\').then_some(c));
+                row.push(c);
             }
-        });
-        format!("({})", fields.collect::<Vec<_>>().join(","))
+            row.extend(is_quoted.then_some('"'));
+        }
+        row + ")"
     }
 }
 

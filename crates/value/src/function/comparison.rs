@@ -47,7 +47,7 @@ pub(super) fn define(table: &mut Table) {
     #[cfg(debug_assertions)]
     functions! {
         table, _, _;
-        "shardline_panic_if"(is_due: bool) -> bool = if is_due { panic!("as asked") } else { true };
+        "shardline_panic_if"(is_due: boolean) -> boolean = if is_due { panic!("as asked") } else { true };
     }
 }
 

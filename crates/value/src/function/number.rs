@@ -227,7 +227,10 @@ fn width_bucket(x: &Numeric, low: &Numeric, high: &Numeric, count: i64) -> Resul
         "lower bound cannot equal upper bound"
     } else {
         let offset = x.subtract(low)?.multiply(&count.into())?;
-        let below = offset.divide_to(&high.subtract(low)?, 0, Floor)?;
+        // Within the bounds PostgreSQL rounds the quotient before it takes the floor.
+        let is_before = offset.signum() * high.subtract(low)?.signum() < 0;
+        let quotient = offset.divide(&high.subtract(low)?)?;
+        let below = if is_before { (-1).into() } else { quotient.round(0, Floor)? };
         let bucket = below.clamp((-1).into(), count.into()).to_int().map(|below| below + 1);
         return narrow(bucket, Type::INT4);
     };

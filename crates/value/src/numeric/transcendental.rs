@@ -95,7 +95,14 @@ impl Numeric {
             check_power(self.special(), exponent.special(), whole == *exponent)?;
         }
         if !self.is_finite() || !exponent.is_finite() {
-            return Ok(Self::from_special(self.to_float().powf(exponent.to_float())));
+            // As a float, a huge exponent would always be even.
+            let is_odd = exponent.is_finite() && whole.big().bit(0);
+            let power = self.to_float().powf(exponent.to_float());
+            return Ok(Self::from_special(if is_odd {
+                power.copysign(self.special())
+            } else {
+                power
+            }));
         }
         let negative = self.signum() < 0 && whole.big().bit(0);
         let small = whole.to_int().and_then(|int| i32::try_from(int).ok());
@@ -149,7 +156,10 @@ impl Numeric {
         } else if estimate < -MAX_EXPONENT * 1.003 {
             return Ok(Self::new(0, MAX_INEXACT_SCALE as u16));
         }
-        let weight = (estimate * LOG10_E) as i32;
+        // PostgreSQL estimates to eight digits, which decides the scale near a power of ten.
+        let unit = 10f64.powi((8 - self.ln_weight()?).min(300));
+        let rough = ((self.ln_estimate() * unit).round() * exponent.to_float()).round() / unit;
+        let weight = (if rough.is_finite() { rough } else { estimate } * LOG10_E) as i32;
         let scale = result_scale(weight, self.scale().max(exponent.scale()));
         let working = scale + weight.max(0) + exponent.magnitude().clamp(0, 2000) + GUARD_DIGITS;
         foresee_series(working)?;

@@ -116,6 +116,10 @@ pub(crate) enum Topic<'a> {
         round: u64,
     },
 
+    /// To the arbiter: the log is durable up to here.
+    Witness(RecordId),
+    Witnessed(RecordId),
+
     /// Asks for a snapshot at or after the sender's base.
     WantSnapshot {
         base: RecordId,

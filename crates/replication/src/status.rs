@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, EpochNumber, Member, NodeId, PartitionId, Placement, Profile};
+use crate::{ClusterId, EpochNumber, Member, NodeId, PartitionId, Placement, Profile, RecordId};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Status {
@@ -29,6 +29,9 @@ pub struct CopyStatus {
     pub state: CopyState,
     pub bytes: u64,
     pub load: u32,
+    /// On the primary: how far the log is durable, and how far the arbiter knows it to be.
+    pub durable: Option<RecordId>,
+    pub witnessed: Option<RecordId>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Deserialize, Serialize)]
@@ -55,6 +58,17 @@ pub enum CopyState {
 }
 
 impl Status {
+    /// Whether the arbiters have by `now` witnessed all that was durable `earlier`. Then the loss of
+    /// two disks cannot take any of that away unnoticed.
+    pub fn is_witnessed(earlier: &[Status], now: &[Status]) -> bool {
+        let earlier = earlier.iter().flat_map(|status| &status.copies);
+        let durable: BTreeMap<_, _> =
+            earlier.filter_map(|copy| Some((copy.partition, copy.durable?))).collect();
+        let now = now.iter().flat_map(|status| &status.copies);
+        now.filter(|copy| copy.durable.is_some() && copy.placement.arbiter.is_some())
+            .all(|copy| copy.witnessed >= durable.get(&copy.partition).copied())
+    }
+
     /// Says what keeps a cluster from being whole, given the status of every node that answered.
     /// When nothing does, the cluster can again lose any one disk.
     pub fn problems(statuses: &[Status]) -> Vec<String> {

@@ -18,7 +18,7 @@ use crate::frame::Salt;
 
 const MAGIC: &[u8] = b"Shardline log\n";
 /// Of the manifest and the frames alike.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// Enough to list a log of many terabytes.
 const MAX_BYTES: u64 = 16 << 20;
 

@@ -62,11 +62,20 @@ pub struct EpochState {
     /// Promised proposals above `established`. Any may have been chosen, so recovery needs them
     /// all.
     pub promises: Vec<Epoch>,
+    /// The last record that this node, as arbiter, has been told is durable.
+    pub witnessed: RecordId,
 }
 
 impl EpochState {
     pub fn new(established: Epoch) -> EpochState {
-        EpochState { established, promises: Vec::new() }
+        EpochState { established, promises: Vec::new(), witnessed: RecordId::default() }
+    }
+
+    /// Advances `witnessed`, and returns whether that changed anything.
+    pub fn witness(&mut self, durable: RecordId) -> bool {
+        let later = durable > self.witnessed;
+        self.witnessed = self.witnessed.max(durable);
+        later
     }
 
     pub fn highest(&self) -> EpochNumber {

@@ -3,7 +3,8 @@
 //! After restarts no incarnation that an epoch names is left, and any one disk may be empty or
 //! stale. So recovery hears from *all* nodes of the latest established epoch on any disk, and of
 //! every later promise. Each acknowledged record is then on at least one good disk among them, in
-//! the log that ends with the highest record id.
+//! the log that ends with the highest record id. If two disks are bad it may not be, and the
+//! arbiter's witnessed position shows that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -79,7 +80,10 @@ pub fn decide_recovery(
     // Any two of an epoch's nodes can reconfigure without the third knowing.
     let went_on_unseen =
         |epoch: &Epoch| epoch.nodes().filter(is_lost).count() >= epoch.copies().count();
-    if !loss_accepted && (!answers.iter().any(vouches) || epochs().any(went_on_unseen)) {
+    let witnessed = answers.values().map(|answer| answer.epoch_state.witnessed).max();
+    let is_stale = answers.values().all(|answer| answer.tip < witnessed);
+    if !loss_accepted && (is_stale || !answers.iter().any(vouches) || epochs().any(went_on_unseen))
+    {
         return RecoveryOutcome::NoGoodCopy;
     }
 
@@ -89,7 +93,7 @@ pub fn decide_recovery(
     let (&leader, _) = answers.iter().max_by_key(rank).expect("at least one answer");
     let highest = answers
         .values()
-        .map(|answer| answer.epoch_state.highest())
+        .map(|answer| answer.epoch_state.highest().max(answer.epoch_state.witnessed.epoch))
         .fold(established.number, Ord::max);
     let step = match named().any(|node| is_lost(&node)) {
         true => NUMBERS_SKIPPED_FOR_THE_LOST,

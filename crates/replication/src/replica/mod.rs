@@ -5,6 +5,7 @@
 //! - [`failover`] replaces one epoch by the next.
 //! - [`switchover`] turns a wanted placement into planned changes of epoch.
 //! - [`recovery`] restarts a partition whose epoch has lost its majority.
+//! - [`witness`] lets recovery notice that both replicas' disks are stale.
 //!
 //! One rule orders disk and network throughout: a message that acknowledges anything on disk leaves
 //! only after the log has fsynced everything appended before it.
@@ -15,6 +16,7 @@ mod primary;
 mod recovery;
 mod switchover;
 pub(crate) mod transfer;
+mod witness;
 
 use std::time::Duration;
 
@@ -93,6 +95,8 @@ impl Replica {
             }
             Topic::ReadIndex { epoch, round } => self.on_read_index(cx, from, epoch, round),
             Topic::ReadIndexAck { epoch, round } => self.on_read_index_ack(cx, from, epoch, round),
+            Topic::Witness(durable) => self.on_witness(cx, from, durable),
+            Topic::Witnessed(durable) => self.on_witnessed(from, durable),
             Topic::Chunk(chunk) => self.on_chunk(cx, from, chunk),
             Topic::Propose { parent, proposal } => self.on_propose(cx, from, *parent, *proposal),
             Topic::Move(target) => self.on_move(cx, target),
@@ -129,6 +133,7 @@ impl Replica {
         self.consider_failover(cx);
         self.repeat_proposal(cx);
         self.flush(cx);
+        self.report_to_witness(cx);
         self.drive_switchover(cx);
         self.request_snapshot(cx);
         self.consider_recovery(cx);
@@ -168,7 +173,9 @@ impl Replica {
 
     /// Whether the directory says all that there is to remember.
     pub fn is_obsolete(&self, cx: &Context) -> bool {
-        self.history.is_none() && self.recovery.is_none() && self.is_superseded(cx)
+        let arbiter = cx.replicated(self.partition).arbiter;
+        let is_witness = arbiter.is_some_and(|arbiter| arbiter.node == cx.me.node);
+        self.history.is_none() && self.recovery.is_none() && !is_witness && self.is_superseded(cx)
     }
 
     fn drop_copy(&mut self, cx: &mut Context) {
@@ -261,6 +268,8 @@ impl Replica {
             state,
             bytes: self.history.as_ref().map_or(0, History::bytes),
             load: self.leader.as_ref().map_or(0, |leader| leader.load.rate),
+            durable: self.leader.as_ref().map(|leader| leader.durable),
+            witnessed: self.leader.as_ref().map(|leader| leader.witness.acknowledged),
         })
     }
 }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::switchover::Switchover;
+use super::witness::Witness;
 use super::{RETIREMENT, RETRY, Replica};
 use crate::cluster::directory::Delta;
 use crate::context::Context;
@@ -49,6 +50,7 @@ pub(crate) struct Leader {
     pub(super) learner: Option<Follower>,
     pub(super) durable: RecordId,
     synced: RecordId,
+    pub(super) witness: Witness,
     /// ReadIndex rounds, in which the backup confirms that the epoch is current.
     round_wanted: u64,
     round_sent: u64,
@@ -227,6 +229,7 @@ impl Replica {
                 learner: None,
                 durable: RecordId::default(),
                 synced: RecordId::default(),
+                witness: Witness::default(),
                 round_wanted: 0,
                 round_sent: 0,
                 round_sent_at: cx.now,
@@ -406,6 +409,7 @@ mod tests {
             learner: None,
             durable: inherits,
             synced: inherits,
+            witness: Witness::default(),
             round_wanted: 0,
             round_sent: 0,
             round_sent_at: Time(0),

@@ -173,6 +173,8 @@ pub fn restart(mut target: Target, node: &str) -> Result<()> {
 
 pub fn wait(mut target: Target) -> Result<()> {
     target.wait("waiting for the cluster to be whole", Survey::until_whole)?;
+    let whole = target.survey();
+    target.wait("waiting for the arbiters", |survey| survey.until_witnessed(&whole))?;
     if let Some(local) = target.local.as_mut().filter(|local| !local.layout.joining.is_empty()) {
         let joined = local.layout.joining.clone();
         local.change(|layout| layout.joining = &layout.joining - &joined)?;

@@ -232,6 +232,12 @@ impl Survey {
         obstacles
     }
 
+    /// The goal: all that was durable at an earlier survey has been witnessed.
+    pub fn until_witnessed(&self, earlier: &Survey) -> Vec<String> {
+        let is_behind = !Status::is_witnessed(&earlier.answers, &self.answers);
+        Vec::from_iter(is_behind.then(|| "some have not heard of the latest writes".into()))
+    }
+
     /// The goal: the other nodes say the same of this one as the latest account does.
     pub fn until_agreed(&self, name: &str) -> Vec<String> {
         let others = || self.answers.iter().filter(|status| status.profile.name != name);

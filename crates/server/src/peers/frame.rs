@@ -7,7 +7,7 @@ use shardline_replication::Hello;
 
 const MAGIC: &[u8; 9] = b"shardline";
 /// Raise it with any change to frames, or to the messages inside packets.
-const WIRE_VERSION: u16 = 5;
+const WIRE_VERSION: u16 = 6;
 pub const PREAMBLE_BYTES: usize = MAGIC.len() + 2;
 pub const HEADER_BYTES: usize = 5;
 pub const MAX_PACKET_BYTES: usize = 1 << 30;

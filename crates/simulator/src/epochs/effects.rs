@@ -30,7 +30,8 @@ impl Bounds {
             Step::In(epoch, node, act) => self.act(&mut state, epoch, node, act),
             Step::FetchRows { node, from } => fetch_rows(&mut state, node, from),
             Step::DropCopy(node) => state.write_disk(node, |disk| disk.copy = None),
-            Step::Snapshot(node) => state.snapshot = Some((node, state.node(node).disk.clone())),
+            Step::Snapshot(node) => _ = state.snapshots.insert(node, state.node(node).disk.clone()),
+            Step::StrikeTwo(faults) => self.strike_two(&mut state, faults),
             Step::Strike(node, fault) => self.strike(&mut state, node, fault),
             Step::Mended => mend(&mut state),
         }
@@ -93,14 +94,34 @@ impl Bounds {
                 state.restart(node);
             }
             Act::LearnsOfSettling => state.write_disk(node, |disk| disk.learn(epoch)),
+            Act::Witnesses => {
+                let durable = state.terms[index].on_both_disks();
+                state.write_disk(node, |disk| _ = disk.epoch_state.witness(durable));
+            }
         }
+    }
+
+    /// The cluster was whole, so every other node knows the epoch. If both replicas are struck, only
+    /// what that epoch inherited and what its arbiter has witnessed are still promised.
+    fn strike_two(&self, state: &mut State, faults: [(NodeId, Fault); 2]) {
+        let epoch = state.serving().next().expect("the step is possible").epoch;
+        state.members().for_each(|node| state.write_disk(node, |disk| disk.learn(epoch)));
+        if faults.iter().all(|&(node, _)| epoch.has_copy_on(node)) {
+            let witnessed = epoch.arbiter.map(|it| state.disk(it.node).epoch_state.witnessed);
+            state.saved = vec![epoch.inherits.max(witnessed.unwrap_or_default())];
+            state.lost_both_replicas = true;
+        }
+        faults.into_iter().for_each(|(node, fault)| self.strike(state, node, fault));
+        (state.snapshots, state.faults) = (Default::default(), 1);
+        // Or the ended epoch's last records would count as saved again.
+        self.forget(state);
     }
 
     fn strike(&self, state: &mut State, node: NodeId, fault: Fault) {
         let disk = match fault {
             Fault::Restart => None,
             Fault::EmptyDisk | Fault::Loss => Some(Disk::empty(state.terms[0].epoch)),
-            Fault::OldDisk => state.snapshot.take().map(|(_, disk)| (*disk).clone()),
+            Fault::OldDisk => state.snapshots.remove(&node).map(|disk| (*disk).clone()),
         };
         if let Some(bad) = disk {
             state.write_disk(node, |disk| *disk = bad);
@@ -151,7 +172,7 @@ impl Bounds {
     /// Drops what no later step can depend on, so that equivalent states are visited once.
     fn forget(&self, state: &mut State) {
         if state.faults == self.faults {
-            (state.snapshot, state.unmended) = (None, None);
+            (state.snapshots, state.unmended) = Default::default();
         }
         for index in (0..state.terms.len()).rev() {
             let term = &state.terms[index];

@@ -52,6 +52,10 @@ pub struct Bounds {
     /// Do not wait for redundancy between faults. Rows may then be lost, but never served old.
     #[arg(long)]
     pub overlapping: bool,
+    /// Once, when the cluster is whole, let any two disks be emptied or made old together. What the
+    /// arbiter has witnessed must then be served, or nothing.
+    #[arg(long, requires = "overlapping")]
+    pub two_disks: bool,
     /// Hand over without first draining the log, to show that draining only saves time.
     #[arg(long)]
     pub hasty: bool,
@@ -105,6 +109,8 @@ pub enum Rule {
     RefuseAfterLosses,
     /// A bad disk counts as bad until its node has learnt the current epoch.
     Relearn,
+    /// Recovery refuses a log that ends before what an arbiter has witnessed.
+    Witness,
 }
 
 impl Bounds {
@@ -138,6 +144,7 @@ impl Bounds {
             // A dropped rule must be shown to lose records, not just to stall.
             _ if self.without.is_some() => true,
             RecoveryOutcome::Missing(_) => false,
+            RecoveryOutcome::NoGoodCopy if state.lost_both_replicas => true,
             // Refusing is right once the lost are enough to have gone on by themselves.
             RecoveryOutcome::NoGoodCopy => lost >= if self.few_machines { 1 } else { 2 },
         }
@@ -218,7 +225,7 @@ impl Chooser<Bounds> for Tastes {
         let weight = |step: &Step| match step {
             Step::Propose { .. } => weights[0],
             Step::Convene { .. } => weights[1],
-            Step::Snapshot(_) | Step::Strike(..) => weights[2],
+            Step::Snapshot(_) | Step::Strike(..) | Step::StrikeTwo(_) => weights[2],
             Step::In(.., Act::Writes | Act::Strays) => weights[3],
             Step::FetchRows { .. } => weights[4],
             Step::In(.., Act::LearnsOfSettling) | Step::DropCopy(_) | Step::Mended => weights[5],

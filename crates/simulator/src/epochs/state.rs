@@ -1,5 +1,6 @@
 //! What the model knows at one moment: the nodes' disks, and all that was ever sent about each epoch.
 
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -138,8 +139,10 @@ pub struct State {
     pub terms: Vec<Arc<Term>>,
     /// The last saved record; several, if saved histories have forked.
     pub saved: Vec<RecordId>,
-    /// A disk as it once was, and the node whose bad disk or loss has not yet been made good.
-    pub snapshot: Option<(NodeId, Arc<Disk>)>,
+    /// Disks as they once were.
+    pub snapshots: BTreeMap<NodeId, Arc<Disk>>,
+    pub lost_both_replicas: bool,
+    /// The node whose bad disk or loss has not yet been made good.
     pub unmended: Option<NodeId>,
     pub proposals: u8,
     pub writes: u8,
@@ -175,7 +178,8 @@ impl State {
             nodes: (0..nodes).map(node).collect(),
             terms: vec![Arc::new(first)],
             saved: vec![inherits],
-            snapshot: None,
+            snapshots: BTreeMap::new(),
+            lost_both_replicas: false,
             unmended: None,
             proposals: 0,
             writes: 0,

@@ -33,6 +33,7 @@ pub enum Step {
     DropCopy(NodeId),
     Snapshot(NodeId),
     Strike(NodeId, Fault),
+    StrikeTwo([(NodeId, Fault); 2]),
     /// As when `cluster wait` succeeds.
     Mended,
 }
@@ -49,6 +50,8 @@ pub enum Act {
     /// As a learner that is given up on: gets the log so far, and no more.
     Strays,
     LearnsOfSettling,
+    /// As the arbiter: fsyncs the primary's durable position.
+    Witnesses,
 }
 
 impl Bounds {
@@ -63,6 +66,7 @@ impl Bounds {
                     (Act::Follows, self.may_follow(state, term, node)),
                     (Act::Strays, may_stray && self.may_be_learner(state, term, node)),
                     (Act::LearnsOfSettling, self.may_learn(state, term, node)),
+                    (Act::Witnesses, self.may_witness(state, term, node)),
                 ];
                 let acts = acts.into_iter().filter(|&(_, possible)| possible);
                 steps.extend(acts.map(|(act, _)| Step::In(term.epoch, node, act)));
@@ -86,8 +90,24 @@ impl Bounds {
                 steps.push(Step::DropCopy(node));
             }
         }
-        if state.faults < self.faults {
+        if self.two_disks && state.faults == 0 {
+            self.list_double_faults(state, steps);
+        } else if state.faults < self.faults {
             self.list_faults(state, steps);
+        }
+    }
+
+    fn list_double_faults(&self, state: &State, steps: &mut Vec<Step>) {
+        let copied = |node: &NodeId| state.snapshots.contains_key(node);
+        let uncopied = state.nodes().filter(|node| !copied(node) && state.snapshots.len() < 2);
+        steps.extend(uncopied.map(Step::Snapshot));
+        if state.serving().any(|term| term.replicated) {
+            let empty = state.nodes().map(|node| (node, Fault::EmptyDisk));
+            let all = empty.chain(state.nodes().filter(copied).map(|node| (node, Fault::OldDisk)));
+            for one in all.clone() {
+                let others = all.clone().filter(|other| other.0 > one.0);
+                steps.extend(others.map(|other| Step::StrikeTwo([one, other])));
+            }
         }
     }
 
@@ -135,6 +155,14 @@ impl Bounds {
             && replicated.number < term.epoch.number
             && (self.keeps(Rule::Tombstone) || epoch_state.permits(term.epoch.number))
             && (copy.is_some() || !epoch_state.promises.is_empty() || state.unmended == Some(node))
+    }
+
+    /// Only some bounds have this step, since it multiplies the states.
+    fn may_witness(&self, state: &State, term: &Term, node: NodeId) -> bool {
+        self.two_disks
+            && term.has_begun()
+            && term.epoch.arbiter.is_some_and(|arbiter| arbiter.node == node)
+            && state.disk(node).epoch_state.witnessed < term.on_both_disks()
     }
 
     fn may_lead(&self, state: &State, peer: Peer, epoch: &Epoch) -> bool {
@@ -214,6 +242,9 @@ impl Bounds {
         if !self.keeps(Rule::FollowNotes) {
             answers.values_mut().for_each(|answer| answer.epoch_state.promises.clear());
         }
+        if !self.keeps(Rule::Witness) {
+            answers.values_mut().for_each(|it| it.epoch_state.witnessed = Default::default());
+        }
         let members = state.members().filter(|_| self.keeps(Rule::LoneHearsEveryone));
         let mut outcome = decide_recovery(&answers, members, |node| match state.node(node).lost {
             true if !self.keeps(Rule::RefuseAfterLosses) => MemberState::LostWithData,
@@ -263,10 +294,10 @@ impl Bounds {
         let alone = last.is_some_and(|term| is_lone(term));
         let redundant = self.overlapping || state.unmended.is_none() && !alone;
         for (node, &fault) in state.nodes().flat_map(|n| self.kinds.iter().map(move |k| (n, k))) {
-            let possible = match (fault, &state.snapshot) {
+            let possible = match (fault, state.snapshots.keys().next()) {
                 (Fault::Restart, _) => true,
                 (Fault::EmptyDisk | Fault::Loss, _) => redundant,
-                (Fault::OldDisk, Some((of, _))) => redundant && *of == node,
+                (Fault::OldDisk, Some(of)) => redundant && *of == node,
                 (Fault::OldDisk, None) => {
                     steps.push(Step::Snapshot(node));
                     false

@@ -70,6 +70,14 @@ fn after_two_losses_old_rows_are_never_served() {
 }
 
 #[test]
+fn after_two_bad_disks_what_was_witnessed_is_served_or_nothing_is() {
+    holds_in_every_state("--nodes 3 --proposals 1 --writes 2 --two-disks --overlapping");
+    let flags = "--nodes 4 --proposals 4 --writes 2 --strays 1 --two-disks --overlapping";
+    let finding = bounds(flags).sample(1, 500_000);
+    assert!(finding.counterexample.is_none(), "{finding}");
+}
+
+#[test]
 fn long_histories_keep_the_promises_too() {
     let all = "--kinds restart,empty-disk,old-disk,loss --few-machines";
     let flags = format!("--nodes 5 --proposals 6 --writes 2 --strays 2 --faults 3 {all}");
@@ -103,6 +111,7 @@ fn every_rule_is_needed() {
                         sample("--nodes 3 --roles 1 --few-machines --kinds old-disk")
                     }
                     Rule::RefuseAfterLosses => sample("--kinds loss --faults 2 --overlapping"),
+                    Rule::Witness => without("--nodes 3 --two-disks --overlapping").check(1),
                     Rule::Relearn => without("--writes 0 --kinds empty-disk --faults 2").check(1),
                 };
                 println!("without {rule:?}, {} states: {finding}", finding.states);

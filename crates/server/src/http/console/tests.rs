@@ -11,6 +11,8 @@ fn round(second: u64, epoch: u64, [primary, backup]: [&str; 2], down: &str) -> R
     let node = |name: &str| {
         let profile = Profile { name: name.into(), ..Profile::default() };
         let copy = |state| CopyStatus {
+            durable: None,
+            witnessed: None,
             partition: PartitionId(0),
             epoch: EpochNumber(epoch),
             placement: Placement {

@@ -1,0 +1,52 @@
+//! The arbiter as a witness of how far a partition's log has got.
+//!
+//! Within an epoch only the two replicas know that. If both their disks were put back to an earlier
+//! state, recovery would serve that state as current. So the primary reports its durable position,
+//! off the commit path, and the arbiter fsyncs it. Recovery refuses a log that ends before it.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::context::Context;
+use crate::message::Topic;
+use crate::{Peer, RecordId, Time};
+
+/// With a round trip and an fsync, this must stay within the second that may go unseen.
+const REPORT_INTERVAL: Duration = Duration::from_millis(300);
+
+/// The primary's side.
+#[derive(Default)]
+pub(super) struct Witness {
+    /// The latest position that an arbiter has fsynced.
+    pub acknowledged: RecordId,
+    report_at: Time,
+}
+
+impl Replica {
+    pub(super) fn report_to_witness(&mut self, cx: &mut Context) {
+        if let Some(leader) = &mut self.leader
+            && let Some(arbiter) = leader.epoch.arbiter
+            && leader.witness.acknowledged < leader.durable
+            && leader.witness.report_at <= cx.now
+        {
+            // On a common beat, so that a node's reports to one arbiter share a packet and an fsync.
+            let beat = REPORT_INTERVAL.as_micros() as u64;
+            leader.witness.report_at = Time((cx.now.0 / beat + 1) * beat);
+            cx.tell(arbiter.node, self.partition, Topic::Witness(leader.durable));
+        }
+    }
+
+    /// A durable record stays so, whoever has led since. So a report needs no check of its epoch.
+    pub(super) fn on_witness(&mut self, cx: &mut Context, from: Peer, durable: RecordId) {
+        if self.epoch_state.witness(durable) {
+            self.log_epoch_state(cx);
+        }
+        cx.tell_when_synced(from.node, self.partition, Topic::Witnessed(durable));
+    }
+
+    pub(super) fn on_witnessed(&mut self, from: Peer, durable: RecordId) {
+        if let Some(leader) = self.leader.as_mut().filter(|it| it.epoch.arbiter == Some(from)) {
+            leader.witness.acknowledged = leader.witness.acknowledged.max(durable);
+        }
+    }
+}

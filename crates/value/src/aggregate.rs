@@ -178,7 +178,7 @@ impl Accumulator {
         }
 
         use Operation::{Average, Join, Spread, Sum};
-        let exact = |sum: Numeric| Ok(State::ExactMoments { squares: sum.multiply(&sum)?, sum });
+        let exact = |sum: Numeric| Ok(State::ExactMoments { squares: Numeric::ZERO.plus_product(&sum, &sum)?, sum });
         let float = |sum: f64| State::FloatMoments { sum, squares: sum.abs() * 0.0 };
         Ok(match (self.aggregate.operation, arguments) {
             (Sum | Average, &[Value::Int(int)]) => State::Whole(int.into()),
@@ -205,7 +205,7 @@ impl Accumulator {
                 combine(self.aggregate.operation, running, next)?;
             }
             (State::ExactMoments { sum, squares }, State::ExactMoments { sum: s, squares: q }) => {
-                (*sum, *squares) = (sum.add(&s)?, squares.add(&q)?);
+                (*sum, *squares) = (sum.add(&s)?, squares.plus_product(&q, &1.into())?);
             }
             (State::FloatMoments { sum, squares }, State::FloatMoments { sum: s, squares: q }) => {
                 let (ours, theirs) = (self.count as f64, count as f64);
@@ -287,7 +287,7 @@ fn exact_spread(
     of_sample: bool,
     root: bool,
 ) -> Result<Numeric> {
-    let numerator = squares.multiply(&count.into())?.subtract(&sum.multiply(sum)?)?;
+    let numerator = Numeric::ZERO.plus_product(squares, &count.into())?.plus_product(sum, &sum.negated())?;
     if numerator.is_zero() {
         return Ok(Numeric::ZERO);
     }

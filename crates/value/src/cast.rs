@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::Category;
 use crate::value::unpadded;
-use crate::wire::parse_float;
+use crate::wire::{parse_float, parse_single_byte, single_byte};
 use crate::{
     Context, Kind, Numeric, Result, SqlError, SqlState, Text, TimeZone, Type, Value, Volatility,
     time, work,
@@ -110,7 +110,7 @@ impl Cast {
             }
             (Value::Text(text), Kind::Text | Kind::Varchar) => Value::Text(text),
             (Value::Text(text), Kind::Int4) if from == Type::CHAR => {
-                Value::Int(text.bytes().next().map_or(0, |byte| (byte as i8).into()))
+                Value::Int((parse_single_byte(&text) as i8).into())
             }
             // Only an interval's modifier affects how it is read: `interval '1' day`.
             (Value::Text(text), Kind::Interval) if from == Type::UNKNOWN => {
@@ -199,11 +199,7 @@ fn convert_int(int: i64, from: Type, to: Type) -> Result<Value> {
         Kind::Float4 => Value::Real(int as f32),
         Kind::Float8 => Value::Float(int as f64),
         Kind::Bool => Value::Bool(int != 0),
-        Kind::Char => match int {
-            0 => "".into(),
-            1..128 => char::from(int as u8).to_string().into(),
-            _ => return Err(integer_out_of_range(to)),
-        },
+        Kind::Char => single_byte(i8::try_from(int).map_err(|_| integer_out_of_range(to))? as u8),
         // An OID and an `integer` are the same 32 bits.
         Kind::Int4 => (int as i32).into(),
         Kind::Int8 => int.into(),

@@ -20,6 +20,7 @@ mod function;
 pub mod key;
 mod numeric;
 mod overload;
+mod postgres;
 pub mod row;
 mod sql_state;
 mod time;
@@ -38,6 +39,7 @@ pub use function::{
 };
 pub use numeric::Numeric;
 pub use overload::{NoOverload, Resolved, choose_overload, common_type};
+pub use postgres::PostgresRoutine;
 pub use sql_state::SqlState;
 pub use time::{Interval, TimeZone};
 pub use types::{Kind, Type};

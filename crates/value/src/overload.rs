@@ -5,7 +5,7 @@
 
 use crate::cast::required_coercion;
 use crate::types::Category;
-use crate::{Coercion, Result, SqlError, SqlState, Type};
+use crate::{Coercion, PostgresRoutine, Result, SqlError, SqlState, Type};
 
 /// The routine that a call means.
 #[derive(Clone, Debug)]
@@ -24,27 +24,12 @@ pub enum NoOverload {
 
 const ADD_CASTS: &str = "You might need to add explicit type casts.";
 
-/// Functions that PostgreSQL has and we lack. They are refused, rather than reported as misspelt.
-fn is_unsupported_function(name: &str) -> bool {
-    const FAMILIES: &str = "json_ jsonb_ lo_ pg_ regr_ ts_ to_json to_ts txid_ xml xpath";
-    const NAMES: &str = "\
-        acosh array_dims array_fill array_positions array_to_json asinh atanh bit_count convert \
-        corr cosd cosh cot covar_pop covar_samp cume_dist current_query daterange get_bit \
-        grouping hashint4 hashint8 hashtext hashtextextended inet_client_addr inet_server_addr \
-        inet_server_port int4range int8range make_time mode normalize nth_value numrange \
-        overlaps parse_ident percent_rank percentile_cont percentile_disc regexp_instr \
-        regexp_matches regexp_split_to_table row_to_json set_bit setseed sind sinh \
-        string_to_table tand tanh timeofday to_ascii trim_array tsrange tstzrange unistr";
-    FAMILIES.split(' ').any(|prefix| name.starts_with(prefix))
-        || NAMES.split(' ').any(|n| n == name)
-}
-
 impl NoOverload {
     pub fn for_function(self, name: &str, arguments: &[Type]) -> SqlError {
         let types: Vec<_> = arguments.iter().map(|argument| argument.base().to_string()).collect();
         let call = format!("function {name}({})", types.join(", "));
         let message = match self {
-            Self::Missing if is_unsupported_function(name) => return SqlError::unsupported(call),
+            _ if self.is_unsupported(name, arguments) => return SqlError::unsupported(call),
             Self::Missing => format!("{call} does not exist"),
             Self::Ambiguous => format!("{call} is not unique"),
         };
@@ -53,8 +38,16 @@ impl NoOverload {
 
     pub(crate) fn for_operator(self, name: &str, left: Option<Type>, right: Type) -> SqlError {
         let prefix = left.map_or(String::new(), |left| format!("{} ", left.base()));
+        if self.is_unsupported(name, &Vec::from_iter(left.into_iter().chain([right]))) {
+            return SqlError::unsupported(format_args!("operator {prefix}{name} {}", right.base()));
+        }
         let problem = if self == Self::Missing { "does not exist" } else { "is not unique" };
         self.error("operator", format!("operator {problem}: {prefix}{name} {}", right.base()))
+    }
+
+    /// Whether the routine is one that PostgreSQL has, and so is not misspelt.
+    fn is_unsupported(self, name: &str, arguments: &[Type]) -> bool {
+        self == Self::Missing && PostgresRoutine::named(name).is_some_and(|it| it.accepts(arguments))
     }
 
     fn error(self, noun: &str, message: String) -> SqlError {
@@ -178,7 +171,7 @@ fn settle_unknowns<T>(candidates: &mut Vec<(T, &[Parameter])>, arguments: &[Type
     });
 }
 
-fn accepts(parameters: &[Parameter], arguments: &[Type]) -> bool {
+pub(crate) fn accepts(parameters: &[Parameter], arguments: &[Type]) -> bool {
     parameters.len() == arguments.len()
         && parameters.iter().zip(arguments).all(|(parameter, &argument)| match *parameter {
             Parameter::Of(wanted) => is_implicit(argument, wanted),

@@ -109,11 +109,6 @@ const HEADER: i32 = 4;
 /// In an interval's modifier, the precision that keeps every digit.
 const FULL_PRECISION: i32 = 0xFFFF;
 
-/// Types that PostgreSQL has and we lack. They are refused, rather than reported as misspelt.
-const UNSUPPORTED: &str = "bit box cid cidr circle daterange inet int4range int8range json jsonb \
-    jsonpath line lseg macaddr macaddr8 money numrange path pg_lsn point polygon record refcursor \
-    tid time timetz trigger tsquery tsrange tstzrange tsvector varbit xid xid8 xml";
-
 impl Type {
     /// Finds a type by its name in `pg_type`, to which the parser reduces the other spellings.
     pub fn from_name(name: &str, modifiers: &[i32]) -> Result<Self> {
@@ -122,7 +117,7 @@ impl Type {
         let mut nameable = Self::scalars().filter(|&scalar| scalar != Self::JSON);
         match nameable.find(|scalar| scalar.facts().name == scalar_name) {
             Some(scalar) => Ok(Self { is_array, modifier: scalar.pack(modifiers)?, ..scalar }),
-            None if UNSUPPORTED.split(' ').any(|known| known == scalar_name) => {
+            None if crate::postgres::has_type(scalar_name) => {
                 Err(SqlError::unsupported(format_args!("type {name}")))
             }
             None => Err(SqlError::new(
@@ -264,6 +259,11 @@ impl Type {
         let mut fields = BITS.iter().filter(|(bit, _)| mask >> bit & 1 == 1).map(|&(_, name)| name);
         let coarsest = fields.next()?;
         Some((coarsest, fields.next_back().unwrap_or(coarsest)))
+    }
+
+    /// Whether the modifier changes how text is read, as that of `interval day` does for `'5'`.
+    pub fn has_reading_modifier(self) -> bool {
+        !self.is_array && self.interval_fields().is_some()
     }
 
     pub(crate) fn category(self) -> Category {

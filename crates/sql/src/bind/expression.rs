@@ -8,6 +8,7 @@ use pg_raw_parse::{ConstValue, Node};
 use shardline_value::{Coercion, Result, Type, Value};
 
 use super::introspection::{EXPANDED, EXPANDED_FIELDS};
+use super::operator::Binary;
 use super::row::row_text;
 use super::{Binder, Typed};
 use crate::parse::tree;
@@ -117,6 +118,9 @@ impl Binder<'_> {
         let ty = tree::resolve_type(cast.type_name())?;
         if let (Node::A_ArrayExpr(array), Some(element)) = (cast.arg(), ty.element()) {
             let elements = self.expressions(array.elements())?.into_iter();
+            if elements.as_slice().iter().any(|value| value.ty.element().is_some()) {
+                refuse!("an array of several dimensions");
+            }
             let elements = elements.map(|value| self.cast(value, element, Coercion::Explicit));
             return Ok(Typed::new(Expr::apply(Op::Array, elements.collect::<Result<_>>()?), ty));
         }
@@ -170,13 +174,13 @@ impl Binder<'_> {
 
     fn case(&mut self, case: &CaseExpr) -> Result<Typed> {
         let subject = tree::present(case.arg()).map(|node| self.expression(node)).transpose()?;
-        let has_subject = subject.is_some();
+        let subject = subject.map(|subject| self.settle(subject)).transpose()?;
         let otherwise = match tree::present(case.defresult()) {
             Some(node) => self.lazily(node)?,
             None => Typed::new(Expr::NULL, Type::UNKNOWN),
         };
         // PostgreSQL gives ELSE the first say in the type.
-        let (mut tests, mut results) = (Vec::from_iter(subject), vec![otherwise]);
+        let (mut tests, mut results) = (Vec::new(), vec![otherwise]);
         for branch in case.args() {
             if let Node::CaseWhen(branch) = branch {
                 tests.push(self.lazily(branch.expr())?);
@@ -185,6 +189,18 @@ impl Binder<'_> {
         }
         let (mut results, ty) = self.unify("CASE", results)?;
         let otherwise = results.remove(0);
+        let mut has_subject = false;
+        if let Some(subject) = subject {
+            has_subject = is_compared_alike(subject.ty, &tests)?;
+            if has_subject {
+                tests.insert(0, subject);
+            } else if subject.expr.is_volatile() || !subject.expr.may_be_copied() {
+                refuse!("a volatile or large subject of CASE that is compared as several types");
+            } else {
+                let compared = tests.into_iter().map(|it| self.binary("=", subject.clone(), it));
+                tests = compared.collect::<Result<_>>()?;
+            }
+        }
         let mut tests = match has_subject {
             true => self.comparable(tests)?,
             false => {
@@ -197,6 +213,12 @@ impl Binder<'_> {
         arguments.extend(tests.into_iter().zip(results).flat_map(<[Expr; 2]>::from));
         arguments.push(otherwise);
         Ok(Typed::new(Expr::apply(if has_subject { Op::Switch } else { Op::Case }, arguments), ty))
+    }
+
+    /// A literal that nothing has given a type is text.
+    fn settle(&mut self, value: Typed) -> Result<Typed> {
+        let ty = if value.ty == Type::UNKNOWN { Type::TEXT } else { value.ty };
+        Ok(Typed::new(self.cast(value, ty, Coercion::Implicit)?, ty))
     }
 
     fn subscript(&mut self, indirection: &A_Indirection) -> Result<Typed> {
@@ -260,6 +282,13 @@ impl Binder<'_> {
         let now = self.scalar_function("now", Vec::new())?;
         Ok(Typed::new(self.cast(now, ty, Coercion::Explicit)?, ty))
     }
+}
+
+/// Whether `=` brings a subject to the same type for each of some values.
+fn is_compared_alike(subject: Type, values: &[Typed]) -> Result<bool> {
+    let types = values.iter().map(|value| Ok(Binary::resolve("=", subject, value.ty)?.left));
+    let types = types.collect::<Result<Vec<_>>>()?;
+    Ok(types.iter().all(|ty| ty.is_integer()) || types.windows(2).all(|pair| pair[0] == pair[1]))
 }
 
 pub fn all_of(mut conditions: Vec<Expr>) -> Expr {

@@ -24,13 +24,14 @@ use pg_raw_parse::Node;
 use scope::Level;
 pub use scope::{Precedence, Shape, Variable, shape_digest};
 use shardline_value::{Cast, Coercion, Result, SqlError, Type, Value};
+use statement::Reading;
 pub use statement::{Bound, Planned, count_parameters, plan_statement};
 use with::CommonTable;
 
 use crate::access::Need;
 use crate::catalog::{Attribute, Database, Oid, Presence, Table};
 use crate::parse::tree::{self, Tree};
-use crate::plan::{self, Expr, Op, Plan, Slots};
+use crate::plan::{self, Expr, Op, Plan, Slot, Slots};
 use crate::{Column, bail, error};
 
 /// Plans are dropped and encoded by recursion that has no checkpoint, and passes over them are
@@ -45,6 +46,8 @@ pub struct Binder<'a> {
     text: Option<&'a str>,
     /// Those of unknown type get one from their first use.
     parameters: Vec<Type>,
+    /// Further readings of those that arrive as text, as a literal is read anew for each use.
+    readings: Vec<Reading>,
     variables: Vec<Variable>,
     precedence: Precedence,
     slots: Slots,
@@ -102,6 +105,7 @@ impl<'a> Binder<'a> {
             text: None,
             slots: Slots(parameters.len()),
             parameters,
+            readings: Vec::new(),
             variables: Vec::new(),
             precedence: Precedence::Neither,
             levels: Vec::new(),
@@ -201,13 +205,10 @@ impl<'a> Binder<'a> {
 
     /// `None` if there is no such cast. It fails on a literal that the type cannot hold.
     fn try_cast(&mut self, mut value: Typed, to: Type, coercion: Coercion) -> Result<Option<Expr>> {
-        if let (Expr::Variable(slot), Type::UNKNOWN) = (&value.expr, value.ty)
-            && let Some(parameter) = self.parameters.get_mut(slot.0)
+        if let (&Expr::Variable(slot), Type::UNKNOWN) = (&value.expr, value.ty)
+            && slot.0 < self.parameters.len()
         {
-            if *parameter == Type::UNKNOWN {
-                *parameter = if has_names(to) { Type::TEXT } else { to.base() };
-            }
-            value.ty = *parameter;
+            value = self.read_parameter(slot, to);
         }
         let Some(cast) = Cast::find(value.ty, to, coercion) else { return Ok(None) };
         if let Some(function) = naming_function(value.ty, to) {
@@ -224,6 +225,25 @@ impl<'a> Binder<'a> {
                 constant.map_or_else(|| Expr::apply(Op::Cast(cast), vec![expr]), Expr::Constant)
             }
         }))
+    }
+
+    /// Gives a parameter of unknown type the type that a use of it wants.
+    fn read_parameter(&mut self, parameter: Slot, wanted: Type) -> Typed {
+        let ty = match wanted {
+            _ if has_names(wanted) => Type::TEXT,
+            _ if wanted.has_reading_modifier() => wanted,
+            _ => wanted.base(),
+        };
+        let declared = &mut self.parameters[parameter.0];
+        if *declared == Type::UNKNOWN {
+            *declared = ty.base();
+        }
+        if *declared == ty {
+            return Typed::new(Expr::Variable(parameter), ty);
+        }
+        let slot = self.slots.take();
+        self.readings.push(Reading { parameter, slot, ty });
+        Typed::new(Expr::Variable(slot), ty)
     }
 
     pub fn cast(&mut self, value: Typed, to: Type, coercion: Coercion) -> Result<Expr> {

@@ -27,7 +27,7 @@ pub struct Planned {
     pub tag: Tag,
     pub parameters: Vec<Type>,
     /// The parameters that arrive as text, because their types were not declared.
-    untyped: Vec<usize>,
+    untyped: Vec<Reading>,
     /// For `COPY FROM`, the columns. Its rows are its one parameter.
     pub copied: Option<Vec<Column>>,
     pub columns: Option<Rc<[Column]>>,
@@ -35,6 +35,13 @@ pub struct Planned {
     pub shape: u32,
     pub footprint: Footprint,
     pub needs: Vec<Need>,
+}
+
+/// A parameter's text is read as a value of some type, into some slot.
+pub(super) struct Reading {
+    pub parameter: Slot,
+    pub slot: Slot,
+    pub ty: Type,
 }
 
 /// A statement that has a plan, before that is optimized.
@@ -61,9 +68,11 @@ impl Planned {
                 "{given} parameters were given, but the statement has {needed}"
             );
         }
-        for &position in &self.untyped {
-            if let Some(text) = values[position].as_str() {
-                values[position] = Value::from_text(text, self.parameters[position], context)?;
+        for &Reading { parameter, slot, ty } in &self.untyped {
+            if let Some(text) = values[parameter.0].as_str() {
+                let value = Value::from_text(text, ty, context)?;
+                values.resize(values.len().max(slot.0 + 1), Value::Null);
+                values[slot.0] = value;
             }
         }
         Ok(values)
@@ -97,7 +106,9 @@ pub fn plan_statement(database: &Database, text: &str, declared: Vec<Type>) -> R
     let settle = |ty| if ty == Type::UNKNOWN { Type::TEXT } else { ty };
     let parameters: Vec<Type> = binder.parameters.into_iter().map(settle).collect();
     let needs_reading = |&i: &usize| declared[i] == Type::UNKNOWN && parameters[i] != Type::TEXT;
-    let untyped = (0..declared.len()).filter(needs_reading).collect();
+    let in_place = |i| Reading { parameter: Slot(i), slot: Slot(i), ty: parameters[i] };
+    let mut untyped = binder.readings;
+    untyped.extend((0..declared.len()).filter(needs_reading).map(in_place));
     let exchanged = columns.as_deref().or(copied.as_deref()).unwrap_or_default();
     let types: Vec<Type> = exchanged.iter().map(|column| column.ty).collect();
     let shape = BuildHasherDefault::<DefaultHasher>::default().hash_one(types) as u32;

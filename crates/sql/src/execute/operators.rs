@@ -236,6 +236,14 @@ impl Run {
     ) -> Result<impl Iterator<Item = Value>> {
         let (start, stop, step) = (&arguments[0], &arguments[1], &arguments[2]);
         let is_defined = !arguments.iter().any(Value::is_null);
+        for (value, role) in [(start, "start value"), (stop, "stop value"), (step, "step size")] {
+            if let (Value::Numeric(number), true) = (value, is_defined)
+                && !number.is_finite()
+            {
+                let what = if number.is_nan() { "NaN" } else { "infinity" };
+                bail!(INVALID_PARAMETER_VALUE, "{role} cannot be {what}");
+            }
+        }
         let direction = step.cmp(&match step {
             Value::Numeric(_) => Value::Numeric(0.into()),
             Value::Interval(_) => Value::Interval(Interval::default()),

@@ -17,7 +17,7 @@ const VERBS: &[&str] = &["select", "insert", "update", "delete", "call", "with"]
 const BEFORE_A_VALUE: &[&str] =
     &["(", ",", "=", "<", ">", "<=", ">=", "<>", "!=", "+", "-", "*", "/", "and", "between"];
 const NEED_LITERALS: &[&str] = &["group", "distinct", "union", "intersect", "except"];
-const SIZED_TYPES: &[&str] = &["numeric", "decimal", "dec", "bpchar", "timestamptz", "bit"];
+const SIZED_TYPES: &[&str] = &["numeric", "decimal", "dec", "bpchar", "varchar", "timestamp", "timestamptz", "time", "timetz", "interval", "bit", "varbit", "varying"];
 
 pub struct Lifted {
     pub text: String,
@@ -45,7 +45,7 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
                 // What names an index must look like its definition.
                 is_naming = token.is("conflict") || (is_naming && !token.is("do"));
             }
-            Kind::Symbol if token.is("(") && previous.is_any(SIZED_TYPES) => return None,
+            Kind::Symbol if token.is("(") && may_take_modifiers(previous) => return None,
             Kind::Number | Kind::String | Kind::Symbol if !is_ordering && !is_naming => {
                 if let Some((value, ty)) = literal(previous, &mut token, &mut tokens) {
                     lifted.values.push(value);
@@ -60,6 +60,11 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
     }
     lifted.text.push_str(&text[copied..]);
     (!lifted.values.is_empty()).then_some(lifted)
+}
+
+fn may_take_modifiers(name: Token) -> bool {
+    let name = name.text.trim_matches('"');
+    SIZED_TYPES.iter().any(|sized| sized.eq_ignore_ascii_case(name))
 }
 
 /// Reads a literal that starts at `token`, and leaves `token` at its end.

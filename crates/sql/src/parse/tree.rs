@@ -39,7 +39,7 @@ impl Tree {
             fiber::aside(move || parse(&text))
         };
         match parsed {
-            Ok(tree) if tree.len() == 1 => Ok(Tree(tree)),
+            Ok(tree) if tree.len() == 1 => check_numbers(text).map(|()| Tree(tree)),
             Ok(_) => bail!(SYNTAX_ERROR, "expected exactly one statement"),
             Err(Error::Parse(error)) => {
                 let error = error!(SYNTAX_ERROR, "{error}");
@@ -54,6 +54,17 @@ impl Tree {
 
     pub fn root(&self) -> Node<'_> {
         self.0.first().map_or(Node::None, |statement| statement.stmt())
+    }
+}
+
+/// The grammar is that of a later PostgreSQL, which also reads `1_000` and `0x10`.
+fn check_numbers(text: &str) -> Result<()> {
+    let is_junk = |c: char| c == '_' || c.is_ascii_alphabetic() && !matches!(c, 'e' | 'E');
+    match Lexer::new(text).find(|token| token.kind == Kind::Number && token.text.contains(is_junk)) {
+        Some(junk) => {
+            bail!(SYNTAX_ERROR, "trailing junk after numeric literal at or near \"{}\"", junk.text)
+        }
+        None => Ok(()),
     }
 }
 

@@ -72,6 +72,7 @@ pub async fn invoke(run: &Run, function: Rc<Function>, frame: &Frame<'_>) -> Flo
     Ok(match (returned, &routine.returns) {
         _ if routine.returns_set => interpreter.results.into_inner().into_value(),
         (Some(value), _) => value,
+        (None, Returns::Nothing) if routine.language == Language::Sql => Value::Null,
         (None, Returns::Nothing) => "".into(),
         (None, _) if !function.program.outputs.is_empty() => {
             interpreter.result(interpreter.outputs())

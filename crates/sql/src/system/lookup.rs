@@ -1,6 +1,6 @@
 //! The functions by which clients look things up in the catalog, and the `reg` types' names.
 
-use shardline_value::{Result, Type, Value};
+use shardline_value::{PostgresRoutine, Result, Type, Value};
 
 use super::TABLES;
 use super::builtin::relation_in;
@@ -66,7 +66,7 @@ pub static LOOKUPS: &[Lookup] = lookups! {
     to_regproc(TEXT) -> REGPROC = call.routine_oid().ok();
     regclassout(OID) -> TEXT = call.named(call.relation_name().map(quote_if_needed));
     regtypeout(OID) -> TEXT = call.named(Type::from_oid(call.oid().0).map(|ty| ty.to_string()));
-    regprocout(OID) -> TEXT = call.named(call.routine().map(|it| quote_if_needed(&it.name)));
+    regprocout(OID) -> TEXT = call.named(call.routine_name().map(quote_if_needed));
     regnamespaceout(OID) -> TEXT = call.named(call.namespace_name());
 
     format_type(OID, INT4) -> TEXT = call.formatted_type();
@@ -138,12 +138,18 @@ impl Call<'_> {
     fn routine_oid(&self) -> Result<i64> {
         self.number(0).map(Ok).unwrap_or_else(|| {
             let name = relation_in(self.text(0))?;
-            match self.schema().routines_named(&name)[..] {
-                [only] => Ok(only.id.0.into()),
-                [] => bail!(UNDEFINED_FUNCTION, "function \"{name}\" does not exist"),
+            match (&self.schema().routines_named(&name)[..], PostgresRoutine::named(&name)) {
+                ([only], None) => Ok(only.id.0.into()),
+                ([], Some(builtin)) if !builtin.is_overloaded() => Ok(builtin.oid.into()),
+                ([], None) => bail!(UNDEFINED_FUNCTION, "function \"{name}\" does not exist"),
                 _ => bail!(AMBIGUOUS_FUNCTION, "more than one function named \"{name}\""),
             }
         })
+    }
+
+    fn routine_name(&self) -> Option<&str> {
+        let builtin = || PostgresRoutine::with_oid(self.oid().0).map(|it| it.name);
+        self.routine().map(|it| it.name.as_str()).or_else(builtin)
     }
 
     fn routine(&self) -> Option<&Routine> {
@@ -164,8 +170,14 @@ impl Call<'_> {
 
     fn formatted_type(&self) -> String {
         let modifier = self.int(1).map_or(-1, |modifier| modifier as i32);
-        Type::from_oid(self.oid().0)
-            .map_or("???".into(), |ty| ty.with_modifier(modifier).to_string())
+        match Type::from_oid(self.oid().0).map(|ty| ty.with_modifier(modifier)) {
+            // Plain `character` would be read back as `character(1)`.
+            Some(Type::BPCHAR) if self.int(1).is_some() => "bpchar".into(),
+            Some(ty) if ty == Type::BPCHAR.array() && self.int(1).is_some() => "bpchar[]".into(),
+            Some(ty) => ty.to_string(),
+            None if self.oid().0 == 0 => "-".into(),
+            None => "???".into(),
+        }
     }
 
     fn comment(&self) -> Option<&str> {

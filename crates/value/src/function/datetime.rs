@@ -190,7 +190,13 @@ fn define_constructors(table: &mut Table) {
         "make_timestamptz"(y: int4, m: int4, d: int4, h: int4, min: int4, s: float8, zone: text)
             -> timestamptz = {
             let local = make_day(y, m, d)?.at(make_time(h, min, s)?)?;
-            Value::TimestampTz(TimeZone::lookup(zone)?.to_utc(local)?)
+            Value::TimestampTz(match time::numeric_zone(zone)? {
+                Some(offset) => time::shifted(local, -offset)?,
+                None if zone.starts_with(|c: char| c.is_ascii_digit()) => Err(SqlError::invalid_parameter(
+                    format!("invalid input syntax for type numeric time zone: \"{zone}\""),
+                ))?,
+                None => TimeZone::lookup(zone)?.to_utc(local)?,
+            })
         };
         "make_interval"(y: int4, m: int4, w: int4, d: int4, h: int4, min: int4, s: float8)
             -> interval = {

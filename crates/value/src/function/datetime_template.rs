@@ -23,8 +23,13 @@ const PATTERNS: &str = "HH24 HH12 HH MI SSSSS SSSS SS MS US FF1 FF2 FF3 FF4 FF5 
     P.M. Y,YYY YYYY YYY YY Y IYYY IYY IY IDDD ID IW I BC AD B.C. A.D. MONTH MON MM DAY DY DDD DD D \
     WW W CC J Q RM TZH TZM TZ OF FX TM";
 
+const ROMAN_MONTHS: [&str; 12] =
+    ["I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII"];
+
 enum Piece<'a> {
     Literal(char),
+    /// Space or punctuation, outside quotes.
+    Separator(char),
     Field(Field<'a>),
 }
 
@@ -59,15 +64,24 @@ fn pieces(mut template: &str) -> Vec<Piece<'_>> {
                 (padded, length) = (true, pattern.len() + ordinal.map_or(0, str::len));
             }
             None if c == '"' => quoted = !quoted,
-            None if template.starts_with("\\\"") => {
-                pieces.push(Piece::Literal('"'));
+            None if !quoted && template.starts_with("\\\"") => {
+                pieces.push(Piece::Separator('"'));
                 length = 2;
             }
+            None if quoted && c == '\\' && let Some(escaped) = template[1..].chars().next() => {
+                pieces.push(Piece::Literal(escaped));
+                length += escaped.len_utf8();
+            }
+            None if !quoted && is_separator(c) => pieces.push(Piece::Separator(c)),
             None => pieces.push(Piece::Literal(c)),
         }
         template = &template[length..];
     }
     pieces
+}
+
+fn is_separator(c: char) -> bool {
+    c.is_ascii_punctuation() || c.is_ascii_whitespace()
 }
 
 fn unsupported(field: &Field) -> SqlError {
@@ -93,7 +107,7 @@ fn write(subject: &Subject, template: &str) -> Result<Option<String>> {
     let mut out = String::new();
     for piece in pieces(template) {
         match piece {
-            Piece::Literal(c) => out.push(c),
+            Piece::Literal(c) | Piece::Separator(c) => out.push(c),
             Piece::Field(field) => {
                 let number = subject.number(field.pattern).map(|number| field.write_number(number));
                 out +=
@@ -169,11 +183,15 @@ impl Subject {
             "MON" => month[..3].into(),
             "DY" => weekday[..3].into(),
             "TZ" => abbreviation.clone(),
+            "RM" => format!("{:1$}", ROMAN_MONTHS[day.month() as usize - 1], width.min(4)),
             "TZH" | "OF" => {
-                let mut text = Vec::new();
-                let unit = if field.pattern == "OF" { MINUTE } else { HOUR };
-                time::write_offset(offset - offset % unit, &mut text);
-                String::from_utf8(text).ok()?
+                let sign = if *offset < 0 { '-' } else { '+' };
+                let width = if field.padded || field.pattern == "TZH" { 2 } else { 0 };
+                let hours = format!("{sign}{:0width$}", offset.abs() / HOUR);
+                match field.pattern == "OF" && offset % HOUR != 0 {
+                    true => format!("{hours}:{:02}", offset.abs() % HOUR / MINUTE),
+                    false => hours,
+                }
             }
             _ => return None,
         };
@@ -223,22 +241,42 @@ struct Reading {
 impl Reading {
     fn of(mut input: &str, template: &str) -> Result<Self> {
         let (mut reading, pieces) = (Self::default(), pieces(template));
+        // How many more characters have been skipped than the template has asked for.
+        let mut surplus = 0;
+        let whole = input;
+        let skip_spaces = |input: &mut &str| {
+            let before = std::mem::replace(input, input.trim_ascii_start());
+            (before.len() - input.len()) as isize
+        };
         for (index, piece) in pieces.iter().enumerate() {
+            if input.is_empty() {
+                break;
+            } else if index == 0 || matches!(piece, Piece::Field(_)) {
+                surplus += skip_spaces(&mut input);
+            }
             match piece {
-                _ if input.is_empty() => break,
                 Piece::Field(field) => {
-                    let abutting = matches!(pieces.get(index + 1), Some(Piece::Field(_)));
-                    input = reading.read(input.trim_start(), field, abutting)?.trim_start();
+                    let start = whole.len() - input.len();
+                    let is_unsigned = field.pattern == "TZH" && !input.starts_with(['+', '-']);
+                    if is_unsigned && surplus > 0 && whole[..start].ends_with('-') {
+                        input = &whole[start - 1..];
+                    }
+                    let is_open = !field.padded || field.ordinal.is_some();
+                    let abutting = match pieces.get(index + 1) {
+                        Some(Piece::Field(_)) => !is_open,
+                        Some(Piece::Literal(next)) => !is_open && next.is_ascii_digit(),
+                        _ => false,
+                    };
+                    input = reading.read(input, field, abutting)?;
+                    surplus = skip_spaces(&mut input);
                 }
                 // A separator matches any other, or none; a letter matches any one character.
-                Piece::Literal(literal) => {
-                    let signs_offset = matches!(pieces.get(index + 1), Some(Piece::Field(f)) if f.pattern == "TZH");
-                    let matches = |c: char| match c {
-                        '-' if signs_offset => false,
-                        _ => literal.is_alphanumeric() || !c.is_alphanumeric(),
-                    };
-                    input = input.strip_prefix(matches).unwrap_or(input);
-                }
+                Piece::Separator(_) => match input.strip_prefix(is_separator) {
+                    Some(rest) => input = rest,
+                    None => surplus -= 1,
+                },
+                Piece::Literal(_) if surplus > 0 => surplus -= 1,
+                Piece::Literal(_) => input = input.strip_prefix(|_| true).unwrap_or(input),
             }
         }
         Ok(reading)

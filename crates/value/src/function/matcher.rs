@@ -73,8 +73,12 @@ impl Matcher {
 
     /// The matches in turn. An error is the last item.
     pub fn matches<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Result<Captures>> {
+        self.matches_from(text, 0)
+    }
+
+    pub fn matches_from<'a>(&'a self, text: &'a str, from: usize) -> impl Iterator<Item = Result<Captures>> {
         let mut search = Search { matcher: self, text, steps: 0, scout: None };
-        let mut next = Some(0);
+        let mut next = Some(from);
         std::iter::from_fn(move || {
             let found = search.find(next.take().filter(|&from| from <= text.len())?).transpose()?;
             next = found.as_ref().ok().map(whole).map(|at| at.end + usize::from(at.is_empty()));

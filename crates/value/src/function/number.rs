@@ -8,6 +8,7 @@ use crate::cast::{check_float, narrow};
 use crate::numeric::Rounding::{Ceiling, Floor, HalfAwayFromZero, TowardZero};
 use crate::numeric::{Rounding, check_logarithm, check_power, negative_root};
 use crate::overload::Parameter;
+use crate::work::{MOST_STEPS, foresee, too_much_work};
 use crate::{Numeric, Result, SqlError, SqlState, Type, Value};
 
 const FIRST_OVERFLOWING_FACTORIAL: i64 = 32_178;
@@ -188,6 +189,12 @@ fn define_numerics(table: &mut Table) {
         "scale"(x: numeric) -> int4 = x.is_finite().then(|| x.scale());
         "min_scale"(x: numeric) -> int4 = x.is_finite().then(|| x.trimmed().scale());
         "trim_scale"(x: numeric) -> numeric = x.trimmed();
+        "gcd"(a: numeric, b: numeric) -> numeric = numeric_gcd(a, b)?;
+        "lcm"(a: numeric, b: numeric) -> numeric = match numeric_gcd(a, b)? {
+            divisor if divisor.is_zero() => divisor,
+            divisor => (a.divide_to(&divisor, 0, TowardZero)?.multiply(b)?.abs())
+                .round(divisor.scale(), TowardZero)?,
+        };
         "sqrt"(x: numeric) -> numeric = x.sqrt()?;
         "exp"(x: numeric) -> numeric = x.exp()?;
         "ln"(x: numeric) -> numeric = x.ln()?;
@@ -201,6 +208,23 @@ fn define_numerics(table: &mut Table) {
         "width_bucket"(x: numeric, low: numeric, high: numeric, count: int4) -> int4 =
             width_bucket(x, low, high, count)?;
     }
+}
+
+fn numeric_gcd(a: &Numeric, b: &Numeric) -> Result<Numeric> {
+    if !a.is_finite() || !b.is_finite() {
+        return Ok(Numeric::NAN);
+    }
+    let scale = a.scale().max(b.scale());
+    let (mut a, mut b, mut steps) = (a.abs(), b.abs(), 0);
+    while !b.is_zero() {
+        steps += a.heap_size() * b.heap_size() / 64 + 64;
+        if steps > MOST_STEPS {
+            return Err(too_much_work("gcd"));
+        }
+        foresee(steps)?;
+        (b, a) = (a.remainder(&b)?, b);
+    }
+    a.round(scale, TowardZero)
 }
 
 /// Multiplies the integers from `low` to `high` by halves, so that few of the products are big.

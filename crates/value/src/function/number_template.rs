@@ -67,6 +67,10 @@ impl Template {
             let after_point = template.pieces.contains(&Piece::Point);
             match pair {
                 ['"', _] => quoted = !quoted,
+                ['\\', next] if quoted || next == '"' => {
+                    template.pieces.push(Piece::Literal(chars.next().unwrap_or(c)));
+                    continue;
+                }
                 _ if quoted => template.pieces.push(Piece::Literal(c)),
                 ['9' | '0', _] => {
                     template.pieces.push(Piece::Digit { zero: c == '0' });
@@ -146,7 +150,7 @@ impl Template {
         };
         let digits = self.digits(&rounded.abs().to_string());
         let has_point =
-            self.fraction > 0 || self.compact || digits.iter().all(|digit| *digit == Some('#'));
+            self.fraction > 0 || digits.iter().all(|digit| *digit == Some('#'));
         let mut digits = digits.into_iter();
         let last =
             self.pieces.iter().rposition(|p| matches!(p, Piece::Digit { .. } | Piece::Point));

@@ -11,7 +11,7 @@ use super::like::escape_character;
 use super::matcher::{Matcher, invalid, too_complex, whole};
 use super::string::check_length;
 use crate::work::MOST_STEPS;
-use crate::{Result, SqlError, Value};
+use crate::{Result, SqlError, SqlState, Value};
 
 /// These bound the time that compiling takes.
 const LONGEST_PATTERN: usize = 32 << 10;
@@ -26,8 +26,10 @@ pub(super) fn define(table: &mut Table) {
         "regexp_like"(s: text, re: text) -> boolean = compile(re, "")?.matcher.is_match(s)?;
         "regexp_like"(s: text, re: text, flags: text) -> boolean =
             compile(re, once(flags, "regexp_like")?)?.matcher.is_match(s)?;
-        "regexp_count"(s: text, re: text) -> int4 =
-            compile(re, "")?.matcher.matches(s).try_fold(0i64, |n, found| found.map(|_| n + 1))?;
+        "regexp_count"(s: text, re: text) -> int4 = count(s, re, 1, "")?;
+        "regexp_count"(s: text, re: text, start: int4) -> int4 = count(s, re, start, "")?;
+        "regexp_count"(s: text, re: text, start: int4, flags: text) -> int4 =
+            count(s, re, start, once(flags, "regexp_count")?)?;
         "regexp_match"(s: text, re: text) -> text_array = compile(re, "")?.groups(s)?;
         "regexp_match"(s: text, re: text, flags: text) -> text_array =
             compile(re, once(flags, "regexp_match")?)?.groups(s)?;
@@ -37,9 +39,15 @@ pub(super) fn define(table: &mut Table) {
             similar_substring(s, pattern, escape_character(escape)?)?;
         "regexp_substr"(s: text, re: text) -> text =
             compile(re, "")?.matcher.matches(s).next().transpose()?.map(|found| &s[whole(&found)]);
-        "regexp_replace"(s: text, re: text, with: text) -> text = replace(s, re, with, "")?;
+        "regexp_replace"(s: text, re: text, with: text) -> text = replace(s, re, with, 1, None, "")?;
         "regexp_replace"(s: text, re: text, with: text, flags: text) -> text =
-            replace(s, re, with, flags)?;
+            replace(s, re, with, 1, None, flags)?;
+        "regexp_replace"(s: text, re: text, with: text, start: int4) -> text =
+            replace(s, re, with, start, None, "")?;
+        "regexp_replace"(s: text, re: text, with: text, start: int4, n: int4) -> text =
+            replace(s, re, with, start, Some(n), "")?;
+        "regexp_replace"(s: text, re: text, with: text, start: int4, n: int4, flags: text) -> text =
+            replace(s, re, with, start, Some(n), flags)?;
         "regexp_split_to_array"(s: text, re: text) -> text_array = compile(re, "")?.split(s)?;
         "regexp_split_to_array"(s: text, re: text, flags: text) -> text_array =
             compile(re, once(flags, "regexp_split_to_array")?)?.split(s)?;
@@ -150,11 +158,41 @@ fn once<'a>(flags: &'a str, function: &str) -> Result<&'a str> {
     if flags.contains('g') { Err(SqlError::invalid_parameter(refusal())) } else { Ok(flags) }
 }
 
-fn replace(text: &str, source: &str, replacement: &str, flags: &str) -> Result<String> {
-    let most = if flags.contains('g') { usize::MAX } else { 1 };
+/// The offset of a character that is counted from 1. It may be past the end.
+fn offset_of(text: &str, start: i64) -> Result<usize> {
+    let starts = text.char_indices().map(|(offset, _)| offset).chain([text.len()]);
+    Ok({ starts }.nth(at_least(1, start, "start")? - 1).unwrap_or(usize::MAX))
+}
+
+fn at_least(least: i64, value: i64, parameter: &str) -> Result<usize> {
+    let invalid = || format!("invalid value for parameter \"{parameter}\": {value}");
+    (value >= least).then_some(value as usize).ok_or_else(|| SqlError::invalid_parameter(invalid()))
+}
+
+fn count(text: &str, source: &str, start: i64, flags: &str) -> Result<i64> {
+    let (from, pattern) = (offset_of(text, start)?, compile(source, flags)?);
+    pattern.matcher.matches_from(text, from).try_fold(0, |count, found| found.map(|_| count + 1))
+}
+
+/// Replaces the `nth` match from `start` on, or every one if that is 0.
+fn replace(
+    text: &str,
+    source: &str,
+    replacement: &str,
+    start: i64,
+    nth: Option<i64>,
+    flags: &str,
+) -> Result<String> {
+    let from = offset_of(text, start)?;
+    let nth = at_least(0, nth.unwrap_or((!flags.contains('g')).into()), "n")?;
+    let most = if nth == 0 { usize::MAX } else { nth };
     let (mut out, mut copied, mut expansions) = (String::new(), 0, 0);
-    for found in compile(source, flags)?.matcher.matches(text).take(most) {
+    let pattern = compile(source, flags)?;
+    for (found, number) in pattern.matcher.matches_from(text, from).take(most).zip(1..) {
         let found = found?;
+        if number < nth {
+            continue;
+        }
         out.push_str(&text[copied..whole(&found).start]);
         copied = whole(&found).end;
         let group = |index| found.get_group(index).map_or("", |span| &text[span]);
@@ -309,7 +347,7 @@ fn similar_parts(pattern: &str, escape: Option<char>) -> Result<Vec<String>> {
     if parts.len() > 2 {
         let message =
             "SQL regular expression may not contain more than two escape-double-quote separators";
-        return Err(SqlError::new(crate::SqlState::INVALID_USE_OF_ESCAPE_CHARACTER, message));
+        return Err(SqlError::new(SqlState::INVALID_USE_OF_ESCAPE_CHARACTER, message));
     }
     parts.push(out);
     Ok(parts)

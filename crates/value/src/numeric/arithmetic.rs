@@ -79,6 +79,16 @@ impl Numeric {
         Self::checked(product, scale.min(MAX_SCALE))
     }
 
+    /// `self + a * b` without rounding or limits, for a sum of squares that no client will see.
+    pub(crate) fn plus_product(&self, a: &Self, b: &Self) -> Result<Self> {
+        let scale = self.scale().max(a.scale() + b.scale());
+        if scale <= MAX_SCALE || !(self.is_finite() && a.is_finite() && b.is_finite()) {
+            return self.add(&a.multiply(b)?);
+        }
+        let product = a.big() * b.big() * big_power_of_ten(scale - a.scale() - b.scale());
+        Ok(Self::from_big(self.big_at(scale) + product, scale as u16))
+    }
+
     /// Gives at least 16 significant digits. PostgreSQL estimates where they start from the leading
     /// digits in base 10,000, so the scale moves in steps of four.
     pub fn divide(&self, divisor: &Self) -> Result<Self> {

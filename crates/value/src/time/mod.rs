@@ -14,7 +14,7 @@ mod zone;
 pub(crate) use self::calendar::{Day, MONTHS, WEEKDAYS};
 pub(crate) use self::field::Unit;
 pub use self::interval::Interval;
-pub(crate) use self::parse::{parse_date, parse_timestamp, parse_timestamptz};
+pub(crate) use self::parse::{numeric_zone, parse_date, parse_timestamp, parse_timestamptz};
 pub use self::zone::TimeZone;
 use crate::wire::write_padded;
 use crate::{Result, SqlError, SqlState, Type};

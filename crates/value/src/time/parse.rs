@@ -103,12 +103,14 @@ struct Fields<'a> {
 impl<'a> Fields<'a> {
     fn read(mut self, mut text: &'a str, context: &Context) -> Result<Reading, Problem> {
         loop {
+            // After a space, a minus sign begins an offset.
+            let is_spaced = text.starts_with(' ') && text.trim_start().starts_with('-');
             text = text.trim_start_matches([' ', '\t', '\n', ',']);
             match text.bytes().next() {
                 None => return self.finish(),
                 Some(b'0'..=b'9') => self.read_digits(&mut text)?,
                 Some(b'a'..=b'z') => self.read_word(&mut text, context)?,
-                Some(b'-' | b'/' | b'.') if !self.has_date() => text = &text[1..],
+                Some(b'-' | b'/' | b'.') if !self.has_date() && !is_spaced => text = &text[1..],
                 Some(sign @ (b'+' | b'-')) => {
                     text = &text[1..];
                     let offset = offset(take(&mut text, |c| c.is_ascii_digit() || c == ':'))?;
@@ -220,6 +222,18 @@ fn time_of_day(clock: &str) -> Result<i64, Problem> {
     let time = hours * HOUR + minutes * MINUTE + seconds * SECOND;
     let time = time + (fraction * 1e6).round_ties_even() as i64;
     if minutes < 60 && seconds <= 60 && time <= DAY { Ok(time) } else { Err(Problem::FieldRange) }
+}
+
+/// The offset that a zone such as `+05:30` stands for, east of Greenwich as in ISO 8601.
+pub(crate) fn numeric_zone(zone: &str) -> Result<Option<i64>> {
+    let Some(unsigned) = zone.strip_prefix(['+', '-']) else { return Ok(None) };
+    match offset(unsigned) {
+        Ok(offset) => Ok(Some(if zone.starts_with('-') { -offset } else { offset })),
+        Err(Problem::OffsetRange) => {
+            Err(SqlError::invalid_parameter(format!("numeric time zone \"{zone}\" out of range")))
+        }
+        Err(_) => Ok(None),
+    }
 }
 
 /// `h`, `hhmm`, `h:mm` or `h:mm:ss`.

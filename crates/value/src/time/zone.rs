@@ -12,15 +12,9 @@ use crate::{Result, SqlError};
 
 static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
 
-/// The commonest abbreviations, with their minutes east of Greenwich.
-#[rustfmt::skip]
-const ABBREVIATIONS: [(&str, i64); 30] = [
-    ("z", 0), ("zulu", 0), ("ut", 0), ("utc", 0), ("gmt", 0), ("wet", 0), ("bst", 60), ("cet", 60),
-    ("cest", 120), ("eet", 120), ("ist", 120), ("eest", 180), ("msk", 180), ("hkt", 480),
-    ("sgt", 480), ("jst", 540), ("kst", 540), ("aest", 600), ("aedt", 660), ("nzst", 720),
-    ("nzdt", 780), ("edt", -240), ("est", -300), ("cdt", -300), ("cst", -360), ("mdt", -360),
-    ("mst", -420), ("pdt", -420), ("pst", -480), ("hst", -600),
-];
+/// PostgreSQL's default abbreviations. Each stands for minutes east of Greenwich or, if its meaning
+/// has changed over the years, for a zone.
+const ABBREVIATIONS: &str = include_str!("abbreviations.txt");
 
 /// UTC by default. Offsets are microseconds east of Greenwich.
 #[derive(Clone, Default)]
@@ -29,12 +23,29 @@ pub struct TimeZone(Option<Arc<Named>>);
 struct Named {
     name: String,
     rules: tz::TimeZone,
+    /// Set if the zone only tells what this abbreviation has meant.
+    abbreviation: Option<&'static str>,
+}
+
+impl Named {
+    /// What the abbreviation meant last before a time, or else first after it.
+    fn meaning(&self, at: jiff::Timestamp) -> Option<Offset> {
+        const MOST_TRANSITIONS: usize = 400;
+        let wanted = self.abbreviation?;
+        let just_after = at + jiff::SignedDuration::from_secs(1);
+        let nearest = self.rules.preceding(just_after).take(MOST_TRANSITIONS);
+        let mut nearest = nearest.chain(self.rules.following(at).take(MOST_TRANSITIONS));
+        nearest.find(|it| it.abbreviation().eq_ignore_ascii_case(wanted)).map(|it| it.offset())
+    }
 }
 
 impl TimeZone {
     /// Reads a value of the `TimeZone` setting: a name, hours east, or a POSIX rule.
     pub fn parse(name: &str) -> Result<Self> {
         let zone = match name.parse::<f64>() {
+            _ if let Some(offset) = name.strip_prefix('<').and_then(|it| it.split_once('>'))
+                && let Ok(Some(offset)) = super::parse::numeric_zone(offset.0)
+                && let Some(zone) = Self::fixed(offset).filter(|zone| zone.name() == name) => Some(zone),
             Ok(hours) if hours.abs() < 24.0 => Self::fixed((hours * 3600.0) as i64 * SECOND),
             _ => Self::named(name),
         };
@@ -44,12 +55,19 @@ impl TimeZone {
 
     /// Reads the zone of `AT TIME ZONE` or of a timestamp, where abbreviations count too.
     pub(crate) fn lookup(name: &str) -> Result<Self> {
-        let abbreviation = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
-        abbreviation
-            .map_or_else(|| Self::named(name), |&(_, minutes)| Self::fixed(minutes * MINUTE))
-            .ok_or_else(|| {
-                SqlError::invalid_parameter(format!("time zone \"{name}\" not recognized"))
-            })
+        let mut entries = ABBREVIATIONS.split_whitespace().filter_map(|it| it.split_once('='));
+        let zone = match entries.find(|(known, _)| known.eq_ignore_ascii_case(name)) {
+            None => Self::named(name),
+            Some((_, meaning)) if let Ok(minutes) = meaning.parse::<i64>() => {
+                Self::fixed(minutes * MINUTE)
+            }
+            Some((known, zone)) => DATABASE.get(zone).ok().map(|rules| {
+                Self(Some(Arc::new(Named { name: zone.into(), rules, abbreviation: Some(known) })))
+            }),
+        };
+        zone.ok_or_else(|| {
+            SqlError::invalid_parameter(format!("time zone \"{name}\" not recognized"))
+        })
     }
 
     fn named(name: &str) -> Option<Self> {
@@ -61,7 +79,7 @@ impl TimeZone {
             .or_else(|_| tz::TimeZone::posix(&format!("UTC{name}")))
             .ok()?;
         let name = rules.iana_name().map_or_else(|| name.to_uppercase(), str::to_owned);
-        Some(Self(Some(Arc::new(Named { name, rules }))))
+        Some(Self(Some(Arc::new(Named { name, rules, abbreviation: None }))))
     }
 
     pub(crate) fn fixed(offset: i64) -> Option<Self> {
@@ -72,8 +90,8 @@ impl TimeZone {
         };
         let rules =
             tz::TimeZone::fixed(Offset::from_seconds((offset / SECOND).try_into().ok()?).ok()?);
-        let name = format!("<{}>{}", written(offset).replace(':', ""), written(-offset));
-        (offset.abs() < 24 * HOUR).then(|| Self(Some(Arc::new(Named { name, rules }))))
+        let name = format!("<{}>{}", written(offset), written(-offset));
+        (offset.abs() < 24 * HOUR).then(|| Self(Some(Arc::new(Named { name, rules, abbreviation: None }))))
     }
 
     pub fn name(&self) -> &str {
@@ -82,11 +100,17 @@ impl TimeZone {
 
     pub(crate) fn abbreviation_at(&self, utc: i64) -> String {
         let Some(zone) = &self.0 else { return "UTC".into() };
-        zone.rules.to_offset_info(instant(utc)).abbreviation().into()
+        match zone.rules.to_offset_info(instant(utc)).abbreviation() {
+            // A fixed offset is called by what its name has in angle brackets.
+            _ if let Some((own, _)) = zone.name.split_once('>') => own.trim_start_matches('<').into(),
+            abbreviation => abbreviation.into(),
+        }
     }
 
     pub(crate) fn offset_at(&self, utc: i64) -> i64 {
-        self.0.as_ref().map_or(0, |zone| micros(zone.rules.to_offset(instant(utc))))
+        self.0.as_ref().map_or(0, |zone| {
+            micros(zone.meaning(instant(utc)).unwrap_or_else(|| zone.rules.to_offset(instant(utc))))
+        })
     }
 
     pub(crate) fn to_local(&self, utc: i64) -> i64 {
@@ -101,7 +125,8 @@ impl TimeZone {
         | AmbiguousOffset::Gap { before: offset, .. }
         | AmbiguousOffset::Fold { after: offset, .. }) =
             zone.rules.to_ambiguous_timestamp(civil).offset();
-        shifted(local, -micros(offset))
+        let meaning = zone.meaning(instant(local.saturating_sub(micros(offset))));
+        shifted(local, -micros(meaning.unwrap_or(offset)))
     }
 }
 

@@ -27,7 +27,8 @@ impl Value {
             Kind::Oid | Kind::RegClass | Kind::RegType | Kind::RegProc | Kind::RegNamespace => {
                 u32::from_be_bytes(take(input)?).into()
             }
-            Kind::Text | Kind::Varchar | Kind::Bpchar | Kind::Name | Kind::Char => {
+            Kind::Char => super::single_byte(u8::from_be_bytes(take(input)?)),
+            Kind::Text | Kind::Varchar | Kind::Bpchar | Kind::Name => {
                 return Self::from_text(utf8(input)?, of, context);
             }
             Kind::Void | Kind::Unknown | Kind::Json => {
@@ -63,7 +64,7 @@ impl Value {
                 let width = usize::try_from(of.size()).map_or(8, |size| size.min(8));
                 out.extend_from_slice(&int.to_be_bytes()[8 - width..]);
             }
-            Self::Text(text) if text.is_empty() && of == Type::CHAR => out.push(0),
+            Self::Text(text) if of == Type::CHAR => out.push(super::parse_single_byte(text)),
             Self::Text(text) | Self::Char(text) => out.extend_from_slice(text.as_bytes()),
             Self::Bool(bool) => out.push((*bool).into()),
             Self::Real(real) => out.extend(real.to_be_bytes()),

@@ -6,7 +6,7 @@ mod float;
 mod text;
 
 pub(crate) use self::float::parse_float;
-pub(crate) use self::text::{parse_escaped_bytes, parse_hex};
+pub(crate) use self::text::{parse_escaped_bytes, parse_hex, parse_single_byte, single_byte};
 use crate::{Result, SqlError, SqlState};
 
 /// Checks that bytes from a client are text: UTF-8, without NUL.

@@ -23,7 +23,7 @@ impl Value {
             Kind::Text | Kind::Varchar | Kind::Unknown => text.into(),
             Kind::Bpchar => Self::Char(text.into()),
             Kind::Name => text[..text.floor_char_boundary(NAME_LENGTH)].into(),
-            Kind::Char => text[..text.ceil_char_boundary(1)].into(),
+            Kind::Char => single_byte(parse_single_byte(text)),
             Kind::Void => "".into(),
             Kind::Json => return Err(SqlError::unsupported("type json")),
             Kind::Bool => Self::Bool(parse_bool(text)?),
@@ -95,6 +95,24 @@ fn parse_int(text: &str, of: Type) -> Result<Value> {
     };
     let message = || format!("value \"{text}\" is out of range for type {of}");
     value.ok_or_else(|| SqlError::out_of_range(message()))
+}
+
+/// The first byte, which may be written as a backslash and three octal digits.
+pub(crate) fn parse_single_byte(text: &str) -> u8 {
+    match *text.as_bytes() {
+        [b'\\', a @ b'0'..=b'7', b @ b'0'..=b'7', c @ b'0'..=b'7'] => (a & 3) << 6 | (b & 7) << 3 | c & 7,
+        [first, ..] => first,
+        [] => 0,
+    }
+}
+
+/// A `"char"`, which is held as it is written.
+pub(crate) fn single_byte(byte: u8) -> Value {
+    match byte {
+        0 => "".into(),
+        1..128 => char::from(byte).to_string().into(),
+        _ => format!("\\{byte:03o}").into(),
+    }
 }
 
 fn parse_bool(text: &str) -> Result<bool> {

@@ -89,7 +89,19 @@ impl Judge {
             [right] if is_operator => resolve_operator(name, None, right),
             _ => resolve_function(name, types),
         };
-        let Ok(resolved) = resolved else { return };
+        let resolved = match resolved {
+            Ok(resolved) => resolved,
+            // A call that PostgreSQL understands is never said not to exist.
+            Err(error) if error.code == SqlState::UNDEFINED_FUNCTION => {
+                let nulls = types.iter().map(|&of| Sample { text: None, of }.to_string());
+                let query = call_query(name, &nulls.collect::<Vec<_>>());
+                if self.ask(&query).is_ok() && Type::from_name(name, &[]).is_err() {
+                    self.check(name, &query, Err(error));
+                }
+                return;
+            }
+            Err(_) => return,
+        };
         if resolved.routine.volatility() == Volatility::Volatile
             || samples::reads_clock(name, types)
         {
@@ -100,11 +112,7 @@ impl Judge {
                 .map(|i| samples::argument(name, i, types[i], resolved.arguments[i], &mut self.rng))
                 .collect();
             let sql: Vec<String> = samples.iter().map(Sample::to_string).collect();
-            let query = match &sql[..] {
-                [left, right] if is_operator => format!("SELECT {left} {name} {right}"),
-                [right] if is_operator => format!("SELECT {name} {right}"),
-                _ => format!("SELECT pg_catalog.{name}({})", sql.join(", ")),
-            };
+            let query = call_query(name, &sql);
             let ours = (samples.iter().zip(&resolved.arguments))
                 .map(|(sample, &to)| self.cast(sample, to, Coercion::Implicit))
                 .collect::<Result<Vec<_>>>()
@@ -149,6 +157,15 @@ impl Judge {
         println!("{} cases", self.cases);
         assert!(self.differences.is_empty());
         assert!(self.cases >= least_cases, "too many cases were refused");
+    }
+}
+
+fn call_query(name: &str, arguments: &[String]) -> String {
+    let is_operator = !name.starts_with(char::is_alphabetic);
+    match arguments {
+        [left, right] if is_operator => format!("SELECT {left} {name} {right}"),
+        [right] if is_operator => format!("SELECT {name} {right}"),
+        _ => format!("SELECT pg_catalog.{name}({})", arguments.join(", ")),
     }
 }
 
@@ -263,6 +280,16 @@ fn aggregates_merged_from_two_parts() {
         }
     }
     judge.verdict(3_000);
+}
+
+#[test]
+fn lists_of_names_are_postgresqls() {
+    let Some(mut judge) = Judge::new() else { return };
+    for list in ["routines", "types"] {
+        let read = |kind| std::fs::read_to_string(format!("src/postgres/{list}.{kind}")).unwrap();
+        let rows = judge.ask(&read("sql")).unwrap().into_iter().flatten().flatten();
+        assert!(rows.eq(read("txt").lines()), "{list}.txt is out of date");
+    }
 }
 
 impl std::fmt::Display for Sample {

@@ -103,7 +103,8 @@ fn spellings(of: Type) -> &'static str {
              2024-01-02 24:00:00;2024-01-02 24:00:01;2024-01-02 23:59:60;2024-01-02 03:60;\
              2024-01-02 03:04:05 PST;2024-07-02 03:04 Europe/London;2024-01-02 03:04 Mars/Base;\
              2024-01-02 03:04+16;2024-01-02 03:04:05 -8;2024-01-02 12:00 am;2024-01-02 13:00 pm;\
-             Tue Jan 02 03:04:05 2024 UTC;0000-01-01;4714-11-24 BC;4714-11-22 BC;294277-01-02;\
+             Tue Jan 02 03:04:05 2024 UTC;2012-06-01 12:00 MSK;2005-06-01 12:00 MSK;\
+             Feb 16 17:32:01 -0097;0000-01-01;4714-11-24 BC;4714-11-22 BC;294277-01-02;\
              5874897-12-31;5874898-01-01;2024-01;;junk;12:00;2024-01-02 junk;2024-01-02 +02;\
              2024-01-02 03:04:05+00:00:30;2024-01-02 03:04:05 UTC+3;2024-01-02 3"
         }
@@ -156,12 +157,12 @@ pub fn argument(name: &str, position: usize, of: Type, wanted: Type, rng: &mut R
              century;millennium;dow;doy;isodow;isoyear;julian;epoch;timezone;timezone_hour;junk"
         }
         ("timezone", 0) | ("date_trunc", 2) | ("make_timestamptz", _) => {
-            "UTC;Asia/Kolkata;europe/london;PST;UTC+3;Australia/Sydney;Nowhere"
+            "UTC;Asia/Kolkata;europe/london;PST;UTC+3;Australia/Sydney;Nowhere;+05:30;-3;MSK;NPT"
         }
         ("~~" | "!~~" | "~~*" | "!~~*" | "like", 1) | ("like_escape" | "similar_to_escape", 0) => {
             r"%;a%;%c;_;a_c;%b%;h_llo%;%l%o%d;a\\b;a\%;;%_;A%;_%_;a,%;(a|b)+"
         }
-        ("like_escape" | "similar_to_escape", 1) => r";\;a;,;ab",
+        ("like_escape" | "similar_to_escape", 1) | ("substring", 2) => r";\;a;,;ab",
         (_, 1) if name.contains('~') || name.starts_with("regexp") || name == "substring" => {
             r"a;^a.c$;[a-c]+;(a)(b)?;a|ab|abc;\s*;\w+;l+?;[[:upper:]];x*;;,;\d{2};[^,]*;(;a**;\yw;[]a];a{"
         }
@@ -173,18 +174,19 @@ pub fn argument(name: &str, position: usize, of: Type, wanted: Type, rng: &mut R
         ("format", 0) => "%s;%I;%L;a%%b;%5s|;%-5s|;%1$s %1$L;%s %s;%;%d;plain;%0$s",
         ("to_char", _) | ("to_number", 1) if rng.bool() || name == "to_number" => {
             "999;0000;9.99;0.00;FM999.99;FM990.00;999,999.99;FM9G999G990D00;S999;999S;999.9MI;\
-             999PR;$9,990.00;FM000000;.999;FM9.90;99.;L999;"
+             999PR;$9,990.00;FM000000;.999;FM9.90;99.;FM99.;\"a\\b\"9;L999;"
         }
         ("to_char", _) => {
             "YYYY-MM-DD HH24:MI:SS;Day, DD Mon YY;FMMonth FMDDth;HH12:MI am;MS US FF2;IYYY-IW-ID;\
-             Q WW W D DDD CC J;TZ OF TZH:TZM;YYYY\"T\"dy BC;HH24:MI"
+             Q WW W D DDD CC J RM;TZ OF TZH:TZM;YYYY\"T\"dy BC;HH24:MI"
         }
         ("to_number", 0) => "12;-12;1,234.56;12.5;$1,234.50;12-;<12>;abc; 7;0.126",
         ("to_date" | "to_timestamp", 0) => {
-            "2024-01-02;2024-02-30;20240102;02 Jan 2024;2024-01-02 15:04:05;1/2/24;junk"
+            "2024-01-02;2024-02-30;20240102;02 Jan 2024;2024-01-02 15:04:05;1/2/24;2020 11 25;junk"
         }
         ("to_date" | "to_timestamp", 1) => {
-            "YYYY-MM-DD;DD Mon YYYY;YYYY-MM-DD HH24:MI:SS;MM/DD/YY;YYYYMMDD;YYYY-MM-DD HH:MI"
+            "YYYY-MM-DD;DD Mon YYYY;YYYY-MM-DD HH24:MI:SS;MM/DD/YY;YYYYMMDD;YYYY-MM-DD HH:MI;\
+             YYYYxMMxDD"
         }
         _ => valid(Type::TEXT),
     };

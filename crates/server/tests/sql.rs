@@ -59,3 +59,21 @@ fn random_statements_get_postgresqls_answers() {
     assert!(report.differences.is_empty(), "{report}");
     assert!(report.with_rows > report.statements / 3, "too little was compared: {report}");
 }
+
+#[test]
+fn what_postgresql_has_and_we_lack_is_refused_by_name() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    for (expression, name) in [
+        ("to_tsvector('a')", "to_tsvector"),
+        ("length('a'::bytea, 'UTF8')", "length(bytea, unknown)"),
+        ("'a'::text @@ 'b'::text", "text @@ text"),
+        ("'a'::text ~<~ 'b'", "~<~"),
+        ("NULL::int4multirange", "int4multirange"),
+        ("ARRAY[]::tsquery[]", "tsquery"),
+    ] {
+        let error = client.simple_query(&format!("SELECT {expression}")).unwrap_err();
+        let error = error.as_db_error().unwrap();
+        assert!(error.code().code() == "0A000" && error.message().contains(name), "{error}");
+    }
+}

@@ -178,7 +178,9 @@ impl Accumulator {
         }
 
         use Operation::{Average, Join, Spread, Sum};
-        let exact = |sum: Numeric| Ok(State::ExactMoments { squares: Numeric::ZERO.plus_product(&sum, &sum)?, sum });
+        let exact = |sum: Numeric| {
+            Ok(State::ExactMoments { squares: Numeric::ZERO.plus_product(&sum, &sum)?, sum })
+        };
         let float = |sum: f64| State::FloatMoments { sum, squares: sum.abs() * 0.0 };
         Ok(match (self.aggregate.operation, arguments) {
             (Sum | Average, &[Value::Int(int)]) => State::Whole(int.into()),
@@ -287,7 +289,8 @@ fn exact_spread(
     of_sample: bool,
     root: bool,
 ) -> Result<Numeric> {
-    let numerator = Numeric::ZERO.plus_product(squares, &count.into())?.plus_product(sum, &sum.negated())?;
+    let numerator =
+        Numeric::ZERO.plus_product(squares, &count.into())?.plus_product(sum, &sum.negated())?;
     if numerator.is_zero() {
         return Ok(Numeric::ZERO);
     }

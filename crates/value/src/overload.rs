@@ -47,7 +47,8 @@ impl NoOverload {
 
     /// Whether the routine is one that PostgreSQL has, and so is not misspelt.
     fn is_unsupported(self, name: &str, arguments: &[Type]) -> bool {
-        self == Self::Missing && PostgresRoutine::named(name).is_some_and(|it| it.accepts(arguments))
+        self == Self::Missing
+            && PostgresRoutine::named(name).is_some_and(|it| it.accepts(arguments))
     }
 
     fn error(self, noun: &str, message: String) -> SqlError {

@@ -40,7 +40,13 @@ impl Run {
     ) -> Flow<()> {
         let key_of =
             |row: &[Value]| Row::from_iter(key.parent_columns.iter().map(|&c| row[c].clone()));
-        let changes = changes.iter().filter(|change| change.alters(&key.parent_columns));
+        // A key that goes from 1.0 to 1.00 has changed too, and a cascade copies that.
+        let changes = changes.iter().filter(|change| match (change.old, change.new) {
+            (Some(old), Some(new)) => {
+                key.parent_columns.iter().any(|&c| !old[c].is_identical(&new[c]))
+            }
+            _ => true,
+        });
         let arrived: FxHashSet<Row> =
             changes.clone().filter_map(|change| change.new.map(key_of)).collect();
         for change in changes {
@@ -56,7 +62,9 @@ impl Run {
                 }
                 Reaction::NoAction | Reaction::Restrict => continue,
                 _ if is_checking => continue,
-                _ if is_replaced => refuse!("a cascade from keys that take each other's places"),
+                _ if is_replaced && change.alters(&key.parent_columns) => {
+                    refuse!("a cascade from keys that take each other's places")
+                }
                 Reaction::SetNull => Action::Set("NULL"),
                 Reaction::SetDefault => Action::Set("DEFAULT"),
                 Reaction::Cascade if change.new.is_none() => Action::Delete,

@@ -17,7 +17,21 @@ const VERBS: &[&str] = &["select", "insert", "update", "delete", "call", "with"]
 const BEFORE_A_VALUE: &[&str] =
     &["(", ",", "=", "<", ">", "<=", ">=", "<>", "!=", "+", "-", "*", "/", "and", "between"];
 const NEED_LITERALS: &[&str] = &["group", "distinct", "union", "intersect", "except"];
-const SIZED_TYPES: &[&str] = &["numeric", "decimal", "dec", "bpchar", "varchar", "timestamp", "timestamptz", "time", "timetz", "interval", "bit", "varbit", "varying"];
+const SIZED_TYPES: &[&str] = &[
+    "numeric",
+    "decimal",
+    "dec",
+    "bpchar",
+    "varchar",
+    "timestamp",
+    "timestamptz",
+    "time",
+    "timetz",
+    "interval",
+    "bit",
+    "varbit",
+    "varying",
+];
 
 pub struct Lifted {
     pub text: String,

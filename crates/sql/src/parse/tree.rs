@@ -60,7 +60,8 @@ impl Tree {
 /// The grammar is that of a later PostgreSQL, which also reads `1_000` and `0x10`.
 fn check_numbers(text: &str) -> Result<()> {
     let is_junk = |c: char| c == '_' || c.is_ascii_alphabetic() && !matches!(c, 'e' | 'E');
-    match Lexer::new(text).find(|token| token.kind == Kind::Number && token.text.contains(is_junk)) {
+    match Lexer::new(text).find(|token| token.kind == Kind::Number && token.text.contains(is_junk))
+    {
         Some(junk) => {
             bail!(SYNTAX_ERROR, "trailing junk after numeric literal at or near \"{}\"", junk.text)
         }

@@ -110,7 +110,7 @@ fn define_fields(table: &mut Table) {
         stable "date_trunc"(unit: text, at: timestamptz) -> timestamptz =
             Value::TimestampTz(truncate(unit, at, Type::TIMESTAMPTZ, &context.time_zone)?);
         "date_trunc"(unit: text, at: timestamptz, zone: text) -> timestamptz =
-            Value::TimestampTz(truncate(unit, at, Type::TIMESTAMPTZ, &TimeZone::lookup(zone)?)?);
+            Value::TimestampTz(truncate(unit, at, Type::TIMESTAMPTZ, &TimeZone::lookup(zone)?.in_full())?);
         "date_trunc"(unit: text, span: interval) -> interval =
             Unit::apply(unit, Type::INTERVAL, |unit| unit.truncate_interval(span))?;
         "date_bin"(stride: interval, at: timestamp, origin: timestamp) -> timestamp =

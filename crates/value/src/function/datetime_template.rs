@@ -68,7 +68,10 @@ fn pieces(mut template: &str) -> Vec<Piece<'_>> {
                 pieces.push(Piece::Separator('"'));
                 length = 2;
             }
-            None if quoted && c == '\\' && let Some(escaped) = template[1..].chars().next() => {
+            None if quoted
+                && c == '\\'
+                && let Some(escaped) = template[1..].chars().next() =>
+            {
                 pieces.push(Piece::Literal(escaped));
                 length += escaped.len_utf8();
             }

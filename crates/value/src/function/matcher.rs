@@ -76,7 +76,11 @@ impl Matcher {
         self.matches_from(text, 0)
     }
 
-    pub fn matches_from<'a>(&'a self, text: &'a str, from: usize) -> impl Iterator<Item = Result<Captures>> {
+    pub fn matches_from<'a>(
+        &'a self,
+        text: &'a str,
+        from: usize,
+    ) -> impl Iterator<Item = Result<Captures>> {
         let mut search = Search { matcher: self, text, steps: 0, scout: None };
         let mut next = Some(from);
         std::iter::from_fn(move || {

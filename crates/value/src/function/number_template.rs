@@ -149,8 +149,7 @@ impl Template {
             Sign::Placed => ("", ""),
         };
         let digits = self.digits(&rounded.abs().to_string());
-        let has_point =
-            self.fraction > 0 || digits.iter().all(|digit| *digit == Some('#'));
+        let has_point = self.fraction > 0 || digits.iter().all(|digit| *digit == Some('#'));
         let mut digits = digits.into_iter();
         let last =
             self.pieces.iter().rposition(|p| matches!(p, Piece::Digit { .. } | Piece::Point));

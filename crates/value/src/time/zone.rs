@@ -45,7 +45,10 @@ impl TimeZone {
         let zone = match name.parse::<f64>() {
             _ if let Some(offset) = name.strip_prefix('<').and_then(|it| it.split_once('>'))
                 && let Ok(Some(offset)) = super::parse::numeric_zone(offset.0)
-                && let Some(zone) = Self::fixed(offset).filter(|zone| zone.name() == name) => Some(zone),
+                && let Some(zone) = Self::fixed(offset).filter(|zone| zone.name() == name) =>
+            {
+                Some(zone)
+            }
             Ok(hours) if hours.abs() < 24.0 => Self::fixed((hours * 3600.0) as i64 * SECOND),
             _ => Self::named(name),
         };
@@ -70,6 +73,15 @@ impl TimeZone {
         })
     }
 
+    /// The zone that an abbreviation belongs to, with all its offsets.
+    pub(crate) fn in_full(self) -> Self {
+        self.0
+            .as_ref()
+            .filter(|zone| zone.abbreviation.is_some())
+            .and_then(|zone| Self::named(&zone.name))
+            .unwrap_or(self)
+    }
+
     fn named(name: &str) -> Option<Self> {
         if name.eq_ignore_ascii_case("utc") {
             return Some(Self(None));
@@ -91,7 +103,8 @@ impl TimeZone {
         let rules =
             tz::TimeZone::fixed(Offset::from_seconds((offset / SECOND).try_into().ok()?).ok()?);
         let name = format!("<{}>{}", written(offset), written(-offset));
-        (offset.abs() < 24 * HOUR).then(|| Self(Some(Arc::new(Named { name, rules, abbreviation: None }))))
+        (offset.abs() < 24 * HOUR)
+            .then(|| Self(Some(Arc::new(Named { name, rules, abbreviation: None }))))
     }
 
     pub fn name(&self) -> &str {
@@ -102,7 +115,9 @@ impl TimeZone {
         let Some(zone) = &self.0 else { return "UTC".into() };
         match zone.rules.to_offset_info(instant(utc)).abbreviation() {
             // A fixed offset is called by what its name has in angle brackets.
-            _ if let Some((own, _)) = zone.name.split_once('>') => own.trim_start_matches('<').into(),
+            _ if let Some((own, _)) = zone.name.split_once('>') => {
+                own.trim_start_matches('<').into()
+            }
             abbreviation => abbreviation.into(),
         }
     }

@@ -100,7 +100,9 @@ fn parse_int(text: &str, of: Type) -> Result<Value> {
 /// The first byte, which may be written as a backslash and three octal digits.
 pub(crate) fn parse_single_byte(text: &str) -> u8 {
     match *text.as_bytes() {
-        [b'\\', a @ b'0'..=b'7', b @ b'0'..=b'7', c @ b'0'..=b'7'] => (a & 3) << 6 | (b & 7) << 3 | c & 7,
+        [b'\\', a @ b'0'..=b'7', b @ b'0'..=b'7', c @ b'0'..=b'7'] => {
+            (a & 3) << 6 | (b & 7) << 3 | c & 7
+        }
         [first, ..] => first,
         [] => 0,
     }

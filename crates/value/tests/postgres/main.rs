@@ -176,6 +176,7 @@ fn is_known_difference(query: &str, theirs: &Outcome) -> bool {
     // PostgreSQL 15 overflows silently, or reads nonsense. We raise an error, or are exact.
     has(&["age("]) && has(&["infinity"])
         || has(&["make_interval(", "right(", "width_bucket("]) && has(&["214748364", "1701411"])
+        || has(&["width_bucket("]) && has(&["'1e27'"])
         || has(&["make_interval("]) && has(&["1e", "123456789012345", "92233720", "Inf", "NaN"])
         || has(&["to_date(", "to_timestamp("]) && has(&["YYYYMMDD"]) && has(&["2024-"])
         // We check a time zone even for an infinite time, and keep its offset within a day.

@@ -33,7 +33,7 @@ pub fn failed(failure: Failure) -> SqlError {
 
 fn aborted(abort: Abort) -> SqlError {
     match abort {
-        Abort::Conflict | Abort::Misjudged | Abort::Crowded(_) | Abort::Regrouped => {
+        Abort::Conflict | Abort::Mispredicted | Abort::Crowded(_) | Abort::Regrouped => {
             retry("could not serialize access due to a concurrent transaction")
         }
         Abort::Lost(partition) => retry(

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::{Instant, SystemTime};
 
 use shardline_sql::{Control, Scopes, Statement, TransactionModes};
-use shardline_transaction::{Age, Block, Catalog, Client};
+use shardline_transaction::{Age, Catalog, Client, Interactive};
 use shardline_value::{Context, Result, SqlError, SqlState};
 
 use crate::batch::Then;
@@ -30,7 +30,7 @@ pub struct Transaction {
     /// An error now ends the block, rather than leaving it for the client to roll back.
     pub committing: bool,
     /// Present from the first step until the locks are given up.
-    pub block: Option<Block>,
+    pub block: Option<Interactive>,
     /// What to go back to on a rollback, if it has changed any setting.
     pub settings_before: Option<Scopes>,
     savepoints: Vec<Savepoint>,
@@ -55,7 +55,7 @@ impl Transaction {
         self.block.as_ref()?.catalog()
     }
 
-    pub fn open_block(&mut self, client: &Client, age: &mut Option<Age>) -> &mut Block {
+    pub fn open_block(&mut self, client: &Client, age: &mut Option<Age>) -> &mut Interactive {
         self.block.get_or_insert_with(|| client.begin(age.take()))
     }
 

@@ -59,7 +59,7 @@ pub enum Abort {
     /// The catalog changed under it.
     StaleCatalog,
     /// A deferred job did not go as assumed.
-    Misjudged,
+    Mispredicted,
     /// It needs a crowded row of this partition, and will start again there. No client sees this.
     Crowded(PartitionId),
     /// It has become a passenger of another, or has put one down. No client sees this.

@@ -1,4 +1,4 @@
-//! What gateways, homes and participants say to each other.
+//! What gateways, coordinators and participants say to each other.
 //!
 //! Homes and participants are named as partitions, never as nodes, so their duties follow a
 //! failover or a move. Only a long read's view stays with its node.
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{EpochNumber, Incarnation, LogicalTime, PartitionId};
 use shardline_store::Space;
 
-use crate::catalog::CatalogVersion;
+use crate::catalog::cache::CatalogVersion;
 use crate::ids::{Age, AttemptId};
 use crate::{Abort, Failure, Halt};
 
@@ -20,12 +20,12 @@ pub(crate) enum Message<'a> {
     /// For a partition's primary.
     For(PartitionId, ToPrimary<'a>),
     /// For the node that runs an attempt, from one of its partitions.
-    About(AttemptId, PartitionId, ToRunner),
+    About(AttemptId, PartitionId, ToCoordinator),
     /// For the gateway of the request with this number. Each incarnation counts from 1, so a late
     /// answer to an earlier one must not pass for its own.
     Re(Incarnation, u64, ToGateway),
 
-    Saved(Vec<Receipt>),
+    Acks(Vec<Ack>),
     /// The age that a transaction would get here and now, for a node whose own seem to lag.
     LatestAge(Age),
     /// From a primary that keeps replies for this incarnation of a gateway.
@@ -54,16 +54,16 @@ impl Message<'_> {
             return PartitionId::SYSTEM;
         };
         let other = match self {
-            Message::For(_, ToPrimary::Outcome { home, .. }) => home,
+            Message::For(_, ToPrimary::Outcome { coordinator, .. }) => coordinator,
             Message::For(_, ToPrimary::Ask { participant, .. }) => participant,
             Message::For(_, ToPrimary::Work(work))
-            | Message::About(.., ToRunner::Bounced(work)) => match &work.finish {
-                Finish::Prepare { home, .. } => home,
+            | Message::About(.., ToCoordinator::Bounced(work)) => match &work.finish {
+                Finish::Prepare { coordinator, .. } => coordinator,
                 Finish::Nothing | Finish::Confirm | Finish::Release => partition,
             },
             Message::About(
                 ..,
-                ToRunner::Done { result: Err(Halt::Abort(Abort::Lost(lost))), .. },
+                ToCoordinator::Done { result: Err(Halt::Abort(Abort::Lost(lost))), .. },
             ) => lost,
             _ => partition,
         };
@@ -91,10 +91,10 @@ pub(crate) enum ToPrimary<'a> {
     },
     /// The attempt's runner has let go of it. That means nothing to a branch that has prepared.
     Abandon(AttemptId),
-    /// The home's word, which is final.
+    /// The coordinator's word, which is final.
     Outcome {
         attempt: AttemptId,
-        home: PartitionId,
+        coordinator: PartitionId,
         outcome: Outcome,
     },
     /// From a participant in doubt.
@@ -111,7 +111,7 @@ pub(crate) enum Outcome {
 }
 
 #[derive(Debug, Deserialize, Serialize)]
-pub(crate) enum ToRunner {
+pub(crate) enum ToCoordinator {
     Done {
         step: u32,
         result: Result<Bytes, Halt>,
@@ -159,26 +159,26 @@ impl std::fmt::Debug for Bytes {
 
 /// A participant has saved an attempt's commit.
 #[derive(Debug, Deserialize, Serialize)]
-pub(crate) struct Receipt {
+pub(crate) struct Ack {
     pub attempt: AttemptId,
-    pub home: PartitionId,
+    pub coordinator: PartitionId,
     pub participant: PartitionId,
 }
 
-/// A whole transaction, or the commit of a block, on its way to its home.
+/// A whole transaction, or the commit of a block, on its way to its coordinator.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Request {
     /// A gateway reuses a slot only when it is finished with the slot's last request.
     pub slot: u32,
     pub number: u64,
     pub try_number: u32,
-    /// The epoch that this try is meant for. No other tenure may run it.
+    /// The epoch that this try is meant for. No other term may run it.
     pub epoch: EpochNumber,
     pub age: Age,
     pub canceled: bool,
-    /// Whether it has been moved to this home for a crowded row.
+    /// Whether it has been moved to this coordinator for a crowded row.
     pub moved: bool,
-    /// Whether it has had to wait for its home, or is being sent again; see `backlog`.
+    /// Whether it has had to wait for its coordinator, or is being sent again; see `backlog`.
     pub held_up: bool,
     pub body: Body,
 }
@@ -191,9 +191,9 @@ pub(crate) enum Body {
         counter: u64,
         count: u64,
     },
-    MendCatalog,
+    RepairCatalog,
     /// Does nothing, but is answered only when the partition can save, and has time for more work.
-    Knock,
+    Ready,
 }
 
 /// A block, passed from its gateway to the partition that is to coordinate its commit.
@@ -266,7 +266,7 @@ pub(crate) enum Finish {
     /// Saves its writes and locks. With nothing to write it releases instead, unless it is `early`:
     /// the attempt may still be taking locks elsewhere, so its read locks must outlive a failover.
     Prepare {
-        home: PartitionId,
+        coordinator: PartitionId,
         early: bool,
     },
 }

@@ -13,10 +13,10 @@ use shardline_replication::{
 
 use crate::ids::AttemptId;
 use crate::message::{Message, Outcome, ToPrimary};
-use crate::participant::serve;
-use crate::primary::{Primary, Then};
+use crate::participant::primary::{Primary, Then};
+use crate::participant::work::serve;
+use crate::runtime::tasks::Tasks;
 use crate::state::{Shared, State};
-use crate::tasks::Tasks;
 use crate::{Abort, Activity, Client, Engine};
 
 /// How often unanswered messages are looked over, when there are any.
@@ -33,8 +33,8 @@ const ABSENCE: Duration = Duration::from_secs(1);
 pub struct Node {
     shared: Shared,
     tasks: RefCell<Tasks>,
-    chased_at: Cell<Time>,
-    chase_every: Cell<Duration>,
+    polled_at: Cell<Time>,
+    poll_every: Cell<Duration>,
     tidied_at: Cell<Time>,
     swept_at: Cell<Time>,
     was_idle: Cell<bool>,
@@ -45,13 +45,13 @@ impl Node {
     pub fn new(config: Config, recovery: Replay, engine: Rc<dyn Engine>, now: Time) -> Node {
         let tasks = RefCell::new(Tasks::new(config.polls_per_turn));
         let shared = Shared::new(State::new(recovery.finish(config, now), engine));
-        let [chased_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
+        let [polled_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
         let was_idle = Cell::new(true);
         Node {
             shared,
             tasks,
-            chased_at,
-            chase_every: Cell::new(CHASE),
+            polled_at,
+            poll_every: Cell::new(CHASE),
             tidied_at,
             swept_at,
             was_idle,
@@ -115,7 +115,7 @@ impl Node {
                 self.handle_at_primary(from, partition, message);
             }
             Message::About(attempt, partition, message) => {
-                state.on_runner_message(from, attempt, partition, message);
+                state.on_coordinator_message(from, attempt, partition, message);
             }
             Message::Re(incarnation, number, message) => {
                 if incarnation == state.replication.me().incarnation {
@@ -128,8 +128,8 @@ impl Node {
             }
             Message::RpcResponse(to, number, bytes) => state.on_rpc_response(to, number, bytes.0),
             Message::LatestAge(age) => state.observe(age),
-            Message::Saved(receipts) => {
-                receipts.into_iter().for_each(|receipt| state.on_saved(receipt));
+            Message::Acks(acks) => {
+                acks.into_iter().for_each(|ack| state.on_ack(ack));
             }
             Message::IsCurrent(partition, incarnation) => {
                 if incarnation != state.replication.me().incarnation {
@@ -161,9 +161,9 @@ impl Node {
         match message {
             ToPrimary::Request(request) => {
                 drop(state);
-                if let Some(errand) = self.shared.on_request(from, partition, &request) {
+                if let Some(context) = self.shared.on_request(from, partition, &request) {
                     let body = request.into_owned().body;
-                    self.tasks.borrow_mut().spawn(Box::pin(async { _ = errand.run(body).await }));
+                    self.tasks.borrow_mut().spawn(Box::pin(async { _ = context.run(body).await }));
                 }
             }
             ToPrimary::Work(work) => {
@@ -185,10 +185,10 @@ impl Node {
                     state.on_abandon(partition, attempt);
                 });
             }
-            ToPrimary::Outcome { attempt, home, outcome } => {
+            ToPrimary::Outcome { attempt, coordinator, outcome } => {
                 let commits = matches!(outcome, Outcome::Commit { .. });
                 self.end_branch(&mut state, partition, attempt, commits, move |state| {
-                    state.on_outcome(partition, attempt, home, outcome);
+                    state.on_outcome(partition, attempt, coordinator, outcome);
                 });
             }
             ToPrimary::Ask { attempt, participant } => {
@@ -251,7 +251,7 @@ impl Node {
             let state = &mut *self.shared.state();
             state.end_closings();
             let next = state.replication.turn();
-            state.receipts.flush(&mut state.replication);
+            state.acks.flush(&mut state.replication);
             if !state.replication.has_pending() {
                 break next;
             }
@@ -259,9 +259,9 @@ impl Node {
         let mut state = self.shared.state();
         state.driver = driver;
         self.was_idle.set(state.is_idle());
-        let chase_at = self.chased_at.get() + self.chase_every.get();
-        let chase_at = if self.was_idle.get() { Time::NEVER } else { chase_at };
-        let next = next.min(state.next_alarm()).min(chase_at).min(state.backlog.next_release());
+        let poll_at = self.polled_at.get() + self.poll_every.get();
+        let poll_at = if self.was_idle.get() { Time::NEVER } else { poll_at };
+        let next = next.min(state.next_alarm()).min(poll_at).min(state.retry_queue.next_release());
         let has_more = self.tasks.borrow_mut().end_turn() || !state.paused.is_empty();
         if has_more { now } else { next.max(now) }
     }
@@ -284,29 +284,29 @@ impl Node {
         state.take_events();
         state.ring_alarms();
         // Clients start their waits outside a turn, by the time of the last one, which may be long ago.
-        if self.was_idle.get() || now - self.chased_at.get() > ABSENCE {
+        if self.was_idle.get() || now - self.polled_at.get() > ABSENCE {
             state.gateway.restart_waits(now);
             state.attempts.values_mut().for_each(|attempt| attempt.restart_waits(now));
         }
-        state.backlog.release(state.age_clock(), now);
+        state.retry_queue.release(state.age_clock(), now);
         if let Some(waker) = state.paused.pop_front() {
             state.resumed += 1;
             waker.wake();
         }
         let due =
             |last: &Cell<Time>, period| now - last.get() >= period && last.replace(now) <= now;
-        if due(&self.chased_at, self.chase_every.get()) {
+        if due(&self.polled_at, self.poll_every.get()) {
             let branches: usize = state.primaries.values().map(|p| p.branches.len()).sum();
-            self.chase_every.set((CHASE_A_BRANCH * branches as u32).clamp(CHASE, TIDY));
-            state.chase_requests(None);
-            state.chase_attempts(None);
-            state.primaries.values_mut().for_each(|p| p.chase_branches(&mut state.replication));
+            self.poll_every.set((CHASE_A_BRANCH * branches as u32).clamp(CHASE, TIDY));
+            state.poll_requests(None);
+            state.poll_attempts(None);
+            state.primaries.values_mut().for_each(|p| p.poll_branches(&mut state.replication));
         }
         if due(&self.tidied_at, TIDY) {
             state.prefetch_catalog();
-            state.chase_views();
+            state.poll_views();
             if std::mem::take(&mut state.catalogs.may_disagree) {
-                self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_mending()));
+                self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_repair()));
             }
             state.primaries.values_mut().for_each(|p| p.repeat_outcomes(&mut state.replication));
             state.primaries.values_mut().for_each(|p| p.sweep_slices(&mut state.replication));
@@ -398,22 +398,22 @@ impl State {
     fn take_events(&mut self) {
         while let Some(event) = self.replication.poll_event() {
             match event {
-                Event::Leading(partition, tenure) => self.on_leading(partition, tenure),
+                Event::Leading(partition, term) => self.on_leading(partition, term),
                 Event::Deposed(partition) => self.on_deposed(partition),
                 Event::Advanced(partition) => self.on_advanced(partition),
                 Event::Quiescing(partition) => self.closing.push(partition),
                 Event::LossAccepted => self.catalogs.may_disagree = true,
                 Event::Rerouted(partition) => {
-                    self.chase_requests(Some(partition));
-                    self.chase_attempts(Some(partition));
+                    self.poll_requests(Some(partition));
+                    self.poll_attempts(Some(partition));
                 }
             }
         }
     }
 
-    fn on_leading(&mut self, partition: PartitionId, tenure: replication::EpochNumber) {
-        if self.replication.term(partition).is_some_and(|(first, _)| first == tenure) {
-            let mut primary = Primary::new(partition, tenure, &self.replication);
+    fn on_leading(&mut self, partition: PartitionId, term: replication::EpochNumber) {
+        if self.replication.term(partition).is_some_and(|(first, _)| first == term) {
+            let mut primary = Primary::new(partition, term, &self.replication);
             if !primary.branches.is_empty() {
                 self.replication.count("prepared locks restored");
             }
@@ -426,7 +426,8 @@ impl State {
         if let Some(primary) = self.primaries.remove(&partition) {
             primary.close();
         }
-        let homeless = self.attempts.values().filter(|attempt| attempt.home == Some(partition));
+        let homeless =
+            self.attempts.values().filter(|attempt| attempt.coordinator == Some(partition));
         for attempt in homeless.map(|attempt| attempt.id).collect::<Vec<_>>() {
             self.abort(attempt, Abort::Lost(partition));
         }
@@ -440,8 +441,8 @@ impl State {
                 Then::Wake(waker) => waker.wake(),
                 Then::Send(to, message) => replication.send(to, &message),
                 Then::Announce(attempt) => primary.announce(replication, attempt),
-                Then::Receipt(attempt, home) => {
-                    self.receipts.add(replication, attempt, home, partition)
+                Then::Ack(attempt, coordinator) => {
+                    self.acks.add(replication, attempt, coordinator, partition)
                 }
             }
         }

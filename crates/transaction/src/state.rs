@@ -12,16 +12,16 @@ use rustc_hash::FxHashMap;
 use shardline_replication::{NodeId, PartitionId, Replication, Time};
 
 use crate::Engine;
-use crate::attempt::Attempt;
-use crate::backlog::Backlog;
-use crate::catalog::Catalogs;
-use crate::decision::Receipts;
-use crate::gateway::Gateway;
+use crate::catalog::cache::Catalogs;
+use crate::coordinator::attempt::Attempt;
+use crate::coordinator::decision::Acks;
+use crate::coordinator::retry_queue::RetryQueue;
+use crate::gateway::requests::Gateway;
+use crate::gateway::rpc::Rpcs;
 use crate::ids::{Age, AttemptId};
 use crate::message::{Message, ToPrimary};
-use crate::primary::{Branch, Primary};
-use crate::rpc::Rpcs;
-use crate::view::Views;
+use crate::participant::primary::{Branch, Primary};
+use crate::participant::snapshot::Views;
 
 const AGE_LAG: Duration = Duration::from_millis(100);
 
@@ -31,12 +31,12 @@ pub(crate) struct State {
     /// The partitions that this node leads.
     pub primaries: FxHashMap<PartitionId, Primary>,
     pub views: Views,
-    /// The attempts that this node runs, as their home or as the gateway of a block.
+    /// The attempts that this node runs, as their coordinator or as the gateway of a block.
     pub attempts: FxHashMap<AttemptId, Attempt>,
     pub gateway: Gateway,
     pub catalogs: Catalogs,
-    pub receipts: Receipts,
-    pub backlog: Backlog,
+    pub acks: Acks,
+    pub retry_queue: RetryQueue,
     pub rpcs: Rpcs,
     /// Partitions that wait for their transactions to finish before they move.
     pub closing: Vec<PartitionId>,
@@ -64,8 +64,8 @@ impl State {
             attempts: FxHashMap::default(),
             gateway: Gateway::default(),
             catalogs: Catalogs::default(),
-            receipts: Receipts::default(),
-            backlog: Backlog::default(),
+            acks: Acks::default(),
+            retry_queue: RetryQueue::default(),
             rpcs: Rpcs::default(),
             closing: Vec::new(),
             memory_is_short: false,

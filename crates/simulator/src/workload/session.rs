@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use shardline_transaction::{Abort, Age, Block, Client, Failure, PartitionId};
+use shardline_transaction::{Abort, Age, Client, Failure, Interactive, PartitionId};
 
 use super::Workload;
 use super::author::Draft;
@@ -146,7 +146,7 @@ impl Session {
     /// Runs a step under a savepoint, as `Step::Try` would.
     async fn step(
         &mut self,
-        block: &mut Block,
+        block: &mut Interactive,
         job: Vec<u8>,
         undo: bool,
     ) -> Result<Report, Failure> {

@@ -112,7 +112,9 @@ impl World {
         for host in self.running() {
             for activity in self.node(host).into_iter().flat_map(|node| node.activity()) {
                 primaries.insert(activity.partition, host);
-                in_doubt.extend(activity.in_doubt.iter().map(|it| (activity.partition, it.home)));
+                in_doubt.extend(
+                    activity.in_doubt.iter().map(|it| (activity.partition, it.coordinator)),
+                );
             }
         }
         let moving = if in_doubt.is_empty() { Vec::new() } else { self.moving() };

@@ -111,7 +111,7 @@ fn in_doubt(run: &Run) -> Vec<Record> {
     let activity = run.txn.activity();
     let rows = activity.in_doubt.iter().map(|doubt| {
         record! {
-            partition: activity.partition.0, attempt: doubt.attempt, home: doubt.home.0,
+            partition: activity.partition.0, attempt: doubt.attempt, home: doubt.coordinator.0,
             waited: interval(doubt.waited_micros),
         }
     });

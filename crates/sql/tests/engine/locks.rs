@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_transaction::Block;
+use shardline_transaction::Interactive;
 
 use crate::node::{TestNode, reply};
 
@@ -38,7 +38,8 @@ fn pools() -> TestNode {
 fn waits(first: &str, second: &str) -> bool {
     let node = pools();
     // The elder waits where the younger would give way.
-    let [mut elder, mut holder]: [Block; 2] = [(); 2].map(|()| node.node.client().begin(None));
+    let [mut elder, mut holder]: [Interactive; 2] =
+        [(); 2].map(|()| node.node.client().begin(None));
     assert_eq!(node.wait(node.step(&mut holder, first)).error, None);
     match node.wait_at_most(A_WHILE, node.step(&mut elder, second)) {
         Some(reply) => reply.error.is_some_and(|error| panic!("{second}: {error:?}")),

@@ -11,7 +11,7 @@ use shardline_sql::{Query, Reply, Script, Session, SqlEngine, Statement};
 use shardline_transaction::replication::{
     Config, Incarnation, Packet, Peer, Profile, Replay, Status, Time,
 };
-use shardline_transaction::{Block, Failure, Node, Request};
+use shardline_transaction::{Failure, Interactive, Node, Request};
 use shardline_value::Result;
 
 pub const ROUND_TRIP: Duration = Duration::from_micros(1300);
@@ -146,7 +146,7 @@ impl TestNode {
     }
 
     /// Runs statements in an open transaction.
-    pub async fn step(&self, block: &mut Block, text: &str) -> Reply {
+    pub async fn step(&self, block: &mut Interactive, text: &str) -> Reply {
         match self.script(text) {
             Ok(script) => reply(block.step(script.encode()).await),
             Err(error) => error.into(),

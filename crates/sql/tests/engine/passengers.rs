@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_transaction::{Abort, Block, Failure, Request};
+use shardline_transaction::{Abort, Failure, Interactive, Request};
 
 use crate::crowd::{Crowd, submit};
 use crate::node::{ROUND_TRIP, TestNode, reply};
@@ -72,7 +72,7 @@ fn a_party_is_not_broken_up_for_being_on_slow_machines() {
 }
 
 /// A carrier, a younger block, and a passenger that needs the block's row.
-fn party_behind_a_block(node: &TestNode) -> (Request, Block, Request) {
+fn party_behind_a_block(node: &TestNode) -> (Request, Interactive, Request) {
     let carrier = submit(node, SLOW_PAYMENT);
     node.idle(2 * ROUND_TRIP);
     let mut block = node.node.client().begin(None);

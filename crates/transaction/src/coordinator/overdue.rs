@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use shardline_replication::{PartitionId, Replication, Time};
 
-use super::{Attempt, Participant, leeway};
+use super::attempt::{Attempt, Participant, leeway};
 use crate::Abort;
 use crate::message::{ToPrimary, Work};
 use crate::state::State;
@@ -32,7 +32,7 @@ impl Attempt {
         let leeway = leeway(self.participants.len());
         for participant in self.participants.values_mut() {
             let wait = if participant.bounced.is_some() { RESEND } else { PROBE + leeway };
-            (participant.heard_at, participant.chase_at) = (now, now + wait);
+            (participant.heard_at, participant.poll_at) = (now, now + wait);
         }
     }
 
@@ -54,18 +54,18 @@ impl Attempt {
         late.find(|&(&partition, _)| replication.has_overdue_replica(partition)).map(|(&id, _)| id)
     }
 
-    /// Chases unanswered work, and returns a partition that has been given up on.
+    /// Poller unanswered work, and returns a partition that has been given up on.
     fn chase(&mut self, replication: &mut Replication) -> Option<PartitionId> {
         let (now, leeway) = (replication.now(), leeway(self.participants.len()));
         let waited_for = self.participants.iter_mut().filter(|(_, p)| p.answered < p.steps);
-        for (&partition, participant) in waited_for.filter(|(_, p)| p.chase_at <= now) {
+        for (&partition, participant) in waited_for.filter(|(_, p)| p.poll_at <= now) {
             // While a wide attempt's answers are still coming in, the rest are only further back.
             if participant.bounced.is_none() && now - self.answered_at < leeway {
                 continue;
             }
-            let asks = participant.chases.should_ask(replication, partition);
+            let asks = participant.poller.should_ask(replication, partition);
             let tries = self.tries.saturating_add(1);
-            let patience = match self.home {
+            let patience = match self.coordinator {
                 Some(_) if replication.is_primary_unreachable(partition) => PATIENCE_WHEN_AWAY,
                 // It is moving. A wide attempt meets some move at every try, and must outlast one.
                 Some(_) if participant.bounced.is_some() => {
@@ -76,18 +76,18 @@ impl Attempt {
             };
             let earned = (participant.heard_at - self.started_at).saturating_sub(QUICK);
             let patience = PATIENCE.min(patience + earned);
-            let silence = participant.chases.silence(participant.heard_at, now);
+            let silence = participant.poller.silence(participant.heard_at, now);
             // Work that has bounced is sent again whether or not it is its turn to ask.
             let excuse = match participant.bounced {
                 Some(_) => Duration::ZERO,
-                None => participant.chases.excuse(participant.heard_at),
+                None => participant.poller.excuse(participant.heard_at),
             };
             if silence > patience + excuse + 2 * leeway + 4 * replication.extra_delay(partition)
                 || participant.has_lost_view(replication, partition)
             {
                 return Some(partition);
             }
-            participant.chase_at = now + PROBE + leeway;
+            participant.poll_at = now + PROBE + leeway;
             match participant.bounced.take() {
                 Some(work) => participant.deliver(replication, partition, *work),
                 None if !asks => {}
@@ -123,25 +123,28 @@ impl Participant {
 
     pub(super) fn hold(&mut self, work: Work, now: Time) {
         self.bounced = Some(Box::new(work));
-        self.chase_at = now + ((now - self.heard_at) / 8).clamp(RESEND, PROBE);
+        self.poll_at = now + ((now - self.heard_at) / 8).clamp(RESEND, PROBE);
     }
 }
 
 impl State {
-    /// Chases all unanswered work that is due, and at once that of a partition which has moved.
-    pub fn chase_attempts(&mut self, moved: Option<PartitionId>) {
+    /// Poller all unanswered work that is due, and at once that of a partition which has moved.
+    pub fn poll_attempts(&mut self, moved: Option<PartitionId>) {
         let mut lost = Vec::new();
         for attempt in
             self.attempts.values_mut().filter(|a| a.unanswered > 0 && a.aborted.is_none())
         {
             if let Some(participant) = moved.and_then(|moved| attempt.participants.get_mut(&moved))
             {
-                participant.chase_at = Time::default();
+                participant.poll_at = Time::default();
             }
-            let home = attempt.home.and_then(|home| self.primaries.get(&home));
+            let coordinator =
+                attempt.coordinator.and_then(|coordinator| self.primaries.get(&coordinator));
             // In this order, since the second looks at every lock that the attempt holds.
             let stuck = attempt.stuck_on(&self.replication);
-            let stuck = stuck.filter(|_| home.is_some_and(|home| home.is_in_the_way(attempt.id)));
+            let stuck = stuck.filter(|_| {
+                coordinator.is_some_and(|coordinator| coordinator.is_in_the_way(attempt.id))
+            });
             stuck.inspect(|_| self.replication.count("stuck attempt gave way"));
             let given_up = stuck.or_else(|| attempt.chase(&mut self.replication));
             lost.extend(given_up.map(|partition| (attempt.id, partition)));

@@ -1,8 +1,6 @@
 //! An attempt as the node that runs it sees it: which partitions it has sent work to, what they
 //! have answered, and what it has yet to tell them.
 
-mod patience;
-
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
@@ -14,18 +12,18 @@ use shardline_replication::{
 };
 use shardline_store::Space;
 
-use crate::catalog::{Catalog, CatalogVersion};
-use crate::everywhere::Setbacks;
-use crate::glimpse::Laggards;
+use super::overdue::PROBE;
+use crate::catalog::cache::{Catalog, CatalogVersion};
+use crate::coordinator::batching::Trip;
+use crate::coordinator::retry::Poller;
 use crate::ids::{Age, AttemptId};
 use crate::message::{
-    Bytes, Finish, Handoff, Message, Op, Outcome, ToPrimary, ToRunner, Versions, Work,
+    Bytes, Finish, Handoff, Message, Op, Outcome, ToCoordinator, ToPrimary, Versions, Work,
 };
-use crate::passengers::Trip;
-use crate::retry::Chases;
+use crate::participant::lone_read::Laggards;
 use crate::state::{State, tell};
+use crate::txn::everywhere::Setbacks;
 use crate::{Abort, Halt};
-use patience::PROBE;
 
 /// Over a way that lags by this much it holds its locks for long, whichever end is to blame.
 const TARDY: Duration = Duration::from_millis(100);
@@ -42,7 +40,7 @@ pub(crate) struct Attempt {
     pub id: AttemptId,
     pub age: Age,
     /// None for a block, until it commits.
-    pub home: Option<PartitionId>,
+    pub coordinator: Option<PartitionId>,
     /// The whole transaction that it is a try of, which another may carry; see `passengers`.
     pub trip: Weak<Trip>,
     pub started_at: Time,
@@ -56,7 +54,7 @@ pub(crate) struct Attempt {
     pub owns_catalog: bool,
     pub dropped: Vec<Space>,
     pub participants: BTreeMap<PartitionId, Participant>,
-    /// Deferred jobs for the home itself. They run when its rows are next read, or last of all.
+    /// Deferred jobs for the coordinator itself. They run when its rows are next read, or last of all.
     pub deferred_here: Vec<Op>,
     pub may_defer: bool,
     pub movable: bool,
@@ -72,9 +70,9 @@ pub(crate) struct Attempt {
     pub last_alone: Option<PartitionId>,
     /// When it sent its first prepare, and whether a partition has had more work after its own.
     pub prepared_at: Option<(Incarnation, LogicalTime)>,
-    prepared_twice: bool,
+    pub(super) prepared_twice: bool,
     pub unanswered: usize,
-    answered_at: Time,
+    pub(super) answered_at: Time,
     pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
     pub aborted: Option<Abort>,
     /// After an abort: the catalog that a partition named, and whether the lock has been freed.
@@ -86,7 +84,7 @@ pub(crate) struct Attempt {
 #[derive(Default)]
 pub(crate) struct Participant {
     pub steps: u32,
-    answered: u32,
+    pub(super) answered: u32,
     /// How many ops it has been given, those that are still `unsent` included.
     pub ops: u32,
     pub unsent: Vec<Op>,
@@ -94,17 +92,17 @@ pub(crate) struct Participant {
     /// Whether it has been told to prepare early, and whether that was its last step.
     pub prepared_early: bool,
     pub is_ready: bool,
-    was_told_to_prepare: bool,
+    pub(super) was_told_to_prepare: bool,
     /// Where its node was known to be at the attempt's first prepare, and what it has said since.
-    heard: Option<(Incarnation, LogicalTime)>,
-    unopposed_since: Option<(Incarnation, LogicalTime)>,
+    pub(super) heard: Option<(Incarnation, LogicalTime)>,
+    pub(super) unopposed_since: Option<(Incarnation, LogicalTime)>,
     /// Who gave the latest answer, and the same once that is where a long read's view stays.
-    answered_by: Option<Peer>,
-    view_at: Option<Peer>,
-    bounced: Option<Box<Work>>,
-    heard_at: Time,
-    chase_at: Time,
-    chases: Chases,
+    pub(super) answered_by: Option<Peer>,
+    pub(super) view_at: Option<Peer>,
+    pub(super) bounced: Option<Box<Work>>,
+    pub(super) heard_at: Time,
+    pub(super) poll_at: Time,
+    pub(super) poller: Poller,
 }
 
 impl Participant {
@@ -118,14 +116,14 @@ impl Attempt {
     pub fn new(
         id: AttemptId,
         age: Age,
-        home: Option<PartitionId>,
+        coordinator: Option<PartitionId>,
         catalog: Rc<Catalog>,
         started_at: Time,
     ) -> Attempt {
         Attempt {
             id,
             age,
-            home,
+            coordinator,
             trip: Weak::new(),
             started_at,
             tries: 0,
@@ -166,9 +164,9 @@ impl Attempt {
         self.participants.values_mut().for_each(|it| it.view_at = it.answered_by);
     }
 
-    /// Whether this is its home, and it has sent no work to any other partition.
+    /// Whether this is its coordinator, and it has sent no work to any other partition.
     pub fn is_only_at(&self, partition: PartitionId) -> bool {
-        self.home == Some(partition) && self.participants.values().all(|it| it.steps == 0)
+        self.coordinator == Some(partition) && self.participants.values().all(|it| it.steps == 0)
     }
 
     pub fn awaits(&self, partition: PartitionId) -> bool {
@@ -179,17 +177,17 @@ impl Attempt {
         self.participants.get(&partition).is_some_and(|participant| participant.answered > step)
     }
 
-    /// Picks a home for a block's commit, if it has anything to write.
+    /// Picks a coordinator for a block's commit, if it has anything to write.
     pub fn hand_off(&mut self, replication: &Replication) -> Option<(PartitionId, Handoff)> {
         let changes_catalog = self.versions().draft.is_some();
         let written = self.participants.iter().filter(|(_, p)| p.wrote || changes_catalog);
         let is_remote = |&id: &PartitionId| replication.term(id).is_none();
-        let home = written.map(|(&id, _)| id).min_by_key(is_remote)?;
+        let coordinator = written.map(|(&id, _)| id).min_by_key(is_remote)?;
         let all = self.participants.iter_mut();
         let participants =
             all.map(|(&id, p)| (id, p.steps, std::mem::take(&mut p.unsent))).collect();
         Some((
-            home,
+            coordinator,
             Handoff {
                 attempt: self.id,
                 ran_for: replication.now() - self.started_at,
@@ -198,13 +196,13 @@ impl Attempt {
         ))
     }
 
-    /// Tells the participants that this attempt will not commit. Only a home's word binds those
+    /// Tells the participants that this attempt will not commit. Only a coordinator's word binds those
     /// that have prepared.
     pub fn abandon(&self, replication: &mut Replication) {
         for (&partition, participant) in self.participants.iter().filter(|(_, p)| p.steps > 0) {
-            let message = match self.home {
-                Some(home) => {
-                    ToPrimary::Outcome { attempt: self.id, home, outcome: Outcome::Abort }
+            let message = match self.coordinator {
+                Some(coordinator) => {
+                    ToPrimary::Outcome { attempt: self.id, coordinator, outcome: Outcome::Abort }
                 }
                 None => ToPrimary::Abandon(self.id),
             };
@@ -212,17 +210,17 @@ impl Attempt {
         }
     }
 
-    /// Once all have voted. `here` is the same as they said, for the home's own locks.
-    pub fn laggards(&self, home: PartitionId, here: (Incarnation, LogicalTime)) -> Laggards {
+    /// Once all have voted. `here` is the same as they said, for the coordinator's own locks.
+    pub fn laggards(&self, coordinator: PartitionId, here: (Incarnation, LogicalTime)) -> Laggards {
         let others = self.participants.iter().map(|(&id, p)| (id, p.unopposed_since, p.heard));
-        let all = others.chain([(home, Some(here), self.prepared_at)]);
+        let all = others.chain([(coordinator, Some(here), self.prepared_at)]);
         let mut late = all.filter(|&(_, since, heard)| {
             !since.zip(heard).is_some_and(|(since, heard)| since.0 == heard.0 && since.1 < heard.1)
         });
         match (self.prepared_twice, late.next(), late.next()) {
             (false, None, _) => Laggards::None,
-            // A glimpse at the home does not wait for it to prepare, so it has no such excuse.
-            (false, Some((only, ..)), None) if only != home => Laggards::One(only),
+            // A glimpse at the coordinator does not wait for it to prepare, so it has no such excuse.
+            (false, Some((only, ..)), None) if only != coordinator => Laggards::One(only),
             _ => Laggards::Unknown,
         }
     }
@@ -234,7 +232,7 @@ impl Attempt {
 
     /// Gives a partition an op, to be sent with its next work.
     pub fn queue(&mut self, partition: PartitionId, op: Op) {
-        if Some(partition) == self.home {
+        if Some(partition) == self.coordinator {
             return self.deferred_here.push(op);
         }
         let participant = self.participants.entry(partition).or_default();
@@ -280,11 +278,11 @@ impl Attempt {
         self.last_alone = alone.then_some(partition);
         self.prepared_twice |= std::mem::replace(&mut participant.was_told_to_prepare, prepares);
         self.unanswered += 1;
-        participant.chases = Chases::default();
+        participant.poller = Poller::default();
         participant.steps = step.saturating_add(1);
         participant.is_ready = matches!(finish, Finish::Prepare { early: true, .. });
         participant.prepared_early |= participant.is_ready;
-        (participant.heard_at, participant.chase_at) =
+        (participant.heard_at, participant.poll_at) =
             (replication.now(), replication.now() + PROBE + leeway(breadth));
         if self.aborted.is_none() {
             let work = Work {
@@ -325,7 +323,12 @@ impl Attempt {
 }
 
 impl Participant {
-    fn tell(&self, replication: &mut Replication, partition: PartitionId, message: ToPrimary) {
+    pub(super) fn tell(
+        &self,
+        replication: &mut Replication,
+        partition: PartitionId,
+        message: ToPrimary,
+    ) {
         match self.view_at {
             Some(peer) => replication.send(peer.node, &Message::For(partition, message)),
             None => tell(replication, partition, message),
@@ -347,7 +350,9 @@ impl State {
         attempt.aborted = Some(why);
         attempt.wake();
         attempt.abandon(&mut self.replication);
-        if let Some(primary) = attempt.home.and_then(|home| self.primaries.get_mut(&home)) {
+        if let Some(primary) =
+            attempt.coordinator.and_then(|coordinator| self.primaries.get_mut(&coordinator))
+        {
             primary.abort(&mut self.replication, id);
         }
     }
@@ -358,46 +363,47 @@ impl State {
         self.attempts.remove(&id);
     }
 
-    pub fn on_runner_message(
+    pub fn on_coordinator_message(
         &mut self,
         sender: Peer,
         id: AttemptId,
         partition: PartitionId,
-        message: ToRunner,
+        message: ToCoordinator,
     ) {
         let (now, from) = (self.now(), sender.node);
         let Some(attempt) = self.attempts.get_mut(&id) else {
-            if matches!(message, ToRunner::IsRunning) && !self.gateway.is_committing(id) {
+            if matches!(message, ToCoordinator::IsRunning) && !self.gateway.is_committing(id) {
                 self.send(from, &Message::For(partition, ToPrimary::Abandon(id)));
             }
             return;
         };
         match (message, attempt.participants.get_mut(&partition)) {
-            (ToRunner::Wake, _) => {
+            (ToCoordinator::Wake, _) => {
                 attempt.woken = true;
                 attempt.wake();
             }
-            (ToRunner::Stale(version), _) => attempt.named_catalog = Some((version, from)),
-            (ToRunner::HoldsUpMove, _) => {
+            (ToCoordinator::Stale(version), _) => attempt.named_catalog = Some((version, from)),
+            (ToCoordinator::HoldsUpMove, _) => {
                 if attempt.is_between_steps && now - attempt.answered_at > IDLE_BLOCK {
                     self.replication.count("idle block ended for a move");
                     self.abort(id, Abort::Lost(partition));
                 }
             }
-            (ToRunner::IsRunning, _) if attempt.aborted.is_some() => {
+            (ToCoordinator::IsRunning, _) if attempt.aborted.is_some() => {
                 self.send(from, &Message::For(partition, ToPrimary::Abandon(id)));
             }
-            (ToRunner::IsRunning, _) | (_, None) => {}
-            (ToRunner::Working, Some(participant)) => participant.heard_at = now,
-            (ToRunner::Bounced(work), Some(participant)) => participant.hold(work, now),
-            (ToRunner::Done { step, .. }, Some(participant)) if step < participant.answered => {}
-            (ToRunner::Done { result: Err(Halt::Abort(why)), .. }, _) => {
+            (ToCoordinator::IsRunning, _) | (_, None) => {}
+            (ToCoordinator::Working, Some(participant)) => participant.heard_at = now,
+            (ToCoordinator::Bounced(work), Some(participant)) => participant.hold(work, now),
+            (ToCoordinator::Done { step, .. }, Some(participant))
+                if step < participant.answered => {}
+            (ToCoordinator::Done { result: Err(Halt::Abort(why)), .. }, _) => {
                 if why == Abort::Conflict && attempt.aborted.is_none() {
                     attempt.setbacks.gave_way_in = Some(partition);
                 }
                 self.abort(id, why);
             }
-            (ToRunner::Done { step, result, wrote, unopposed_since }, Some(participant)) => {
+            (ToCoordinator::Done { step, result, wrote, unopposed_since }, Some(participant)) => {
                 if step != participant.answered || step >= participant.steps {
                     return self.abort(id, Abort::Lost(partition));
                 }

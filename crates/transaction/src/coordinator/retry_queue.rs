@@ -34,14 +34,14 @@ impl Age {
 }
 
 #[derive(Default)]
-pub(crate) struct Backlog {
+pub(crate) struct RetryQueue {
     waiting: BTreeMap<(Age, u64), Waker>,
     release_at: Time,
     /// Those who are older than this wait no longer.
     limit: Duration,
 }
 
-impl Backlog {
+impl RetryQueue {
     fn join(&mut self, place: (Age, u64), waker: &Waker, age_clock: u64) {
         let earlier = if self.waiting.is_empty() { Duration::ZERO } else { self.limit };
         self.limit = (place.0.elapsed(age_clock) * 5 / 4).max(earlier).min(OLD);
@@ -70,16 +70,16 @@ impl Backlog {
 
 impl Shared {
     /// Returns when it is the turn of a transaction of this age.
-    pub async fn wait_in_backlog(&self, age: Age) {
+    pub async fn wait_in_retry_queue(&self, age: Age) {
         let mut place = None;
         let released = self.until(|state, waker| {
             let place = *place.get_or_insert_with(|| {
                 let place = (age, state.next_number());
                 state.replication.count("waited in the backlog");
-                state.backlog.join(place, waker, state.age_clock());
+                state.retry_queue.join(place, waker, state.age_clock());
                 place
             });
-            (!state.backlog.waiting.contains_key(&place)).then_some(())
+            (!state.retry_queue.waiting.contains_key(&place)).then_some(())
         });
         released.await;
     }
@@ -91,7 +91,7 @@ mod tests {
 
     /// The longest wait in ms, if so many are held up evenly over an outage, and turns take 1 ms.
     fn longest_wait(count: u64, outage_ms: u64) -> u64 {
-        let (mut backlog, end) = (Backlog::default(), outage_ms * 1000);
+        let (mut backlog, end) = (RetryQueue::default(), outage_ms * 1000);
         for number in 0..count {
             backlog.join(
                 (Age { micros: number * end / count, tie: 0 }, number),

@@ -10,17 +10,17 @@
 //! Additions to counters are left for that last record, since others are adding meanwhile. So is the
 //! catalog, which is read without a lock.
 //!
-//! A home does not prepare. With so many writes it does, in the same record as its decision, and
+//! A coordinator does not prepare. With so many writes it does, in the same record as its decision, and
 //! then hears the outcome like any participant.
 
 use shardline_replication::{Barrier, Config, PartitionId, Replication};
 use shardline_store::{Batch, Change, changes};
 
 use crate::ids::{AttemptId, Key, SLICES};
-use crate::participant::ASK_HOME;
-use crate::primary::Primary;
+use crate::participant::primary::Primary;
+use crate::participant::work::ASK_HOME;
+use crate::participant::writes::Writes;
 use crate::state::Shared;
-use crate::writes::Writes;
 use crate::{Abort, Txn};
 
 /// How many slices of no branch are deleted at a time.
@@ -55,10 +55,10 @@ impl Txn {
             primary.branches[&self.attempt].writes.are_bulky(replication.config())
         };
         if self.with_primary(is_bulky)? {
-            while let Some(ticket) =
+            while let Some(barrier) =
                 self.with_primary(|p, node| p.save_slice(node, self.attempt))?
             {
-                Box::pin(self.shared.passed(self.partition(), ticket)).await?;
+                Box::pin(self.shared.passed(self.partition(), barrier)).await?;
                 Box::pin(self.pause()).await?;
             }
         }
@@ -72,7 +72,7 @@ impl Shared {
     pub async fn apply_slices(&self, partition: PartitionId, attempt: AttemptId) -> bool {
         let mut is_mine = false;
         loop {
-            let ticket = {
+            let barrier = {
                 let state = &mut *self.state();
                 let Some(primary) = state.primaries.get_mut(&partition) else { return false };
                 let branch = primary.branches.get_mut(&attempt).filter(|b| b.prepared.is_some());
@@ -84,8 +84,8 @@ impl Shared {
                 branch.ask_at = state.replication.now() + ASK_HOME;
                 primary.apply_slice(&mut state.replication, attempt)
             };
-            let Some(ticket) = ticket else { return true };
-            if self.passed(partition, ticket).await.is_err() {
+            let Some(barrier) = barrier else { return true };
+            if self.passed(partition, barrier).await.is_err() {
                 return false;
             }
             self.next_free_turn().await;
@@ -127,10 +127,10 @@ impl Primary {
             keys.push(Key::new(space, key));
         }
         batch.delete(SLICES, slice_key);
-        let ticket = self.append(replication, batch, true);
-        keys.iter().for_each(|key| self.notes.write(key, self.tip));
+        let barrier = self.append(replication, batch, true);
+        keys.iter().for_each(|key| self.key_times.write(key, self.tip));
         replication.count("slice applied");
-        Some(ticket)
+        Some(barrier)
     }
 
     /// Deletes some of the slices whose branches were aborted, or never prepared.

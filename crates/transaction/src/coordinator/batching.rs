@@ -2,7 +2,7 @@
 //!
 //! A row that is locked across a prepare serves one transaction in two round trips. If more than
 //! that want it, its queue grows without end. So before an attempt prepares, it takes those who wait
-//! for its rows at its home as *passengers*: it ends their attempts, runs their jobs after its own,
+//! for its rows at its coordinator as *passengers*: it ends their attempts, runs their jobs after its own,
 //! and records their replies with its decision. The longer the queue, the more each commit carries.
 //!
 //! Locking and committing know nothing of this. They see one transaction, whose jobs ran in series
@@ -20,8 +20,8 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use crate::commit::Decided;
-use crate::home::{Ending, Errand};
+use crate::coordinator::commit::Decided;
+use crate::coordinator::request::{Ending, RequestContext};
 use crate::ids::{Age, AttemptId};
 use crate::{Abort, Halt, Txn};
 
@@ -35,9 +35,9 @@ const LONGEST_JOB: Duration = Duration::from_millis(20);
 /// short ones are no such sign: to break up a party because it is slow would make it slower.
 const LONGEST_ATTEMPT: Duration = Duration::from_secs(1);
 
-/// A whole transaction at its home.
+/// A whole transaction at its coordinator.
 pub(crate) struct Trip {
-    pub errand: Errand,
+    pub context: RequestContext,
     /// None to mend the catalog.
     pub job: Option<Vec<u8>>,
     passengers: RefCell<Vec<Rc<Trip>>>,
@@ -57,15 +57,15 @@ enum Seat {
 }
 
 impl Trip {
-    pub fn new(errand: Errand, job: Option<Vec<u8>>) -> Rc<Trip> {
+    pub fn new(context: RequestContext, job: Option<Vec<u8>>) -> Rc<Trip> {
         let (passengers, seat, restarts) = Default::default();
         let seats = Cell::new(if job.is_some() { SEATS } else { 1 });
-        Rc::new(Trip { errand, job, passengers, seat, seats, restarts })
+        Rc::new(Trip { context, job, passengers, seat, seats, restarts })
     }
 
     /// A party is as old as its eldest, or being carried could starve one.
     pub fn age(&self) -> Age {
-        self.passengers.borrow().iter().map(|it| it.errand.age).fold(self.errand.age, Age::min)
+        self.passengers.borrow().iter().map(|it| it.context.age).fold(self.context.age, Age::min)
     }
 
     pub fn carries(&self) -> bool {
@@ -83,9 +83,9 @@ impl Trip {
 
     /// Ties the attempt to a passenger's request too, so that to cancel that aborts it.
     fn board(&self, passenger: Rc<Trip>, txn: &Txn) {
-        match passenger.errand.adopt(txn.attempt) {
+        match passenger.context.adopt(txn.attempt) {
             Some(false) => {
-                [&self.errand, &passenger.errand].into_iter().for_each(Errand::share);
+                [&self.context, &passenger.context].into_iter().for_each(RequestContext::share);
                 self.passengers.borrow_mut().push(passenger);
             }
             Some(true) | None => passenger.put_down(1),
@@ -179,7 +179,7 @@ impl Trip {
     pub fn arrive(&self, replies: Vec<(Rc<Trip>, Vec<u8>)>, decided: Decided) {
         self.passengers.take();
         for (passenger, reply) in replies {
-            passenger.errand.shared.state().replication.count("passenger carried");
+            passenger.context.shared.state().replication.count("passenger carried");
             passenger.leave(Seat::Arrived((Ok(reply), decided)));
         }
     }
@@ -193,8 +193,8 @@ impl Trip {
     }
 
     fn put_down(&self, seats: usize) {
-        self.errand.shared.state().replication.count("passenger put down");
-        self.errand.untie();
+        self.context.shared.state().replication.count("passenger put down");
+        self.context.untie();
         self.seats.set(seats);
         self.leave(Seat::Own);
     }
@@ -208,12 +208,13 @@ impl Trip {
     /// Waits for as long as it is carried. Returns its ending, unless it must go on by itself.
     pub async fn ride(&self) -> Option<Ending> {
         loop {
-            let attempt = self.errand.tied_to();
-            if let Some(ending) = self.errand.shared.timeout(LONGEST_ATTEMPT, self.alight()).await {
+            let attempt = self.context.tied_to();
+            if let Some(ending) = self.context.shared.timeout(LONGEST_ATTEMPT, self.alight()).await
+            {
                 return ending;
             }
-            if let Some(stuck) = attempt.filter(|_| attempt == self.errand.tied_to()) {
-                self.errand.shared.state().abort(stuck, Abort::Canceled);
+            if let Some(stuck) = attempt.filter(|_| attempt == self.context.tied_to()) {
+                self.context.shared.state().abort(stuck, Abort::Canceled);
             }
         }
     }

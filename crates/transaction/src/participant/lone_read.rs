@@ -11,7 +11,7 @@
 //!
 //! It cannot happen if `a` might as well have taken all its other locks before it was sent here:
 //! if nobody has let go of any of them since. We call it *punctual*. Each partition notes when it
-//! last freed each key, and says so in its vote. The home compares that with the latest packet that
+//! last freed each key, and says so in its vote. The coordinator compares that with the latest packet that
 //! it had from there when it sent its first prepare, and puts the verdict in the outcome. All this
 //! goes by each node's own count of moments, and by no clock.
 //!
@@ -29,12 +29,12 @@ use rustc_hash::FxHashSet;
 use shardline_replication::{PartitionId, Replication, Time};
 
 use crate::ids::{AttemptId, Key, Row};
-use crate::primary::{Branch, Primary};
-use crate::writes::Change;
+use crate::participant::primary::{Branch, Primary};
+use crate::participant::writes::Change;
 use crate::{Abort, Engine, Txn};
 
 const TRIES: u32 = 8;
-/// After a report or a failover no addition looks punctual until each home has heard from each
+/// After a report or a failover no addition looks punctual until each coordinator has heard from each
 /// node again, which takes longer in a bigger cluster. The lock costs more there too. So a reader
 /// pauses between tries, for longer the more additions it would hold up, unless its second is
 /// nearly over.
@@ -265,7 +265,7 @@ impl Txn {
         let has_prepared = |holder: &AttemptId| {
             branches[holder].prepared.is_some()
                 || state.attempts.get(holder).is_some_and(|attempt| {
-                    attempt.home == self.here() && attempt.prepared_at.is_some()
+                    attempt.coordinator == self.here() && attempt.prepared_at.is_some()
                 })
         };
         let possible = !awaited.is_empty()
@@ -275,7 +275,7 @@ impl Txn {
         self.in_state(state, |primary, replication| {
             let row = primary.rows(replication).get(key.space(), key.bytes()).filter(|_| possible);
             let Some(row) = row.map(Row::from_slice) else { return false };
-            primary.notes.free(key, replication.logical_time());
+            primary.key_times.free(key, replication.logical_time());
             let (reader, key) = (self.attempt, key.clone());
             primary.glimpses.push(Glimpse { reader, key, awaited, row: Some(row) });
             true
@@ -304,7 +304,7 @@ impl Txn {
     /// Refuses a job that took a glimpse and did anything else.
     pub(crate) fn check_lone_read(&self) -> Result<(), Abort> {
         let glimpsed = self.with_branch(|branch| branch.lone_read) == Ok(LoneRead::Glimpsed);
-        if glimpsed && self.has_done_more()? { Err(Abort::Misjudged) } else { Ok(()) }
+        if glimpsed && self.has_done_more()? { Err(Abort::Mispredicted) } else { Ok(()) }
     }
 
     fn has_done_more(&self) -> Result<bool, Abort> {

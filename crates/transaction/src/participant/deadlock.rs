@@ -9,7 +9,7 @@ use std::time::Duration;
 use shardline_replication::Replication;
 
 use crate::ids::AttemptId;
-use crate::primary::Primary;
+use crate::participant::primary::Primary;
 use crate::{Abort, Txn};
 
 const GRACE: Duration = Duration::from_millis(5);
@@ -84,21 +84,21 @@ impl Txn {
         Ok(ended.await.transpose()?.is_some())
     }
 
-    /// Two transactions that each wait in the other's home have *crossed*, as opposite transfers do.
-    /// The younger's home sees that when the elder arrives, a grace and a hop before it would hear.
+    /// Two transactions that each wait in the other's coordinator have *crossed*, as opposite transfers do.
+    /// The younger's coordinator sees that when the elder arrives, a grace and a hop before it would hear.
     fn end_crossing(&self) -> Result<(), Abort> {
         let (state, here) = (&mut *self.shared.state(), self.partition());
-        let (age, home, holder) = self.in_state(state, |primary, _| {
+        let (age, coordinator, holder) = self.in_state(state, |primary, _| {
             let holder = primary.locks.all_ahead_of(self.attempt).next();
             let branch = self.branch(primary);
             (branch.age, branch.prepares_for, holder)
         })?;
         let now = state.now();
-        if let Some((home, holder)) = home.zip(holder)
+        if let Some((coordinator, holder)) = coordinator.zip(holder)
             && let Some(other) = state.attempts.get_mut(&holder)
             && other.trip.strong_count() > 0
-            && other.home == Some(here)
-            && other.awaits(home)
+            && other.coordinator == Some(here)
+            && other.awaits(coordinator)
             && other.age > age
             && now - other.started_at < CHEAP
         {

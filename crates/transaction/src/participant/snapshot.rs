@@ -10,9 +10,9 @@ use shardline_replication::PartitionId;
 use shardline_store::{Space, Tree};
 
 use crate::ids::AttemptId;
-use crate::message::{Message, ToRunner};
-use crate::participant::{ASK_RUNNER_AT_LEAST, UNHURRIED};
-use crate::primary::Branch;
+use crate::message::{Message, ToCoordinator};
+use crate::participant::primary::Branch;
+use crate::participant::work::{ASK_RUNNER_AT_LEAST, UNHURRIED};
 use crate::state::State;
 use crate::{Abort, Mode};
 
@@ -38,7 +38,7 @@ impl State {
     }
 
     /// Asks whether idle views are still wanted, and drops those whose runners are gone.
-    pub fn chase_views(&mut self) {
+    pub fn poll_views(&mut self) {
         let (now, replication) = (self.now(), &mut self.replication);
         self.views.retain(|&(partition, attempt), view| {
             let Some(runner) = view.runner else { return false };
@@ -47,7 +47,8 @@ impl State {
                 return !replication.is_known_failed(runner, view.since);
             }
             view.ask_at = now;
-            replication.send(runner.node, &Message::About(attempt, partition, ToRunner::IsRunning));
+            replication
+                .send(runner.node, &Message::About(attempt, partition, ToCoordinator::IsRunning));
             !replication.is_failed(runner, view.since)
         });
     }

@@ -18,8 +18,8 @@ use shardline_store::{Batch, Change as BatchChange, Image, Rows, Space, changes}
 use crate::Abort;
 use crate::ids::{CATALOG, CATALOG_NAME, Key, Row};
 use crate::message::{Bytes, Message};
+use crate::participant::writes::{Change, Writes};
 use crate::state::{Shared, State};
-use crate::writes::{Change, Writes};
 
 const ASK_AGAIN: Duration = Duration::from_millis(50);
 const ASKS: u32 = 20;

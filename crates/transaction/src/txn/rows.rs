@@ -9,14 +9,14 @@ use shardline_replication::{Barrier, PartitionId, Placement, Replication, Status
 use shardline_store::{Space, Tree};
 use smallvec::SmallVec;
 
-use crate::catalog::{Catalog, CatalogVersion};
-use crate::glimpse::LoneRead;
+use crate::catalog::cache::{Catalog, CatalogVersion};
 use crate::ids::{AttemptId, CATALOG_NAME, Key, Row};
 use crate::locks::{Grant, Owner, Target};
 use crate::message::Body;
-use crate::primary::{Branch, Primary, Then};
+use crate::participant::lone_read::LoneRead;
+use crate::participant::primary::{Branch, Primary, Then};
+use crate::participant::writes::Change;
 use crate::state::{Shared, State};
-use crate::writes::Change;
 use crate::{Abort, Activity, Claim, CommandId, Halt, Mode, Task};
 
 /// A branch that has locked this many ranges locks whole spaces instead.
@@ -86,7 +86,7 @@ impl Txn {
         }
     }
 
-    /// For a piece that runs at its attempt's home: a handle on the whole attempt.
+    /// For a piece that runs at its attempt's coordinator: a handle on the whole attempt.
     pub(crate) fn as_lead(&self) -> Txn {
         Txn { leads: true, ..self.clone() }
     }
@@ -176,7 +176,7 @@ impl Txn {
                 if grant == Grant::Queued && mode == Mode::Exclusive {
                     primary.crowds.count(&key, replication);
                 }
-                primary.meetings.count(key, replication.now());
+                primary.contention.count(key, replication.now());
             }
             Ok(grant == Grant::Queued)
         })??;
@@ -386,17 +386,17 @@ impl Txn {
 }
 
 impl Shared {
-    /// Waits for a ticket of this tenure to pass, which it never does once the tenure is over.
-    pub async fn passed(&self, partition: PartitionId, ticket: Barrier) -> Result<(), Abort> {
-        let (tenure, mut waiting) = (self.state().primaries[&partition].tenure, false);
+    /// Waits for a barrier of this term to pass, which it never does once the term is over.
+    pub async fn passed(&self, partition: PartitionId, barrier: Barrier) -> Result<(), Abort> {
+        let (term, mut waiting) = (self.state().primaries[&partition].term, false);
         self.until(|state, waker| {
             let primary = state.primaries.get_mut(&partition);
-            let Some(primary) = primary.filter(|primary| primary.tenure == tenure) else {
+            let Some(primary) = primary.filter(|primary| primary.term == term) else {
                 return Some(Err(Abort::Lost(partition)));
             };
-            let has_passed = state.replication.has_passed(partition, ticket);
+            let has_passed = state.replication.has_passed(partition, barrier);
             if !has_passed && !std::mem::replace(&mut waiting, true) {
-                primary.after(ticket, Then::Wake(waker.clone()));
+                primary.after(barrier, Then::Wake(waker.clone()));
             }
             has_passed.then_some(Ok(()))
         })

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use shardline_replication::PartitionId;
 use shardline_store::{Batch, Image};
 
-use crate::catalog::{Catalog, CatalogVersion};
+use crate::catalog::cache::{Catalog, CatalogVersion};
 use crate::message::{Body, Op};
 use crate::state::Shared;
 use crate::{Abort, Halt, Mode, Txn};
@@ -18,15 +18,15 @@ use crate::{Abort, Halt, Mode, Txn};
 impl Shared {
     /// A transaction that stays within the damaged partition would never notice, and would go by
     /// the old catalog. So the node that leads that partition asks, until it has been done.
-    pub(crate) async fn ask_for_mending(self) {
-        if self.request(PartitionId::SYSTEM, Body::MendCatalog).await.is_err() {
+    pub(crate) async fn ask_for_repair(self) {
+        if self.request(PartitionId::SYSTEM, Body::RepairCatalog).await.is_err() {
             self.state().catalogs.may_disagree = true;
         }
     }
 }
 
 impl Txn {
-    pub(crate) async fn mend_catalog(&self) -> Result<Vec<u8>, Halt> {
+    pub(crate) async fn repair_catalog(&self) -> Result<Vec<u8>, Halt> {
         let own = self.lock_catalog(Mode::Exclusive).await?;
         let others =
             (0..self.partition_count()).map(PartitionId).filter(|&p| Some(p) != self.here());

@@ -1,11 +1,11 @@
-//! A request at its home, which runs it, retries it, and commits it at most once.
+//! A request at its coordinator, which runs it, retries it, and commits it at most once.
 //!
 //! A gateway sends each request in a *slot*, which it reuses only when it is done with the last.
 //! The commit record overwrites the slot's row with the request's number and reply, so a request
 //! that is sent again finds its answer on any later primary, and nothing needs collecting.
 //!
 //! An answer that leaves no record (an error, or rows read) needs more care, since another try of
-//! the same request might commit after the client has been told. Three rules prevent it: a tenure
+//! the same request might commit after the client has been told. Three rules prevent it: a term
 //! runs only tries addressed to its own epochs; it ignores tries older than one it has seen; and the
 //! gateway believes such an answer only for its latest try.
 
@@ -18,13 +18,13 @@ use shardline_replication::{
 };
 use shardline_store::Batch;
 
-use crate::attempt::{Attempt, Participant};
-use crate::commit::Decided;
+use crate::coordinator::attempt::{Attempt, Participant};
+use crate::coordinator::batching::Trip;
+use crate::coordinator::commit::Decided;
+use crate::coordinator::retry::Retries;
 use crate::ids::{Age, AttemptId, COUNTERS, REPLIES};
 use crate::message::{Body, Bytes, Handoff, Message, Request, ToGateway};
-use crate::passengers::Trip;
-use crate::primary::{Branch, Primary, Then};
-use crate::retry::Retries;
+use crate::participant::primary::{Branch, Primary, Then};
 use crate::state::{Shared, State};
 use crate::{Abort, Failure, Halt, Mode, Txn};
 
@@ -68,12 +68,12 @@ struct Running {
     heard_at: Time,
 }
 
-/// One request, for as long as this tenure works on it.
+/// One request, for as long as this term works on it.
 #[derive(Clone)]
-pub(crate) struct Errand {
+pub(crate) struct RequestContext {
     pub shared: Shared,
-    home: PartitionId,
-    tenure: EpochNumber,
+    coordinator: PartitionId,
+    term: EpochNumber,
     slot: SlotId,
     number: u64,
     pub age: Age,
@@ -85,37 +85,37 @@ pub(crate) struct Errand {
 pub(crate) type Ending = (Result<Vec<u8>, Failure>, Decided);
 
 impl Shared {
-    /// Takes a request, and returns the errand for a task to run if it is not running already.
+    /// Takes a request, and returns the context for a task to run if it is not running already.
     pub fn on_request(
         &self,
         gateway: Peer,
-        home: PartitionId,
+        coordinator: PartitionId,
         request: &Request,
-    ) -> Option<Errand> {
+    ) -> Option<RequestContext> {
         let state = &mut *self.state();
         let Request { number, try_number, canceled, age, moved, .. } = *request;
         state.compare_ages(gateway.node, age);
         let finishing = matches!(request.body, Body::Commit(_));
         let age = if finishing { age } else { state.date(age) };
-        let tenure = state.replication.term(home).filter(|&(first, latest)| {
+        let term = state.replication.term(coordinator).filter(|&(first, latest)| {
             (first..=latest).contains(&request.epoch)
-                && (finishing || state.replication.accepts_work(home))
+                && (finishing || state.replication.accepts_work(coordinator))
         });
-        let Some((tenure, _)) = tenure else {
-            state.replication.redirect(gateway.node, home);
+        let Some((term, _)) = term else {
+            state.replication.redirect(gateway.node, coordinator);
             state.send(gateway.node, &Message::Re(gateway.incarnation, number, ToGateway::Bounced));
             return None;
         };
 
         let (slot, heard_at) = (SlotId { gateway, slot: request.slot }, state.now());
-        let slots = &mut state.primaries.get_mut(&home)?.slots;
+        let slots = &mut state.primaries.get_mut(&coordinator)?.slots;
         let seen = slots.seen.entry(slot).or_default();
         if (number, try_number) <= *seen || slots.superseded.contains(&gateway) {
             return None;
         }
         let (earlier, _) = std::mem::replace(seen, (number, try_number));
         if earlier == number && slots.running.contains_key(&slot) {
-            state.on_poll(gateway, home, request.slot, number, canceled);
+            state.on_poll(gateway, coordinator, request.slot, number, canceled);
             return None;
         }
         let given_up = slots
@@ -124,16 +124,16 @@ impl Shared {
         if let Some(attempt) = given_up.and_then(|running| running.attempt) {
             state.abort(attempt, Abort::Canceled);
         }
-        Some(Errand {
+        Some(RequestContext {
             shared: self.clone(),
-            home,
-            tenure,
+            coordinator,
+            term,
             slot,
             number,
             age,
             moved,
             is_first_try: try_number == 1,
-            is_held_up: request.held_up || state.replication.has_overdue_replica(home),
+            is_held_up: request.held_up || state.replication.has_overdue_replica(coordinator),
         })
     }
 }
@@ -142,13 +142,13 @@ impl State {
     pub fn on_poll(
         &mut self,
         gateway: Peer,
-        home: PartitionId,
+        coordinator: PartitionId,
         slot: u32,
         number: u64,
         cancel: bool,
     ) {
         let (slot, now) = (SlotId { gateway, slot }, self.now());
-        if let Some(primary) = self.primaries.get_mut(&home)
+        if let Some(primary) = self.primaries.get_mut(&coordinator)
             && primary.slots.seen.get(&slot).is_some_and(|&(latest, _)| latest == number)
             && let Some(running) = primary.slots.running.get_mut(&slot)
         {
@@ -164,7 +164,7 @@ impl State {
             primary.confirm(&mut self.replication, running);
             canceled.into_iter().for_each(|attempt| self.abort(attempt, Abort::Canceled));
         } else {
-            self.replication.redirect(gateway.node, home);
+            self.replication.redirect(gateway.node, coordinator);
             self.send(gateway.node, &Message::Re(gateway.incarnation, number, ToGateway::Unseen));
         }
     }
@@ -207,23 +207,26 @@ impl Primary {
     }
 }
 
-impl Errand {
-    /// Runs `act`, unless the tenure is over or the gateway has moved on.
-    fn with_home<T>(&self, act: impl FnOnce(&mut Primary, &mut Replication) -> T) -> Option<T> {
+impl RequestContext {
+    /// Runs `act`, unless the term is over or the gateway has moved on.
+    fn with_coordinator<T>(
+        &self,
+        act: impl FnOnce(&mut Primary, &mut Replication) -> T,
+    ) -> Option<T> {
         let state = &mut *self.shared.state();
-        let primary = state.primaries.get_mut(&self.home).filter(|primary| {
+        let primary = state.primaries.get_mut(&self.coordinator).filter(|primary| {
             let latest = primary.slots.seen.get(&self.slot).map(|&(number, _)| number);
-            primary.tenure == self.tenure && latest == Some(self.number)
+            primary.term == self.term && latest == Some(self.number)
         })?;
         Some(act(primary, &mut state.replication))
     }
 
     fn with_running<T>(&self, act: impl FnOnce(&mut Running) -> T) -> Option<T> {
-        self.with_home(|primary, _| primary.slots.running.get_mut(&self.slot).map(act))?
+        self.with_coordinator(|primary, _| primary.slots.running.get_mut(&self.slot).map(act))?
     }
 
     pub async fn run(self, body: Body) -> Option<()> {
-        let (result, Decided { ticket, recorded }) = match (self.recorded_reply()?, body) {
+        let (result, Decided { barrier, recorded }) = match (self.recorded_reply()?, body) {
             (Some(reply), _) => self.ending(Ok(reply), true)?,
             (None, Body::Run(job)) => {
                 if self.is_held_up {
@@ -231,29 +234,30 @@ impl Errand {
                 }
                 self.run_job(Some(job.0)).await?
             }
-            (None, Body::Knock) => {
+            (None, Body::Ready) => {
                 Box::pin(self.wait_for_turn()).await?;
                 return self.answer(Ok(Vec::new()), false);
             }
-            (None, Body::MendCatalog) => Box::pin(self.run_job(None)).await?,
-            (None, Body::Commit(handoff)) => Box::pin(self.commit_block(*handoff)).await?,
+            (None, Body::RepairCatalog) => Box::pin(self.run_job(None)).await?,
+            (None, Body::Commit(handoff)) => Box::pin(self.commit_interactive(*handoff)).await?,
             (None, Body::Reserve { counter, count }) => self.reserve(counter, count)?,
         };
-        self.shared.passed(self.home, ticket).await.ok()?;
+        self.shared.passed(self.coordinator, barrier).await.ok()?;
         self.answer(result, recorded)
     }
 
     /// Waits, with no lock held, until the partition can save again and older work has gone on.
     async fn wait_for_turn(&self) -> Option<()> {
-        let ticket =
-            self.with_home(|_, replication| replication.read_index(self.home, Lsn::default()))?;
-        self.shared.passed(self.home, ticket).await.ok()?;
-        self.shared.wait_in_backlog(self.age).await;
+        let barrier = self.with_coordinator(|_, replication| {
+            replication.read_index(self.coordinator, Lsn::default())
+        })?;
+        self.shared.passed(self.coordinator, barrier).await.ok()?;
+        self.shared.wait_in_retry_queue(self.age).await;
         Some(())
     }
 
     fn answer(&self, result: Result<Vec<u8>, Failure>, recorded: bool) -> Option<()> {
-        self.with_home(|primary, replication| {
+        self.with_coordinator(|primary, replication| {
             primary.slots.running.remove(&self.slot);
             let (_, try_number) = primary.slots.seen[&self.slot];
             let answer = ToGateway::Answer { try_number, recorded, result: result.map(Bytes) };
@@ -265,7 +269,7 @@ impl Errand {
     }
 
     fn recorded_reply(&self) -> Option<Option<Vec<u8>>> {
-        self.with_home(|primary, replication| {
+        self.with_coordinator(|primary, replication| {
             let rows = (!self.is_first_try).then(|| primary.rows(replication))?;
             let row = rows.get(REPLIES, &self.slot.key())?;
             let reply = row.strip_prefix(&self.number.to_le_bytes())?.to_vec();
@@ -280,9 +284,10 @@ impl Errand {
 
     /// An answer that needs no new record. It is still a read of the slot's row, and is confirmed.
     fn ending(&self, result: Result<Vec<u8>, Failure>, recorded: bool) -> Option<Ending> {
-        let ticket =
-            self.with_home(|primary, replication| replication.read_index(self.home, primary.tip))?;
-        Some((result, Decided { ticket, recorded }))
+        let barrier = self.with_coordinator(|primary, replication| {
+            replication.read_index(self.coordinator, primary.tip)
+        })?;
+        Some((result, Decided { barrier, recorded }))
     }
 
     /// Ties an attempt to the request, unless that has been canceled. Returns whether it has.
@@ -328,7 +333,7 @@ impl Errand {
             }
             let recovered = Box::pin(self.shared.recover(id, why, &mut retries)).await;
             if let Some(ending) = Box::pin(trip.ride()).await {
-                break self.with_home(|_, _| ending);
+                break self.with_coordinator(|_, _| ending);
             }
             if let Err(failure) = recovered {
                 break self.ending(Err(failure), false);
@@ -347,20 +352,20 @@ impl Errand {
         trip: &Rc<Trip>,
         retries: &Retries,
     ) -> Result<Ending, Abort> {
-        let mut txn = Txn::new(&self.shared, id, Some(self.home), true);
+        let mut txn = Txn::new(&self.shared, id, Some(self.coordinator), true);
         trip.keep_passengers(&txn);
         let age = trip.age();
-        let opened = self.with_home(|primary, replication| {
+        let opened = self.with_coordinator(|primary, replication| {
             let branch =
                 Branch { retried: retries.count > 0, ..Branch::new(age, replication.now()) };
-            (retries.count == 0 || replication.accepts_work(self.home))
+            (retries.count == 0 || replication.accepts_work(self.coordinator))
                 .then(|| primary.branches.insert(id, branch))
         });
-        opened.flatten().ok_or(Abort::Lost(self.home))?;
+        opened.flatten().ok_or(Abort::Lost(self.coordinator))?;
         let now = self.shared.state().now();
-        let mut attempt = Attempt::new(id, age, Some(self.home), txn.catalog.clone(), now);
+        let mut attempt = Attempt::new(id, age, Some(self.coordinator), txn.catalog.clone(), now);
         (attempt.tries, attempt.setbacks) = (retries.count, retries.setbacks);
-        attempt.may_defer = !retries.misjudged;
+        attempt.may_defer = !retries.mispredicted;
         attempt.movable = !self.moved;
         attempt.trip = Rc::downgrade(trip);
         self.shared.state().attempts.insert(id, attempt);
@@ -374,7 +379,7 @@ impl Errand {
         let engine = self.shared.state().engine.clone();
         let result = match trip.job.clone() {
             Some(job) => engine.run(txn.clone(), job).await,
-            None => Box::pin(txn.mend_catalog()).await,
+            None => Box::pin(txn.repair_catalog()).await,
         };
         let mut carried = Vec::new();
         if result.is_ok() && (trip.carries() || trip.may_pick_up(&txn)?) {
@@ -390,7 +395,7 @@ impl Errand {
                 })?;
                 let record_replies = |batch: &mut Batch| {
                     self.record_reply(batch, &reply);
-                    carried.iter().for_each(|(it, reply)| it.errand.record_reply(batch, reply));
+                    carried.iter().for_each(|(it, reply)| it.context.record_reply(batch, reply));
                 };
                 let decided = txn.commit(record_replies).await?;
                 trip.arrive(carried, decided);
@@ -399,39 +404,40 @@ impl Errand {
             Err(Halt::Abort(why)) => Err(why),
             // A deferred job might have failed first, or led somewhere else.
             Err(Halt::Error(_)) if txn.with_attempt(|attempt, _| attempt.deferred > 0)? => {
-                Err(Abort::Misjudged)
+                Err(Abort::Mispredicted)
             }
             Err(Halt::Error(error)) => Ok((Err(Failure::Error(error)), txn.release().await?)),
         }
     }
 
     /// Coordinates the commit of a block that its gateway has run.
-    async fn commit_block(&self, handoff: Handoff) -> Option<Ending> {
+    async fn commit_interactive(&self, handoff: Handoff) -> Option<Ending> {
         let id = handoff.attempt;
-        let txn = Txn::new(&self.shared, id, Some(self.home), true);
+        let txn = Txn::new(&self.shared, id, Some(self.coordinator), true);
         let began =
             Time(self.shared.state().now().0.saturating_sub(handoff.ran_for.as_micros() as u64));
-        let mut attempt = Attempt::new(id, self.age, Some(self.home), txn.catalog.clone(), began);
+        let mut attempt =
+            Attempt::new(id, self.age, Some(self.coordinator), txn.catalog.clone(), began);
         // It cannot be tried again, so it waits for a busy participant as long as a last try would.
         attempt.tries = u32::MAX;
         let (mut steps_here, partitions) = (0, txn.partition_count());
         for (partition, steps, unsent) in handoff.participants {
-            if partition == self.home {
+            if partition == self.coordinator {
                 (steps_here, attempt.deferred_here) = (steps, unsent);
             } else if partition.0 < partitions {
                 attempt.participants.insert(partition, Participant::resumed(steps, unsent));
             }
         }
-        // The branch here becomes the home's own, unless a task has it. If it is gone, so are its locks.
+        // The branch here becomes the coordinator's own, unless a task has it. If it is gone, so are its locks.
         let whole =
             txn.with_branch(|branch| branch.steps == steps_here && branch.runner.take().is_some());
         if self.adopt(id)? || whole != Ok(true) {
-            self.with_home(|primary, replication| {
+            self.with_coordinator(|primary, replication| {
                 if primary.branches.get(&id).is_some_and(|branch| branch.prepared.is_none()) {
                     primary.abort(replication, id);
                 }
             });
-            return self.ending(Err(Failure::Aborted(Abort::Lost(self.home))), false);
+            return self.ending(Err(Failure::Aborted(Abort::Lost(self.coordinator))), false);
         }
         self.shared.state().attempts.insert(id, attempt);
         match txn.commit(|batch| self.record_reply(batch, &[])).await {
@@ -444,15 +450,15 @@ impl Errand {
     }
 
     fn reserve(&self, counter: u64, count: u64) -> Option<Ending> {
-        self.with_home(|primary, replication| {
+        self.with_coordinator(|primary, replication| {
             let key = counter.to_be_bytes();
             let row = primary.rows(replication).get(COUNTERS, &key);
             let first = row.and_then(|row| row.try_into().ok()).map_or(0, u64::from_le_bytes);
             let mut batch = Batch::new();
             batch.put(COUNTERS, &key, &first.saturating_add(count).to_le_bytes());
             self.record_reply(&mut batch, &first.to_le_bytes());
-            let ticket = primary.append(replication, batch, true);
-            (Ok(first.to_le_bytes().to_vec()), Decided { ticket, recorded: true })
+            let barrier = primary.append(replication, batch, true);
+            (Ok(first.to_le_bytes().to_vec()), Decided { barrier, recorded: true })
         })
     }
 }

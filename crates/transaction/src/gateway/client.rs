@@ -1,7 +1,7 @@
 //! How a node's connections run transactions: whole, or as a block that the client drives.
 //!
 //! A block runs on its gateway, which sends each statement's work straight to the rows. It has no
-//! home until it commits; then a partition that it wrote takes over, so that a block which wrote
+//! coordinator until it commits; then a partition that it wrote takes over, so that a block which wrote
 //! one partition needs no second phase.
 
 use std::rc::Rc;
@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use shardline_replication::PartitionId;
 
-use crate::attempt::Attempt;
-use crate::catalog::{Catalog, CatalogVersion};
+use crate::catalog::cache::{Catalog, CatalogVersion};
+use crate::coordinator::attempt::Attempt;
+use crate::coordinator::retry::Retries;
 use crate::ids::{Age, AttemptId, CATALOG_NAME, Key};
 use crate::message::{Body, Bytes, Finish};
-use crate::retry::Retries;
 use crate::state::{Shared, State};
 use crate::{Abort, Failure, Halt, Request, Savepoint, Txn};
 
@@ -36,12 +36,12 @@ impl Client {
         self.0.state().replication.partition_count()
     }
 
-    /// A good home for a job that has no better one: a partition on this node, if it has any.
+    /// A good coordinator for a job that has no better one: a partition on this node, if it has any.
     pub fn nearby(&self) -> PartitionId {
         self.0.state().nearby()
     }
 
-    /// The latest catalog that this node has seen. Good for choosing a home, but it may be stale.
+    /// The latest catalog that this node has seen. Good for choosing a coordinator, but it may be stale.
     pub fn catalog(&self) -> Rc<Catalog> {
         self.0.state().catalogs.latest.clone()
     }
@@ -63,10 +63,10 @@ impl Client {
         Ok(block.catalog().expect("a step has run"))
     }
 
-    /// Runs a job as one transaction at `home`, exactly once, retrying conflicts and failovers.
-    /// Any home gives the right answer; one that the job touches gives it sooner.
-    pub fn submit(&self, home: PartitionId, job: Vec<u8>) -> Request {
-        self.0.request(home, Body::Run(Bytes(job)))
+    /// Runs a job as one transaction at `coordinator`, exactly once, retrying conflicts and failovers.
+    /// Any coordinator gives the right answer; one that the job touches gives it sooner.
+    pub fn submit(&self, coordinator: PartitionId, job: Vec<u8>) -> Request {
+        self.0.request(coordinator, Body::Run(Bytes(job)))
     }
 
     /// For a connection with long work of its own, which takes turns with the long jobs.
@@ -75,21 +75,21 @@ impl Client {
     }
 
     /// Opens a block. After an abort, pass the old block's age so that the retry cannot starve.
-    pub fn begin(&self, age: Option<Age>) -> Block {
+    pub fn begin(&self, age: Option<Age>) -> Interactive {
         let age = age.unwrap_or_else(|| self.0.state().new_age());
-        Block { shared: self.0.clone(), age, txn: None, stepping: false, handed_off: None }
+        Interactive { shared: self.0.clone(), age, txn: None, stepping: false, handed_off: None }
     }
 }
 
 /// A transaction that its client drives step by step. Dropping it rolls it back.
-pub struct Block {
+pub struct Interactive {
     shared: Shared,
     age: Age,
     /// None before the first step.
     txn: Option<Txn>,
     /// Left set by a step that did not end in a result or an engine's error.
     stepping: bool,
-    /// Its attempt, from when that is handed to its home until it is known to have committed.
+    /// Its attempt, from when that is handed to its coordinator until it is known to have committed.
     handed_off: Option<Attempt>,
 }
 
@@ -104,7 +104,7 @@ impl Drop for Guard<'_> {
     }
 }
 
-impl Block {
+impl Interactive {
     pub fn age(&self) -> Age {
         self.age
     }
@@ -187,11 +187,13 @@ impl Block {
             attempt.hand_off(replication)
         });
         // One that wrote nothing was confirmed whole by its last step, and has only to unlock.
-        let Some((home, handoff)) = handoff.map_err(Failure::Aborted)? else { return Ok(()) };
+        let Some((coordinator, handoff)) = handoff.map_err(Failure::Aborted)? else {
+            return Ok(());
+        };
 
         self.shared.state().gateway.committing.insert(txn.attempt);
         self.handed_off = self.shared.state().attempts.remove(&txn.attempt);
-        self.shared.request(home, Body::Commit(Box::new(handoff))).await?;
+        self.shared.request(coordinator, Body::Commit(Box::new(handoff))).await?;
         if let Some(attempt) = self.handed_off.take().filter(|attempt| attempt.owns_catalog) {
             self.shared.state().catalogs.latest = attempt.catalog;
         }
@@ -199,14 +201,14 @@ impl Block {
     }
 }
 
-impl Drop for Block {
+impl Drop for Interactive {
     fn drop(&mut self) {
         let Some(txn) = &self.txn else { return };
         let state = &mut *self.shared.state();
         if !state.gateway.committing.remove(&txn.attempt) {
             state.discard(txn.attempt);
         }
-        // Its home may never have begun. If it has, this frees only what has not prepared.
+        // Its coordinator may never have begun. If it has, this frees only what has not prepared.
         self.handed_off.iter().for_each(|attempt| attempt.abandon(&mut state.replication));
         state.nudge();
     }

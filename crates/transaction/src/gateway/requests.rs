@@ -1,5 +1,5 @@
-//! A request at its gateway, which keeps after the home partition until it has the one true answer.
-//! A failover is only a delay to the client. See `home` for why sending again is safe.
+//! A request at its gateway, which keeps after the coordinator partition until it has the one true answer.
+//! A failover is only a delay to the client. See `coordinator` for why sending again is safe.
 
 use std::borrow::Cow;
 use std::pin::Pin;
@@ -9,9 +9,9 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_replication::{PartitionId, Replication, Time};
 
+use crate::coordinator::retry::{GIVE_UP, Poller};
 use crate::ids::{Age, AttemptId};
 use crate::message::{self, Body, ToGateway, ToPrimary};
-use crate::retry::{Chases, GIVE_UP};
 use crate::state::{Shared, State, tell};
 use crate::{Abort, Failure};
 
@@ -24,12 +24,12 @@ pub(crate) struct Gateway {
     pending: FxHashMap<u64, Pending>,
     /// For each partition, the slots that are free and how many there are in all.
     slots: FxHashMap<PartitionId, (Vec<u32>, u32)>,
-    /// Blocks that have been handed to their homes.
+    /// Blocks that have been handed to their coordinators.
     pub committing: FxHashSet<AttemptId>,
 }
 
 struct Pending {
-    home: PartitionId,
+    coordinator: PartitionId,
     request: message::Request,
     /// How many tries may have been started. With none, a failure is a plain refusal.
     tries_out: u32,
@@ -37,65 +37,65 @@ struct Pending {
     unsent: bool,
     started_at: Time,
     heard_at: Time,
-    chase_at: Time,
-    chases: Chases,
+    poll_at: Time,
+    poller: Poller,
     outcome: Option<Result<Vec<u8>, Failure>>,
     waker: Option<Waker>,
 }
 
 impl Pending {
     fn send(&mut self, replication: &mut Replication) {
-        self.unsent = replication.is_primary_unreachable(self.home);
+        self.unsent = replication.is_primary_unreachable(self.coordinator);
         if self.unsent {
             return self.send_later(replication.now());
         }
         self.request.try_number += 1;
-        self.request.epoch = replication.route(self.home).number;
+        self.request.epoch = replication.route(self.coordinator).number;
         self.tries_out += 1;
-        self.chase_at = replication.now() + POLL;
-        tell(replication, self.home, ToPrimary::Request(Cow::Borrowed(&self.request)));
+        self.poll_at = replication.now() + POLL;
+        tell(replication, self.coordinator, ToPrimary::Request(Cow::Borrowed(&self.request)));
         self.request.held_up = true;
     }
 
     fn send_later(&mut self, now: Time) {
         (self.unsent, self.request.held_up) = (true, true);
-        self.chase_at = now + ((now - self.heard_at) / 8).clamp(RESEND, POLL);
+        self.poll_at = now + ((now - self.heard_at) / 8).clamp(RESEND, POLL);
     }
 
-    fn poll_home(&self, replication: &mut Replication) {
+    fn poll_coordinator(&self, replication: &mut Replication) {
         let message::Request { slot, number, canceled, .. } = self.request;
-        tell(replication, self.home, ToPrimary::Poll { slot, number, cancel: canceled });
+        tell(replication, self.coordinator, ToPrimary::Poll { slot, number, cancel: canceled });
     }
 
     fn finish(&mut self, outcome: Result<Vec<u8>, Failure>) {
         self.outcome.get_or_insert(outcome);
-        self.chase_at = Time::NEVER;
+        self.poll_at = Time::NEVER;
         if let Some(waker) = self.waker.take() {
             waker.wake();
         }
     }
 
     fn chase(&mut self, replication: &mut Replication) {
-        let (now, partition) = (replication.now(), self.home);
-        let asks = self.chases.should_ask(replication, partition) || self.request.canceled;
+        let (now, partition) = (replication.now(), self.coordinator);
+        let asks = self.poller.should_ask(replication, partition) || self.request.canceled;
         if self.tries_out == 0 && self.request.canceled {
             self.finish(Err(Failure::Aborted(Abort::Canceled)));
         } else if self.tries_out == 0 && now - self.heard_at > GIVE_UP {
             let missing = replication.silent_nodes(partition);
             self.finish(Err(Failure::Unavailable { partition, missing }));
-        } else if self.chases.silence(self.heard_at, now) > GIVE_UP {
+        } else if self.poller.silence(self.heard_at, now) > GIVE_UP {
             replication.count("outcome unknown");
             self.finish(Err(Failure::Unknown { partition }));
         } else if self.unsent {
             self.send(replication);
         } else {
-            // A long query is asked after less often, but not a home that has stopped answering.
+            // A long query is asked after less often, but not a coordinator that has stopped answering.
             let answering =
                 self.heard_at > self.started_at && now - self.heard_at < 4 * POLL_AT_LEAST;
             let pause = if answering { (now - self.started_at) / 8 } else { POLL };
-            self.chase_at = now + pause.clamp(POLL, POLL_AT_LEAST);
+            self.poll_at = now + pause.clamp(POLL, POLL_AT_LEAST);
             if asks {
-                self.poll_home(replication);
+                self.poll_coordinator(replication);
             }
         }
     }
@@ -106,11 +106,11 @@ impl Gateway {
         self.pending.is_empty()
     }
 
-    /// This node has not run for a while, so its homes' silence means nothing.
+    /// This node has not run for a while, so its coordinators' silence means nothing.
     pub fn restart_waits(&mut self, now: Time) {
         for pending in self.pending.values_mut().filter(|pending| pending.outcome.is_none()) {
             (pending.started_at, pending.heard_at) = (now, now);
-            pending.chase_at = now + if pending.unsent { RESEND } else { POLL };
+            pending.poll_at = now + if pending.unsent { RESEND } else { POLL };
         }
     }
 
@@ -139,13 +139,13 @@ impl State {
         }
     }
 
-    /// Chases the requests that are due, and sends again at once those whose home has moved.
-    pub fn chase_requests(&mut self, moved: Option<PartitionId>) {
+    /// Poller the requests that are due, and sends again at once those whose coordinator has moved.
+    pub fn poll_requests(&mut self, moved: Option<PartitionId>) {
         let now = self.now();
         for pending in self.gateway.pending.values_mut().filter(|p| p.outcome.is_none()) {
-            if Some(pending.home) == moved {
+            if Some(pending.coordinator) == moved {
                 pending.send(&mut self.replication);
-            } else if pending.chase_at <= now {
+            } else if pending.poll_at <= now {
                 pending.chase(&mut self.replication);
             }
         }
@@ -153,24 +153,33 @@ impl State {
 }
 
 impl Shared {
-    pub fn request(&self, home: PartitionId, body: Body) -> Request {
+    pub fn request(&self, coordinator: PartitionId, body: Body) -> Request {
         let age = self.state().new_age();
-        self.request_aged(home, body, age)
+        self.request_aged(coordinator, body, age)
     }
 
-    pub fn request_aged(&self, home: PartitionId, body: Body, age: Age) -> Request {
-        Request { shared: self.clone(), number: self.state().start_request(home, body, age, false) }
+    pub fn request_aged(&self, coordinator: PartitionId, body: Body, age: Age) -> Request {
+        Request {
+            shared: self.clone(),
+            number: self.state().start_request(coordinator, body, age, false),
+        }
     }
 }
 
 impl State {
-    fn start_request(&mut self, home: PartitionId, body: Body, age: Age, moved: bool) -> u64 {
+    fn start_request(
+        &mut self,
+        coordinator: PartitionId,
+        body: Body,
+        age: Age,
+        moved: bool,
+    ) -> u64 {
         let (number, now) = (self.next_number(), self.now());
-        let (free, count) = self.gateway.slots.entry(home).or_default();
+        let (free, count) = self.gateway.slots.entry(coordinator).or_default();
         let slot = free.pop().unwrap_or_else(|| std::mem::replace(count, *count + 1));
         let (try_number, epoch, canceled, held_up) = Default::default();
         let mut pending = Pending {
-            home,
+            coordinator,
             request: message::Request {
                 slot,
                 number,
@@ -186,15 +195,16 @@ impl State {
             unsent: true,
             started_at: now,
             heard_at: now,
-            chase_at: now,
-            chases: Chases::default(),
+            poll_at: now,
+            poller: Poller::default(),
             outcome: None,
             waker: None,
         };
-        if home.0 < self.replication.partition_count() {
+        if coordinator.0 < self.replication.partition_count() {
             pending.send(&mut self.replication);
         } else {
-            pending.finish(Err(Failure::Unavailable { partition: home, missing: Vec::new() }));
+            pending
+                .finish(Err(Failure::Unavailable { partition: coordinator, missing: Vec::new() }));
         }
         self.gateway.pending.insert(number, pending);
         self.nudge();
@@ -213,9 +223,9 @@ impl Request {
     pub fn cancel(&self) {
         let state = &mut *self.shared.state();
         let pending = state.gateway.pending.get_mut(&self.number);
-        if let Some(pending) = pending.filter(|pending| pending.chase_at != Time::NEVER) {
+        if let Some(pending) = pending.filter(|pending| pending.poll_at != Time::NEVER) {
             pending.request.canceled = true;
-            pending.poll_home(&mut state.replication);
+            pending.poll_coordinator(&mut state.replication);
             state.nudge();
         }
     }
@@ -238,8 +248,8 @@ impl Future for Request {
                 Err(Failure::Aborted(Abort::Crowded(_))) if request.canceled => {
                     return Poll::Ready(Err(Failure::Aborted(Abort::Canceled)));
                 }
-                Err(Failure::Aborted(Abort::Crowded(home))) => {
-                    *number = state.start_request(home, request.body, request.age, true);
+                Err(Failure::Aborted(Abort::Crowded(coordinator))) => {
+                    *number = state.start_request(coordinator, request.body, request.age, true);
                 }
                 outcome => return Poll::Ready(outcome),
             }
@@ -249,8 +259,8 @@ impl Future for Request {
 
 impl Gateway {
     fn remove(&mut self, number: u64) -> Option<message::Request> {
-        let Pending { home, request, .. } = self.pending.remove(&number)?;
-        self.slots.entry(home).or_default().0.push(request.slot);
+        let Pending { coordinator, request, .. } = self.pending.remove(&number)?;
+        self.slots.entry(coordinator).or_default().0.push(request.slot);
         Some(request)
     }
 }

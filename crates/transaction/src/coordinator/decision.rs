@@ -1,9 +1,9 @@
 //! The second phase of a commit, presuming abort.
 //!
-//! A home saves a decision only to commit, in the same record as its own writes. It repeats the
+//! A coordinator saves a decision only to commit, in the same record as its own writes. It repeats the
 //! outcome until every participant has saved it, and then forgets. So "no decision, and not
 //! running" means abort; like any read, that answer is confirmed before it is given. A participant
-//! never decides alone: it asks its home, which after a failover is whoever leads that partition.
+//! never decides alone: it asks its coordinator, which after a failover is whoever leads that partition.
 
 use std::time::Duration;
 
@@ -11,11 +11,11 @@ use rustc_hash::FxHashMap;
 use shardline_replication::{NodeId, PartitionId, Replication, Time};
 use shardline_store::Batch;
 
-use crate::attempt::leeway;
-use crate::glimpse::Laggards;
+use crate::coordinator::attempt::leeway;
 use crate::ids::{AttemptId, DECISIONS};
-use crate::message::{Message, Outcome, Receipt, ToPrimary};
-use crate::primary::{Primary, Then};
+use crate::message::{Ack, Message, Outcome, ToPrimary};
+use crate::participant::lone_read::Laggards;
+use crate::participant::primary::{Primary, Then};
 use crate::state::{State, tell};
 
 /// Participants are in no hurry to save an outcome or to say so, and ask if they miss one.
@@ -84,7 +84,7 @@ impl Primary {
             tell(
                 replication,
                 participant,
-                ToPrimary::Outcome { attempt, home: self.partition, outcome },
+                ToPrimary::Outcome { attempt, coordinator: self.partition, outcome },
             );
         }
         *repeat_at = replication.now() + REPEAT + leeway(awaited.len());
@@ -102,31 +102,32 @@ impl Primary {
     }
 }
 
-/// Word that commits are saved, waiting for a packet that is going to their home's node anyway.
+/// Word that commits are saved, waiting for a packet that is going to their coordinator's node anyway.
 #[derive(Default)]
-pub(crate) struct Receipts(FxHashMap<NodeId, (Time, Vec<Receipt>)>);
+pub(crate) struct Acks(FxHashMap<NodeId, (Time, Vec<Ack>)>);
 
-impl Receipts {
+impl Acks {
     pub fn add(
         &mut self,
         replication: &Replication,
         attempt: AttemptId,
-        home: PartitionId,
+        coordinator: PartitionId,
         from: PartitionId,
     ) {
-        let (node, due) = (replication.route(home).primary.node, replication.now() + RECEIPT_DELAY);
-        self.0.entry(node).or_insert_with(|| (due, Vec::new())).1.push(Receipt {
+        let (node, due) =
+            (replication.route(coordinator).primary.node, replication.now() + RECEIPT_DELAY);
+        self.0.entry(node).or_insert_with(|| (due, Vec::new())).1.push(Ack {
             attempt,
-            home,
+            coordinator,
             participant: from,
         });
     }
 
     pub fn flush(&mut self, replication: &mut Replication) {
-        self.0.retain(|&node, (due, receipts)| {
+        self.0.retain(|&node, (due, acks)| {
             let send = *due <= replication.now() || replication.has_packet_for(node);
             if send {
-                replication.send(node, &Message::Saved(std::mem::take(receipts)));
+                replication.send(node, &Message::Acks(std::mem::take(acks)));
             }
             !send
         });
@@ -138,7 +139,7 @@ impl State {
         &mut self,
         partition: PartitionId,
         attempt: AttemptId,
-        home: PartitionId,
+        coordinator: PartitionId,
         outcome: Outcome,
     ) {
         let primary = self.primaries.get_mut(&partition).expect("only a primary hears outcomes");
@@ -148,27 +149,29 @@ impl State {
         };
         if let Some(branch) = primary.branches.get_mut(&attempt).filter(|b| b.prepared.is_some()) {
             branch.is_punctual = is_punctual;
-            let ticket =
+            let barrier =
                 primary.commit(replication, &*self.engine, attempt, Batch::with_capacity(150));
-            primary.after(ticket, Then::Receipt(attempt, home));
+            primary.after(barrier, Then::Ack(attempt, coordinator));
         } else if !primary.is_backed_up() {
             replication.count("outcome repeated");
-            primary.confirm(replication, Then::Receipt(attempt, home));
+            primary.confirm(replication, Then::Ack(attempt, coordinator));
         }
     }
 
     pub fn on_ask(
         &mut self,
         from: NodeId,
-        home: PartitionId,
+        coordinator: PartitionId,
         attempt: AttemptId,
         participant: PartitionId,
     ) {
-        let primary = self.primaries.get_mut(&home).expect("only a primary is asked");
-        // An attempt can commit only through its branch here, which no later tenure will have.
+        let primary = self.primaries.get_mut(&coordinator).expect("only a primary is asked");
+        // An attempt can commit only through its branch here, which no later term will have.
         // If that has prepared, it was along with the decision.
         let branch = primary.branches.get(&attempt);
-        if branch.is_some_and(|branch| branch.prepared != Some(home)) || primary.is_backed_up() {
+        if branch.is_some_and(|branch| branch.prepared != Some(coordinator))
+            || primary.is_backed_up()
+        {
             return;
         }
         let committed = primary.rows(&self.replication).get(DECISIONS, &attempt.key()).is_some();
@@ -180,12 +183,13 @@ impl State {
         let laggards = primary.decisions.open.get(&attempt).map(|open| open.laggards);
         let is_punctual = laggards.unwrap_or_default().is_punctual_for(participant);
         let outcome = if committed { Outcome::Commit { is_punctual } } else { Outcome::Abort };
-        let outcome = Message::For(participant, ToPrimary::Outcome { attempt, home, outcome });
+        let outcome =
+            Message::For(participant, ToPrimary::Outcome { attempt, coordinator, outcome });
         primary.confirm(&mut self.replication, Then::Send(from, outcome));
     }
 
-    pub fn on_saved(&mut self, Receipt { attempt, home, participant }: Receipt) {
-        let Some(Primary { decisions, .. }) = self.primaries.get_mut(&home) else { return };
+    pub fn on_ack(&mut self, Ack { attempt, coordinator, participant }: Ack) {
+        let Some(Primary { decisions, .. }) = self.primaries.get_mut(&coordinator) else { return };
         let Some(Open { awaited, .. }) = decisions.open.get_mut(&attempt) else { return };
         if let Ok(rank) = awaited.binary_search(&participant) {
             awaited.remove(rank);

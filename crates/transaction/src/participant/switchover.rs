@@ -11,7 +11,7 @@ use std::time::Duration;
 use shardline_replication::{PartitionId, Time};
 
 use crate::ids::Age;
-use crate::message::{Message, ToRunner};
+use crate::message::{Message, ToCoordinator};
 use crate::state::State;
 
 /// A transaction that has run for this long may never end, and is not waited for.
@@ -61,7 +61,7 @@ impl State {
         });
         let mut is_held_up = false;
         for (&attempt, branch) in elders {
-            let notice = Message::About(attempt, partition, ToRunner::HoldsUpMove);
+            let notice = Message::About(attempt, partition, ToCoordinator::HoldsUpMove);
             self.replication.send(branch.runner.unwrap_or(me).node, &notice);
             is_held_up = true;
         }

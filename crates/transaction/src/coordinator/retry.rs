@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use shardline_replication::{PartitionId, Replication, Time};
 
-use crate::everywhere::Setbacks;
 use crate::ids::{Age, AttemptId};
 use crate::message::Body;
 use crate::state::Shared;
+use crate::txn::everywhere::Setbacks;
 use crate::{Abort, Failure};
 
 /// An attempt that gave way is woken when the lock is freed, or after this long.
@@ -30,7 +30,7 @@ const BEHIND_OTHERS: Duration = Duration::from_millis(400);
 
 /// Counts how often an overdue answer has been looked for, so as to ask for it only now and then.
 #[derive(Default)]
-pub(crate) struct Chases {
+pub(crate) struct Poller {
     since_asking: u32,
     began_at: Option<Time>,
     asked_at: Time,
@@ -40,7 +40,7 @@ pub(crate) struct Chases {
     passed_over_at: Time,
 }
 
-impl Chases {
+impl Poller {
     /// Looks for the partition's primary, and returns whether to ask it again.
     pub fn should_ask(&mut self, replication: &mut Replication, partition: PartitionId) -> bool {
         let now = replication.now();
@@ -86,7 +86,7 @@ impl Chases {
 pub(crate) struct Retries {
     pub count: u32,
     pub setbacks: Setbacks,
-    pub misjudged: bool,
+    pub mispredicted: bool,
     /// How many times in a row it has given way and not been woken.
     unwoken: u32,
     stale: u32,
@@ -101,7 +101,7 @@ impl Retries {
         Retries {
             count: 0,
             setbacks: Setbacks::default(),
-            misjudged: false,
+            mispredicted: false,
             unwoken: 0,
             stale: 0,
             age,
@@ -130,7 +130,7 @@ impl Shared {
                 Abort::Conflict => "abort by conflict",
                 Abort::Lost(_) => "abort by lost locks",
                 Abort::StaleCatalog => "abort by a stale catalog",
-                Abort::Misjudged => "abort by a wrong assumption",
+                Abort::Mispredicted => "abort by a wrong assumption",
                 Abort::Crowded(_) => "moved to a crowded row",
                 Abort::Regrouped => "abort to regroup",
                 Abort::Canceled => "abort by cancel",
@@ -150,7 +150,7 @@ impl Shared {
         }
         retries.count += 1;
         retries.stale += u32::from(why == Abort::StaleCatalog);
-        retries.misjudged |= why == Abort::Misjudged;
+        retries.mispredicted |= why == Abort::Mispredicted;
         if let Some((version, node)) = named
             && let Ok(catalog) =
                 self.fetch_catalog_within(2 + retries.stale, version, Some(node)).await
@@ -162,14 +162,16 @@ impl Shared {
             Abort::Lost(partition) => self.wait_for(partition, retries).await,
             Abort::StaleCatalog if retries.stale.is_multiple_of(MEND_AFTER) => {
                 // If it fails, the next attempts will find that out.
-                _ = self.request(PartitionId::SYSTEM, Body::MendCatalog).await;
+                _ = self.request(PartitionId::SYSTEM, Body::RepairCatalog).await;
                 Ok(())
             }
             Abort::StaleCatalog if retries.count > 1 => {
                 self.sleep(Duration::from_millis(2)).await;
                 Ok(())
             }
-            Abort::Conflict | Abort::StaleCatalog | Abort::Misjudged | Abort::Regrouped => Ok(()),
+            Abort::Conflict | Abort::StaleCatalog | Abort::Mispredicted | Abort::Regrouped => {
+                Ok(())
+            }
         }
     }
 
@@ -186,7 +188,7 @@ impl Shared {
             return Err(Failure::Unavailable { partition, missing });
         }
         self.sleep((waited / 8).min(Duration::from_millis(20))).await;
-        let knock = self.timeout(KNOCKING, self.request_aged(partition, Body::Knock, retries.age));
+        let knock = self.timeout(KNOCKING, self.request_aged(partition, Body::Ready, retries.age));
         retries.regained = matches!(knock.await, Some(Ok(_))).then_some(partition);
         Ok(())
     }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use shardline_replication::{PartitionId, Replication};
 use shardline_store::{Batch, Space, changes};
 
-use crate::attempt::Attempt;
-use crate::catalog::Catalog;
+use crate::catalog::cache::Catalog;
+use crate::coordinator::attempt::Attempt;
 use crate::message::{Bytes, Finish, Op};
 use crate::{Abort, Halt, Task, Txn};
 
@@ -87,11 +87,12 @@ impl Txn {
     pub fn call_last(&self, partition: PartitionId, job: Vec<u8>) -> Call {
         // A long read's branches hold no locks, and so have nothing to prepare.
         let may_prepare = self.with_attempt(|attempt, _| attempt.may_defer && !attempt.frozen);
-        let Some(home) = self.here().filter(|&home| home != partition && may_prepare == Ok(true))
+        let Some(coordinator) =
+            self.here().filter(|&coordinator| coordinator != partition && may_prepare == Ok(true))
         else {
             return self.call(partition, job);
         };
-        let prepare = Finish::Prepare { home, early: true };
+        let prepare = Finish::Prepare { coordinator, early: true };
         let call = self.send_finishing(partition, Op::Job(Bytes(job)), Some(prepare));
         let _ = self.with_attempt(|attempt, replication| {
             replication.count("prepare with the last call");
@@ -107,7 +108,7 @@ impl Txn {
     fn send_finishing(&self, partition: PartitionId, op: Op, finish: Option<Finish>) -> Call {
         let step = self.with_attempt(|attempt, replication| {
             // A block shows its client each result, so each is confirmed as it is read.
-            let confirms = attempt.home.is_none() && !attempt.frozen;
+            let confirms = attempt.coordinator.is_none() && !attempt.frozen;
             let finish = finish.unwrap_or(if confirms { Finish::Confirm } else { Finish::Nothing });
             attempt.queue(partition, op);
             let step = attempt.send(replication, partition, finish);
@@ -123,7 +124,7 @@ impl Txn {
         self.with_attempt(|attempt, _| attempt.may_defer).unwrap_or(false)
     }
 
-    /// Whether jobs for the home itself are worth deferring too. They then run last of all.
+    /// Whether jobs for the coordinator itself are worth deferring too. They then run last of all.
     pub fn may_defer_here(&self) -> bool {
         self.with_attempt(|attempt, _| attempt.may_defer && !attempt.movable).unwrap_or(false)
     }
@@ -138,7 +139,7 @@ impl Txn {
             attempt.deferred > MANY_DEFERRED
         });
         if too_many == Ok(true) {
-            self.shared.state().abort(self.attempt, Abort::Misjudged);
+            self.shared.state().abort(self.attempt, Abort::Mispredicted);
         }
     }
 
@@ -155,7 +156,7 @@ impl Txn {
         self.all_answered().await
     }
 
-    /// Runs the jobs that were deferred for the home, before anything else reads its rows.
+    /// Runs the jobs that were deferred for the coordinator, before anything else reads its rows.
     pub(crate) async fn catch_up(&self) -> Result<(), Abort> {
         if !self.leads {
             return Ok(());
@@ -216,7 +217,7 @@ impl Txn {
     pub async fn change_catalog(&self, changes: Batch, dropped: &[Space]) -> Result<(), Abort> {
         // A job that is still deferred would run under a catalog that it was not made for.
         if self.with_attempt(|attempt, _| attempt.deferred > 0)? {
-            return Err(Abort::Misjudged);
+            return Err(Abort::Mispredicted);
         }
         if !self.with_attempt(|attempt, _| attempt.owns_catalog)? {
             self.lock_everywhere(Op::LockCatalog, CATALOG_PATIENCE).await?;
@@ -290,9 +291,9 @@ impl Txn {
             attempt.engine_state = savepoint.engine_state.clone();
             savepoint.deferred_here > 0 || !attempt.deferred_here.is_empty()
         });
-        // Jobs deferred for the home run out of their turn, so they cannot be told apart here.
+        // Jobs deferred for the coordinator run out of their turn, so they cannot be told apart here.
         if tangled == Ok(true) {
-            self.shared.state().abort(self.attempt, Abort::Misjudged);
+            self.shared.state().abort(self.attempt, Abort::Mispredicted);
         }
     }
 }

@@ -8,7 +8,7 @@ use shardline_replication::{PartitionId, Time};
 use shardline_store::Space;
 
 use crate::ids::Key;
-use crate::primary::Primary;
+use crate::participant::primary::Primary;
 
 /// One partition, as its primary sees it.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -34,7 +34,7 @@ pub struct LockWait {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct InDoubt {
     pub attempt: String,
-    pub home: PartitionId,
+    pub coordinator: PartitionId,
     pub waited_micros: u64,
 }
 
@@ -47,7 +47,7 @@ pub struct HotRow {
 
 /// Counts, by the second, how often a transaction found another on a key.
 #[derive(Default)]
-pub(crate) struct Meetings {
+pub(crate) struct Contention {
     second: u64,
     current: FxHashMap<Key, u32>,
     last: FxHashMap<Key, u32>,
@@ -56,7 +56,7 @@ pub(crate) struct Meetings {
 const KEYS_COUNTED: usize = 256;
 const KEYS_SHOWN: usize = 10;
 
-impl Meetings {
+impl Contention {
     pub fn count(&mut self, key: Key, now: Time) {
         let second = now.0 / 1_000_000;
         if second != self.second {
@@ -90,13 +90,13 @@ impl Meetings {
 
 impl Primary {
     pub fn activity(&self, now: Time) -> Activity {
-        let hot_rows = self.meetings.hottest(now);
+        let hot_rows = self.contention.hottest(now);
         let mut activity = Activity { partition: self.partition, hot_rows, ..Activity::default() };
         for (&id, branch) in &self.branches {
             let attempt = format!("{id:?}");
-            if let Some(home) = branch.prepared {
+            if let Some(coordinator) = branch.prepared {
                 let waited_micros = (now - branch.since).as_micros() as u64;
-                activity.in_doubt.push(InDoubt { attempt, home, waited_micros });
+                activity.in_doubt.push(InDoubt { attempt, coordinator, waited_micros });
             } else if let Some((target, mode)) = self.locks.wanted_by(id) {
                 let (space, key) = (target.start().space(), target.start().bytes().to_vec());
                 let waited_micros = (now - branch.waiting_since).as_micros() as u64;

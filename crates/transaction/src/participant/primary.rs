@@ -19,35 +19,35 @@ use shardline_replication::{
 };
 use shardline_store::{Batch, Rows, Space, Tree};
 
-use crate::activity::Meetings;
-use crate::closing::WaitingMove;
-use crate::crowds::Crowds;
-use crate::decision::Decisions;
-use crate::glimpse::{Glimpse, LoneRead, Shown, Stop};
-use crate::home::Slots;
+use crate::coordinator::decision::Decisions;
+use crate::coordinator::request::Slots;
+use crate::coordinator::retry::Poller;
 use crate::ids::{Age, AttemptId, Key, PREPARED};
 use crate::locks::{Grant, LockTable, Owner, Target};
-use crate::message::{Message, ToRunner, Work};
-use crate::notes::Notes;
-use crate::retry::Chases;
-use crate::writes::Writes;
+use crate::message::{Message, ToCoordinator, Work};
+use crate::participant::activity::Contention;
+use crate::participant::hot_keys::Crowds;
+use crate::participant::key_times::KeyTimes;
+use crate::participant::lone_read::{Glimpse, LoneRead, Shown, Stop};
+use crate::participant::switchover::WaitingMove;
+use crate::participant::writes::Writes;
 use crate::{Claim, Engine, Mode};
 
 const MOST_WAITING: usize = 50_000;
 
 pub(crate) struct Primary {
     pub partition: PartitionId,
-    /// The first epoch of this node's tenure.
-    pub tenure: EpochNumber,
+    /// The first epoch of this node's term.
+    pub term: EpochNumber,
     pub locks: LockTable,
     pub branches: FxHashMap<AttemptId, Branch>,
     pub decisions: Decisions,
     pub slots: Slots,
-    pub meetings: Meetings,
+    pub contention: Contention,
     pub crowds: Crowds,
     /// The last record appended.
     pub tip: Lsn,
-    pub notes: Notes,
+    pub key_times: KeyTimes,
     pub glimpses: Vec<Glimpse>,
     pub stop: Stop,
     pub shown: Shown,
@@ -57,20 +57,20 @@ pub(crate) struct Primary {
     pub has_tardy: bool,
 }
 
-/// What to do when a ticket passes.
+/// What to do when a barrier passes.
 pub(crate) enum Then {
     Wake(Waker),
     Send(NodeId, Message<'static>),
     /// A decision is saved, so the participants may hear of it.
     Announce(AttemptId),
-    /// A participant's commit is saved, so its home may forget the decision.
-    Receipt(AttemptId, PartitionId),
+    /// A participant's commit is saved, so its coordinator may forget the decision.
+    Ack(AttemptId, PartitionId),
 }
 
 /// An attempt's part in one partition.
 pub(crate) struct Branch {
     pub age: Age,
-    /// The node that sends it work. None at the attempt's home, and after a failover.
+    /// The node that sends it work. None at the attempt's coordinator, and after a failover.
     pub runner: Option<Peer>,
     /// Whether its transaction would start again here, rather than queue for a crowded row.
     pub movable: bool,
@@ -83,13 +83,13 @@ pub(crate) struct Branch {
     pub writes: Writes,
     /// The last record that it may have read.
     pub seen: Lsn,
-    /// Its home, once it has been told to prepare.
+    /// Its coordinator, once it has been told to prepare.
     pub prepares_for: Option<PartitionId>,
     /// The same, once it has. If more work follows, it prepares again.
     pub prepared: Option<PartitionId>,
     /// When it last took a lock or made a claim.
     pub locked_at: LogicalTime,
-    /// What its home said with the commit; see `glimpse`.
+    /// What its coordinator said with the commit; see `glimpse`.
     pub is_punctual: bool,
     /// Whether a task is applying its slices; see `bulk`.
     pub is_applying: bool,
@@ -98,7 +98,7 @@ pub(crate) struct Branch {
     /// Work that has not been answered; a task is running the first.
     pub queue: VecDeque<Work>,
     /// That task's number, while there is one. A task that outlives its branch must not take up a
-    /// later branch of the same attempt, which a new tenure or a repeated message can make.
+    /// later branch of the same attempt, which a new term or a repeated message can make.
     pub task: Option<u64>,
     /// For each op so far, how many writes came before it.
     pub marks: Vec<usize>,
@@ -116,7 +116,7 @@ pub(crate) struct Branch {
     pub ask_at: Time,
     /// How much longer it waits before asking, because its attempt has many other branches.
     pub leeway: Duration,
-    pub chases: Chases,
+    pub poller: Poller,
 }
 
 impl Branch {
@@ -149,7 +149,7 @@ impl Branch {
             since: now,
             ask_at: now,
             leeway: Duration::ZERO,
-            chases: Chases::default(),
+            poller: Poller::default(),
         }
     }
 
@@ -169,7 +169,7 @@ impl Branch {
 /// A prepared branch, as it is saved.
 #[derive(Deserialize, Serialize)]
 struct Prepared<W, T> {
-    home: PartitionId,
+    coordinator: PartitionId,
     age: Age,
     writes: W,
     locks: Vec<(T, Mode, Vec<Claim>)>,
@@ -177,13 +177,13 @@ struct Prepared<W, T> {
 
 impl Primary {
     /// Takes up a partition, with the locks of its prepared branches back in place.
-    pub fn new(partition: PartitionId, tenure: EpochNumber, replication: &Replication) -> Primary {
+    pub fn new(partition: PartitionId, term: EpochNumber, replication: &Replication) -> Primary {
         let (rows, now) =
             (replication.rows(partition).expect("a primary has rows"), replication.now());
         let (mut locks, mut branches) = (LockTable::default(), FxHashMap::default());
         for (key, row) in rows.tree(PREPARED).range(&[], None) {
             let attempt = AttemptId::from_key(key);
-            let Prepared::<Writes, Target> { home, age, writes, locks: held } =
+            let Prepared::<Writes, Target> { coordinator, age, writes, locks: held } =
                 postcard::from_bytes(row).expect("a prepared branch is as it was written");
             let (owner, mut queued) = (Owner { attempt, age }, false);
             for (target, mode, claims) in held {
@@ -194,20 +194,22 @@ impl Primary {
             // Every branch shares the catalog, whether or not its record says so.
             queued |= locks.acquire_catalog(owner, Mode::Shared) == Grant::Queued;
             assert!(!queued, "prepared branches never conflict");
-            branches
-                .insert(attempt, Branch { writes, prepared: Some(home), ..Branch::new(age, now) });
+            branches.insert(
+                attempt,
+                Branch { writes, prepared: Some(coordinator), ..Branch::new(age, now) },
+            );
         }
         Primary {
             partition,
-            tenure,
+            term,
             locks,
             branches,
             decisions: Decisions::default(),
             slots: Slots::default(),
-            meetings: Meetings::default(),
+            contention: Contention::default(),
             crowds: Crowds::default(),
             tip: Lsn::default(),
-            notes: Notes::new(replication.logical_time()),
+            key_times: KeyTimes::new(replication.logical_time()),
             glimpses: Vec::new(),
             stop: Stop::default(),
             shown: Shown::default(),
@@ -224,7 +226,9 @@ impl Primary {
     /// Since when a branch might as well have had all its locks: it took the last, or the last of
     /// them was free for the taking.
     pub fn unopposed_since(&self, attempt: AttemptId) -> LogicalTime {
-        self.notes.freed_at(self.locks.targets_of(attempt)).min(self.branches[&attempt].locked_at)
+        self.key_times
+            .freed_at(self.locks.targets_of(attempt))
+            .min(self.branches[&attempt].locked_at)
     }
 
     /// Whether others have given way to a branch, or stand back for it.
@@ -233,9 +237,9 @@ impl Primary {
             || self.locks.keeps_back(attempt)
     }
 
-    /// Notes that a branch reads one key, or any number.
+    /// KeyTimes that a branch reads one key, or any number.
     pub fn note_read(&mut self, attempt: AttemptId, key: Option<&Key>) -> &Branch {
-        let written_at = key.map_or(self.tip, |key| self.notes.written_at(key));
+        let written_at = key.map_or(self.tip, |key| self.key_times.written_at(key));
         let branch = self.branches.get_mut(&attempt).expect("a reader has a branch");
         branch.seen = branch.seen.max(written_at);
         branch
@@ -248,18 +252,18 @@ impl Primary {
         awaited: bool,
     ) -> Barrier {
         self.decisions.forget_into(&mut batch);
-        let ticket = match awaited {
+        let barrier = match awaited {
             true => replication.append(self.partition, batch),
             false => replication.append_lazily(self.partition, batch),
         };
-        self.tip = ticket.lsn();
-        ticket
+        self.tip = barrier.lsn();
+        barrier
     }
 
     /// For an answer drawn from anything in the partition.
     pub fn confirm(&mut self, replication: &mut Replication, then: Then) {
-        let ticket = replication.read_index(self.partition, self.tip);
-        self.after(ticket, then);
+        let barrier = replication.read_index(self.partition, self.tip);
+        self.after(barrier, then);
     }
 
     /// Whether the log has stalled for so long that questions which will be repeated are best dropped.
@@ -267,33 +271,37 @@ impl Primary {
         self.waiting.len() > MOST_WAITING
     }
 
-    pub fn after(&mut self, ticket: Barrier, then: Then) {
-        self.waiting.push((ticket, then));
+    pub fn after(&mut self, barrier: Barrier, then: Then) {
+        self.waiting.push((barrier, then));
     }
 
     pub fn take_passed(&mut self, replication: &Replication) -> Vec<Then> {
         let passed = self
             .waiting
-            .extract_if(.., |(ticket, _)| replication.has_passed(self.partition, *ticket));
+            .extract_if(.., |(barrier, _)| replication.has_passed(self.partition, *barrier));
         passed.map(|(_, then)| then).collect()
     }
 
-    /// Adds a branch's writes and all its locks to a record. From now on only its home can end it.
+    /// Adds a branch's writes and all its locks to a record. From now on only its coordinator can end it.
     pub fn prepare(
         &mut self,
         replication: &mut Replication,
         attempt: AttemptId,
-        home: PartitionId,
+        coordinator: PartitionId,
         mut batch: Batch,
     ) -> Barrier {
         let branch = self.branches.get_mut(&attempt).expect("a branch to prepare");
-        (branch.prepared, branch.since) = (Some(home), replication.now());
+        (branch.prepared, branch.since) = (Some(coordinator), replication.now());
         let locks = self.locks.held_by(attempt).map(|(target, mode)| {
             let claims = self.locks.claims_of(attempt, target.start());
             (target, mode, claims.filter(|_| matches!(target, Target::Key(_))).collect())
         });
-        let prepared =
-            Prepared { home, age: branch.age, writes: &branch.writes, locks: locks.collect() };
+        let prepared = Prepared {
+            coordinator,
+            age: branch.age,
+            writes: &branch.writes,
+            locks: locks.collect(),
+        };
         let row = postcard::to_extend(&prepared, Vec::with_capacity(250));
         batch.put(PREPARED, &attempt.key(), &row.expect("writing to memory cannot fail"));
         self.append(replication, batch, true)
@@ -314,9 +322,9 @@ impl Primary {
             batch.delete(PREPARED, &attempt.key());
         }
         // A participant's commit is certain whether or not this record survives.
-        let ticket = self.append(replication, batch, branch.prepared.is_none());
-        branch.writes.keys().for_each(|key| self.notes.write(key, self.tip));
-        ticket
+        let barrier = self.append(replication, batch, branch.prepared.is_none());
+        branch.writes.keys().for_each(|key| self.key_times.write(key, self.tip));
+        barrier
     }
 
     /// Ends a branch without its writes.
@@ -337,17 +345,17 @@ impl Primary {
     }
 
     pub fn unlock(&mut self, replication: &mut Replication, attempt: AttemptId) {
-        self.notes.free_all(self.locks.targets_of(attempt), replication.logical_time());
+        self.key_times.free_all(self.locks.targets_of(attempt), replication.logical_time());
         for granted in self.locks.release(attempt) {
             self.branches.get_mut(&granted).expect("a waiter has a branch").wake();
         }
         let parked = self.branches.get_mut(&attempt).into_iter().flat_map(|b| b.parked.drain(..));
         for (runner, parked) in parked {
-            replication.send(runner, &Message::About(parked, self.partition, ToRunner::Wake));
+            replication.send(runner, &Message::About(parked, self.partition, ToCoordinator::Wake));
         }
     }
 
-    /// Wakes everything that waits here, to find that the tenure is over.
+    /// Wakes everything that waits here, to find that the term is over.
     pub fn close(mut self) {
         self.branches.values_mut().for_each(Branch::wake);
         for (_, then) in self.waiting {

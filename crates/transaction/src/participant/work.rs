@@ -6,14 +6,14 @@ use std::time::Duration;
 use shardline_replication::{LogicalTime, Lsn, NodeId, PartitionId, Peer, Replication};
 use shardline_store::Batch;
 
-use crate::attempt::leeway;
+use crate::coordinator::attempt::leeway;
 use crate::ids::AttemptId;
-use crate::message::{Bytes, Finish, Message, Op, ToPrimary, ToRunner, Work};
-use crate::primary::{Branch, Primary, Then};
+use crate::message::{Bytes, Finish, Message, Op, ToCoordinator, ToPrimary, Work};
+use crate::participant::primary::{Branch, Primary, Then};
 use crate::state::{Shared, State, tell};
 use crate::{Abort, Halt, Mode, Txn, catalog};
 
-/// A prepared branch asks its home this often.
+/// A prepared branch asks its coordinator this often.
 pub(crate) const ASK_HOME: Duration = Duration::from_millis(40);
 /// Any other asks its runner when it has had no work for this long, and then ever less often.
 const ASK_RUNNER: Duration = Duration::from_millis(100);
@@ -29,7 +29,7 @@ fn lost(attempt: AttemptId, partition: PartitionId, step: u32) -> Message<'stati
     Message::About(
         attempt,
         partition,
-        ToRunner::Done { step, result, wrote: false, unopposed_since: LogicalTime::NEVER },
+        ToCoordinator::Done { step, result, wrote: false, unopposed_since: LogicalTime::NEVER },
     )
 }
 
@@ -41,7 +41,7 @@ impl State {
             self.compare_ages(from.node, work.age);
         }
         if work.step == 0 && !self.replication.accepts_work(partition) {
-            self.send(from.node, &Message::About(attempt, partition, ToRunner::Bounced(work)));
+            self.send(from.node, &Message::About(attempt, partition, ToCoordinator::Bounced(work)));
             return None;
         }
         let prepares = matches!(work.finish, Finish::Prepare { .. });
@@ -68,8 +68,8 @@ impl State {
         branch.steps += 1;
         (branch.movable, branch.retried) = (work.movable, work.retried);
         branch.is_tardy = work.is_tardy;
-        if let Finish::Prepare { home, .. } = work.finish {
-            branch.prepares_for = Some(home);
+        if let Finish::Prepare { coordinator, .. } = work.finish {
+            branch.prepares_for = Some(coordinator);
         }
         branch.queue.push_back(work);
         let is_new = *branch.task.get_or_insert(task) == task;
@@ -92,11 +92,11 @@ impl State {
         {
             // Confirmed, so that a partition which can save nothing does not keep the runner hoping.
             branch.ask_at = now + ASK_RUNNER;
-            let working = Message::About(attempt, partition, ToRunner::Working);
-            let ticket = self.replication.read_index(partition, Lsn::default());
-            primary.after(ticket, Then::Send(from, working));
+            let working = Message::About(attempt, partition, ToCoordinator::Working);
+            let barrier = self.replication.read_index(partition, Lsn::default());
+            primary.after(barrier, Then::Send(from, working));
         } else if self.views.get(&(partition, attempt)).is_some_and(|view| view.task.is_some()) {
-            self.send(from, &Message::About(attempt, partition, ToRunner::Working));
+            self.send(from, &Message::About(attempt, partition, ToCoordinator::Working));
         } else {
             self.send(from, &lost(attempt, partition, step));
         }
@@ -128,8 +128,8 @@ impl Primary {
         }
     }
 
-    /// Chases the branches that have waited too long for their runners or their homes.
-    pub fn chase_branches(&mut self, replication: &mut Replication) {
+    /// Poller the branches that have waited too long for their runners or their coordinators.
+    pub fn poll_branches(&mut self, replication: &mut Replication) {
         let (now, mut orphans) = (replication.now(), Vec::new());
         let contended = self.locks.has_waiters();
         self.has_tardy = self.branches.values().any(|branch| branch.is_tardy);
@@ -141,11 +141,11 @@ impl Primary {
             let idle_limit = if is_blocking { DOUBT_RUNNER } else { ASK_RUNNER };
             let is_due = branch.ask_at + leeway <= now;
             match (branch.prepared, branch.runner) {
-                (Some(home), _) if is_due => {
+                (Some(coordinator), _) if is_due => {
                     branch.ask_at = now + ASK_HOME;
-                    if branch.chases.should_ask(replication, home) {
+                    if branch.poller.should_ask(replication, coordinator) {
                         let question = ToPrimary::Ask { attempt, participant: self.partition };
-                        tell(replication, home, question);
+                        tell(replication, coordinator, question);
                     }
                 }
                 (None, Some(runner)) if waited >= idle_limit + leeway => {
@@ -156,7 +156,8 @@ impl Primary {
                         orphans.push(attempt);
                     } else if is_due {
                         branch.ask_at = now + waited.min(ASK_RUNNER_AT_LEAST);
-                        let question = Message::About(attempt, self.partition, ToRunner::IsRunning);
+                        let question =
+                            Message::About(attempt, self.partition, ToCoordinator::IsRunning);
                         replication.send(runner.node, &question);
                     } else if is_in_the_way {
                         // Word of its end may have been lost, and others are paying for that.
@@ -192,7 +193,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
         let unopposed_since = txn.with_primary(|primary, _| primary.unopposed_since(attempt));
         let unopposed_since = unopposed_since.unwrap_or(LogicalTime::NEVER);
         let finish = match finish {
-            // The locks in a prepare record stay until the home says otherwise.
+            // The locks in a prepare record stay until the coordinator says otherwise.
             Finish::Release if prepared => Finish::Confirm,
             Finish::Prepare { early: false, .. } if !wrote && !prepared => Finish::Release,
             finish => finish,
@@ -205,12 +206,12 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
 
         let mut state = shared.state();
         let over = finish == Finish::Release || matches!(result, Err(Halt::Abort(_)));
-        let done = ToRunner::Done { step, result: result.map(Bytes), wrote, unopposed_since };
+        let done = ToCoordinator::Done { step, result: result.map(Bytes), wrote, unopposed_since };
         state.send(runner.node, &Message::About(attempt, partition, done));
         if over {
             state.views.remove(&(partition, attempt));
             drop(state);
-            // A branch that has prepared takes no more work, but only its home can end it.
+            // A branch that has prepared takes no more work, but only its coordinator can end it.
             let _ = txn.with_primary(|primary, replication| {
                 let branch = primary.branches.get_mut(&attempt).expect("the branch was just seen");
                 (branch.runner, branch.task) = (None, None);
@@ -231,7 +232,8 @@ impl Txn {
         if work.step == 0 && !matches!(work.ops[..], [Op::NameCatalog]) {
             let named = self.lock_catalog(Mode::Shared).await?;
             if named != work.catalog.committed {
-                let stale = Message::About(self.attempt, self.partition(), ToRunner::Stale(named));
+                let stale =
+                    Message::About(self.attempt, self.partition(), ToCoordinator::Stale(named));
                 self.shared.state().send(runner, &stale);
                 return Err(Abort::StaleCatalog.into());
             }
@@ -261,7 +263,7 @@ impl Txn {
             Op::Job(job) => return self.run_piece(job.0).await,
             Op::Assumed(job) => match self.run_piece(job.0).await {
                 Ok(_) => {}
-                Err(Halt::Error(_)) => return Err(Abort::Misjudged.into()),
+                Err(Halt::Error(_)) => return Err(Abort::Mispredicted.into()),
                 Err(abort) => return Err(abort),
             },
             Op::RollBack(ops) => self.with_branch(|branch| {
@@ -292,7 +294,7 @@ impl Txn {
                 self.with_primary(|primary, replication| {
                     let rows = primary.rows(replication);
                     primary.branches.entry(self.attempt).and_modify(|branch| {
-                        catalog::write(&mut branch.writes, rows, version, &changes.0);
+                        catalog::cache::write(&mut branch.writes, rows, version, &changes.0);
                         branch.writes.dropped = dropped;
                     });
                 })?;
@@ -314,24 +316,24 @@ impl Txn {
         {
             self.pause().await?;
         }
-        let ticket = self.with_primary(|primary, replication| match finish {
+        let barrier = self.with_primary(|primary, replication| match finish {
             Finish::Nothing => None,
-            Finish::Prepare { home, .. } => {
+            Finish::Prepare { coordinator, .. } => {
                 let ask_at = replication.now() + ASK_HOME;
                 primary.branches.entry(attempt).and_modify(|branch| branch.ask_at = ask_at);
-                Some(primary.prepare(replication, attempt, home, Batch::with_capacity(250)))
+                Some(primary.prepare(replication, attempt, coordinator, Batch::with_capacity(250)))
             }
             Finish::Confirm | Finish::Release => {
-                let ticket =
+                let barrier =
                     replication.read_index(primary.partition, primary.branches[&attempt].seen);
                 if finish == Finish::Release {
                     primary.unlock(replication, attempt);
                 }
-                Some(ticket)
+                Some(barrier)
             }
         })?;
-        match ticket {
-            Some(ticket) => self.shared.passed(self.partition(), ticket).await,
+        match barrier {
+            Some(barrier) => self.shared.passed(self.partition(), barrier).await,
             None => Ok(()),
         }
     }

@@ -15,7 +15,7 @@ const NOTES: usize = 512;
 /// A branch with more locks than this is not worth looking through.
 const MANY_LOCKS: usize = 32;
 
-pub(crate) struct Notes {
+pub(crate) struct KeyTimes {
     /// Empty until it is first needed, so that an idle partition costs nothing.
     notes: Vec<Note>,
     /// When any key at all may have been freed: by a range, or under an earlier primary.
@@ -35,9 +35,9 @@ fn hash(key: &Key) -> u64 {
     FxBuildHasher.hash_one(key)
 }
 
-impl Notes {
-    pub fn new(now: LogicalTime) -> Notes {
-        Notes { notes: Vec::new(), all_freed_at: now }
+impl KeyTimes {
+    pub fn new(now: LogicalTime) -> KeyTimes {
+        KeyTimes { notes: Vec::new(), all_freed_at: now }
     }
 
     fn get(&self, hash: u64) -> Note {
@@ -80,7 +80,7 @@ impl Notes {
     /// The last time that anybody may have let go of a lock on any of these.
     pub fn freed_at(&self, targets: &[Target]) -> LogicalTime {
         let freed_at = |target: &Target| match target {
-            // A home reads the catalog before it sends anything, and every partition must agree.
+            // A coordinator reads the catalog before it sends anything, and every partition must agree.
             Target::Key(key) if key.space() == CATALOG_NAME => LogicalTime::default(),
             Target::Key(key) => {
                 let (hash, note) = (hash(key), self.get(hash(key)));

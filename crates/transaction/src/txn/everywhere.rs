@@ -11,7 +11,7 @@ use shardline_replication::{PartitionId, Time};
 
 use crate::ids::AttemptId;
 use crate::message::{Finish, Op};
-use crate::primary::Primary;
+use crate::participant::primary::Primary;
 use crate::{Abort, Txn};
 
 /// The time allowed grows with the cluster, and doubles with each try that ran out of it.

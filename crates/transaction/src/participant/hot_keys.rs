@@ -2,7 +2,7 @@
 //!
 //! A lock that is held across the network serves about one transaction a round trip, however fast
 //! the nodes are. So a transaction that needs a crowded row is moved: it starts again with that row's
-//! partition as its home, prepares everything else first, and then locks the row and commits at once.
+//! partition as its coordinator, prepares everything else first, and then locks the row and commits at once.
 
 use std::time::Duration;
 

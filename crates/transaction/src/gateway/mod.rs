@@ -1,0 +1,3 @@
+pub mod client;
+pub mod requests;
+pub mod rpc;

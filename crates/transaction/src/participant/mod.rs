@@ -1,0 +1,11 @@
+pub mod activity;
+pub mod bulk;
+pub mod deadlock;
+pub mod hot_keys;
+pub mod key_times;
+pub mod lone_read;
+pub mod primary;
+pub mod snapshot;
+pub mod switchover;
+pub mod work;
+pub mod writes;

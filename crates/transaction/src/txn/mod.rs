@@ -1,0 +1,4 @@
+pub mod calls;
+pub mod commands;
+pub mod everywhere;
+pub mod rows;

@@ -8,14 +8,14 @@ use std::io::BufRead;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
-use shardline_client::{Cluster, Patient};
+use shardline_client::{Cluster, RetryingConnection};
 
 use crate::archive::{Archive, Table};
 
 const BATCH_BYTES: usize = 512 << 10;
 
 pub async fn restore(cluster: &Cluster, archive: &Archive) -> Result<()> {
-    let mut server = Patient::connect(cluster, 0).await?;
+    let mut server = RetryingConnection::connect(cluster, 0).await?;
     let existing = server.query("SELECT sql FROM shardline_dump WHERE step = 'rows'").await?;
     ensure!(
         existing.is_empty(),
@@ -31,11 +31,11 @@ pub async fn restore(cluster: &Cluster, archive: &Archive) -> Result<()> {
     filled.context("the restore stopped part of the way; begin again with an empty cluster")
 }
 
-async fn fill(cluster: &Cluster, archive: &Archive, server: &mut Patient) -> Result<()> {
+async fn fill(cluster: &Cluster, archive: &Archive, server: &mut RetryingConnection) -> Result<()> {
     let manifest = &archive.manifest;
     let progress = crate::progress("restoring", manifest.bytes());
     let loader_count = (2 * cluster.node_count()).clamp(8, 64);
-    let connecting = (0..loader_count).map(|node| Patient::connect(cluster, node));
+    let connecting = (0..loader_count).map(|node| RetryingConnection::connect(cluster, node));
     let mut loaders = try_join_all(connecting).await?;
 
     for (index, Table { name, .. }) in manifest.tables.iter().enumerate() {
@@ -43,7 +43,7 @@ async fn fill(cluster: &Cluster, archive: &Archive, server: &mut Patient) -> Res
         let statement = format!("COPY {name} FROM STDIN");
         let file = RefCell::new(archive.rows(index)?);
         let next = || next_batch(&mut *file.borrow_mut());
-        let load = async |loader: &mut Patient| {
+        let load = async |loader: &mut RetryingConnection| {
             while let Some(batch) = next()? {
                 let bytes = batch.len() as u64;
                 loader.copy_in(&statement, batch.into()).await?;

@@ -136,7 +136,7 @@ impl Client {
         self.link.take().is_some()
     }
 
-    /// A home that has just lost a reply is not tried again: another node will find its successor.
+    /// A coordinator that has just lost a reply is not tried again: another node will find its successor.
     async fn send(
         &mut self,
         index: usize,

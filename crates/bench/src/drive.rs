@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
-use shardline_client::{Cluster, Patient};
+use shardline_client::{Cluster, RetryingConnection};
 use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinSet, LocalSet};
 
@@ -20,9 +20,9 @@ use crate::client::{Client, Limits, Outcome, Report};
 use crate::record::Record;
 use crate::router::{Router, Routing};
 use crate::schedule::{Schedule, Surge};
-use crate::tally::{Tally, Waits, note};
+use crate::tally::{Latencies, Tally, note};
 use crate::workload::{Script, Workload};
-use crate::{Part, books, report};
+use crate::{Part, invariants, report};
 
 const CONNECTING_AT_ONCE: usize = 8;
 /// For a script with a rate of its own, so that one slow answer does not lower that rate.
@@ -49,7 +49,7 @@ pub struct Load {
     /// Threads that drive them [default: a quarter of the cores, from 1 to 6]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     threads: Option<u32>,
-    /// Check the books under load too
+    /// Check the invariants under load too
     #[arg(long)]
     audit: bool,
     /// Start at this Unix time, so that several parts start together
@@ -84,9 +84,9 @@ pub async fn drive(
     part: Part,
 ) -> Result<Record> {
     let leads = part.index == 0;
-    let mut server = Patient::connect(cluster, 0).await?;
+    let mut server = RetryingConnection::connect(cluster, 0).await?;
     let stored_before =
-        if leads { Some(books::stored(&mut server, workload).await?) } else { None };
+        if leads { Some(invariants::stored(&mut server, workload).await?) } else { None };
 
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let clients = load.clients as usize;
@@ -170,7 +170,7 @@ fn delay_until(unix_time: Option<u32>) -> Result<Duration> {
 
 /// Returns how many audits were made, and what they found.
 async fn audit_under_load(
-    mut server: Patient,
+    mut server: RetryingConnection,
     workload: Arc<Workload>,
     start: Instant,
     stop: watch::Receiver<bool>,
@@ -178,7 +178,7 @@ async fn audit_under_load(
     let (mut audits, mut wrong) = (0, Vec::new());
     tokio::time::sleep_until(start.into()).await;
     while !*stop.borrow() {
-        for line in books::audit(&mut server, &workload).await? {
+        for line in invariants::audit(&mut server, &workload).await? {
             note(&mut wrong, format!("under load: {line}"));
         }
         audits += 1;
@@ -291,14 +291,14 @@ impl Driver {
         let wait = ended - due;
         outcomes.acknowledged += 1;
         if ended.as_secs() >= self.load.warmup.into() {
-            outcomes.waits.record(wait);
+            outcomes.latencies.record(wait);
             if report.apart {
                 tally.apart.record(wait);
             }
         }
         let apart = report.apart.then_some(&mut interval.apart);
         for groups in apart.into_iter().chain([&mut interval.groups]) {
-            groups.resize_with(self.workload.groups.len(), Waits::default);
+            groups.resize_with(self.workload.groups.len(), Latencies::default);
             script.groups.iter().for_each(|&group| groups[group].record(wait));
         }
     }

@@ -1,16 +1,16 @@
 //! `shardline bench`: loads a workload, drives it, and checks its answers.
 //!
 //! It is an ordinary client, so it measures PostgreSQL as well as Shardline. A workload is data
-//! (`workload`): tables, pgbench scripts (`script`) and checks (`books`). A run (`drive`)
+//! (`workload`): tables, pgbench scripts (`script`) and checks (`invariants`). A run (`drive`)
 //! offers transactions on a `schedule` to clients (`client`) that see each one through to a
 //! definite end. What they saw (`tally`) can be saved and merged across machines (`record`).
 
-mod books;
 mod client;
 mod drive;
 mod expression;
 mod files;
 mod integer;
+mod invariants;
 mod link;
 mod load;
 mod placement;
@@ -29,14 +29,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use shardline_client::{Cluster, Patient, Target};
+use shardline_client::{Cluster, RetryingConnection, Target};
 
 use crate::load::Creation;
 use crate::record::Record;
 use crate::variant::Variant;
 use crate::workload::{Choice, Workload};
 
-/// Load a workload, drive it, and check the books
+/// Load a workload, drive it, and check the invariants
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
@@ -95,14 +95,14 @@ enum Step {
         #[command(flatten)]
         choice: Choice,
     },
-    /// Only check the books
+    /// Only check the invariants
     Check {
         #[command(flatten)]
         target: Target,
         #[command(flatten)]
         choice: Choice,
     },
-    /// Add up the parts of a run, and check the books once
+    /// Add up the parts of a run, and check the invariants once
     Merge {
         #[command(flatten)]
         target: Target,
@@ -196,8 +196,8 @@ async fn run_step(step: Step) -> Result<ExitCode> {
             load::set_up(&Cluster::new(&target)?, &Workload::open(&choice)?).await?;
         }
         Step::Check { target, choice } => {
-            let mut server = Patient::connect(&Cluster::new(&target)?, 0).await?;
-            let wrong = books::audit(&mut server, &Workload::open(&choice)?).await?;
+            let mut server = RetryingConnection::connect(&Cluster::new(&target)?, 0).await?;
+            let wrong = invariants::audit(&mut server, &Workload::open(&choice)?).await?;
             wrong.iter().for_each(|line| println!("WRONG {line}"));
             println!("the books are {}", if wrong.is_empty() { "right" } else { "WRONG" });
             return Ok(exit_code(&wrong));
@@ -212,7 +212,7 @@ async fn run_step(step: Step) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Checks the books, if given a cluster to ask, and reports.
+/// Checks the invariants, if given a cluster to ask, and reports.
 async fn conclude(
     cluster: Option<&Cluster>,
     workload: &Workload,
@@ -224,11 +224,11 @@ async fn conclude(
         return Ok(exit_code(&record.tally.wrong));
     };
     let checked = async {
-        let mut server = Patient::connect(cluster, 0).await?;
-        let after = books::stored(&mut server, workload).await?;
+        let mut server = RetryingConnection::connect(cluster, 0).await?;
+        let after = invariants::stored(&mut server, workload).await?;
         let mut wrong = record.tally.wrong.clone();
-        wrong.extend(books::reconcile(workload, &record.tally, before, &after));
-        wrong.extend(books::audit(&mut server, workload).await?);
+        wrong.extend(invariants::reconcile(workload, &record.tally, before, &after));
+        wrong.extend(invariants::audit(&mut server, workload).await?);
         anyhow::Ok(wrong)
     };
     // The measurements are worth having even when the check cannot be made.

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use indexmap::IndexMap;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use rand::{SeedableRng, rngs::SmallRng};
-use shardline_client::{Cluster, Patient};
+use shardline_client::{Cluster, RetryingConnection};
 use tokio::task::JoinSet;
 
 use crate::Part;
@@ -119,7 +119,7 @@ fn distribution_column<'a>(table: &str, distribute: &'a [String]) -> Option<&'a 
 
 /// None if the server is PostgreSQL.
 async fn partition_count(cluster: &Cluster) -> Result<Option<usize>> {
-    let mut server = Patient::connect(cluster, 0).await?;
+    let mut server = RetryingConnection::connect(cluster, 0).await?;
     if !server.query("SELECT version()").await?.concat().concat().contains("Shardline") {
         return Ok(None);
     }
@@ -140,7 +140,7 @@ pub struct Creation {
 
 /// Creates the tables and functions, and fills the small tables.
 pub async fn create(cluster: &Cluster, workload: &Workload, creation: &Creation) -> Result<()> {
-    let mut server = Patient::connect(cluster, 0).await?;
+    let mut server = RetryingConnection::connect(cluster, 0).await?;
     if creation.reset {
         for statement in workload.schema.iter().chain(&workload.functions).rev() {
             let Some(rest) = statement.strip_prefix("CREATE ") else { continue };
@@ -180,7 +180,8 @@ pub async fn fill(cluster: &Cluster, workload: &Arc<Workload>, part: Part) -> Re
     let loader_count = (4 * cluster.node_count() / part.count).clamp(4, 64).min(batches.len());
     let mut loaders = JoinSet::new();
     for loader in 0..loader_count {
-        let mut server = Patient::connect(cluster, part.index * loader_count + loader).await?;
+        let mut server =
+            RetryingConnection::connect(cluster, part.index * loader_count + loader).await?;
         let (workload, batches) = (workload.clone(), batches.clone());
         let (next, progress) = (next.clone(), progress.clone());
         loaders.spawn(async move {
@@ -204,7 +205,7 @@ pub async fn fill(cluster: &Cluster, workload: &Arc<Workload>, part: Part) -> Re
 
 /// Makes the variant's changes.
 pub async fn set_up(cluster: &Cluster, workload: &Workload) -> Result<()> {
-    let mut server = Patient::connect(cluster, 0).await?;
+    let mut server = RetryingConnection::connect(cluster, 0).await?;
     for statement in &workload.setup {
         server.query(statement).await.context("could not set up the variant")?;
     }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::Part;
-use crate::books::Stored;
+use crate::invariants::Stored;
 use crate::tally::Tally;
 use crate::workload::Choice;
 

@@ -8,7 +8,7 @@ use indicatif::HumanCount;
 use serde_json::{Value, json};
 
 use crate::record::Record;
-use crate::tally::{Interval, Waits};
+use crate::tally::{Interval, Latencies};
 use crate::variant::BESIDE;
 use crate::workload::Workload;
 
@@ -28,12 +28,12 @@ impl Progress {
             return;
         }
         let mut recent = Interval::default();
-        recent.groups.resize_with(workload.groups.len(), Waits::default);
+        recent.groups.resize_with(workload.groups.len(), Latencies::default);
         record.tally.timeline.range(self.shown..ended).for_each(|(_, part)| recent.add(part));
         let rate = HumanCount(recent.groups[0].count() * 1000 / ((ended - self.shown) * step));
         let mut line = format!("{:4} s {:>9} tx/s   p99 ms:", elapsed.as_secs(), rate.to_string());
-        for (name, waits) in workload.groups.iter().zip(&recent.groups) {
-            line += &format!("  {name} {:<7.2}", waits.quantile_ms(0.99));
+        for (name, latencies) in workload.groups.iter().zip(&recent.groups) {
+            line += &format!("  {name} {:<7.2}", latencies.quantile_ms(0.99));
         }
         if recent.failed > 0 {
             line += &format!("  {} failed", recent.failed);
@@ -52,19 +52,19 @@ pub fn finish(
     path: Option<&Path>,
 ) -> Result<()> {
     let tally = &record.tally;
-    let mut groups = vec![Waits::default(); workload.groups.len()];
+    let mut groups = vec![Latencies::default(); workload.groups.len()];
     let mut kinds = serde_json::Map::new();
     println!(
         "\n{:18}{:>12}{:>10}{:>10}{:>10}{:>12}",
         "", "count", "p50 ms", "p99", "p99.9", "> 200 ms"
     );
     for (script, outcomes) in workload.scripts.iter().zip(&tally.scripts) {
-        print_row(&script.name, &outcomes.waits);
-        kinds.insert(script.name.clone(), percentiles(&outcomes.waits));
-        script.groups.iter().for_each(|&group| groups[group].add(&outcomes.waits));
+        print_row(&script.name, &outcomes.latencies);
+        kinds.insert(script.name.clone(), percentiles(&outcomes.latencies));
+        script.groups.iter().for_each(|&group| groups[group].add(&outcomes.latencies));
     }
     println!();
-    workload.groups.iter().zip(&groups).for_each(|(name, waits)| print_row(name, waits));
+    workload.groups.iter().zip(&groups).for_each(|(name, latencies)| print_row(name, latencies));
     println!();
     tally.errors.iter().for_each(|error| println!("FAILED {error}"));
     wrong.unwrap_or(&tally.wrong).iter().for_each(|line| println!("WRONG {line}"));
@@ -107,28 +107,28 @@ pub fn finish(
         .with_context(|| format!("could not write {}", path.display()))
 }
 
-fn print_row(name: &str, waits: &Waits) {
-    let count = HumanCount(waits.count()).to_string();
-    let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|quantile| waits.quantile_ms(quantile));
-    let slow = 100.0 * waits.share_over(SLOW);
+fn print_row(name: &str, latencies: &Latencies) {
+    let count = HumanCount(latencies.count()).to_string();
+    let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|quantile| latencies.quantile_ms(quantile));
+    let slow = 100.0 * latencies.share_over(SLOW);
     println!("{name:18}{count:>12}{p50:10.2}{p99:10.2}{p999:10.2}{slow:11.3}%");
 }
 
-fn percentiles(waits: &Waits) -> Value {
+fn percentiles(latencies: &Latencies) -> Value {
     json!({
-        "p50": waits.quantile_ms(0.5),
-        "p99": waits.quantile_ms(0.99),
-        "p999": waits.quantile_ms(0.999),
-        "over_200": (waits.share_over(SLOW) * 1e6).round() / 1e6,
+        "p50": latencies.quantile_ms(0.5),
+        "p99": latencies.quantile_ms(0.99),
+        "p999": latencies.quantile_ms(0.999),
+        "over_200": (latencies.share_over(SLOW) * 1e6).round() / 1e6,
     })
 }
 
-fn add_groups(object: &mut Value, workload: &Workload, groups: &[Waits], apart: &[Waits]) {
+fn add_groups(object: &mut Value, workload: &Workload, groups: &[Latencies], apart: &[Latencies]) {
     let by_group = workload.groups.iter().skip(1).map(|group| format!("apart_{group}"));
     let apart = ["apart".into()].into_iter().chain(by_group).zip(apart);
     let groups = workload.groups.iter().cloned().zip(groups).chain(apart);
-    for (name, waits) in groups.filter(|(_, waits)| waits.count() > 0) {
-        object[format!("{name}_ms")] = percentiles(waits);
+    for (name, latencies) in groups.filter(|(_, latencies)| latencies.count() > 0) {
+        object[format!("{name}_ms")] = percentiles(latencies);
     }
 }
 
@@ -141,7 +141,7 @@ fn timeline(workload: &Workload, record: &Record) -> Value {
         let interval = record.tally.timeline.get(&index).unwrap_or(&empty);
         let mut point = json!({
             "seconds": (index * u64::from(record.interval_ms)) as f64 / 1000.0,
-            "tps": (interval.groups.first().map_or(0, Waits::count) as f64 / step).round() as u64,
+            "tps": (interval.groups.first().map_or(0, Latencies::count) as f64 / step).round() as u64,
             "failed": interval.failed,
         });
         add_groups(&mut point, workload, &interval.groups, &interval.apart);

@@ -1,6 +1,6 @@
 //! What the clients of one thread know of where rows live, and the connections that they share.
 //!
-//! With `--direct` a client borrows a connection to its transaction's home, which saves the trip
+//! With `--direct` a client borrows a connection to its transaction's coordinator, which saves the trip
 //! from a gateway. No transaction ever waits for this: if none is free, as when that node has died,
 //! the client uses its own. Maps are fetched and connections opened only in the background.
 
@@ -20,7 +20,7 @@ use crate::placement::Placement;
 use crate::workload::Workload;
 
 const REFRESH_EVERY: Duration = Duration::from_secs(3);
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 const NODES_AT_ONCE: usize = 16;
 /// However many nodes there are, two transactions for one of them will sometimes overlap.
 const LEAST_FOR_A_NODE: usize = 2;
@@ -114,7 +114,7 @@ impl Router {
             sleep(REFRESH_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
             node += 1;
             let ask = async { Placement::ask(&self.cluster.connect_to(node).await?).await };
-            if let Ok(Ok(placement)) = timeout(PATIENCE, ask).await {
+            if let Ok(Ok(placement)) = timeout(TIMEOUT, ask).await {
                 self.placement.replace(placement);
                 self.follow_placement().await;
             }
@@ -129,7 +129,7 @@ impl Router {
             let primaries = self.placement.borrow().primaries();
             self.pools.borrow_mut().retain(|address, _| primaries.contains(address));
             let size = (self.clients / primaries.len().max(1)).max(LEAST_FOR_A_NODE);
-            let fill = async |address| drop(timeout(PATIENCE, self.fill(address, size)).await);
+            let fill = async |address| drop(timeout(TIMEOUT, self.fill(address, size)).await);
             stream::iter(primaries).for_each_concurrent(NODES_AT_ONCE, fill).await;
         }
     }

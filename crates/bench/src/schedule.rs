@@ -1,7 +1,7 @@
 //! When each transaction is due, for the clients of one thread.
 //!
 //! At a fixed rate, arrivals are a Poisson process that does not care how the server is doing. The
-//! next free client takes the next arrival, and its wait counts from when it was due. So a stall
+//! next free client takes the next arrival, and its latency counts from when it was due. So a stall
 //! is charged to all who would have arrived during it, not just to the few who were in flight.
 
 use std::num::NonZeroU32;
@@ -108,7 +108,7 @@ impl Schedule {
 }
 
 impl Arrivals {
-    /// Otherwise the waits after a surge would be those of this queue, not of the server.
+    /// Otherwise the latencies after a surge would be those of this queue, not of the server.
     fn end_surge_if_over(&mut self) {
         let span = self.surge.as_ref().map(|(span, _)| span.clone());
         let Some(span) = span.filter(|span| span.end <= Instant::now()) else { return };

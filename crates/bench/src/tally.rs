@@ -11,12 +11,12 @@ use crate::workload::Workload;
 
 const PROBLEMS_KEPT: usize = 10;
 
-/// A histogram of waits in microseconds, true to 1%. It is saved as pairs of wait and count.
+/// A histogram of latencies in microseconds, true to 1%. It is saved as pairs of latency and count.
 #[derive(Clone, Deserialize, Serialize)]
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
-pub struct Waits(Histogram<u64>);
+pub struct Latencies(Histogram<u64>);
 
-impl Waits {
+impl Latencies {
     pub fn record(&mut self, wait: Duration) {
         self.record_micros(wait.as_micros() as u64, 1);
     }
@@ -45,23 +45,23 @@ impl Waits {
     }
 }
 
-impl Default for Waits {
+impl Default for Latencies {
     fn default() -> Self {
         Self(Histogram::new(2).expect("two significant figures are allowed"))
     }
 }
 
-impl From<Vec<(u64, u64)>> for Waits {
+impl From<Vec<(u64, u64)>> for Latencies {
     fn from(pairs: Vec<(u64, u64)>) -> Self {
-        let mut waits = Self::default();
-        pairs.into_iter().for_each(|(wait, count)| waits.record_micros(wait, count));
-        waits
+        let mut latencies = Self::default();
+        pairs.into_iter().for_each(|(wait, count)| latencies.record_micros(wait, count));
+        latencies
     }
 }
 
-impl From<Waits> for Vec<(u64, u64)> {
-    fn from(waits: Waits) -> Self {
-        let steps = waits.0.iter_recorded();
+impl From<Latencies> for Vec<(u64, u64)> {
+    fn from(latencies: Latencies) -> Self {
+        let steps = latencies.0.iter_recorded();
         steps.map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
     }
 }
@@ -70,7 +70,7 @@ impl From<Waits> for Vec<(u64, u64)> {
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub struct Outcomes {
     /// Of those acknowledged. Unlike the counts below, it leaves out the warm-up.
-    pub waits: Waits,
+    pub latencies: Latencies,
     pub acknowledged: u64,
     /// Of the acknowledged, those found to have committed only by sending them again.
     pub resolved: u64,
@@ -85,16 +85,16 @@ pub struct Outcomes {
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub struct Interval {
     /// For each of the workload's groups.
-    pub groups: Vec<Waits>,
+    pub groups: Vec<Latencies>,
     /// The same, of those that had no need of the node that `--apart-from` names.
-    pub apart: Vec<Waits>,
+    pub apart: Vec<Latencies>,
     pub failed: u64,
 }
 
 impl Interval {
     pub fn add(&mut self, other: &Self) {
         for (ours, theirs) in [(&mut self.groups, &other.groups), (&mut self.apart, &other.apart)] {
-            ours.resize_with(ours.len().max(theirs.len()), Waits::default);
+            ours.resize_with(ours.len().max(theirs.len()), Latencies::default);
             ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| ours.add(theirs));
         }
         self.failed += other.failed;
@@ -105,7 +105,7 @@ impl Interval {
 pub struct Tally {
     pub scripts: Vec<Outcomes>,
     /// As in an `Interval`, but for all groups together, and the whole run after its warm-up.
-    pub apart: Waits,
+    pub apart: Latencies,
     pub timeline: BTreeMap<u64, Interval>,
     /// Transactions that fell due but were never sent, because the run ended far behind.
     pub unsent: u64,
@@ -122,7 +122,7 @@ impl Tally {
     pub fn new(workload: &Workload) -> Self {
         Self {
             scripts: vec![Outcomes::default(); workload.scripts.len()],
-            apart: Waits::default(),
+            apart: Latencies::default(),
             timeline: BTreeMap::new(),
             unsent: 0,
             reconnects: 0,
@@ -134,7 +134,7 @@ impl Tally {
 
     pub fn add(&mut self, other: Self) {
         for (ours, theirs) in self.scripts.iter_mut().zip(&other.scripts) {
-            ours.waits.add(&theirs.waits);
+            ours.latencies.add(&theirs.latencies);
             ours.acknowledged += theirs.acknowledged;
             ours.resolved += theirs.resolved;
             ours.refused += theirs.refused;
@@ -171,7 +171,7 @@ mod tests {
 
     #[test]
     fn saved_histograms_merge_as_if_one_client_had_seen_everything() {
-        let [mut fast, mut slow] = [Waits::default(), Waits::default()];
+        let [mut fast, mut slow] = [Latencies::default(), Latencies::default()];
         (0..980).for_each(|_| fast.record(Duration::from_millis(1)));
         (0..20).for_each(|_| slow.record(Duration::from_millis(500)));
         fast.add(&serde_json::from_str(&serde_json::to_string(&slow).unwrap()).unwrap());

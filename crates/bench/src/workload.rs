@@ -81,7 +81,7 @@ pub struct Script {
     pub traits: Traits,
     pub steps: Vec<Step>,
     pub slot_count: usize,
-    /// The distribution keys of the rows that it touches, its home's first. They are optional.
+    /// The distribution keys of the rows that it touches, its coordinator's first. They are optional.
     pub keys: Vec<Expression>,
     /// What must be true of the answers that a committed run has read.
     pub expect: Expression,
@@ -102,7 +102,7 @@ pub struct Workload {
     /// The variant's changes, which are made once the tables are filled.
     pub setup: Vec<String>,
     pub scripts: Vec<Script>,
-    /// Sets of scripts whose waits are reported together. The first is `ALL`.
+    /// Sets of scripts whose latencies are reported together. The first is `ALL`.
     pub groups: Vec<String>,
     /// Queries that return no rows when the books are right.
     pub checks: Vec<String>,

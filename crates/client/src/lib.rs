@@ -4,7 +4,7 @@
 //! benchmark measures PostgreSQL with the very code that measures Shardline.
 
 mod failure;
-mod patient;
+mod retrying;
 
 use std::path::PathBuf;
 use std::pin::pin;
@@ -20,7 +20,7 @@ use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 pub use failure::Failure;
-pub use patient::Patient;
+pub use retrying::RetryingConnection;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const CHECK_EVERY: Duration = Duration::from_secs(5);

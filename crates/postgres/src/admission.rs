@@ -1,15 +1,15 @@
-//! Who may start a transaction on this node, and when.
+//! Admission control: when a transaction may start on this node.
 //!
-//! Past a point, more transactions at once only fight over locks and finish later. So they wait
-//! here first, in arrival order and holding nothing, and are refused if the wait grows hopeless.
+//! Past a point, more concurrency only adds lock conflicts and latency. So transactions first wait
+//! for a *slot* in a FIFO queue, holding no locks, and are shed if they wait too long.
 //!
-//! A place lapses after one or two periods, though its transaction goes on. A period is a few times
-//! what transactions have lately taken. Whatever runs that long is waiting for something other than
-//! this node, such as a dead partition or a lock, and must not keep out those that could finish.
+//! A slot expires after one or two periods, though its transaction goes on. A period is a few times
+//! the recent latency. Whatever runs that long is waiting for something other than this node, such
+//! as a dead partition or a lock, and must not keep out transactions that could finish.
 //!
-//! But those who wait for one hot row would then all get in, and thousands of them serve fewer than a
-//! hundred do. So each home has a door of its own, in front. Its places lapse only while nothing
-//! finishes there: a queue that moves is best left outside, and one that does not must be passed.
+//! But the waiters for one hot row would then all get in, and thousands of them have less throughput
+//! than a hundred. So each coordinating partition has a queue of its own, ahead of the node's. Its
+//! slots expire only while nothing finishes there.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -26,34 +26,35 @@ const PERIOD_MAX: Duration = Duration::from_millis(100);
 pub const WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// A hot row serves few, however idle the node, so its queue is given longer.
-const HOME_WAIT_MAX: Duration = Duration::from_secs(4);
-const HOME_PLACES: usize = 48;
+const PARTITION_WAIT_MAX: Duration = Duration::from_secs(4);
+const PARTITION_SLOTS: usize = 48;
 
-/// What the places are for.
+/// What the slots limit.
 #[derive(Clone, Copy, Eq, PartialEq)]
-enum Door {
+enum Scope {
     Node,
-    Home,
+    Partition,
 }
 
-/// The doors of the homes that this node's clients have used.
+/// The admission queues of the partitions that this node's clients have used.
 #[derive(Default)]
-pub struct Homes(RefCell<FxHashMap<PartitionId, Rc<Admission>>>);
+pub struct PartitionQueues(RefCell<FxHashMap<PartitionId, Rc<Admission>>>);
 
-impl Homes {
-    pub fn door(&self, home: PartitionId) -> Rc<Admission> {
-        let new = || Rc::new(Admission { door: Door::Home, ..Admission::new(HOME_PLACES) });
-        self.0.borrow_mut().entry(home).or_insert_with(new).clone()
+impl PartitionQueues {
+    pub fn queue(&self, partition: PartitionId) -> Rc<Admission> {
+        let new =
+            || Rc::new(Admission { scope: Scope::Partition, ..Admission::new(PARTITION_SLOTS) });
+        self.0.borrow_mut().entry(partition).or_insert_with(new).clone()
     }
 }
 
 pub struct Admission {
-    door: Door,
-    places: usize,
+    scope: Scope,
+    slots: usize,
     period: Cell<Period>,
-    /// How long places have lately been held.
-    usual_stay: Cell<Duration>,
-    /// Fair, so it is the queue. Only its holder watches for a free place.
+    /// The moving average of how long a slot is held.
+    mean_hold: Cell<Duration>,
+    /// Fair, so it is the queue. Only its holder watches for a free slot.
     head: Mutex<()>,
     freed: Notify,
     running: Cell<u64>,
@@ -64,13 +65,13 @@ pub struct Admission {
 struct Period {
     number: u64,
     end: Instant,
-    /// Places still held that were taken in this period, and in the one before.
+    /// Slots still held that were taken in this period, and in the one before.
     held: [usize; 2],
     has_any_finished: bool,
 }
 
 /// The right to run, until it is dropped.
-pub struct Place<'a> {
+pub struct Slot<'a> {
     admission: &'a Admission,
     period: u64,
     taken_at: Instant,
@@ -78,17 +79,17 @@ pub struct Place<'a> {
 }
 
 impl Admission {
-    pub fn new(places: usize) -> Admission {
+    pub fn new(slots: usize) -> Admission {
         Admission {
-            door: Door::Node,
-            places,
+            scope: Scope::Node,
+            slots,
             period: Cell::new(Period {
                 number: 0,
                 end: Instant::now(),
                 held: [0, 0],
                 has_any_finished: false,
             }),
-            usual_stay: Cell::new(PERIOD_MAX),
+            mean_hold: Cell::new(PERIOD_MAX),
             head: Mutex::new(()),
             freed: Notify::new(),
             running: Cell::new(0),
@@ -104,47 +105,50 @@ impl Admission {
         self.waiting.get()
     }
 
-    /// Waits for a place, and gives up if that is hopeless.
-    pub async fn enter(&self) -> Option<Place<'_>> {
+    /// Waits for a slot, and gives up if that is hopeless.
+    pub async fn enter(&self) -> Option<Slot<'_>> {
         if self.waiting() == 0
-            && let Some(place) = self.take_place()
+            && let Some(slot) = self.take_slot()
         {
-            return Some(place);
+            return Some(slot);
         }
         let _waiting = Counted::new(&self.waiting);
-        timeout(if self.door == Door::Home { HOME_WAIT_MAX } else { WAIT_MAX }, self.queue())
-            .await
-            .ok()
+        timeout(
+            if self.scope == Scope::Partition { PARTITION_WAIT_MAX } else { WAIT_MAX },
+            self.wait_in_line(),
+        )
+        .await
+        .ok()
     }
 
-    async fn queue(&self) -> Place<'_> {
+    async fn wait_in_line(&self) -> Slot<'_> {
         let _head = self.head.lock().await;
         loop {
-            if let Some(place) = self.take_place() {
-                return place;
+            if let Some(slot) = self.take_slot() {
+                return slot;
             }
-            // Either outcome may have freed a place.
+            // Either outcome may have freed a slot.
             let _ = timeout_at(self.period.get().end, self.freed.notified()).await;
         }
     }
 
-    fn take_place(&self) -> Option<Place<'_>> {
+    fn take_slot(&self) -> Option<Slot<'_>> {
         let mut period = self.period.get();
         let now = Instant::now();
         if now >= period.end {
-            if !(self.door == Door::Home && period.has_any_finished) {
+            if !(self.scope == Scope::Partition && period.has_any_finished) {
                 (period.number, period.held) = (period.number + 1, [0, period.held[0]]);
             }
-            let length = match self.door {
-                Door::Node => (4 * self.usual_stay.get()).clamp(PERIOD_MIN, PERIOD_MAX),
-                Door::Home => PERIOD_MAX,
+            let length = match self.scope {
+                Scope::Node => (4 * self.mean_hold.get()).clamp(PERIOD_MIN, PERIOD_MAX),
+                Scope::Partition => PERIOD_MAX,
             };
             (period.end, period.has_any_finished) = (now + length, false);
         }
-        let free = period.held[0] + period.held[1] < self.places;
+        let free = period.held[0] + period.held[1] < self.slots;
         period.held[0] += usize::from(free);
         self.period.set(period);
-        free.then(|| Place {
+        free.then(|| Slot {
             admission: self,
             period: period.number,
             taken_at: now,
@@ -153,10 +157,10 @@ impl Admission {
     }
 }
 
-impl Drop for Place<'_> {
+impl Drop for Slot<'_> {
     fn drop(&mut self) {
-        let stay = self.taken_at.elapsed().min(PERIOD_MAX);
-        self.admission.usual_stay.update(|usual| (usual * 63 + stay) / 64);
+        let hold = self.taken_at.elapsed().min(PERIOD_MAX);
+        self.admission.mean_hold.update(|usual| (usual * 63 + hold) / 64);
         let mut period = self.admission.period.get();
         period.has_any_finished = true;
         self.admission.period.set(period);
@@ -197,7 +201,7 @@ mod tests {
     async fn rush(admission: &Admission, count: usize, length: Duration) -> Vec<Option<Duration>> {
         let start = Instant::now();
         join_all((0..count).map(|_| async move {
-            let _place = admission.enter().await?;
+            let _slot = admission.enter().await?;
             let waited = start.elapsed();
             sleep(length).await;
             Some(waited)
@@ -226,18 +230,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_home_lets_no_more_in_while_its_queue_moves() {
-        let (door, row) = (Homes::default().door(PartitionId(0)), Mutex::new(()));
+    async fn a_partition_lets_no_more_in_while_its_queue_moves() {
+        let (queue, row) = (PartitionQueues::default().queue(PartitionId(0)), Mutex::new(()));
         let inside = join_all((0..200).map(|_| async {
-            let _place = door.enter().await;
+            let _slot = queue.enter().await;
             let _lock = row.lock().await;
             sleep(Duration::from_millis(10)).await;
-            door.running()
+            queue.running()
         }));
-        assert_eq!(inside.await.into_iter().max(), Some(HOME_PLACES as u64));
+        assert_eq!(inside.await.into_iter().max(), Some(PARTITION_SLOTS as u64));
 
-        let waits = rush(&door, HOME_PLACES + 1, Duration::from_secs(60)).await;
-        assert!(waits[HOME_PLACES].is_some_and(|wait| wait <= 3 * PERIOD_MAX));
+        let waits = rush(&queue, PARTITION_SLOTS + 1, Duration::from_secs(60)).await;
+        assert!(waits[PARTITION_SLOTS].is_some_and(|wait| wait <= 3 * PERIOD_MAX));
     }
 
     #[tokio::test(start_paused = true)]

@@ -132,14 +132,14 @@ impl Connection<'_> {
         let find_home =
             || frontend.engine.home(&client.catalog(), client.partition_count(), script);
         let home = is_whole.then(find_home).flatten();
-        let door = home.map(|home| frontend.homes.door(home));
-        let mut places = [None, None];
-        for (place, door) in
-            places.iter_mut().zip([door.as_deref(), first.then_some(&frontend.admission)])
+        let queue = home.map(|home| frontend.partition_queues.queue(home));
+        let mut slots = [None, None];
+        for (slot, queue) in
+            slots.iter_mut().zip([queue.as_deref(), first.then_some(&frontend.admission)])
         {
-            let Some(door) = door else { continue };
-            *place = watch.over(door.enter()).await.map_err(refusal::interrupted)?;
-            if place.is_none() {
+            let Some(queue) = queue else { continue };
+            *slot = watch.over(queue.enter()).await.map_err(refusal::interrupted)?;
+            if slot.is_none() {
                 frontend.metrics.borrow_mut().shed += 1;
                 return Err(refusal::overloaded());
             }

@@ -227,7 +227,7 @@ impl<'a> Connection<'a> {
 
     /// Waits for more bytes from the client.
     pub async fn receive(&mut self) -> Result<(), Closed> {
-        within(self.patience(), self.link.socket.fill()).await.unwrap_or_else(|| {
+        within(self.idle_timeout(), self.link.socket.fill()).await.unwrap_or_else(|| {
             let (code, setting) = match self.transaction.is_open() {
                 true => (SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "idle-in-transaction"),
                 false => (SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
@@ -239,20 +239,20 @@ impl<'a> Connection<'a> {
 
     pub async fn flush(&mut self) -> Result<(), Closed> {
         self.flush_wanted = false;
-        self.link.flush(self.patience()).await
+        self.link.flush(self.idle_timeout()).await
     }
 
     /// Sends the output if there is much of it, and then gives the node's other work a turn.
     pub async fn spill(&mut self) -> Result<(), Closed> {
         if self.link.output.bytes().len() >= OUTPUT_HELD_MAX {
-            self.link.flush(self.patience()).await?;
+            self.link.flush(self.idle_timeout()).await?;
             tokio::task::yield_now().await;
         }
         Ok(())
     }
 
     /// How long the client may keep us waiting, whether to send or to take what we send.
-    fn patience(&self) -> Option<Duration> {
+    fn idle_timeout(&self) -> Option<Duration> {
         match self.transaction.is_open() {
             true => self.settings.current.idle_in_transaction_timeout,
             false => self.settings.current.idle_session_timeout,

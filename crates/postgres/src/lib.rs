@@ -31,7 +31,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use admission::{Admission, Homes};
+use admission::{Admission, PartitionQueues};
 use connection::Connection;
 use link::Link;
 pub use metrics::{Histogram, Metrics};
@@ -65,7 +65,7 @@ pub struct Frontend {
     engine: SqlEngine,
     options: Options,
     admission: Admission,
-    homes: Homes,
+    partition_queues: PartitionQueues,
     connections: cancel::Registry,
     metrics: RefCell<Metrics>,
     /// Makes up the salts that are shown for roles that do not exist.
@@ -78,7 +78,7 @@ impl Frontend {
             client,
             engine,
             admission: Admission::new(RUNNING_MAX),
-            homes: Homes::default(),
+            partition_queues: PartitionQueues::default(),
             options,
             connections: cancel::Registry::default(),
             metrics: RefCell::default(),

@@ -27,8 +27,8 @@ impl Link {
     }
 
     /// Sends the output. A client that does not take it in time is given up.
-    pub async fn flush(&mut self, patience: Option<Duration>) -> Result<(), Closed> {
-        let sent = within(patience, self.socket.send(self.output.bytes())).await;
+    pub async fn flush(&mut self, limit: Option<Duration>) -> Result<(), Closed> {
+        let sent = within(limit, self.socket.send(self.output.bytes())).await;
         self.output.clear();
         Ok(sent.ok_or(Closed::Gone)??)
     }

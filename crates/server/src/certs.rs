@@ -7,7 +7,7 @@
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -18,35 +18,14 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-const AUTHORITY: &str = "ca.pem";
-const AUTHORITY_KEY: &str = "ca.key";
-const NODE: &str = "node.pem";
-const NODE_KEY: &str = "node.key";
-const TOKEN: &str = "admin.token";
+pub const AUTHORITY: &str = "ca.pem";
+pub const AUTHORITY_KEY: &str = "ca.key";
+pub const NODE: &str = "node.pem";
+pub const NODE_KEY: &str = "node.key";
+pub const TOKEN: &str = "admin.token";
 
 /// The name that nodes expect of each other, whatever address they dial.
 pub const PEER_NAME: &str = "node.shardline.internal";
-
-#[derive(clap::Args)]
-pub struct Args {
-    /// Where to write the files. An authority and a token that are there already are kept.
-    #[arg(long, default_value = "certs")]
-    dir: PathBuf,
-    /// The names and IP addresses by which clients and operators reach the nodes. Wildcards such
-    /// as *.db.example.com leave room to grow.
-    #[arg(long = "host", value_name = "HOST", value_delimiter = ',')]
-    hosts: Vec<String>,
-}
-
-pub fn run(Args { dir, hosts }: Args) -> Result<()> {
-    make(&dir, hosts)?;
-    println!("Wrote {}. Who needs what:", dir.display());
-    println!("  each node    {AUTHORITY} {NODE} {NODE_KEY} {TOKEN}  (shardline node --certs DIR)");
-    println!("  operators    {AUTHORITY} {TOKEN}  (shardline cluster ... --certs DIR)");
-    println!("  SQL clients  {AUTHORITY}  (sslmode=verify-full sslrootcert={AUTHORITY})");
-    println!("  nobody       {AUTHORITY_KEY}  (keep it safe, to certify more hosts later)");
-    Ok(())
-}
 
 pub fn make(dir: &Path, mut hosts: Vec<String>) -> Result<()> {
     fs::create_dir_all(dir).with_context(|| format!("could not create {}", dir.display()))?;

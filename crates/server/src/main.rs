@@ -1,52 +1,25 @@
 //! The `shardline` command: a node, and the tools that run a cluster of them.
 
-mod allocator;
 mod certs;
-mod cluster;
+mod cli;
 mod http;
-mod huge_pages;
 mod node;
 mod peers;
 mod ports;
+mod text;
+mod tuning;
 
 use std::process::ExitCode;
 
-use clap::Parser;
 use shardline_fiber::Metered;
+use tuning::allocator;
 
 #[global_allocator]
 static ALLOCATOR: Metered<allocator::Allocator> = Metered(allocator::Allocator);
 
-/// A sharded in-memory SQL database that speaks the PostgreSQL protocol.
-#[derive(Parser)]
-#[command(name = "shardline", version)]
-enum Command {
-    /// Runs one node in the foreground.
-    Node(Box<node::Args>),
-    /// Starts, inspects and changes a cluster, on this machine or by address.
-    #[command(subcommand)]
-    Cluster(cluster::Command),
-    /// Makes the certificates and the administrator's token for a cluster.
-    Certs(certs::Args),
-    /// Drives a cluster with Kestrel's payments or another workload, and checks the results.
-    Bench(Box<shardline_bench::Args>),
-    /// Writes one consistent copy of a whole cluster, while it goes on serving.
-    Backup(shardline_backup::BackupArgs),
-    /// Loads a backup into an empty cluster of any size.
-    Restore(shardline_backup::RestoreArgs),
-}
-
 fn main() -> ExitCode {
     ports::raise_file_limit();
-    let outcome = match Command::parse() {
-        Command::Node(args) => Ok(node::run(*args)),
-        Command::Cluster(command) => cluster::run(command).map(|()| ExitCode::SUCCESS),
-        Command::Certs(args) => certs::run(args).map(|()| ExitCode::SUCCESS),
-        Command::Bench(args) => shardline_bench::run(*args),
-        Command::Backup(args) => shardline_backup::backup(args).map(|()| ExitCode::SUCCESS),
-        Command::Restore(args) => shardline_backup::restore(args).map(|()| ExitCode::SUCCESS),
-    };
-    outcome.unwrap_or_else(|error| {
+    cli::run().unwrap_or_else(|error| {
         eprintln!("shardline: {error:#}");
         ExitCode::FAILURE
     })

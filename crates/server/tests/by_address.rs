@@ -81,7 +81,7 @@ impl Drop for Site {
 }
 
 #[test]
-fn a_cluster_with_credentials_is_founded_changed_and_stopped_by_address() {
+fn a_cluster_with_credentials_is_bootstrapped_changed_and_stopped_by_address() {
     let mut site = Site::new();
     let first = site.address(2000);
     (0..3).for_each(|index| site.start(index, &["--join", &first, "--log-format", "json"]));

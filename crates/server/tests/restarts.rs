@@ -142,7 +142,7 @@ fn a_lone_node_with_a_damaged_log_refuses_to_start() {
 }
 
 #[test]
-fn a_cluster_that_has_lost_all_its_data_is_not_founded_anew() {
+fn a_cluster_that_has_lost_all_its_data_is_not_bootstrapped_anew() {
     let (cluster, _) = cluster_with_payments(1);
     cluster.run(&["stop"]);
     fs::remove_dir_all(cluster.node_dir(0)).unwrap();

@@ -18,10 +18,10 @@
 mod directory;
 mod error;
 mod frame;
-mod keeper;
 mod log;
 mod manifest;
 mod recovery;
+mod recycler;
 mod segment;
 
 pub use directory::set_aside;

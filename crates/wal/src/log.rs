@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::directory::Directory;
 use crate::error::{Error, Result};
 use crate::frame::{BLOCK, Header};
-use crate::keeper::{Keeper, KeeperHandle, Request};
 use crate::manifest::Manifest;
 use crate::recovery::{self, Extent};
+use crate::recycler::{Recycler, RecyclerHandle, Request};
 use crate::segment::{Buffer, Route, Segment};
 
 /// A log that has used this much of a segment may well be quick to fill the rest.
@@ -30,7 +30,7 @@ pub struct Log {
     next_position: Position,
     buffer: Buffer,
     has_failed: bool,
-    keeper: KeeperHandle,
+    recycler: RecyclerHandle,
 }
 
 impl Log {
@@ -55,8 +55,8 @@ impl Log {
         }
         extents.truncate(last_used + 1);
 
-        let mut keeper = Keeper::new(directory, manifest, route)?;
-        let current = ready.pop_front().map_or_else(|| keeper.prepare(), Ok)?;
+        let mut recycler = Recycler::new(directory, manifest, route)?;
+        let current = ready.pop_front().map_or_else(|| recycler.prepare(), Ok)?;
         if extents.is_empty() {
             extents.push(Extent::empty(current.number, next_position));
         }
@@ -68,7 +68,7 @@ impl Log {
             next_position,
             buffer: Buffer::default(),
             has_failed: false,
-            keeper: keeper.spawn()?,
+            recycler: recycler.spawn()?,
         })
     }
 
@@ -98,7 +98,7 @@ impl Log {
         if let Some(needless) = first_needed.filter(|&count| count > 0 && !self.has_failed) {
             self.extents.drain(..needless);
             let Extent { segment, first_position, .. } = self.extents[0];
-            self.keeper.request(Request::StartAt { segment, position: first_position });
+            self.recycler.request(Request::StartAt { segment, position: first_position });
         }
     }
 
@@ -120,7 +120,7 @@ impl Log {
         let is_filling = extent.length >= (self.current.length / 4).min(SOON_FULL);
         if is_filling && self.ready.is_empty() && !self.is_preparing {
             self.is_preparing = true;
-            self.keeper.request(Request::Prepare);
+            self.recycler.request(Request::Prepare);
         }
         Ok(header.position)
     }
@@ -128,7 +128,7 @@ impl Log {
     /// Moves to the next segment if the frame does not fit this one. If none is ready, the frame
     /// lengthens this one instead of waiting.
     fn make_room(&mut self, frame_len: u64) -> Result<()> {
-        if let Some(segment) = self.keeper.poll()? {
+        if let Some(segment) = self.recycler.poll()? {
             self.is_preparing = false;
             self.ready.push_back(segment);
         }

@@ -23,7 +23,7 @@ pub const MAX_PARTITIONS: u32 = 1 << 16;
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(tag = "order", rename_all = "snake_case")]
 pub enum Order {
-    Found { partitions: u32 },
+    Bootstrap { partitions: u32 },
     Join { peer_address: String },
     SetState { node: String, state: MemberState },
     Stop,
@@ -52,7 +52,7 @@ fn brief_status(node: &Node) -> Status {
 }
 
 async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCode, String) {
-    if let Order::Found { partitions } = order
+    if let Order::Bootstrap { partitions } = order
         && !(1..=MAX_PARTITIONS).contains(&partitions)
     {
         return (
@@ -70,7 +70,7 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
 fn carry_out(server: &Server, order: Order) -> Result<(), Refusal> {
     let node = &server.driver.node;
     match order {
-        Order::Found { partitions } => node.bootstrap(partitions)?,
+        Order::Bootstrap { partitions } => node.bootstrap(partitions)?,
         Order::Join { peer_address } => server.peers.join(peer_address),
         Order::SetState { node: name, state } => {
             node.set_member_state(NodeId::named(&name), state)?;

@@ -11,21 +11,21 @@ use crate::node::Handle;
 
 type Verdict = Result<&'static str, (StatusCode, String)>;
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const STUCK: &str = "the node's thread does not answer";
 
 /// Fails only if restarting the node might help.
 pub async fn is_alive(State(node): State<Handle>) -> Verdict {
-    timeout(PATIENCE, node.ask(|_| ())).await.map_err(|_| unwell(STUCK))?;
+    timeout(TIMEOUT, node.ask(|_| ())).await.map_err(|_| unavailable(STUCK))?;
     Ok("ok\n")
 }
 
 /// Fails if clients would do better to connect to another node.
 pub async fn is_ready(State(node): State<Handle>) -> Verdict {
-    let status = timeout(PATIENCE, node.ask(|server| server.driver.node.status())).await;
-    match obstacle(&status.map_err(|_| unwell(STUCK))?) {
+    let status = timeout(TIMEOUT, node.ask(|server| server.driver.node.status())).await;
+    match obstacle(&status.map_err(|_| unavailable(STUCK))?) {
         None => Ok("ok\n"),
-        Some(obstacle) => Err(unwell(obstacle)),
+        Some(obstacle) => Err(unavailable(obstacle)),
     }
 }
 
@@ -42,6 +42,6 @@ fn obstacle(status: &Status) -> Option<&'static str> {
     }
 }
 
-fn unwell(reason: &str) -> (StatusCode, String) {
+fn unavailable(reason: &str) -> (StatusCode, String) {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
 }

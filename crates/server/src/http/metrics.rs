@@ -1,8 +1,9 @@
-//! `/metrics`, for Prometheus. The node's thread keeps plain counters, and a scrape copies them.
+//! `/metrics`, for Prometheus. The node's thread keeps plain counters, and a scrape replicas them.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::header;
@@ -20,17 +21,18 @@ pub async fn scrape(State(node): State<Handle>) -> impl IntoResponse {
     let mut registry = Registry::with_prefix("shardline");
     registry.register_collector(Box::new(node.ask(Snapshot::take).await));
     let mut body = String::new();
-    text::encode(&mut body, &registry).expect("writing to a string cannot fail");
-    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
+    text::encode_registry(&mut body, &registry).expect("writing to a string cannot fail");
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], body)
 }
 
 #[derive(Debug)]
 struct Snapshot {
     /// Type, name, help and value.
     plain: Vec<(MetricType, &'static str, &'static str, u64)>,
-    copies: BTreeMap<&'static str, u64>,
+    replicas: BTreeMap<&'static str, u64>,
     events: BTreeMap<&'static str, u64>,
     latency: Histogram,
+    fsync_time: Duration,
 }
 
 impl Snapshot {
@@ -44,36 +46,37 @@ impl Snapshot {
         #[rustfmt::skip]
         let plain = vec![
             (Gauge, "connections", "Open SQL connections", sql.connections),
-            (Counter, "connections_accepted", "SQL connections made", sql.connections_accepted),
-            (Counter, "logins_failed", "Logins refused", sql.logins_failed),
+            (Counter, "connections_accepted_total", "SQL connections made", sql.connections_accepted),
+            (Counter, "logins_failed_total", "Logins refused", sql.logins_failed),
             (Gauge, "transactions_running", "Admitted and not yet ended", sql.running),
             (Gauge, "transactions_waiting", "Waiting to be admitted", sql.waiting),
-            (Counter, "transactions_committed", "Acknowledged to clients", sql.committed),
-            (Counter, "transactions_refused", "Ended by an error", sql.refused),
-            (Counter, "transactions_shed", "Refused because of overload", sql.shed),
-            (Counter, "transactions_unknown", "Answered with SQLSTATE 08007", sql.unknown),
+            (Counter, "transactions_committed_total", "Acknowledged to clients", sql.committed),
+            (Counter, "transactions_failed_total", "Ended by an error", sql.refused),
+            (Counter, "transactions_shed_total", "Refused because of overload", sql.shed),
+            (Counter, "transactions_unknown_total", "Answered with SQLSTATE 08007", sql.unknown),
             (Gauge, "nodes", "Nodes that the cluster expects to be running", nodes),
             (Gauge, "peer_links", "Open connections to other nodes", peers.links),
-            (Counter, "peer_links_broken", "Connections to other nodes lost", peers.links_broken),
-            (Counter, "peer_packets_sent", "Packets sent to nodes", peers.packets_sent),
-            (Counter, "peer_packets_received", "Packets from nodes", peers.packets_received),
-            (Counter, "peer_sent_bytes", "Bytes sent to nodes", peers.bytes_sent),
-            (Counter, "peer_received_bytes", "Bytes from nodes", peers.bytes_received),
-            (Counter, "log_syncs", "Groups synced to disk", read(&disk.syncs)),
-            (Counter, "log_sync_microseconds", "Time spent syncing", read(&disk.sync_micros)),
-            (Counter, "log_written_bytes", "Bytes appended", read(&disk.bytes_written)),
+            (Counter, "peer_links_broken_total", "Connections to other nodes lost", peers.links_broken),
+            (Counter, "peer_packets_sent_total", "Packets sent to nodes", peers.packets_sent),
+            (Counter, "peer_packets_received_total", "Packets from nodes", peers.packets_received),
+            (Counter, "peer_sent_bytes_total", "Bytes sent to nodes", peers.bytes_sent),
+            (Counter, "peer_received_bytes_total", "Bytes from nodes", peers.bytes_received),
+            (Counter, "log_fsyncs_total", "Group commits", read(&disk.syncs)),
+            (Counter, "log_written_bytes_total", "Bytes appended", read(&disk.bytes_written)),
             (Gauge, "log_bytes", "How much log a restart would read", read(&disk.log_bytes)),
             (Gauge, "row_bytes", "Size of the rows held, backups included", row_bytes),
             (Gauge, "memory_resident_bytes", "Memory in use", memory.resident().unwrap_or(0)),
             (Gauge, "memory_limit_bytes", "The --memory-limit", memory.limit),
-            (Gauge, "memory_short", "1 while adding data is refused", memory.is_short().into()),
+            (Gauge, "memory_limit_reached", "1 while adding data is refused", memory.is_short().into()),
         ];
-        // An alert on stalled copies should find a zero, not a gap.
-        let mut copies = BTreeMap::from([("stalled", 0)]);
+        // An alert on stalled replicas should find a zero, not a gap.
+        let mut replicas = BTreeMap::from([("stalled", 0)]);
         for copy in &status.copies {
-            *copies.entry(state_label(&copy.state)).or_default() += 1;
+            *replicas.entry(state_label(&copy.state)).or_default() += 1;
         }
-        Snapshot { plain, copies, events: server.driver.node.counts(), latency: sql.latency }
+        let fsync_time = Duration::from_micros(read(&disk.sync_micros));
+        let events = server.driver.node.counts();
+        Snapshot { plain, replicas, events, latency: sql.latency, fsync_time }
     }
 }
 
@@ -89,29 +92,33 @@ fn state_label(state: &CopyState) -> &'static str {
     }
 }
 
+/// The encoder is for OpenMetrics, where a counter is declared without its `_total`. Prometheus's own
+/// format, which more tools read, wants it in both places. So counters' values are written as gauges'.
 impl Collector for Snapshot {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         for &(kind, name, help, value) in &self.plain {
-            let mut metric = encoder.encode_descriptor(name, help, None, kind)?;
-            match kind {
-                Counter => metric.encode_counter::<NoLabelSet, _, u64>(&value, None)?,
-                _ => metric.encode_gauge(&(value as f64))?,
-            }
+            encoder
+                .encode_descriptor(name, help, None, kind)?
+                .encode_gauge(&(value.min(i64::MAX as u64) as i64))?;
         }
-        let mut copies = encoder.encode_descriptor("copies", "Partitions held", None, Gauge)?;
-        for (&state, &count) in &self.copies {
-            copies.encode_family(&[("state", state)])?.encode_gauge(&(count as i64))?;
+        encoder
+            .encode_descriptor("log_fsync_seconds_total", "Time spent in fsync", None, Counter)?
+            .encode_gauge(&self.fsync_time.as_secs_f64())?;
+        let mut replicas =
+            encoder.encode_descriptor("replicas", "Replicas held, by state", None, Gauge)?;
+        for (&state, &count) in &self.replicas {
+            replicas.encode_family(&[("state", state)])?.encode_gauge(&(count as i64))?;
         }
-        let help = "Conflicts, takeovers, moves and other steps of the protocols";
-        let mut events = encoder.encode_descriptor("events", help, None, Counter)?;
-        for (&event, count) in &self.events {
-            let labels = [("event", event)];
-            events.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(count, None)?;
+        let help = "Conflicts, failovers, moves and other steps of the protocols";
+        let mut events = encoder.encode_descriptor("events_total", help, None, Counter)?;
+        for (&event, &count) in &self.events {
+            let labels = [("event", event.replace(|c: char| !c.is_alphanumeric(), "_"))];
+            events.encode_family(&labels)?.encode_gauge(&(count as i64))?;
         }
         let (sum, count) = (self.latency.sum().as_secs_f64(), self.latency.count());
-        let help = "How long committed transactions took";
+        let help = "Latency of committed transactions";
         encoder
-            .encode_descriptor("transaction_seconds", help, None, MetricType::Histogram)?
+            .encode_descriptor("transaction_duration_seconds", help, None, MetricType::Histogram)?
             .encode_histogram::<NoLabelSet>(sum, count, &doublings(&self.latency), None)
     }
 }

@@ -5,6 +5,7 @@
 
 mod access;
 pub mod admin;
+pub mod client;
 mod console;
 mod health;
 mod metrics;

@@ -12,13 +12,13 @@ use crate::ports;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where the node keeps its data. With an empty one it waits to join or to found a cluster.
+    /// Where the node keeps its data. With an empty one it waits to join or to bootstrap a cluster.
     #[arg(long, default_value = "data/node")]
     pub dir: PathBuf,
     /// The node's name, for life [default: the name in --dir, or else its advertised peer address]
     #[arg(long)]
     pub name: Option<String>,
-    /// Nodes with one label never hold both copies of a partition [default: the advertised host]
+    /// Nodes with one label never hold both replicas of a partition [default: the advertised host]
     #[arg(long, value_name = "LABEL")]
     machine: Option<String>,
     /// The peer addresses of some nodes of the cluster. The node's own may be among them.

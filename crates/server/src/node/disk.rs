@@ -1,6 +1,6 @@
-//! The log's side of a node: reading it at the start, and the thread that writes it from then on.
+//! A node's write-ahead log: replay at startup, and the group-commit thread.
 //!
-//! The thread syncs whatever was queued while it synced the last group, so groups grow with the
+//! The thread fsyncs whatever was queued during the last fsync, so groups grow with the
 //! load. On a disk of its own nothing waits on a timer. Nodes that share one would between them sync
 //! as fast as it can go, which buys no time and costs much, so there each keeps to its share.
 
@@ -20,23 +20,24 @@ use shardline_replication::{Config, LogWrite, Replay, WriteNumber};
 use shardline_transaction::Node;
 use shardline_wal::{Error, Log, Route};
 
-use super::{processors, replay};
+use super::replay;
+use crate::tuning::affinity;
 
 /// The exit status for a disk that is full or failing, `EX_IOERR`. Starting again would not help: the
 /// node would take back its partitions, only to make them fail over once more.
 pub const DISK_FAILED: u8 = 74;
 
 /// Whether the disk is to blame for a node that could not start.
-pub fn is_to_blame(error: &anyhow::Error) -> bool {
+pub fn is_disk_failure(error: &anyhow::Error) -> bool {
     let is_full = |cause: &io::Error| matches!(cause.kind(), StorageFull | QuotaExceeded);
     matches!(error.downcast_ref(), Some(Error::DiskFull { .. } | Error::Io { .. }))
         || error.downcast_ref().is_some_and(is_full)
 }
 
-/// Rebuilds the node from its log; `start` finishes a recovery.
+/// Rebuilds the node from its log; `start` makes a node of the replayed state.
 ///
 /// What lies before damage is not known to be the latest state, so none of it is used. The node
-/// starts empty and takes its data from the other copies, provided that there can be any.
+/// starts empty and takes its data from the other replicas, provided that there can be any.
 pub fn recover(
     directory: &Path,
     route: Route,
@@ -44,23 +45,22 @@ pub fn recover(
     sharers: u32,
     start: impl Fn(Replay) -> Node,
 ) -> Result<(Node, Log)> {
-    let (opened, recovery) = replay::open(directory, route, sharers);
+    let (opened, replayed) = replay::open(directory, route, sharers);
     let damage = match opened {
         Ok(log) => {
             // Its checksums hold, so this is no accident of the disk, and it must not be set aside.
-            let recovery = recovery.with_context(|| {
+            let replayed = replayed.with_context(|| {
                 format!("{} was written by another version of Shardline", directory.display())
             })?;
-            return Ok((start(recovery), log));
+            return Ok((start(replayed), log));
         }
         Err(damage @ Error::Damaged { .. }) => damage,
         Err(error) => return Err(error.into()),
     };
 
-    let members = recovery.map(|read| start(read).status().members).unwrap_or_default();
-    let has_company =
-        members.iter().any(|m| m.is_present() && m.profile.id() != config.profile.id());
-    if !has_company && config.seeds.is_empty() {
+    let members = replayed.map(|read| start(read).status().members).unwrap_or_default();
+    let has_peers = members.iter().any(|m| m.is_present() && m.profile.id() != config.profile.id());
+    if !has_peers && config.seeds.is_empty() {
         bail!(
             "{damage}. This node knows of no other to catch up from, so it has changed nothing. If \
              it belongs to a cluster, start it with --join; otherwise restore a backup"
@@ -69,7 +69,7 @@ pub fn recover(
     let kept_in = shardline_wal::set_aside(directory)?;
     tracing::error!(
         %damage, kept_in = %kept_in.display(),
-        "the log is damaged; starting empty, to catch up from the other copies"
+        "the log is damaged; starting empty, to catch up from the other replicas"
     );
     Ok((start(Replay::default()), Log::open(directory, route, |_| {})?))
 }
@@ -92,14 +92,15 @@ pub struct Progress {
 
 impl Disk {
     /// `waker` is woken after each sync.
-    pub fn start(log: Log, sharers: u32, processors: Option<CpuSet>, waker: Waker) -> Result<Disk> {
+    pub fn start(log: Log, sharers: u32, cpus: Option<CpuSet>, waker: Waker) -> Result<Disk> {
         let (queue, queued) = mpsc::channel();
         let disk = Disk { queue, progress: Arc::default() };
         let progress = disk.progress.clone();
         std::thread::Builder::new().name("disk".into()).spawn(move || {
-            processors::keep_to(processors);
+            affinity::pin_to(cpus);
             // After a failed sync the kernel may have dropped the pages, so trying again proves nothing.
-            if let Err(error) = write_groups(log, Share::among(sharers), &queued, &progress, &waker)
+            if let Err(error) =
+                write_groups(log, FsyncPacer::among(sharers), &queued, &progress, &waker)
             {
                 tracing::error!(%error, "the log cannot be written, so this node stops");
                 std::process::exit(DISK_FAILED.into());
@@ -127,22 +128,22 @@ pub fn longest_queue(sharers: u32) -> Duration {
     Duration::from_millis(5) * sharers.saturating_sub(32)
 }
 
-/// A node's share of the syncs of a disk.
-struct Share {
+/// Limits a node to its share of the fsyncs of a shared disk.
+struct FsyncPacer {
     interval: Duration,
     next: Instant,
 }
 
-impl Share {
+impl FsyncPacer {
     /// Each other node on the disk lengthens the average time between syncs by this much.
     const EACH: Duration = Duration::from_micros(70);
     const LONGEST: Duration = Duration::from_millis(2);
-    /// Unused turns are saved up for this long, so that a light load never waits.
-    const SAVED: Duration = Duration::from_millis(20);
+    /// Unused slots carry over for this long, so that a light load never waits.
+    const BURST: Duration = Duration::from_millis(20);
 
-    fn among(sharers: u32) -> Share {
-        let interval = (Share::EACH * sharers.saturating_sub(1)).min(Share::LONGEST);
-        Share { interval, next: Instant::now() }
+    fn among(sharers: u32) -> FsyncPacer {
+        let interval = (FsyncPacer::EACH * sharers.saturating_sub(1)).min(FsyncPacer::LONGEST);
+        FsyncPacer { interval, next: Instant::now() }
     }
 
     fn wait_for_turn(&mut self) {
@@ -150,20 +151,21 @@ impl Share {
         if self.next > now {
             std::thread::sleep(self.next - now);
         }
-        self.next = self.next.max(now.checked_sub(Share::SAVED).unwrap_or(now)) + self.interval;
+        self.next =
+            self.next.max(now.checked_sub(FsyncPacer::BURST).unwrap_or(now)) + self.interval;
     }
 }
 
 fn write_groups(
     mut log: Log,
-    mut share: Share,
+    mut pacer: FsyncPacer,
     queued: &mpsc::Receiver<Vec<LogWrite>>,
     progress: &Progress,
     waker: &Waker,
 ) -> Result<(), Error> {
     progress.log_bytes.store(log.bytes(), Ordering::Relaxed);
     while let Ok(mut group) = queued.recv() {
-        share.wait_for_turn();
+        pacer.wait_for_turn();
         group.extend(queued.try_iter().flatten());
         let Some(last) = group.last() else { continue };
         let batches: Vec<&[u8]> = group.iter().map(|write| &write.bytes[..]).collect();

@@ -1,9 +1,10 @@
-//! The loop that turns a `Node`, and carries out what it asks for.
+//! The event loop that drives a `Node`, and does its I/O. A *turn* is one iteration.
 //!
 //! Every input only tells the node and wakes this loop, which joins the back of the run queue. So
-//! one turn follows all the input that was ready, and makes one write to each peer and one hand-over
+//! one turn follows all the input that was ready, and makes one write to each peer and one send
 //! to the disk thread. The busier the node, the more each system call carries.
 
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxHashMap;
 use shardline_replication::{Hello, Malformed, NodeId, Peer, Profile, Refusal, Time, WriteNumber};
 use shardline_transaction::Node;
 use tokio::sync::Notify;
@@ -22,7 +24,7 @@ use super::memory::MemoryWatch;
 use super::starvation::StarvationWatch;
 use crate::peers::{self, Endpoint, Peers};
 
-/// Half of what makes its partners take over.
+/// Half of the failure timeout.
 const NOTABLY_LATE: Duration = Duration::from_millis(300);
 
 /// The node's steady clock.
@@ -43,9 +45,9 @@ impl Clock {
 
 /// Asks for a turn, from any thread.
 #[derive(Default)]
-struct Bell(Notify);
+struct Wakeup(Notify);
 
-impl Wake for Bell {
+impl Wake for Wakeup {
     fn wake(self: Arc<Self>) {
         self.wake_by_ref();
     }
@@ -58,26 +60,28 @@ impl Wake for Bell {
 pub struct Driver {
     pub node: Node,
     clock: Clock,
-    bell: Arc<Bell>,
+    /// A node keeps its name for life, so no entry goes stale.
+    names: RefCell<FxHashMap<NodeId, String>>,
+    wakeup: Arc<Wakeup>,
 }
 
 impl Driver {
     pub fn new(node: Node, clock: Clock) -> Driver {
-        let driver = Driver { node, clock, bell: Arc::default() };
+        let driver = Driver { node, clock, names: RefCell::default(), wakeup: Arc::default() };
         driver.node.set_waker(driver.waker());
         driver
     }
 
     pub fn waker(&self) -> Waker {
-        Waker::from(self.bell.clone())
+        Waker::from(self.wakeup.clone())
     }
 
     pub fn uptime(&self) -> Duration {
         self.clock.origin.elapsed()
     }
 
-    pub fn ring(&self) {
-        self.bell.wake_by_ref();
+    pub fn wake(&self) {
+        self.wakeup.wake_by_ref();
     }
 
     pub async fn run(
@@ -89,15 +93,15 @@ impl Driver {
     ) -> Infallible {
         let node = &self.node;
         let mut synced = WriteNumber(0);
-        let mut next_chores = Instant::now();
-        let mut due = next_chores;
-        let mut timer = pin!(sleep_until(next_chores.into()));
+        let mut next_maintenance = Instant::now();
+        let mut due = next_maintenance;
+        let mut timer = pin!(sleep_until(next_maintenance.into()));
         loop {
             let instant = Instant::now();
             let now = self.clock.time(instant);
             starvation.on_turn(instant - due);
             if instant - due > NOTABLY_LATE {
-                warn!(by = ?(instant - due), "this node was held up, by its own work or by its machine");
+                warn!(by = ?(instant - due), "the event loop was late, because of overload or CPU starvation");
             }
             if disk.synced() > synced {
                 synced = disk.synced();
@@ -113,28 +117,28 @@ impl Driver {
             while let Some(packet) = node.poll_packet() {
                 peers.send(instant, packet);
             }
-            if instant >= next_chores {
-                starvation.check(node, instant - next_chores + peers::TEND_EVERY);
-                next_chores = instant + peers::TEND_EVERY;
-                peers.tend(instant);
+            if instant >= next_maintenance {
+                starvation.check(node, instant - next_maintenance + peers::MAINTENANCE_INTERVAL);
+                next_maintenance = instant + peers::MAINTENANCE_INTERVAL;
+                peers.maintain(instant);
                 memory.check(node, synced);
             }
 
-            let pause: Duration = (next_turn - now).min(next_chores - instant);
+            let pause: Duration = (next_turn - now).min(next_maintenance - instant);
             due = instant + pause;
             if pause.is_zero() {
                 // This also looks at the sockets, so that a long job cannot starve them.
                 tokio::task::yield_now().await;
                 continue;
             }
-            // A timer that rings too soon costs a spare turn; setting it every turn costs more.
+            // A timer that fires too soon costs a spare turn; setting it every turn costs more.
             let deadline = due.into();
             if timer.is_elapsed() || deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
             }
             tokio::select! {
                 biased;
-                () = self.bell.0.notified() => {}
+                () = self.wakeup.0.notified() => {}
                 () = &mut timer => {}
             }
         }
@@ -146,9 +150,12 @@ impl Endpoint for Driver {
         self.node.hello()
     }
 
-    fn on_hello(&self, greeting: Hello) -> Result<(), Refusal> {
-        self.ring();
-        self.node.on_hello(greeting)
+    fn on_hello(&self, hello: Hello) -> Result<(), Refusal> {
+        self.wake();
+        let name = hello.profile.name.clone();
+        self.node.on_hello(hello)?;
+        self.names.borrow_mut().insert(NodeId::named(&name), name);
+        Ok(())
     }
 
     fn identify_seed(&self, address: &str, profile: &Profile) {
@@ -163,13 +170,22 @@ impl Endpoint for Driver {
         self.node.address_of(node)
     }
 
+    fn name_of(&self, node: NodeId) -> String {
+        let mut names = self.names.borrow_mut();
+        if !names.contains_key(&node) {
+            let members = self.node.status().members.into_iter();
+            names.extend(members.map(|member| (member.profile.id(), member.profile.name)));
+        }
+        names.get(&node).cloned().unwrap_or_else(|| node.to_string())
+    }
+
     fn receive(&self, now: Instant, from: Peer, packet: &[u8]) -> Result<(), Malformed> {
-        self.ring();
+        self.wake();
         self.node.receive(self.clock.time(now), from, packet)
     }
 
     fn link_broken(&self, node: NodeId) {
-        self.ring();
+        self.wake();
         self.node.link_broken(node);
     }
 }

@@ -17,7 +17,7 @@ use shardline_replication::WriteNumber;
 use shardline_transaction::Node;
 use tracing::{info, warn};
 
-use crate::huge_pages;
+use crate::tuning::huge_pages;
 
 /// Huge pages and a stock of free memory make a big node faster, but would double a small one.
 pub const SMALL: u64 = 48 << 20;
@@ -112,14 +112,14 @@ impl MemoryWatch {
         let calm = if is_calm { last.calm.wrapping_add(1) } else { 0 };
         self.last.set(Sighting { resident, written, calm });
         if resident > SMALL && is_writing && !self.has_grown.replace(true) {
-            huge_pages::take_up();
+            huge_pages::enable();
         } else if calm % CALM_AGAIN == CALM_CHECKS
             && resident < LARGE
             && (calm > CALM_ONCE_GROWN || !self.has_grown.get())
         {
             self.has_grown.set(false);
             huge_pages::allow(false);
-            crate::allocator::give_back();
+            crate::tuning::allocator::give_back();
         }
     }
 

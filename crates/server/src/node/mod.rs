@@ -5,15 +5,14 @@
 //! recovery is tested each time that it starts.
 
 mod args;
+mod cpu_steal;
 mod directory;
 mod disk;
 mod driver;
 mod memory;
 mod panics;
-mod processors;
 mod replay;
 mod starvation;
-mod theft;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
@@ -37,12 +36,13 @@ pub use directory::Directory;
 
 use crate::certs::NodeCredentials;
 use crate::peers::Peers;
-use crate::{http, huge_pages, ports};
+use crate::tuning::affinity::{self, Affinity};
+use crate::tuning::huge_pages;
+use crate::{http, ports};
 use args::LogFormat;
 use disk::Disk;
 use driver::{Clock, Driver};
 use memory::MemoryWatch;
-use processors::Processors;
 use starvation::StarvationWatch;
 
 /// SQL is parsed, planned and run by recursion. Only the pages that it reaches take memory.
@@ -67,7 +67,7 @@ pub fn run(args: Args) -> ExitCode {
     let Err(error) =
         ended.map_err(Into::into).and_then(|node| node.join().expect("a panic aborts"));
     error!("{error:#}");
-    if disk::is_to_blame(&error) { disk::DISK_FAILED.into() } else { ExitCode::FAILURE }
+    if disk::is_disk_failure(&error) { disk::DISK_FAILED.into() } else { ExitCode::FAILURE }
 }
 
 /// The parts of a running node. They never leave its thread.
@@ -84,7 +84,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     if args.detach {
         rustix::process::setsid()?;
     }
-    crate::allocator::reuse_on_this_thread();
+    crate::tuning::allocator::reuse_on_this_thread();
     let sockets = args.sockets()?;
     let credentials = args.certs.as_deref().map(NodeCredentials::load).transpose()?.map(Arc::new);
     let directory = Directory::claim(&args.dir)?;
@@ -93,7 +93,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
 
     let mut config = Config::new(profile.clone(), Incarnation(getrandom::u64()?));
     config.disk_queue = disk::longest_queue(args.nodes_on_disk);
-    config.cpu_queue = processors::longest_queue(args.nodes_on_disk);
+    config.cpu_queue = affinity::longest_queue(args.nodes_on_disk);
     config.seeds =
         args.join.iter().filter(|&seed| *seed != profile.peer_address).cloned().collect();
     if let Some(bytes) = args.checkpoint_bytes {
@@ -101,12 +101,12 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     }
     let (began, clock) = (Instant::now(), Clock::start());
     let engine = SqlEngine::new();
-    let start = |recovery| {
-        Node::new(config.clone(), recovery, Rc::new(engine.clone()), clock.time(Instant::now()))
+    let start = |replay| {
+        Node::new(config.clone(), replay, Rc::new(engine.clone()), clock.time(Instant::now()))
     };
     let (node, log) =
         disk::recover(&directory.log(), args.log_route(), &config, args.nodes_on_disk, start)?;
-    info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "read the log");
+    info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "replayed the log");
 
     // Only now, because a refused connection tells peers and clients more than a silent one.
     let peer_listener = TcpListener::from_std(ports::listen(sockets.peer)?)?;
@@ -120,16 +120,16 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     };
     let driver = Rc::new(Driver::new(node, clock));
     panics::watch(driver.clone());
-    let processors = Processors::choose(&args.dir, args.nodes_on_disk);
+    let cpus = Affinity::choose(&args.dir, args.nodes_on_disk);
     let server = Rc::new(Server {
         peers: Peers::start(driver.clone(), peer_listener, credentials.clone()),
         frontend: Rc::new(Frontend::new(driver.node.client(), engine.clone(), options)),
         engine,
-        disk: Disk::start(log, args.nodes_on_disk, processors.disk, driver.waker())?,
+        disk: Disk::start(log, args.nodes_on_disk, cpus.disk, driver.waker())?,
         memory: MemoryWatch::new(args.memory_limit.map(|limit| limit.as_u64())),
         driver,
     });
-    processors::keep_to(processors.node);
+    affinity::pin_to(cpus.node);
     args.join.into_iter().for_each(|address| server.peers.join(address));
     spawn_local(accept_clients(sql_listener, server.frontend.clone()));
     http::start(http_listener, Handle::start(server.clone()), credentials, args.certs.as_deref())?;
@@ -148,8 +148,8 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     } else if let awaited @ [_, ..] = &server.driver.node.awaited_seeds()[..] {
         warn!(
             ?awaited,
-            "by this disk the whole cluster is on one machine, but --join names others, so it may \
-             be an old copy; waiting for them. If they are gone for good, leave them out"
+            "the data directory may be an old copy: it lists no other machine, but --join does. Waiting \
+             for those nodes; if they are gone for good, remove them from --join"
         );
     }
     let starvation = StarvationWatch::new(args.nodes_on_disk > 1);
@@ -167,19 +167,19 @@ async fn accept_clients(listener: TcpListener, frontend: Rc<Frontend>) {
     }
 }
 
-type Errand = Box<dyn FnOnce(&Server) + Send>;
+type Query = Box<dyn FnOnce(&Server) + Send>;
 
 /// How other threads reach the node's.
 #[derive(Clone)]
-pub struct Handle(mpsc::Sender<Errand>);
+pub struct Handle(mpsc::Sender<Query>);
 
 impl Handle {
     fn start(server: Rc<Server>) -> Handle {
-        let (sender, mut errands) = mpsc::channel::<Errand>(64);
+        let (sender, mut queries) = mpsc::channel::<Query>(64);
         spawn_local(async move {
-            while let Some(errand) = errands.recv().await {
-                errand(&server);
-                server.driver.ring();
+            while let Some(query) = queries.recv().await {
+                query(&server);
+                server.driver.wake();
                 tokio::task::yield_now().await;
             }
         });
@@ -192,8 +192,8 @@ impl Handle {
         question: impl FnOnce(&Server) -> T + Send + 'static,
     ) -> T {
         let (reply, answer) = oneshot::channel();
-        let errand = Box::new(move |server: &Server| drop(reply.send(question(server))));
-        self.0.send(errand).await.expect("the node's thread ends only with the process");
-        answer.await.expect("every errand is run")
+        let query = Box::new(move |server: &Server| drop(reply.send(question(server))));
+        self.0.send(query).await.expect("the node's thread ends only with the process");
+        answer.await.expect("every query is run")
     }
 }

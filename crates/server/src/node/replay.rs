@@ -11,7 +11,7 @@ use shardline_replication::{Malformed, Replay};
 use shardline_wal::{Error, Log, Route};
 
 use super::memory;
-use crate::huge_pages;
+use crate::tuning::huge_pages;
 
 const MOST_THREADS: usize = 8;
 const BUNDLE_BYTES: usize = 1 << 20;
@@ -65,12 +65,12 @@ pub fn open(
     })
 }
 
-fn replay(mut recovery: Replay, bundles: &Receiver<Arc<Bundle>>) -> Result<Replay, Malformed> {
+fn replay(mut replayed: Replay, bundles: &Receiver<Arc<Bundle>>) -> Result<Replay, Malformed> {
     for bundle in bundles {
         let mut rest = &bundle.bytes[..];
         for &length in &bundle.lengths {
-            recovery.replay(rest.split_off(..length).expect("a bundle holds its writes"))?;
+            replayed.replay(rest.split_off(..length).expect("a bundle holds its writes"))?;
         }
     }
-    Ok(recovery)
+    Ok(replayed)
 }

@@ -1,34 +1,34 @@
-//! Whether something outside the node keeps it from running: a quota, a hypervisor, other programs.
+//! Measures CPU starvation by outside causes: a cgroup quota, a hypervisor, other programs.
 //!
-//! A node that is late because of its own work must not hand that work on, so the time that its
-//! thread has run is taken off its lateness. So is the time that it has queued for a processor, if
-//! other nodes share its machine: they would be no better off.
+//! A node that is merely overloaded must not shed its partitions, so its thread's own CPU time is
+//! subtracted from its timers' lateness. So is its time in the run queue, if other nodes share its
+//! machine: they would be no better off.
 
 use std::fs;
 use std::time::Duration;
 
 use shardline_transaction::Node;
 
-use super::theft::TheftWatch;
+use super::cpu_steal::StealMonitor;
 
 /// A shorter delay is ordinary.
 const LATE: Duration = Duration::from_millis(10);
-/// A robbed machine still does its work, only later. Fewer than this many would miss it too much.
+/// CPU steal only slows a machine, so a smaller cluster is better off keeping its capacity.
 const MACHINES_TO_SPARE_ONE: usize = 20;
 
 pub struct StarvationWatch {
     shares_machine: bool,
     /// By how much turns have been late since the last check.
     lateness: Duration,
-    /// The thread's excuses at the last check. They are looked up only while it is late.
-    excused: Option<Duration>,
-    theft: TheftWatch,
+    /// The thread's `own_time` at the last check. It is read only while timers are late.
+    own_time: Option<Duration>,
+    steal: StealMonitor,
 }
 
 impl StarvationWatch {
     pub fn new(shares_machine: bool) -> StarvationWatch {
-        let theft = TheftWatch::default();
-        StarvationWatch { shares_machine, lateness: Duration::ZERO, excused: None, theft }
+        let steal = StealMonitor::default();
+        StarvationWatch { shares_machine, lateness: Duration::ZERO, own_time: None, steal }
     }
 
     pub fn on_turn(&mut self, late: Duration) {
@@ -38,7 +38,7 @@ impl StarvationWatch {
     }
 
     pub fn check(&mut self, node: &Node, elapsed: Duration) {
-        let stolen = if self.shares_machine { 0.0 } else { self.theft.check(elapsed) };
+        let stolen = if self.shares_machine { 0.0 } else { self.steal.check(elapsed) };
         let kept_waiting = self.kept_waiting(elapsed);
         let is_spared = stolen > kept_waiting && node.machine_count() >= MACHINES_TO_SPARE_ONE;
         node.set_cpu_steal(if is_spared { stolen } else { kept_waiting });
@@ -47,14 +47,16 @@ impl StarvationWatch {
     /// The share of the time since the last check for which the calling thread was kept waiting.
     fn kept_waiting(&mut self, elapsed: Duration) -> f32 {
         let lateness = std::mem::take(&mut self.lateness);
-        let excused = if lateness.is_zero() { None } else { self.excuses() };
-        let Some((then, now)) = std::mem::replace(&mut self.excused, excused).zip(excused) else {
+        let own_time = if lateness.is_zero() { None } else { self.own_time() };
+        let Some((then, now)) = std::mem::replace(&mut self.own_time, own_time).zip(own_time)
+        else {
             return 0.0;
         };
         lateness.saturating_sub(now.saturating_sub(then)).div_duration_f32(elapsed.max(lateness))
     }
 
-    fn excuses(&self) -> Option<Duration> {
+    /// The thread's total time that does not count as starvation.
+    fn own_time(&self) -> Option<Duration> {
         let figures = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
         let mut nanos = figures.split(' ').map(|figure| figure.parse().map(Duration::from_nanos));
         let (running, queued) = (nanos.next()?.ok()?, nanos.next()?.ok()?);

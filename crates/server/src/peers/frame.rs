@@ -1,5 +1,5 @@
 //! The bytes on a connection between nodes: a preamble, then frames, of which the first is a
-//! greeting. A frame is its body's length in four bytes, its kind in one, and the body.
+//! hello. A frame is its body's length in four bytes, its kind in one, and the body.
 
 use std::io;
 
@@ -64,12 +64,12 @@ pub fn parse_header([length @ .., kind]: [u8; HEADER_BYTES]) -> io::Result<(Kind
     Ok((kind, length))
 }
 
-pub fn encode_greeting(greeting: &Hello) -> Vec<u8> {
-    postcard::to_stdvec(greeting).expect("a greeting is plain data")
+pub fn encode_hello(hello: &Hello) -> Vec<u8> {
+    postcard::to_stdvec(hello).expect("a hello is plain data")
 }
 
-pub fn decode_greeting(body: &[u8]) -> io::Result<Hello> {
-    postcard::from_bytes(body).map_err(|_| invalid("a malformed greeting"))
+pub fn decode_hello(body: &[u8]) -> io::Result<Hello> {
+    postcard::from_bytes(body).map_err(|_| invalid("a malformed hello"))
 }
 
 pub fn invalid(error: impl ToString) -> io::Error {

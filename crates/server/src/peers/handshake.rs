@@ -1,6 +1,6 @@
 //! Opening a connection, up to the point where it is known who is at the other end.
 //!
-//! The end that accepts greets first, and the end that dialled answers only if it still wants the
+//! The end that accepts sends its hello first, and the end that dialled answers only if it still wants the
 //! connection. So attempts that were given up, such as those that pile up before a paused process,
 //! never pass for a peer that came and went.
 
@@ -32,19 +32,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
 /// With credentials, each end proves to the other that it is one of the cluster's nodes.
 pub type Tls = Option<Arc<NodeCredentials>>;
 
-/// A connection whose other end has greeted.
+/// A connection whose other end has sent its hello.
 pub struct Opened {
     pub stream: Box<dyn Stream>,
-    pub greeting: Hello,
-    /// Whether this end dialled, in which case it has yet to greet.
+    pub hello: Hello,
+    /// Whether this end dialled, in which case it has yet to send its hello.
     pub dialled: bool,
 }
 
 /// The first bytes that each end sends.
-pub fn hello(greeting: &Hello) -> Vec<u8> {
-    let mut hello = frame::preamble();
-    frame::append(&mut hello, Kind::Hello, &frame::encode_greeting(greeting));
-    hello
+pub fn opening(hello: &Hello) -> Vec<u8> {
+    let mut bytes = frame::preamble();
+    frame::append(&mut bytes, Kind::Hello, &frame::encode_hello(hello));
+    bytes
 }
 
 /// Fails with `TimedOut` if nothing answered, and otherwise as the first attempt to end did.
@@ -79,8 +79,8 @@ async fn attempt(address: String, tls: Tls) -> io::Result<Opened> {
             Box::new(TlsConnector::from(tls.peer_client.clone()).connect(name, connected?).await?)
         }
     };
-    let greeting = read_hello(&mut stream).await?;
-    Ok(Opened { stream, greeting, dialled: true })
+    let hello = read_hello(&mut stream).await?;
+    Ok(Opened { stream, hello, dialled: true })
 }
 
 async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
@@ -99,10 +99,10 @@ pub async fn answer(socket: TcpStream, tls: &Tls, own: Hello) -> io::Result<Open
             None => Box::new(socket),
             Some(tls) => Box::new(TlsAcceptor::from(tls.peer_server.clone()).accept(socket).await?),
         };
-        stream.write_all(&hello(&own)).await?;
+        stream.write_all(&opening(&own)).await?;
         stream.flush().await?;
-        let greeting = read_hello(&mut stream).await?;
-        Ok(Opened { stream, greeting, dialled: false })
+        let hello = read_hello(&mut stream).await?;
+        Ok(Opened { stream, hello, dialled: false })
     };
     timeout(ANSWER_TIMEOUT, exchange).await?
 }
@@ -114,9 +114,9 @@ async fn read_hello(stream: &mut Box<dyn Stream>) -> io::Result<Hello> {
     let mut header = [0; frame::HEADER_BYTES];
     stream.read_exact(&mut header).await?;
     let (Kind::Hello, length) = frame::parse_header(header)? else {
-        return Err(frame::invalid("it did not greet"));
+        return Err(frame::invalid("it sent no hello"));
     };
     let mut body = vec![0; length];
     stream.read_exact(&mut body).await?;
-    frame::decode_greeting(&body)
+    frame::decode_hello(&body)
 }

@@ -1,7 +1,7 @@
 //! Finding the cluster through the addresses that a node was given.
 //!
-//! Greeting is all that joining takes: a member that is greeted by a stranger admits it. A node that
-//! already belongs greets too, in case it has moved or the peers that it remembers are gone.
+//! A hello is all that joining takes: a member admits any node that is in no cluster. A member sends
+//! hellos too, in case its address has changed or the peers that it remembers are gone.
 
 use std::io;
 use std::rc::Rc;
@@ -15,26 +15,26 @@ use super::frame::{self, Kind};
 use super::{Peers, handshake};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const GREET_EVERY: Duration = Duration::from_millis(500);
+const HELLO_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a member goes on trying an address, which may be that of a node long gone.
-const MEMBER_PATIENCE: Duration = Duration::from_secs(60);
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Peers {
     pub fn join(self: &Rc<Self>, address: String) {
         let (peers, began) = (self.clone(), Instant::now());
         spawn_local(async move {
             let (mut pause, mut reported) = (FIRST_PAUSE, None);
-            while let Err(error) = peers.greet_until_member(&address).await {
+            while let Err(error) = peers.call_until_member(&address).await {
                 // Only a call can show that an address which it waits for is a member's other name.
                 let is_needed = !peers.is_member() || peers.endpoint.awaits_seeds();
-                if !is_needed && began.elapsed() > MEMBER_PATIENCE {
+                if !is_needed && began.elapsed() > MEMBER_TIMEOUT {
                     return;
                 }
                 if reported.replace(error.kind()) != Some(error.kind()) {
-                    warn!(address, %error, "could not greet a node to join; trying again");
+                    warn!(address, %error, "could not reach a --join address; trying again");
                 }
                 sleep(pause).await;
-                pause = GREET_EVERY.min(2 * pause);
+                pause = HELLO_INTERVAL.min(2 * pause);
             }
         });
     }
@@ -43,10 +43,10 @@ impl Peers {
         self.endpoint.hello().cluster.is_some()
     }
 
-    async fn greet_until_member(self: &Rc<Self>, address: &str) -> io::Result<()> {
+    async fn call_until_member(self: &Rc<Self>, address: &str) -> io::Result<()> {
         let opened = handshake::dial(address, &self.tls).await?;
-        let peer = opened.greeting.peer();
-        self.endpoint.identify_seed(address, &opened.greeting.profile);
+        let peer = opened.hello.peer();
+        self.endpoint.identify_seed(address, &opened.hello.profile);
         // All nodes may be given the same list.
         if peer == self.endpoint.hello().peer() {
             return Ok(());
@@ -55,13 +55,13 @@ impl Peers {
             self.adopt(opened)?;
         }
         loop {
-            sleep(GREET_EVERY).await;
+            sleep(HELLO_INTERVAL).await;
             if self.is_member() {
                 return Ok(());
             }
             let link = self.working_link(peer.node).ok_or(io::ErrorKind::ConnectionAborted)?;
-            let greeting = frame::encode_greeting(&self.endpoint.hello());
-            link.send(Instant::now(), Kind::Hello, &greeting);
+            let hello = frame::encode_hello(&self.endpoint.hello());
+            link.send(Instant::now(), Kind::Hello, &hello);
         }
     }
 }

@@ -116,7 +116,7 @@ impl Link {
     }
 
     /// Answers what is still unanswered, and gives up on a peer that has long been silent.
-    pub fn tend(&self, now: Instant) {
+    pub fn maintain(&self, now: Instant) {
         if lasted(&self.awaiting_answer_since, now, DEAD_AFTER) {
             self.close(io::ErrorKind::TimedOut.into());
         } else if lasted(&self.owing_answer_since, now, ANSWER_AFTER) {

@@ -36,8 +36,8 @@ use frame::{Kind, Splitter};
 use handshake::{Opened, Tls};
 use link::Link;
 
-/// How often `Peers::tend` should be called.
-pub const TEND_EVERY: Duration = Duration::from_millis(200);
+/// How often `Peers::maintain` should be called.
+pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 const IDLE_AFTER: Duration = Duration::from_secs(300);
 /// One that has more links than this, as after a change of the schema, closes idle ones sooner.
 const MANY_LINKS: usize = 256;
@@ -51,13 +51,15 @@ const LAST_BACK_OFF: Duration = Duration::from_millis(200);
 /// The most that is read from one link before others have their turn.
 const READ_BYTES: usize = 256 << 10;
 
-/// The node that the packets are from and for. The methods are those of `Node`.
+/// The node that the packets are from and for.
 pub trait Endpoint {
     fn hello(&self) -> Hello;
-    fn on_hello(&self, greeting: Hello) -> Result<(), Refusal>;
+    fn on_hello(&self, hello: Hello) -> Result<(), Refusal>;
     fn identify_seed(&self, address: &str, profile: &Profile);
     fn awaits_seeds(&self) -> bool;
     fn address_of(&self, node: NodeId) -> Option<String>;
+    /// For logs.
+    fn name_of(&self, node: NodeId) -> String;
     fn receive(&self, now: Instant, from: Peer, packet: &[u8]) -> Result<(), Malformed>;
     fn link_broken(&self, node: NodeId);
 }
@@ -96,13 +98,13 @@ struct Route {
 
 impl Peers {
     pub fn start(endpoint: Rc<dyn Endpoint>, listener: TcpListener, tls: Tls) -> Rc<Peers> {
-        let greeting = endpoint.hello();
+        let hello = endpoint.hello();
         let peers = Rc::new(Peers {
             endpoint,
-            id: greeting.profile.id(),
+            id: hello.profile.id(),
             tls,
             routes: RefCell::default(),
-            announced: Cell::new(greeting.cluster),
+            announced: Cell::new(hello.cluster),
             read_buffer: RefCell::new(Box::new_uninit_slice(READ_BYTES)),
             traffic: RefCell::default(),
         });
@@ -112,7 +114,8 @@ impl Peers {
 
     pub fn send(self: &Rc<Self>, now: Instant, Packet { to, bytes }: Packet) {
         if bytes.len() > frame::MAX_PACKET_BYTES {
-            return error!(%to, bytes = bytes.len(), "dropped a packet that is too long to send");
+            let peer = self.endpoint.name_of(to);
+            return error!(peer, bytes = bytes.len(), "dropped a packet that is too long to send");
         }
         let mut traffic = self.traffic.borrow_mut();
         traffic.packets_sent += 1;
@@ -130,10 +133,10 @@ impl Peers {
     }
 
     /// Keeps the links healthy, and tells peers when this node has come to belong to a cluster.
-    pub fn tend(self: &Rc<Self>, now: Instant) {
-        let greeting = self.endpoint.hello();
-        let news = (self.announced.replace(greeting.cluster) != greeting.cluster)
-            .then(|| frame::encode_greeting(&greeting));
+    pub fn maintain(self: &Rc<Self>, now: Instant) {
+        let hello = self.endpoint.hello();
+        let changed = (self.announced.replace(hello.cluster) != hello.cluster)
+            .then(|| frame::encode_hello(&hello));
         let mut routes = self.routes.borrow_mut();
         routes
             .retain(|_, route| route.link.is_some() || route.dialling || !route.back_off.is_zero());
@@ -143,10 +146,10 @@ impl Peers {
                 retire(&link);
             }
             let Some(link) = &route.link else { continue };
-            if let Some(greeting) = &news {
-                link.send(now, Kind::Hello, greeting);
+            if let Some(hello) = &changed {
+                link.send(now, Kind::Hello, hello);
             }
-            link.tend(now);
+            link.maintain(now);
             if link.is_silent(now) {
                 self.start_dialling(node, route);
             }
@@ -175,7 +178,7 @@ impl Peers {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         warn!(%from, %error, "refused a peer");
                     }
-                    Err(error) => debug!(%from, %error, "a caller left without greeting"),
+                    Err(error) => debug!(%from, %error, "a caller left without a hello"),
                     Ok(()) => {}
                 }
             });
@@ -204,8 +207,8 @@ impl Peers {
         let address = self.endpoint.address_of(node);
         let address = address.ok_or_else(|| io::Error::other("its address is not known"))?;
         let opened = handshake::dial(&address, &self.tls).await?;
-        if opened.greeting.profile.id() != node {
-            let name = opened.greeting.profile.name;
+        if opened.hello.profile.id() != node {
+            let name = opened.hello.profile.name;
             return Err(frame::invalid(format!("its address now belongs to {name}")));
         }
         match self.working_link(node) {
@@ -223,7 +226,7 @@ impl Peers {
         route.waiting = Vec::new();
         if route.back_off < 2 * FIRST_BACK_OFF {
             let address = self.endpoint.address_of(node);
-            warn!(peer = %node, address, %error, "could not reach a peer");
+            warn!(peer = self.endpoint.name_of(node), address, %error, "could not reach a peer");
         }
         if error.kind() == io::ErrorKind::TimedOut {
             // Silence is no proof of anything, and the node has its own pings for it.
@@ -236,18 +239,18 @@ impl Peers {
         }
     }
 
-    /// Makes a link of a connection, if the node accepts its greeting.
-    fn adopt(self: &Rc<Self>, Opened { stream, greeting, dialled }: Opened) -> io::Result<()> {
-        let peer = greeting.peer();
+    /// Makes a link of a connection, if the node accepts its hello.
+    fn adopt(self: &Rc<Self>, Opened { stream, hello, dialled }: Opened) -> io::Result<()> {
+        let peer = hello.peer();
         if peer.node == self.id {
             return Err(frame::invalid("it has the same name as this node"));
         }
-        self.endpoint.on_hello(greeting).map_err(frame::invalid)?;
+        self.endpoint.on_hello(hello).map_err(frame::invalid)?;
 
         let mut routes = self.routes.borrow_mut();
         let route = routes.entry(peer.node).or_default();
         let mut outbox =
-            if dialled { handshake::hello(&self.endpoint.hello()) } else { Vec::new() };
+            if dialled { handshake::opening(&self.endpoint.hello()) } else { Vec::new() };
         outbox.append(&mut take(&mut route.waiting));
         let link = Rc::new(Link::new(stream, peer, dialled, outbox));
         spawn_local(self.clone().carry(link.clone()));
@@ -265,7 +268,7 @@ impl Peers {
 
     // ---- Open links ----
 
-    /// A link's task, from its greeting to its end.
+    /// A link's task, from its hello to its end.
     async fn carry(self: Rc<Self>, link: Rc<Link>) {
         let (mut splitter, mut heard_goodbye) = (Splitter::default(), false);
         let ended = poll_fn(|cx| {
@@ -278,7 +281,7 @@ impl Peers {
         if let Err(error) = ended.await
             && self.stop_using(&link)
         {
-            info!(peer = %link.peer.node, %error, "lost the connection to a peer");
+            info!(peer = self.endpoint.name_of(link.peer.node), %error, "lost the connection to a peer");
             self.traffic.borrow_mut().links_broken += 1;
             self.endpoint.link_broken(link.peer.node);
         }
@@ -322,11 +325,11 @@ impl Peers {
             }
             Kind::Hello => {
                 link.owe_answer(now);
-                let greeting = frame::decode_greeting(body)?;
-                if greeting.peer() != link.peer {
+                let hello = frame::decode_hello(body)?;
+                if hello.peer() != link.peer {
                     return Err(frame::invalid("it changed its name"));
                 }
-                self.endpoint.on_hello(greeting).map_err(frame::invalid)
+                self.endpoint.on_hello(hello).map_err(frame::invalid)
             }
             Kind::Heard => Ok(()),
             Kind::Goodbye => {

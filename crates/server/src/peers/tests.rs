@@ -33,6 +33,9 @@ impl Endpoint for Recorder {
     fn address_of(&self, _: NodeId) -> Option<String> {
         Some(self.other_address.borrow().clone())
     }
+    fn name_of(&self, node: NodeId) -> String {
+        node.to_string()
+    }
     fn receive(&self, _: Instant, _: Peer, packet: &[u8]) -> Result<(), Malformed> {
         self.received.borrow_mut().push(packet.to_vec());
         Ok(())
@@ -156,7 +159,7 @@ fn a_silenced_link_is_replaced_without_being_reported() {
         a.node.other_address.replace(b.address.clone());
         until(|| {
             a.send("b", b"after");
-            a.peers.tend(Instant::now());
+            a.peers.maintain(Instant::now());
             b.has(b"after")
         })
         .await;
@@ -168,7 +171,7 @@ fn a_silenced_link_is_replaced_without_being_reported() {
 fn bad_bytes_close_only_their_own_connection() {
     run(async {
         let (a, b) = End::pair(None, None).await;
-        let hello = handshake::hello(&Recorder { name: "c", ..Recorder::default() }.hello());
+        let hello = handshake::opening(&Recorder { name: "c", ..Recorder::default() }.hello());
         for valid in 0..=hello.len() {
             let mut stream = TcpStream::connect(&b.address).await.unwrap();
             stream.write_all(&[&hello[..valid], &[0xff; 5000]].concat()).await.unwrap();

@@ -7,7 +7,7 @@ use serde::Serialize;
 use shardline_replication::{NodeId, PartitionId};
 
 use super::view::{Round, state_of};
-use crate::cluster::report::count;
+use crate::text::count;
 
 /// More nodes than this are counted, not named.
 const NAMES_LISTED: usize = 2;
@@ -31,7 +31,7 @@ enum Kind {
 struct Seen {
     name: String,
     state: &'static str,
-    takeovers: u64,
+    failovers: u64,
 }
 
 #[derive(Default)]
@@ -43,10 +43,10 @@ pub struct Changes {
 
 impl Changes {
     pub fn find(&mut self, round: &Round, servers: &BTreeMap<PartitionId, NodeId>) -> Vec<Event> {
-        let nodes = round.nodes.iter().map(|(member, pulse)| {
-            let (name, state) = (member.profile.name.clone(), state_of(member, pulse.as_ref()));
-            let takeovers = pulse.as_ref().map_or(0, |pulse| pulse.takeovers);
-            (member.profile.id(), Seen { name, state, takeovers })
+        let nodes = round.nodes.iter().map(|(member, stats)| {
+            let (name, state) = (member.profile.name.clone(), state_of(member, stats.as_ref()));
+            let failovers = stats.as_ref().map_or(0, |stats| stats.failovers);
+            (member.profile.id(), Seen { name, state, failovers })
         });
         let before = std::mem::replace(&mut self.nodes, nodes.collect());
         let mut news = BTreeMap::<_, BTreeSet<_>>::new();
@@ -74,7 +74,7 @@ impl Changes {
             // A node that was only cut off or paused may be answering again by now.
             let is_failover = giver.is_some_and(|giver| giver.state == "down")
                 || all_answer
-                    && before.get(&to).is_some_and(|then| taker.takeovers > then.takeovers);
+                    && before.get(&to).is_some_and(|then| taker.failovers > then.failovers);
             let change =
                 if is_failover { (Kind::Failover, "failed over") } else { (Kind::Move, "moved") };
             let (partitions, givers, takers) = moves.entry(change).or_default();

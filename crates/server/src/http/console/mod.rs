@@ -1,11 +1,11 @@
 //! The console: a page, built into the binary, that shows the whole cluster from any node.
 //!
 //! It costs nothing while nobody looks. While someone does, this node asks every member for its
-//! pulse and puts the answers together. All browsers share each round, and rounds are spaced by the
+//! stats and puts the answers together. All browsers share each round, and rounds are spaced by the
 //! size of the cluster, so neither many viewers nor many nodes can swamp this one.
 
 mod events;
-mod pulse;
+mod stats;
 #[cfg(test)]
 mod tests;
 mod view;
@@ -23,16 +23,16 @@ use axum::routing::get;
 use axum::{Json, Router};
 use shardline_replication::{Member, Status};
 
-use crate::cluster::api::{Api, for_all};
+use crate::http::client::{Api, for_all};
 use crate::node::Handle;
-use pulse::Pulse;
+use stats::NodeStats;
 use view::{Round, Watch};
 
-const PULSE: &str = "/console/pulse";
+const NODE_STATS: &str = "/console/stats";
 /// A node that takes longer is shown as down. Any more, and one paused node would slow the page.
 const TIMEOUT: Duration = Duration::from_millis(900);
 /// A round a second up to 250 nodes, and one in four seconds at 1,000.
-const PULSES_A_SECOND: u64 = 250;
+const NODE_STATSS_A_SECOND: u64 = 250;
 
 const SCRIPT: &str = "text/javascript";
 const FILES: [(&str, &str, &str); 6] = [
@@ -58,7 +58,10 @@ pub fn routes(certs: Option<&Path>) -> Result<Router<Handle>> {
         Console { api: Api::with_timeout(certs, TIMEOUT)?, watch: Watch::default(), latest: None };
     let console = Arc::new(Mutex::new(console));
     let mut router = Router::new()
-        .route(PULSE, get(async |State(node): State<Handle>| Json(node.ask(Pulse::take).await)))
+        .route(
+            NODE_STATS,
+            get(async |State(node): State<Handle>| Json(node.ask(NodeStats::take).await)),
+        )
         .route("/console/view", get(move |State(node)| view(node, console.clone())));
     for (path, kind, text) in FILES {
         let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)];
@@ -69,7 +72,7 @@ pub fn routes(certs: Option<&Path>) -> Result<Router<Handle>> {
 
 async fn view(node: Handle, console: Arc<Mutex<Console>>) -> impl IntoResponse {
     let status = node.ask(|server| server.driver.node.status()).await;
-    // Off this thread, which must stay free to give this node's own pulse.
+    // Off this thread, which must stay free to give this node's own stats.
     let look = move || console.lock().expect("a panic aborts").look(status);
     let json = tokio::task::spawn_blocking(look).await.expect("a panic aborts");
     ([(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")], json)
@@ -82,14 +85,15 @@ impl Console {
             return json.clone();
         }
         let members: Vec<Member> = status.members.into_iter().filter(Member::is_present).collect();
-        let pulses = for_all(&members, |m| self.api.get(&m.profile.http_address, PULSE).ok());
-        let refresh_ms = 1000 * (members.len() as u64).div_ceil(PULSES_A_SECOND).max(1);
+        let all_stats =
+            for_all(&members, |m| self.api.get(&m.profile.http_address, NODE_STATS).ok());
+        let refresh_ms = 1000 * (members.len() as u64).div_ceil(NODE_STATSS_A_SECOND).max(1);
         let view = self.watch.see(Round {
             at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             source: status.profile.name,
             refresh_ms,
             partition_count: status.partition_count,
-            nodes: members.into_iter().zip(pulses).collect(),
+            nodes: members.into_iter().zip(all_stats).collect(),
         });
         let json = Bytes::from(serde_json::to_vec(&view).expect("a view is plain data"));
         // A little short, so that a page that asks on time never gets the same view twice.

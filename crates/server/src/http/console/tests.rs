@@ -3,7 +3,7 @@ use shardline_replication::{
     Profile,
 };
 
-use super::pulse::Pulse;
+use super::stats::NodeStats;
 use super::view::{Round, View, Watch};
 
 /// A cluster of three nodes and one partition. Each node has committed 100 a second.
@@ -25,7 +25,7 @@ fn round(second: u64, epoch: u64, [primary, backup]: [&str; 2], down: &str) -> R
             load: 0,
         };
         let roles = [(primary, CopyState::Primary), (backup, CopyState::Backup)];
-        let pulse = Pulse {
+        let stats = NodeStats {
             millis: 1000 * second,
             commits: 100 * second,
             waits: [(1000, 98 * second), (50_000, 2 * second)].into(),
@@ -34,7 +34,7 @@ fn round(second: u64, epoch: u64, [primary, backup]: [&str; 2], down: &str) -> R
                 .filter(|role| role.0 == name)
                 .map(|role| copy(role.1))
                 .collect(),
-            ..Pulse::default()
+            ..NodeStats::default()
         };
         (
             Member {
@@ -43,7 +43,7 @@ fn round(second: u64, epoch: u64, [primary, backup]: [&str; 2], down: &str) -> R
                 state: MemberState::Active,
                 profile,
             },
-            (name != down).then_some(pulse),
+            (name != down).then_some(stats),
         )
     };
     let nodes = ["a", "b", "c"].map(node).into();

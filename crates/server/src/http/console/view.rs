@@ -1,4 +1,4 @@
-//! From rounds of pulses to what the page draws: rates, percentiles, and who serves what.
+//! From rounds of node stats to what the page draws: rates, percentiles, and who serves what.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -7,7 +7,7 @@ use serde::Serialize;
 use shardline_replication::{CopyState, CopyStatus, Member, MemberState, NodeId, PartitionId};
 
 use super::events::{self, Event};
-use super::pulse::{HOT_ROWS_SHOWN, HotRow, Pulse};
+use super::stats::{HOT_ROWS_SHOWN, HotRow, NodeStats};
 
 const SAMPLES_KEPT: usize = 180;
 const EVENTS_KEPT: usize = 100;
@@ -22,7 +22,7 @@ pub struct Round {
     pub refresh_ms: u64,
     pub partition_count: u32,
     /// None for a node that did not answer.
-    pub nodes: Vec<(Member, Option<Pulse>)>,
+    pub nodes: Vec<(Member, Option<NodeStats>)>,
 }
 
 impl Round {
@@ -31,9 +31,9 @@ impl Round {
         let rank =
             |(holder, copy): (NodeId, &CopyStatus)| (copy.epoch, copy.placement.primary == holder);
         let mut leading = BTreeMap::new();
-        for (member, pulse) in &self.nodes {
+        for (member, stats) in &self.nodes {
             let holder = member.profile.id();
-            for copy in pulse.iter().flat_map(|pulse| &pulse.copies) {
+            for copy in stats.iter().flat_map(|stats| &stats.copies) {
                 let best = leading.entry(copy.partition).or_insert((holder, copy));
                 if rank((holder, copy)) > rank(*best) {
                     *best = (holder, copy);
@@ -92,7 +92,7 @@ pub struct Sample {
 pub struct Watch {
     last_at: u64,
     /// Each node's latest counts, even if it has been silent since.
-    pulses: BTreeMap<NodeId, Pulse>,
+    all_stats: BTreeMap<NodeId, NodeStats>,
     changes: events::Changes,
     history: VecDeque<Sample>,
     events: VecDeque<Event>,
@@ -127,9 +127,9 @@ impl Watch {
                 let is_whole = |kept: &CopyStatus| {
                     kept.partition == partition && kept.state == CopyState::Backup
                 };
-                let pulse = backup.and_then(|place| round.nodes[place].1.as_ref());
+                let stats = backup.and_then(|place| round.nodes[place].1.as_ref());
                 backed_up +=
-                    usize::from(pulse.is_some_and(|pulse| pulse.copies.iter().any(is_whole)));
+                    usize::from(stats.is_some_and(|stats| stats.copies.iter().any(is_whole)));
             }
             let backup_name = backup.map(|place| nodes[place].name.clone());
             let node = &mut nodes[*places.get(&copy.placement.primary).unwrap_or(&places[&holder])];
@@ -143,10 +143,11 @@ impl Watch {
             .for_each(|event| self.events.push_front(event));
         self.events.truncate(EVENTS_KEPT);
         let mut hot_rows = Vec::new();
-        for (member, pulse) in round.nodes {
-            if let Some(mut pulse) = pulse {
-                hot_rows.append(&mut pulse.hot_rows);
-                self.pulses.insert(member.profile.id(), Pulse { copies: Vec::new(), ..pulse });
+        for (member, stats) in round.nodes {
+            if let Some(mut stats) = stats {
+                hot_rows.append(&mut stats.hot_rows);
+                self.all_stats
+                    .insert(member.profile.id(), NodeStats { copies: Vec::new(), ..stats });
             }
         }
         hot_rows.sort_by_key(|row| Reverse(row.rate));
@@ -169,8 +170,8 @@ impl Watch {
     fn sample(&mut self, round: &Round) -> Vec<f32> {
         let (mut commits, mut refusals, mut waits) =
             (vec![0.0; round.nodes.len()], 0.0, BTreeMap::new());
-        for ((member, pulse), commits) in round.nodes.iter().zip(&mut commits) {
-            let (Some(now), Some(then)) = (pulse, self.pulses.get(&member.profile.id())) else {
+        for ((member, stats), commits) in round.nodes.iter().zip(&mut commits) {
+            let (Some(now), Some(then)) = (stats, self.all_stats.get(&member.profile.id())) else {
                 continue;
             };
             // A node that has restarted counts from zero again.
@@ -187,7 +188,7 @@ impl Watch {
                     count.saturating_sub(*then.waits.get(bound).unwrap_or(&0));
             }
         }
-        if !self.pulses.is_empty() {
+        if !self.all_stats.is_empty() {
             let (p50_ms, p99_ms) = (percentile_ms(&waits, 50), percentile_ms(&waits, 99));
             self.history.push_back(Sample {
                 at: round.at,
@@ -213,12 +214,12 @@ fn percentile_ms(waits: &BTreeMap<u64, u64>, percent: u64) -> Option<f32> {
 }
 
 impl Node {
-    fn new(((member, pulse), commits): (&(Member, Option<Pulse>), f32)) -> Node {
-        let copies = pulse.iter().flat_map(|pulse| &pulse.copies);
+    fn new(((member, stats), commits): (&(Member, Option<NodeStats>), f32)) -> Node {
+        let copies = stats.iter().flat_map(|stats| &stats.copies);
         Node {
             name: member.profile.name.clone(),
             machine: member.profile.machine.clone(),
-            state: state_of(member, pulse.as_ref()),
+            state: state_of(member, stats.as_ref()),
             commits,
             bytes: copies.clone().map(|copy| copy.bytes).sum(),
             partitions: Vec::new(),
@@ -228,8 +229,8 @@ impl Node {
     }
 }
 
-pub fn state_of(member: &Member, pulse: Option<&Pulse>) -> &'static str {
-    match pulse {
+pub fn state_of(member: &Member, stats: Option<&NodeStats>) -> &'static str {
+    match stats {
         None => "down",
         Some(_) if member.state == MemberState::Draining => "draining",
         Some(_) => "up",

@@ -44,7 +44,7 @@ function draw(view) {
   figure("bytes", ...size(nodes.reduce((sum, node) => sum + node.bytes, 0)));
 
   drawPlot(byId("throughput"), view, [["refusals", "bad"], ["commits", "calm"]]);
-  drawPlot(byId("waits"), view, [["p50_ms", "cool"], ["p99_ms", "warm"]], { logarithmic: true });
+  drawPlot(byId("latency"), view, [["p50_ms", "cool"], ["p99_ms", "warm"]], { logarithmic: true });
   drawMap(nodes);
 
   byId("hot-rows").replaceChildren(...view.hot_rows.map(({ table, key, node, rate }) => {

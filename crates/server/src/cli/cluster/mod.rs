@@ -3,12 +3,11 @@
 //! None of them does the work. A command states a wish to the nodes and watches until it has come
 //! true, so it can be interrupted and repeated, and the cluster never depends on it.
 
-pub mod api;
 mod lifecycle;
 mod local;
 mod membership;
 mod progress;
-pub mod report;
+mod report;
 mod survey;
 mod target;
 
@@ -20,7 +19,7 @@ use target::{Target, TargetArgs};
 pub enum Command {
     /// Starts a cluster of processes on this machine, or starts it again, and waits until it serves.
     Start(lifecycle::StartArgs),
-    /// Founds a cluster of running nodes: the one at --address, and those that --join it.
+    /// Bootstraps a cluster of running nodes: the one at --address, and those that --join it.
     Init {
         #[command(flatten)]
         target: TargetArgs,
@@ -54,7 +53,7 @@ pub enum Command {
         #[arg(long, default_value = "0")]
         node: String,
     },
-    /// Waits until every node is up, every partition has all its copies, and nothing is moving.
+    /// Waits until every node is up, every partition has all its replicas, and nothing is moving.
     Wait(TargetArgs),
     /// Adds nodes, and waits until they have their share of the partitions.
     Add {
@@ -75,7 +74,7 @@ pub enum Command {
     Forget {
         #[command(flatten)]
         node: NodeArgs,
-        /// Serves old or empty rows where that node held the last good copy.
+        /// Serves stale or empty rows where that node held the last good replica.
         #[arg(long)]
         accept_data_loss: bool,
     },

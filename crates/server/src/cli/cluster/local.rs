@@ -16,8 +16,8 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
-use super::api::{Api, for_all};
 use super::progress::Deadline;
+use crate::http::client::{Api, for_all};
 use crate::node::Directory;
 use crate::ports;
 
@@ -34,8 +34,9 @@ pub struct Layout {
     pub joining: BTreeSet<u16>,
     /// How many indexes have been used. None is used twice, since a name is for life.
     pub next_index: u16,
-    /// Once set, no command founds a cluster here again, even if every node has lost its data.
-    pub founded: bool,
+    /// Once set, no command bootstraps a cluster here again, even if every node has lost its data.
+    #[serde(alias = "founded")]
+    pub bootstrapped: bool,
     pub certs: Option<PathBuf>,
     pub node_flags: Vec<String>,
 }
@@ -58,7 +59,7 @@ impl Layout {
         Ok(Layout {
             base_port: ports::DEFAULT_SQL,
             next_index: nodes.last().map_or(0, |last| last.saturating_add(1)),
-            founded: !nodes.is_empty(),
+            bootstrapped: !nodes.is_empty(),
             nodes,
             ..Layout::default()
         })
@@ -151,7 +152,7 @@ impl Local {
     /// Makes sure that these nodes run and answer, starting any that do not.
     pub fn start(&self, api: &Api, indexes: &BTreeSet<u16>, deadline: Deadline) -> Result<()> {
         // A node takes its first huge pages before it can say that it wants none.
-        crate::huge_pages::start_small();
+        crate::tuning::huge_pages::start_small();
         let mut children: Vec<(u16, Child)> = Vec::new();
         let mut waiting: Vec<u16> = indexes.iter().copied().collect();
         deadline.wait("starting nodes", || {
@@ -218,7 +219,7 @@ impl Local {
         let running: Vec<_> = indexes
             .filter_map(|index| Some((index, Directory::holder(&self.node_dir(index))?)))
             .collect();
-        // All are frozen first, so that the last to go do not start taking over from the first.
+        // All are frozen first, so that the last to go do not start failing over from the first.
         for signal in [Signal::STOP, Signal::KILL] {
             for &(index, pid) in &running {
                 match kill_process(pid, signal) {

@@ -1,11 +1,11 @@
-//! Which processors a node's threads keep to, where one processor takes all of a disk's interrupts.
+//! CPU affinity for a node's threads, where one CPU takes all of a disk's interrupts.
 //!
-//! A virtual disk often has one queue, so one processor wakes every thread that waits for it. With
+//! A virtual disk often has one queue, so one CPU wakes every thread that waits for it. With
 //! many nodes on a machine that takes most of its time, yet the scheduler sees it as free. A node
 //! that lands there runs at a fraction of its speed, and every cross-shard payment feels it.
 //!
 //! The disk threads of those nodes wake tens of thousands of times a second, each for microseconds.
-//! Left to roam they interrupt whatever is running, so they share a few processors of their own.
+//! Left to roam they interrupt whatever is running, so they share a few CPUs of their own.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -17,61 +17,59 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// Fewer nodes on a disk than this do not wake often enough to matter.
 const MANY_SHARERS: u32 = 8;
-/// One processor in this many is for the disk threads.
+/// One CPU in this many is for the disk threads.
 const DISK_THREADS_SHARE: u32 = 16;
 
 /// None for a thread that may run anywhere.
 #[derive(Clone, Copy, Default)]
-pub struct Processors {
+pub struct Affinity {
     pub node: Option<CpuSet>,
     pub disk: Option<CpuSet>,
 }
 
-impl Processors {
-    /// Leaves both threads free unless there are processors to spare.
-    pub fn choose(data: &Path, sharers: u32) -> Processors {
-        let (Some(busy), Ok(mut node)) = (processors_of(data), sched_getaffinity(None)) else {
-            return Processors::default();
+impl Affinity {
+    /// Leaves both threads free unless there are CPUs to spare.
+    pub fn choose(data: &Path, sharers: u32) -> Affinity {
+        let (Some(busy), Ok(mut node)) = (interrupt_cpus(data), sched_getaffinity(None)) else {
+            return Affinity::default();
         };
         let count = node.count();
         if busy.is_empty() || busy.len() * 8 > count as usize {
-            return Processors::default();
+            return Affinity::default();
         }
-        busy.iter().for_each(|&processor| node.unset(processor));
+        busy.iter().for_each(|&cpu| node.unset(cpu));
         let mut disk = CpuSet::new();
         if (MANY_SHARERS..count).contains(&sharers) {
-            let last_first = (0..CpuSet::MAX_CPU).rev().filter(|&processor| node.is_set(processor));
-            for processor in
-                last_first.take((count / DISK_THREADS_SHARE) as usize).collect::<Vec<_>>()
-            {
-                node.unset(processor);
-                disk.set(processor);
+            let last_first = (0..CpuSet::MAX_CPU).rev().filter(|&cpu| node.is_set(cpu));
+            for cpu in last_first.take((count / DISK_THREADS_SHARE) as usize).collect::<Vec<_>>() {
+                node.unset(cpu);
+                disk.set(cpu);
             }
         }
-        Processors { node: Some(node), disk: Some(disk).filter(|disk| disk.count() > 0) }
+        Affinity { node: Some(node), disk: Some(disk).filter(|disk| disk.count() > 0) }
     }
 }
 
 /// A schema change wakes every node of a machine at once. Its coordinator then gets no larger a share
-/// of the processors than any of them, and among a thousand its turn takes most of a second.
+/// of the CPUs than any of them, and among a thousand its turn takes most of a second.
 pub fn longest_queue(sharers: u32) -> Duration {
     Duration::from_millis(1) * sharers.saturating_sub(32)
 }
 
 /// Applies to the calling thread. It is only for speed, so a refusal is ignored.
-pub fn keep_to(processors: Option<CpuSet>) {
-    processors.inspect(|processors| _ = sched_setaffinity(None, processors));
+pub fn pin_to(cpus: Option<CpuSet>) {
+    cpus.inspect(|cpus| _ = sched_setaffinity(None, cpus));
 }
 
-fn processors_of(data: &Path) -> Option<Vec<usize>> {
+fn interrupt_cpus(data: &Path) -> Option<Vec<usize>> {
     let device = fs::metadata(data).ok()?.dev();
     let disk =
         fs::canonicalize(format!("/sys/dev/block/{}:{}", major(device), minor(device))).ok()?;
     let interrupts = disk.ancestors().find_map(|bus| fs::read_dir(bus.join("msi_irqs")).ok())?;
-    let processors = interrupts.flatten().filter_map(|interrupt| {
+    let cpus = interrupts.flatten().filter_map(|interrupt| {
         let list =
             Path::new("/proc/irq").join(interrupt.file_name()).join("effective_affinity_list");
         fs::read_to_string(list).ok()?.trim().parse().ok()
     });
-    Some(processors.filter(|&processor| processor < CpuSet::MAX_CPU).collect())
+    Some(cpus.filter(|&cpu| cpu < CpuSet::MAX_CPU).collect())
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 
-use super::api::Api;
 use super::local::{self, Local};
 use super::progress::Deadline;
 use super::survey::Survey;
+use crate::http::client::Api;
 
 pub const DEFAULT_DIR: &str = "data";
 

@@ -1,4 +1,4 @@
-//! The keeper: a thread that makes segments ahead of need and disposes of trimmed ones.
+//! The recycler: a thread that makes segments ahead of need and disposes of trimmed ones.
 //!
 //! It alone changes the directory and the manifest, so a commit never waits for either.
 //!
@@ -22,7 +22,7 @@ const FULL_LENGTH: u64 = 16 << 20;
 const FEW_SPARES: usize = 2;
 const MAX_SPARES: usize = 64;
 
-pub struct Keeper {
+pub struct Recycler {
     directory: Directory,
     manifest: Manifest,
     route: Route,
@@ -36,25 +36,25 @@ pub enum Request {
     StartAt { segment: u64, position: Position },
 }
 
-/// Dropping it waits for the keeper to finish what it was asked, and to unlock the directory.
-pub struct KeeperHandle {
+/// Dropping it waits for the recycler to finish what it was asked, and to unlock the directory.
+pub struct RecyclerHandle {
     requests: Option<Sender<Request>>,
     prepared: Receiver<Result<Segment>>,
     thread: Option<JoinHandle<()>>,
 }
 
-impl Keeper {
-    pub fn new(directory: Directory, manifest: Manifest, route: Route) -> Result<Keeper> {
+impl Recycler {
+    pub fn new(directory: Directory, manifest: Manifest, route: Route) -> Result<Recycler> {
         let listed = manifest.segments();
-        let mut keeper = Keeper { directory, manifest, route, spares: VecDeque::new() };
-        for number in keeper.directory.segments()? {
+        let mut recycler = Recycler { directory, manifest, route, spares: VecDeque::new() };
+        for number in recycler.directory.segments()? {
             if number < listed.start {
-                keeper.retire(number)?;
+                recycler.retire(number)?;
             } else if number >= listed.end {
-                keeper.delete(number)?; // Its making was interrupted.
+                recycler.delete(number)?; // Its making was interrupted.
             }
         }
-        Ok(keeper)
+        Ok(recycler)
     }
 
     pub fn prepare(&mut self) -> Result<Segment> {
@@ -75,13 +75,13 @@ impl Keeper {
         Ok(segment)
     }
 
-    pub fn spawn(self) -> Result<KeeperHandle> {
+    pub fn spawn(self) -> Result<RecyclerHandle> {
         let path = self.directory.path().to_owned();
         let (requests, inbox) = mpsc::channel();
         let (outbox, prepared) = mpsc::channel();
-        let thread = thread::Builder::new().name("log keeper".into());
+        let thread = thread::Builder::new().name("log recycler".into());
         let thread = thread.spawn(|| self.serve(inbox, outbox)).context("start work on", &path)?;
-        Ok(KeeperHandle { requests: Some(requests), prepared, thread: Some(thread) })
+        Ok(RecyclerHandle { requests: Some(requests), prepared, thread: Some(thread) })
     }
 
     fn serve(mut self, inbox: Receiver<Request>, outbox: Sender<Result<Segment>>) {
@@ -133,7 +133,7 @@ impl Keeper {
     }
 }
 
-impl KeeperHandle {
+impl RecyclerHandle {
     pub fn request(&self, request: Request) {
         // Had the thread died, the next `poll` would say so.
         _ = self.requests.as_ref().map(|requests| requests.send(request));
@@ -149,7 +149,7 @@ impl KeeperHandle {
     }
 }
 
-impl Drop for KeeperHandle {
+impl Drop for RecyclerHandle {
     fn drop(&mut self) {
         self.requests = None;
         _ = self.thread.take().map(JoinHandle::join);

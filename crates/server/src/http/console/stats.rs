@@ -12,13 +12,13 @@ pub const HOT_ROWS_SHOWN: usize = 6;
 
 /// Counts are since the node started, so that any number of consoles can take differences.
 #[derive(Clone, Default, Deserialize, Serialize)]
-pub struct Pulse {
+pub struct NodeStats {
     pub incarnation: u64,
     /// When it was taken, on a clock of the node's own.
     pub millis: u64,
     pub commits: u64,
     pub refusals: u64,
-    pub takeovers: u64,
+    pub failovers: u64,
     /// How many commits took just under each number of microseconds.
     pub waits: BTreeMap<u64, u64>,
     pub copies: Vec<CopyStatus>,
@@ -33,8 +33,8 @@ pub struct HotRow {
     pub rate: u32,
 }
 
-impl Pulse {
-    pub fn take(server: &Server) -> Pulse {
+impl NodeStats {
+    pub fn take(server: &Server) -> NodeStats {
         let (node, sql) = (&server.driver.node, server.frontend.metrics());
         let status = node.status();
         let mut hot: Vec<_> = node.activity().into_iter().flat_map(|seen| seen.hot_rows).collect();
@@ -50,12 +50,12 @@ impl Pulse {
             })
         });
         let waits = sql.latency.buckets().filter(|(_, count)| *count > 0);
-        Pulse {
+        NodeStats {
             incarnation: node.hello().incarnation.0,
             millis: server.driver.uptime().as_millis() as u64,
             commits: sql.committed,
             refusals: sql.refused,
-            takeovers: node.counts().get("failover").copied().unwrap_or(0),
+            failovers: node.counts().get("failover").copied().unwrap_or(0),
             waits: waits.map(|(bound, count)| (bound.as_micros() as u64, count)).collect(),
             hot_rows: hot_rows.take(HOT_ROWS_SHOWN).collect(),
             copies: status.copies,

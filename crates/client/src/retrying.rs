@@ -9,17 +9,17 @@ use tokio_postgres::SimpleQueryMessage;
 
 use crate::{Cluster, Connection, Failure};
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(100);
 
-pub struct Patient {
+pub struct RetryingConnection {
     cluster: Cluster,
     node: usize,
     connection: Option<Connection>,
     failing_since: Option<Instant>,
 }
 
-impl Patient {
+impl RetryingConnection {
     /// Fails at once if no node answers: that is more often a wrong address than a fault.
     pub async fn connect(cluster: &Cluster, node: usize) -> Result<Self> {
         let connection = Some(cluster.connect(node).await?);
@@ -41,7 +41,7 @@ impl Patient {
     /// Returns when the request is worth sending again, or else fails.
     async fn recover(&mut self, failure: Failure) -> Result<()> {
         let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
-        if failure.is_final() || failing_for > PATIENCE {
+        if failure.is_final() || failing_for > TIMEOUT {
             bail!(failure);
         }
         if let Failure::Lost(_) = failure {

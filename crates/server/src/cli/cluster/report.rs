@@ -8,14 +8,15 @@ use bytesize::ByteSize;
 use shardline_replication::{CopyState, Member, MemberState, Status};
 
 use super::target::Target;
+use crate::text::count;
 
 pub fn status(target: &Target, json: bool) -> Result<()> {
     let survey = target.survey().require_answer()?;
-    let shortcomings = survey.until_whole();
+    let problems = survey.until_whole();
     let mut out = std::io::stdout().lock();
     if json {
         let mut report = serde_json::to_value(&survey)?;
-        report["shortcomings"] = shortcomings.into();
+        report["problems"] = problems.into();
         return Ok(writeln!(out, "{report:#}")?);
     }
 
@@ -32,11 +33,11 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
         writeln!(out, "{}", cells.collect::<String>().trim_end())?;
     }
 
-    if shortcomings.is_empty() {
+    if problems.is_empty() {
         let partitions = count(survey.answers[0].partition_count as usize, "partition");
         writeln!(out, "\nThe cluster is whole, with {partitions}.")?;
     } else {
-        writeln!(out, "\nThe cluster is not whole:\n  {}", shortcomings.join("\n  "))?;
+        writeln!(out, "\nThe cluster is not whole:\n  {}", problems.join("\n  "))?;
     }
     let present = members.iter().filter(|member| member.is_present());
     warn_of_few_machines(present.map(|m| &m.profile.machine).collect::<BTreeSet<_>>().len());
@@ -83,8 +84,4 @@ pub fn warn_of_few_machines(machines: usize) {
         2 => println!("Two machines have a backup, but automatic failover needs a third."),
         _ => {}
     }
-}
-
-pub fn count(count: usize, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }

@@ -1,8 +1,8 @@
-//! mimalloc, behind a stack of each size's most lately freed blocks.
+//! mimalloc, behind a stack of each size's most recently freed blocks.
 //!
 //! A payment makes a few hundred allocations, and frees most of them within microseconds. mimalloc
 //! hands out all the other free blocks of a page before it reuses one of those, so the node's thread
-//! marches through megabytes, and pushes its own code and rows out of the processor's cache. Handing
+//! marches through megabytes, and pushes its own code and rows out of the CPU cache. Handing
 //! back the block that was freed last keeps that churn within a few kilobytes.
 #![allow(unsafe_code)]
 
@@ -92,7 +92,7 @@ unsafe fn push(block: *mut u8, size: usize) {
 unsafe fn fresh(layout: Layout) -> *mut u8 {
     // SAFETY: as the caller has promised.
     let block = unsafe { MiMalloc.alloc(layout) };
-    crate::huge_pages::reach(block.addr(), layout.size());
+    crate::tuning::huge_pages::reach(block.addr(), layout.size());
     block
 }
 

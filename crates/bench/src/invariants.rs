@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
-use shardline_client::Patient;
+use shardline_client::RetryingConnection;
 
 use crate::tally::Tally;
 use crate::workload::Workload;
@@ -11,7 +11,7 @@ use crate::workload::Workload;
 /// The answer to a workload's `stored` query.
 pub type Stored = BTreeMap<String, i64>;
 
-pub async fn stored(server: &mut Patient, workload: &Workload) -> Result<Stored> {
+pub async fn stored(server: &mut RetryingConnection, workload: &Workload) -> Result<Stored> {
     let rows = server.query(&workload.stored).await.context("could not count what is stored")?;
     let lines = rows.into_iter().map(|row| match &row[..] {
         [name, number] => Ok((name.clone(), number.parse()?)),
@@ -21,10 +21,10 @@ pub async fn stored(server: &mut Patient, workload: &Workload) -> Result<Stored>
 }
 
 /// Runs the workload's checks, and returns a line for each thing that is wrong.
-pub async fn audit(server: &mut Patient, workload: &Workload) -> Result<Vec<String>> {
+pub async fn audit(server: &mut RetryingConnection, workload: &Workload) -> Result<Vec<String>> {
     let mut wrong = Vec::new();
     for check in &workload.checks {
-        let rows = server.query(check).await.context("could not check the books")?;
+        let rows = server.query(check).await.context("could not check the invariants")?;
         wrong.extend(rows.iter().map(|row| row.join(": ")));
     }
     Ok(wrong)

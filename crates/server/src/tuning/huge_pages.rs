@@ -4,7 +4,7 @@
 //! twice as much on a small page. Allowing huge pages helps only the memory that is touched from then
 //! on. But the busiest memory (connections, plans, lock tables, the tops of trees) was touched first,
 //! so that is moved. And the first touch of a huge page can take milliseconds, in which the node
-//! would answer nobody, so another thread touches each before the allocator gets there.
+//! would answer nobody, so another thread prefaults each before the allocator gets there.
 //!
 //! All of this is only for speed, and a kernel that cannot do it is left alone.
 #![allow(unsafe_code)]
@@ -19,25 +19,25 @@ use rustix::thread::disable_transparent_huge_pages;
 const PAGE: usize = 2 << 20;
 const PAGES_AHEAD: usize = 2;
 /// A larger block says little about where the next will be.
-const LARGEST_SIGN: usize = 64 << 10;
+const LARGEST_HINT: usize = 64 << 10;
 // From Linux 5.14 and 6.1. Not every C library names them.
 const MADV_POPULATE_WRITE: libc::c_int = 23;
 const MADV_COLLAPSE: libc::c_int = 25;
 
-enum Chore {
+enum Job {
     MoveHeap,
-    TouchFrom(usize),
+    PrefaultFrom(usize),
 }
 
-/// The node's end of the thread that does the chores.
-struct Toucher {
-    chores: SyncSender<Chore>,
+/// The node's end of the thread that does the jobs.
+struct Prefaulter {
+    jobs: SyncSender<Job>,
     /// Pages that the allocator has reached, by number. It fills several parts of the heap at once.
     reached: [Cell<usize>; 4096],
 }
 
 thread_local! {
-    static TOUCHER: Cell<Option<&'static Toucher>> = const { Cell::new(None) };
+    static PREFAULTER: Cell<Option<&'static Prefaulter>> = const { Cell::new(None) };
 }
 
 /// Call it before starting threads, each of which would take a huge page or two at once. Child
@@ -55,44 +55,44 @@ pub fn allow(allow: bool) {
 }
 
 /// Allows huge pages, moves the heap onto them, and keeps ahead of the calling thread from now on.
-pub fn take_up() {
+pub fn enable() {
     allow(true);
-    let toucher = TOUCHER.get().unwrap_or_else(start_toucher);
-    TOUCHER.set(Some(toucher));
-    toucher.reached.iter().for_each(|page| page.set(0));
-    _ = toucher.chores.try_send(Chore::MoveHeap);
+    let prefaulter = PREFAULTER.get().unwrap_or_else(start_prefaulter);
+    PREFAULTER.set(Some(prefaulter));
+    prefaulter.reached.iter().for_each(|page| page.set(0));
+    _ = prefaulter.jobs.try_send(Job::MoveHeap);
 }
 
 /// For the allocator, which has handed out this block. It does not allocate.
 #[inline]
 pub fn reach(address: usize, size: usize) {
     let page = address / PAGE;
-    if let Some(Toucher { chores, reached }) = TOUCHER.get()
-        && size <= LARGEST_SIGN
+    if let Some(Prefaulter { jobs, reached }) = PREFAULTER.get()
+        && size <= LARGEST_HINT
         && reached[page % reached.len()].replace(page) != page
     {
-        _ = chores.try_send(Chore::TouchFrom((page + 1) * PAGE));
+        _ = jobs.try_send(Job::PrefaultFrom((page + 1) * PAGE));
     }
 }
 
-fn start_toucher() -> &'static Toucher {
-    let (chores, queue) = sync_channel(64);
-    let work = || queue.into_iter().for_each(do_chore);
+fn start_prefaulter() -> &'static Prefaulter {
+    let (jobs, queue) = sync_channel(64);
+    let work = || queue.into_iter().for_each(do_job);
     _ = thread::Builder::new().name("huge pages".into()).spawn(work);
-    Box::leak(Box::new(Toucher { chores, reached: [const { Cell::new(0) }; _] }))
+    Box::leak(Box::new(Prefaulter { jobs, reached: [const { Cell::new(0) }; _] }))
 }
 
-fn do_chore(chore: Chore) {
+fn do_job(job: Job) {
     let advise = |range: Range<usize>, advice| {
         // SAFETY: neither advice changes a byte, whatever is mapped there by now.
         unsafe { libc::madvise(ptr::without_provenance_mut(range.start), range.len(), advice) };
     };
-    match chore {
-        Chore::MoveHeap => {
+    match job {
+        Job::MoveHeap => {
             let smaps = fs::read_to_string("/proc/self/smaps").unwrap_or_default();
             meant_to_be_huge(&smaps).for_each(|range| advise(range, MADV_COLLAPSE));
         }
-        Chore::TouchFrom(start) => advise(start..start + PAGES_AHEAD * PAGE, MADV_POPULATE_WRITE),
+        Job::PrefaultFrom(start) => advise(start..start + PAGES_AHEAD * PAGE, MADV_POPULATE_WRITE),
     }
 }
 

@@ -11,7 +11,7 @@ use shardline_replication::{
     CopyState, CopyStatus, Member, MemberState, NodeId, PartitionId, Status,
 };
 
-use super::api::{Api, for_all};
+use crate::http::client::{Api, for_all};
 
 /// While the directory changes fast, every node may have another. A few tell enough.
 const MAX_VIEWS: usize = 8;
@@ -133,9 +133,9 @@ impl Survey {
         expected.map(|(node, why)| format!("{node} does not answer: {why}")).collect()
     }
 
-    /// The goal: these many nodes have greeted the one that was asked first.
+    /// The goal: these many nodes have sent a hello to the one that was asked first.
     pub fn until_gathered(&self, nodes: usize) -> Vec<String> {
-        match self.answers.first().map(|founder| founder.members.len()) {
+        match self.answers.first().map(|first| first.members.len()) {
             None => self.silences(),
             Some(count) if count < nodes => vec![format!("{count} of {nodes} nodes have gathered")],
             Some(_) => Vec::new(),
@@ -143,7 +143,7 @@ impl Survey {
     }
 
     /// The goal: any node that answers can run any transaction. `serving` gathers the partitions
-    /// seen to serve, since at any one moment a few may be in the middle of a handover.
+    /// seen to serve, since at any one moment a few may be in the middle of a switchover.
     pub fn until_serving(&self, serving: &mut BTreeSet<PartitionId>) -> Vec<String> {
         if self.answers.is_empty() {
             return self.silences();
@@ -182,7 +182,7 @@ impl Survey {
             .map(|name| format!("partitions wait for {name}: start it, or `cluster forget` it"))
             .collect();
         if !without_copy.is_empty() {
-            needs.push(format!("{} partitions have found no good copy", without_copy.len()));
+            needs.push(format!("{} partitions have found no good replica", without_copy.len()));
         }
         needs
     }

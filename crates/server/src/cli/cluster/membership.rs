@@ -3,11 +3,11 @@
 use anyhow::{Context, Result, bail, ensure};
 use shardline_replication::MemberState;
 
-use super::api::{Refused, for_all};
 use super::survey::Survey;
 use super::target::Target;
 use super::{lifecycle, local, report};
 use crate::http::admin::Order;
+use crate::http::client::{Refused, for_all};
 
 /// Starts new nodes on this machine. Those of an interrupted `add` count towards `count`.
 pub fn add_local(mut target: Target, count: u16) -> Result<()> {
@@ -35,7 +35,8 @@ pub fn add_local(mut target: Target, count: u16) -> Result<()> {
 pub fn add_running(target: &Target, addresses: &[String]) -> Result<()> {
     let survey = target.survey().require_answer()?;
     let member = survey.answers.iter().find(|status| status.cluster.is_some());
-    let member = member.context("there is no cluster yet; `shardline cluster init` founds one")?;
+    let member =
+        member.context("there is no cluster yet; `shardline cluster init` bootstraps one")?;
     let mut names = Vec::new();
     for address in addresses {
         let new =
@@ -124,7 +125,7 @@ pub fn forget(mut target: Target, node: &str, accept_data_loss: bool) -> Result<
     let survey = target.survey().require_answer()?;
     let name = target.member_named(&survey, node)?;
     let state = if accept_data_loss { MemberState::LostWithData } else { MemberState::Lost };
-    // A node with an empty disk may be running, and yet have lost the last good copy.
+    // A node with an empty disk may be running, and yet have lost the last good replica.
     ensure!(
         accept_data_loss || survey.answer_of(&name).is_none(),
         "{name} is running; `shardline cluster remove` takes it out without any risk"
@@ -148,7 +149,7 @@ pub fn forget(mut target: Target, node: &str, accept_data_loss: bool) -> Result<
 fn risk(name: &str, accept_data_loss: bool) -> String {
     if accept_data_loss {
         format!(
-            "Partitions whose last good copy was on {name} will serve the best rows that are left, \
+            "Partitions whose last good replica was on {name} will serve the best rows that are left, \
              or none.\nAcknowledged transactions may be gone, wholly or in part. Check the data, \
              or restore a backup."
         )

@@ -1,4 +1,4 @@
-//! Founding, starting and stopping.
+//! Bootstrapping, starting and stopping.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -6,12 +6,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use shardline_replication::MemberState;
 
-use super::api::for_all;
 use super::local::{self, Layout, Local};
 use super::report;
 use super::survey::Survey;
 use super::target::{CommonArgs, DEFAULT_DIR, Target};
 use crate::http::admin::{MAX_PARTITIONS, Order};
+use crate::http::client::for_all;
+use crate::text;
 
 const DEFAULT_NODES: u16 = 4;
 
@@ -48,21 +49,21 @@ pub fn start(args: StartArgs) -> Result<()> {
     let nodes = local.layout.nodes.clone();
     local.start(&target.api, &nodes, target.deadline)?;
 
-    if local.layout.founded {
+    if local.layout.bootstrapped {
         let mut serving = BTreeSet::new();
         target.wait("waiting for the partitions", |survey| survey.until_serving(&mut serving))?;
     } else {
-        // An earlier start may have been interrupted after it founded the cluster.
+        // An earlier start may have been interrupted after it bootstrapped the cluster.
         if target.survey().answers.iter().all(|status| status.cluster.is_none()) {
             bootstrap(&target, nodes.len(), &args.partitions)?;
         }
-        target.wait("founding the cluster", Survey::until_whole)?;
+        target.wait("bootstrapping the cluster", Survey::until_whole)?;
     }
     let local = target.local.as_mut().expect("it was made so");
-    local.change(|layout| layout.founded = true)?;
+    local.change(|layout| layout.bootstrapped = true)?;
 
     let port = local.sql_port(*nodes.first().expect("a cluster has a node"));
-    println!("{} serving, in {}.", report::count(nodes.len(), "node"), args.dir.display());
+    println!("{} serving, in {}.", text::count(nodes.len(), "node"), args.dir.display());
     report::warn_of_few_machines(nodes.len());
     println!("Connect with: psql -h 127.0.0.1 -p {port} -U shardline shardline");
     Ok(())
@@ -73,7 +74,7 @@ fn lay_out(args: &StartArgs) -> Result<Local> {
     let mut local = Local::open_or_create(&args.dir)?;
     let Layout { nodes, base_port, .. } = &local.layout;
     if !nodes.is_empty() && args.nodes.is_some_and(|asked| usize::from(asked) != nodes.len()) {
-        let nodes = report::count(nodes.len(), "node");
+        let nodes = text::count(nodes.len(), "node");
         eprintln!("This cluster has {nodes}; `cluster add` and `cluster remove` change that.");
     }
     if args.base_port.is_some_and(|asked| asked != *base_port) {
@@ -95,11 +96,14 @@ fn lay_out(args: &StartArgs) -> Result<Local> {
 }
 
 pub fn init(target: &Target, nodes: usize, partitions: &Partitions) -> Result<()> {
-    ensure!(target.local.is_none(), "give the --address of a node; `cluster start` founds its own");
+    ensure!(
+        target.local.is_none(),
+        "give the --address of a node; `cluster start` bootstraps its own"
+    );
     bootstrap(target, nodes, partitions)?;
-    target.wait("founding the cluster", Survey::until_whole)?;
+    target.wait("bootstrapping the cluster", Survey::until_whole)?;
     let members = target.survey().members;
-    println!("Founded a cluster of {}.", report::count(members.len(), "node"));
+    println!("Bootstrapped a cluster of {}.", text::count(members.len(), "node"));
     let machines: BTreeSet<_> = members.values().map(|member| &member.profile.machine).collect();
     report::warn_of_few_machines(machines.len());
     Ok(())
@@ -114,11 +118,11 @@ fn bootstrap(target: &Target, nodes: usize, Partitions { partitions }: &Partitio
         }
         Ok(survey.until_gathered(nodes))
     })?;
-    let founder = &survey.answers[0];
-    let by_size = (16 * founder.members.len() as u32).clamp(256, MAX_PARTITIONS);
-    let address = survey.address_of(&founder.profile.name).expect("it answered");
-    let order = Order::Found { partitions: partitions.unwrap_or(by_size) };
-    target.api.order(address, &order).context("could not found the cluster")
+    let first = &survey.answers[0];
+    let by_size = (16 * first.members.len() as u32).clamp(256, MAX_PARTITIONS);
+    let address = survey.address_of(&first.profile.name).expect("it answered");
+    let order = Order::Bootstrap { partitions: partitions.unwrap_or(by_size) };
+    target.api.order(address, &order).context("could not bootstrap the cluster")
 }
 
 pub fn stop(target: &Target, node: Option<&str>) -> Result<()> {
@@ -134,7 +138,7 @@ pub fn stop(target: &Target, node: Option<&str>) -> Result<()> {
             stop_by_address(target, &addresses)?
         }
     };
-    println!("Stopped {}.", report::count(stopped, "node"));
+    println!("Stopped {}.", text::count(stopped, "node"));
     Ok(())
 }
 

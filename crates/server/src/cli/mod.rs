@@ -1,0 +1,40 @@
+//! The command line: its subcommands, and those of them that are the operator's tools.
+
+mod certs;
+mod cluster;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::node;
+
+/// A sharded in-memory SQL database that speaks the PostgreSQL protocol.
+#[derive(Parser)]
+#[command(name = "shardline", version)]
+enum Command {
+    /// Runs one node in the foreground.
+    Node(Box<node::Args>),
+    /// Starts, inspects and changes a cluster, on this machine or by address.
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Makes the certificates and the administrator's token for a cluster.
+    Certs(certs::Args),
+    /// Drives a cluster with Kestrel's payments or another workload, and checks the results.
+    Bench(Box<shardline_bench::Args>),
+    /// Writes one consistent copy of a whole cluster, while it goes on serving.
+    Backup(shardline_backup::BackupArgs),
+    /// Loads a backup into an empty cluster of any size.
+    Restore(shardline_backup::RestoreArgs),
+}
+
+pub fn run() -> anyhow::Result<ExitCode> {
+    match Command::parse() {
+        Command::Node(args) => Ok(node::run(*args)),
+        Command::Cluster(command) => cluster::run(command).map(|()| ExitCode::SUCCESS),
+        Command::Certs(args) => certs::run(args).map(|()| ExitCode::SUCCESS),
+        Command::Bench(args) => shardline_bench::run(*args),
+        Command::Backup(args) => shardline_backup::backup(args).map(|()| ExitCode::SUCCESS),
+        Command::Restore(args) => shardline_backup::restore(args).map(|()| ExitCode::SUCCESS),
+    }
+}

@@ -18,7 +18,7 @@ use crate::deliveries::{self, Delivery};
 use crate::editions::{Beside, CLERK, SCHEMA, Subject, VISITOR};
 use crate::families::{self, DEEDS_A_FAMILY, Deed};
 use crate::history::{Act, Aside, Line, Outcome, now};
-use crate::record::{PATIENCE, Recorder};
+use crate::record::{Recorder, TIMEOUT};
 use crate::transfers::{self, JARS, Transfer};
 use crate::wire::{Connection, Failure};
 
@@ -62,15 +62,15 @@ impl Progress {
 }
 
 /// What one client does again and again.
-struct Errand<'a> {
+struct Task<'a> {
     is_clerk: bool,
     pause_ms: Range<u64>,
     act: Box<dyn Fn() -> Act + Send + 'a>,
 }
 
-impl<'a> Errand<'a> {
+impl<'a> Task<'a> {
     fn new(pause_ms: Range<u64>, act: impl Fn() -> Act + Send + 'a) -> Self {
-        Errand { is_clerk: false, pause_ms, act: Box::new(act) }
+        Task { is_clerk: false, pause_ms, act: Box::new(act) }
     }
 }
 
@@ -128,8 +128,8 @@ impl Recorder {
                 clients.push(scope.spawn(move || self.writer(subject, first_node)));
             }
             for node in 0..self.nodes.len() {
-                for errand in self.errands() {
-                    clients.push(scope.spawn(move || self.repeat(node, errand)));
+                for task in self.tasks() {
+                    clients.push(scope.spawn(move || self.repeat(node, task)));
                 }
             }
             clients.into_iter().try_for_each(|client| client.join().expect("a client panicked"))
@@ -137,39 +137,39 @@ impl Recorder {
     }
 
     /// One for each client of a node.
-    fn errands(&self) -> Vec<Errand<'_>> {
+    fn tasks(&self) -> Vec<Task<'_>> {
         let Progress { deliveries, deeds, password, .. } = &self.progress;
-        let mut errands = Vec::new();
+        let mut tasks = Vec::new();
         for subject in self.subjects() {
             let questions = subject.questions().len();
             let read = move || Act::Read { subject, question: fastrand::usize(..questions) };
-            errands.push(Errand::new(BETWEEN_READS_MS, read));
+            tasks.push(Task::new(BETWEEN_READS_MS, read));
             if subject == Subject::Rights {
                 let pry = move || Act::Pry { question: fastrand::usize(..questions) };
                 let log_in = || Act::LogIn {
                     edition: password.load(Relaxed) - fastrand::i64(0..RECENT_PASSWORDS),
                 };
-                errands.push(Errand { is_clerk: true, ..Errand::new(BETWEEN_TRESPASSES_MS, pry) });
-                errands.push(Errand::new(BETWEEN_TRESPASSES_MS, log_in));
+                tasks.push(Task { is_clerk: true, ..Task::new(BETWEEN_TRESPASSES_MS, pry) });
+                tasks.push(Task::new(BETWEEN_TRESPASSES_MS, log_in));
             }
         }
         for sequence in self.sequences() {
-            errands.push(Errand::new(BETWEEN_DRAWS_MS, move || Act::Draw { sequence }));
+            tasks.push(Task::new(BETWEEN_DRAWS_MS, move || Act::Draw { sequence }));
         }
         if self.has(Beside::Copy) {
             let copy = || Act::Deliver(Delivery::copied(deliveries.fetch_add(1, Relaxed)));
-            errands.push(Errand::new(BETWEEN_COPIES_MS, copy));
+            tasks.push(Task::new(BETWEEN_COPIES_MS, copy));
         }
         if self.has(Beside::Cancel) {
             let insert = || Act::Deliver(Delivery::interrupted(deliveries.fetch_add(1, Relaxed)));
-            errands.push(Errand::new(BETWEEN_CANCELS_MS, insert));
+            tasks.push(Task::new(BETWEEN_CANCELS_MS, insert));
         }
         if self.delivers() {
             let count = || {
                 let last = deliveries.load(Relaxed);
                 Act::Count { first: last - RECENT_DELIVERIES, last }
             };
-            errands.push(Errand::new(BETWEEN_READS_MS, count));
+            tasks.push(Task::new(BETWEEN_READS_MS, count));
         }
         if self.has(Beside::Constraints) {
             let deed = || {
@@ -179,16 +179,15 @@ impl Recorder {
                     deed: Deed::any(),
                 }
             };
-            errands.push(Errand::new(0..1, deed));
+            tasks.push(Task::new(0..1, deed));
         }
         if self.has(Beside::Transfers) {
-            let transferrer =
-                |_| Errand::new(BETWEEN_TRANSFERS_MS, || self.progress.next_transfer());
-            errands.extend((0..TRANSFERRERS_A_NODE).map(transferrer));
+            let transferrer = |_| Task::new(BETWEEN_TRANSFERS_MS, || self.progress.next_transfer());
+            tasks.extend((0..TRANSFERRERS_A_NODE).map(transferrer));
             let weigh = || Act::Weigh { jar: fastrand::bool().then(|| fastrand::i64(0..JARS)) };
-            errands.push(Errand::new(BETWEEN_READS_MS, weigh));
+            tasks.push(Task::new(BETWEEN_READS_MS, weigh));
         }
-        errands
+        tasks
     }
 
     /// Reads everything once more.
@@ -212,7 +211,7 @@ impl Recorder {
         let mut editions = 1..;
         let nodes = (0..self.nodes.len()).cycle().skip(first_node);
         for node in nodes.take_while(|_| !self.is_stopping()) {
-            let Ok(mut connection) = Connection::open(&self.nodes[node], PATIENCE) else {
+            let Ok(mut connection) = Connection::open(&self.nodes[node], TIMEOUT) else {
                 sleep(Duration::from_millis(20));
                 continue;
             };
@@ -231,11 +230,11 @@ impl Recorder {
         Ok(())
     }
 
-    fn repeat(&self, node: usize, Errand { is_clerk, pause_ms, act }: Errand) -> Result<()> {
+    fn repeat(&self, node: usize, Task { is_clerk, pause_ms, act }: Task) -> Result<()> {
         while !self.is_stopping() {
             let opened = match is_clerk {
-                true => Connection::log_in(&self.nodes[node], CLERK, CLERK, PATIENCE),
-                false => Connection::open(&self.nodes[node], PATIENCE),
+                true => Connection::log_in(&self.nodes[node], CLERK, CLERK, TIMEOUT),
+                false => Connection::open(&self.nodes[node], TIMEOUT),
             };
             let Ok(mut connection) = opened else {
                 sleep(Duration::from_millis(300));
@@ -272,7 +271,7 @@ impl Recorder {
                     .map(|answers| answers.concat().concat())
             }
             Act::LogIn { edition } => {
-                Connection::log_in(&self.nodes[node], VISITOR, &edition.to_string(), PATIENCE)
+                Connection::log_in(&self.nodes[node], VISITOR, &edition.to_string(), TIMEOUT)
                     .map(|_| edition.to_string())
                     .map_err(client::at_commit)
             }
@@ -311,7 +310,7 @@ impl Recorder {
     }
 }
 
-/// Asks each statement of a question in one frozen view, with time for changes in between.
+/// Asks each statement of a question in one snapshot, with time for changes in between.
 fn report(connection: &mut Connection, question: &str) -> Result<String, Failure> {
     connection.query("SET TRANSACTION READ ONLY DEFERRABLE")?;
     let mut rows = Vec::new();

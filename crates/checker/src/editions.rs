@@ -40,7 +40,7 @@ pub enum Beside {
     Rights,
     /// Frozen views of a table that is updated, truncated and spread afresh meanwhile.
     Reports,
-    /// A crowd of calls that move money among four rows, and that fail, are canceled or are resent.
+    /// Contended calls that move money among four rows, and that fail, are canceled or are resent.
     Transfers,
 }
 

@@ -27,7 +27,7 @@ use crate::wire::{Connection, Failure};
 
 const UNDEFINED_FUNCTION: &str = "42883";
 const PROBES_A_NODE: usize = 32;
-pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(20);
 const CLOSING_PATIENCE: Duration = Duration::from_secs(90);
 
 #[derive(Clone, clap::Args)]
@@ -86,7 +86,7 @@ impl Recorder {
             inserts("counters", counters),
             inserts("purses", (0..ACCOUNTS).map(|id| format!("({id}, {OPENING_BALANCE})"))),
         ];
-        let mut connection = Connection::open(&nodes[0], PATIENCE)
+        let mut connection = Connection::open(&nodes[0], TIMEOUT)
             .with_context(|| format!("cannot connect to {}", nodes[0]))?;
         for sql in statements.concat() {
             connection.query(&sql).with_context(|| format!("the set-up failed at: {sql:.400}"))?;
@@ -139,7 +139,7 @@ impl Recorder {
                 SELECT id, balance FROM purses; SELECT request, payer, payee, amount FROM payments; \
                 SELECT items FROM notices";
             let read = || {
-                let mut connection = Connection::open(address, PATIENCE)?;
+                let mut connection = Connection::open(address, TIMEOUT)?;
                 let tables = connection.query(sql)?;
                 self.close_beside(&mut connection, node).map(|()| tables)
             };
@@ -159,7 +159,7 @@ impl Recorder {
         let mut connection: Option<Connection> = None;
         while !self.is_stopping() {
             if !connection.as_ref().is_some_and(Connection::is_open) {
-                connection = Connection::open(&self.nodes[node], PATIENCE).ok();
+                connection = Connection::open(&self.nodes[node], TIMEOUT).ok();
                 if connection.is_none() {
                     sleep(Duration::from_millis(if is_probe { 300 } else { 20 }));
                     continue;

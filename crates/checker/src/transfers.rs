@@ -1,8 +1,8 @@
-//! A crowd of function calls that move money among a few rows, so that many queue for each row.
+//! Contended function calls that move money among a few rows, so that many queue for each row.
 //!
 //! A **jar** counts its **turns**, and each transfer leaves an entry with the turn and the balance in
 //! both its jars. So the entries spell out the order of all transfers, and every answer, read and
-//! error can be held against it. Some in the crowd fail, some are interrupted, and some are sent twice.
+//! error can be held against it. Some of them fail, some are interrupted, and some are sent twice.
 
 use serde::{Deserialize, Serialize};
 

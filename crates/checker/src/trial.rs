@@ -14,10 +14,10 @@ use clap::ValueEnum;
 use crate::check::check;
 use crate::cluster::{Cluster, PORT_OFFSETS};
 use crate::history::History;
+use crate::nemesis::{Fault, Nemesis};
 use crate::network::{HIDDEN_HOST, Network, PUBLIC_HOST};
 use crate::record::{Load, Recorder};
 use crate::reread::reread;
-use crate::saboteur::{Fault, Saboteur};
 use crate::waits;
 
 /// Clients stand ready for this many nodes to be added.
@@ -80,16 +80,15 @@ impl Trial {
         let founders = self.founders.unwrap_or(self.nodes).min(self.nodes);
         let cluster =
             Cluster::start(&self.binary, directory, founders.into(), base_port, &node_flags)?;
-        let mut saboteur =
-            Saboteur::new(cluster, network, ports.into(), &self.dir, self.load.seed)?;
+        let mut nemesis = Nemesis::new(cluster, network, ports.into(), &self.dir, self.load.seed)?;
 
         let addresses: Vec<_> = (0..ports).map(|i| format!("{host}:{}", base_port + i)).collect();
         let path = self.dir.join("history");
         let recorder = Recorder::set_up(addresses.clone(), self.load.clone(), &path)?;
-        saboteur.grow_to(self.nodes.into())?;
+        nemesis.grow_to(self.nodes.into())?;
         let duration = Duration::from_secs(self.load.seconds);
         // A cluster that did not heal may still be readable, and its history is worth checking.
-        let healed = recorder.run(|| saboteur.run(faults, duration))?;
+        let healed = recorder.run(|| nemesis.run(faults, duration))?;
         if let Err(error) = &healed {
             println!("{error:#}");
         }
@@ -97,11 +96,11 @@ impl Trial {
 
         let history = History::read(&path)?;
         let verdict = check(&history);
-        println!("\n{}\n{verdict}", waits::report(&history, &saboteur.events));
+        println!("\n{}\n{verdict}", waits::report(&history, &nemesis.events));
         healed?;
         ensure!(verdict.passed(), "promises were broken");
 
-        saboteur.destroy_both_copies()?;
+        nemesis.destroy_both_copies()?;
         let tally = reread(&addresses, &history.closing, Duration::from_secs(5))?;
         println!("Beyond one backup: {tally}.");
         Ok(())

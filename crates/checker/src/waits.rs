@@ -50,8 +50,8 @@ impl FromStr for Event {
 enum Kind {
     Main,
     Beside,
-    /// The crowd at the jars, who wait for each other.
-    Crowd,
+    /// The contended transfers, which wait for each other.
+    Queued,
     /// Must wait for an open bulk write: it reads its table, or changes what every statement reads.
     Held,
     /// Must too, and dawdles for up to a second of its own.
@@ -59,7 +59,7 @@ enum Kind {
     Bulk,
 }
 
-const KINDS: [&str; 6] = ["main", "beside", "crowd", "held", "report", "bulk"];
+const KINDS: [&str; 6] = ["main", "beside", "queued", "held", "report", "bulk"];
 
 impl Kind {
     fn of_transaction(transaction: &Transaction) -> Kind {
@@ -71,7 +71,7 @@ impl Kind {
     fn of_aside(act: Act) -> Option<Kind> {
         Some(match act {
             Act::Audit | Act::Count { last: i64::MAX, .. } => return None,
-            Act::Transfer { .. } | Act::Weigh { .. } => Kind::Crowd,
+            Act::Transfer { .. } | Act::Weigh { .. } => Kind::Queued,
             Act::Publish { subject: Subject::Bulk, .. } => Kind::Bulk,
             Act::Publish { subject, edition } if subject.changes_catalog(edition) => Kind::Held,
             Act::Read { subject: Subject::Bulk, .. } => Kind::Held,

@@ -67,17 +67,17 @@ pub struct Connection {
 
 impl Connection {
     /// Connects as `shardline`, with `PGPASSWORD` if it is asked for one. The connection breaks when
-    /// the server is silent for `patience`.
-    pub fn open(address: &str, patience: Duration) -> Result<Connection, Failure> {
+    /// the server is silent for `timeout`.
+    pub fn open(address: &str, timeout: Duration) -> Result<Connection, Failure> {
         let password = std::env::var("PGPASSWORD").unwrap_or_default();
-        Connection::log_in(address, SUPERUSER, &password, patience)
+        Connection::log_in(address, SUPERUSER, &password, timeout)
     }
 
     pub fn log_in(
         address: &str,
         user: &str,
         password: &str,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Connection, Failure> {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
         let address = address.to_socket_addrs()?.next().ok_or(io::Error::other("no address"))?;
@@ -86,8 +86,8 @@ impl Connection {
         // A machine that loses power closes nothing. Only a probe finds that it has forgotten us.
         sockopt::set_socket_keepalive(&stream, true).map_err(io::Error::from)?;
         sockopt::set_tcp_keepidle(&stream, Duration::from_secs(1)).map_err(io::Error::from)?;
-        stream.set_read_timeout(Some(patience))?;
-        stream.set_write_timeout(Some(patience))?;
+        stream.set_read_timeout(Some(timeout))?;
+        stream.set_write_timeout(Some(timeout))?;
         let mut connection = Connection {
             socket: Socket::negotiate(stream, host)?,
             canceler: Canceler { address, process: 0, secret: 0 },

@@ -1,4 +1,4 @@
-//! The faults of a local trial.
+//! The nemesis, in Jepsen's sense: it injects the faults of a local trial.
 //!
 //! Each is healed, and `cluster wait` succeeds, before the next, so the promises allow no loss at
 //! any point. Only the last act goes beyond one backup, after the history is closed.
@@ -88,7 +88,7 @@ impl Fault {
     }
 }
 
-pub struct Saboteur {
+pub struct Nemesis {
     cluster: Cluster,
     network: Option<Arc<Network>>,
     most_nodes: usize,
@@ -99,19 +99,19 @@ pub struct Saboteur {
     pub events: Vec<Event>,
 }
 
-impl Saboteur {
+impl Nemesis {
     pub fn new(
         cluster: Cluster,
         network: Option<Arc<Network>>,
         most_nodes: usize,
         directory: &Path,
         seed: u64,
-    ) -> Result<Saboteur> {
+    ) -> Result<Nemesis> {
         let (old_disk, journal) =
             (directory.join("old-disk"), File::create(directory.join("events"))?);
         let (rng, events) = (Rng::with_seed(seed), Vec::new());
         let first_disk = directory.join("first-disk");
-        Ok(Saboteur { cluster, network, most_nodes, old_disk, first_disk, rng, journal, events })
+        Ok(Nemesis { cluster, network, most_nodes, old_disk, first_disk, rng, journal, events })
     }
 
     /// Keeps a copy of the first node's disk, and then adds nodes until there are this many.

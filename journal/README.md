@@ -1,0 +1,49 @@
+# Journal
+
+Each entry records one design decision: the problem, the options, the measurements and the wrong guesses. Entries are history,
+and are not rewritten when the code changes. Their figures are those of the commits that they name.
+
+## Entries that describe the code
+
+| Area | Entries |
+|---|---|
+| Replication | [The commit point](the-floor.md) · [checkpoints](checkpoints-in-the-log.md) · [stale disks](old-disks.md) · [gray failures](slow-machines.md) · [the balancer](balancer.md) · [aggregation](funnels.md) · [peer connections](peer-connections.md) |
+| Transactions | [Two-phase commit's state](transaction-state-in-rows.md) · [escrow](hot-rows.md) · [round trips](round-trips.md) · [bulk commits](bulk-commits.md) · [deadlocks](deadlocks.md) · [batched commits](shared-commits.md) · [reading a hot row](reading-a-hot-row.md) · [admission](overload.md) |
+| Storage | [Rows](row-storage.md) · [the log's files](log-files.md) · [backups](backups.md) |
+| SQL | [Plans](plans.md) · [join order](join-order.md) · [choosing locks](choosing-locks.md) · [values](values.md) · [costly statements](costly-statements.md) · [client connections](client-connections.md) |
+| Testing | [The simulator](simulator.md) · [the model check](model-check.md) · [fuzzing peers](fuzzing-peers.md) · [comparing with PostgreSQL](comparing-with-postgresql.md) · [the witness](witness.md) |
+| Tools | [The load generator](the-load-generator.md) · [the console](the-console.md) |
+
+## Investigations
+
+Each tells what was found at the time. Some of the remedies have since been replaced.
+
+[The baseline](baseline.md) · [CPU time](processor-time.md) · [tail latency](the-slowest-percent.md) ·
+[the second after a failure](the-second-after-a-failure.md) · [long waits](long-waits.md) · [black-box checks](black-box-checks.md) ·
+[12 machines to 200](scale.md) · [failover storms](storms.md) · [a thousand processes](a-thousand-processes.md)
+
+## Superseded
+
+| Entry | Now |
+|---|---|
+| [Building without libclang](building-without-libclang.md) | `make` installs libclang. |
+
+## Older words
+
+Earlier entries use words that the code has since given up for [the standard ones](../docs/glossary.md).
+
+| There | Standard | There | Standard |
+|---|---|---|---|
+| home, runner | coordinator | block | interactive transaction |
+| saved | durable | confirm | ReadIndex |
+| floor | commit point | position, stamp | LSN, record id |
+| note, holds, settled | promise, chosen, fully replicated | tenure | term |
+| takeover, handover | failover, switchover | reunion | cold-start recovery |
+| copy | replica | image, frozen view | snapshot |
+| steward, deputy | placement driver, collector | solitude | stale-disk guard |
+| echo, glance | pong or RTT, probe | patience, leeway, forbearance | timeout |
+| pace, slow, robbed | health, degraded, CPU steal | probation | hold-down |
+| detour, scout | relay, path probe | funnel, hub | aggregation tree, aggregator |
+| door, place | admission queue, slot | elder, give way | older transaction, abort |
+| passenger, party | member of a batched commit, the batch | glimpse | validated lock-free read |
+| crowd | contended key | story, sting | scenario, directed test |

@@ -12,7 +12,7 @@ use super::scope::Level;
 use super::select::sort_key;
 use super::window::is_window_function;
 use super::{Binder, Rows, Typed};
-use crate::catalog::{Returns, Routine};
+use crate::catalog::{Binding, Oid, PG_CATALOG, Returns, Routine, SYSTEM_NAMESPACES};
 use crate::parse::tree;
 use crate::plan::{AggregateCall, Expr, Generator, Op, Plan};
 use crate::system::Builtin;
@@ -91,13 +91,23 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// The rows of a call in `FROM`, and whether its one column goes by the item's alias.
-    pub(super) fn call_in_from(&mut self, node: Node) -> Result<(Rows, bool)> {
+    /// The rows of a call in `FROM`, and whether its one column goes by the item's alias. If they
+    /// are a table's rows, also the routine and that table.
+    pub(super) fn call_in_from(&mut self, node: Node) -> Result<(Rows, bool, Option<[Oid; 2]>)> {
         self.level().clause = Some("functions in FROM");
         let name = super::expression::column_name(node).unwrap_or("?column?").to_string();
         let callee = match node {
             Node::FuncCall(call) => self.callee(call)?,
             other => Callee::Scalar(self.expression(other)?),
+        };
+        let call = match &callee {
+            Callee::Row(call, _) => Some(call),
+            Callee::Set(set) if set.generator == Generator::Rows => set.arguments.first(),
+            Callee::Set(_) | Callee::Scalar(_) => None,
+        };
+        let returned = match (call, call.and_then(|call| self.table_returned_by(call))) {
+            (Some(Expr::Apply(Op::Routine(routine), _)), Some(table)) => Some([*routine, table]),
+            _ => None,
         };
         let rows = match callee {
             Callee::Scalar(value) => {
@@ -116,16 +126,21 @@ impl<'a> Binder<'a> {
             },
         };
         let is_nameless = matches!(&rows.columns[..], [column] if column.name == name);
-        Ok((rows, is_nameless))
+        Ok((rows, is_nameless && returned.is_none(), returned))
+    }
+
+    pub(super) fn table_returned_by(&self, call: &Expr) -> Option<Oid> {
+        let Expr::Apply(Op::Routine(id), _) = call else { return None };
+        self.database.schema.routines.get(id)?.returns_rows_of
     }
 
     /// The plan of a `CALL`, the columns that it returns, and the arguments that those are for.
     pub fn procedure_call<'n>(&mut self, call: &'n FuncCall) -> Result<(Rows, Vec<Node<'n>>)> {
         let (bound, _) = self.in_level(|binder| {
             binder.level().clause = Some("CALL arguments");
-            let name = tree::unqualified(&tree::names(call.funcname()))?;
+            let name = tree::qualified(call.funcname())?;
             let arguments = binder.arguments(call)?;
-            let Some((routine, positions)) = binder.choose_routine(name, &arguments)? else {
+            let Some((routine, positions)) = binder.choose_routine(call, &arguments)? else {
                 let types: Vec<_> = arguments.types().iter().map(Type::to_string).collect();
                 bail!(UNDEFINED_FUNCTION, "procedure {name}({}) does not exist", types.join(", "))
             };
@@ -157,19 +172,10 @@ impl<'a> Binder<'a> {
         if call.func_variadic {
             refuse!("VARIADIC");
         }
-        let name = tree::names(call.funcname()).pop().unwrap_or_default();
-        let takes_names =
-            Builtin::named(name).iter().any(|it| it.arguments.first() == Some(&Type::TEXT));
         let mut arguments = Arguments { values: Vec::new(), names: Vec::new() };
         for node in call.args() {
             let (name, node) = match node {
                 Node::NamedArgExpr(named) => (named.name(), named.arg()),
-                // Our own functions take a relation by its name.
-                Node::TypeCast(cast)
-                    if takes_names && tree::resolve_type(cast.type_name())? == Type::REGCLASS =>
-                {
-                    (None, cast.arg())
-                }
                 other => (None, other),
             };
             arguments.names.push(name);
@@ -179,16 +185,24 @@ impl<'a> Binder<'a> {
     }
 
     fn callee(&mut self, call: &FuncCall) -> Result<Callee> {
-        let parts = tree::names(call.funcname());
-        let name =
-            tree::unqualified(parts.strip_prefix(&["information_schema"]).unwrap_or(&parts))?;
+        let written = tree::qualified(call.funcname())?;
+        let name = written.name;
+        let may_be_built_in = match self.recall(call.location) {
+            Some(binding) => !matches!(binding, Some(Binding::Routine(_))),
+            None => written
+                .namespace
+                .is_none_or(|it| SYSTEM_NAMESPACES.iter().any(|(_, own)| *own == it)),
+        };
+        if written.namespace.is_none() {
+            self.record(call.location, Binding::BuiltIn);
+        }
         if call.agg_within_group {
             refuse!("an ordered-set aggregate");
         }
         if let Some(over) = call.over() {
             return self.window_call(name, call, over).map(Callee::Scalar);
         }
-        if is_aggregate(name) {
+        if may_be_built_in && is_aggregate(name) {
             return self.aggregate(name, call).map(Callee::Scalar);
         }
         let is_filtered = !tree::is_absent(call.agg_filter());
@@ -197,14 +211,18 @@ impl<'a> Binder<'a> {
         }
         let mut arguments = self.arguments(call)?;
         let types = arguments.types();
-        if let Some((routine, positions)) = self.choose_routine(name, &arguments)?
-            && (routine.signature() == types || resolve_function(name, &types).is_err())
+        if let Some((routine, positions)) = self.choose_routine(call, &arguments)?
+            && !(may_be_built_in && self.prefers_built_in(routine, &positions, &arguments)?)
         {
+            self.record(call.location, Binding::Routine(routine.id));
             if routine.is_procedure {
                 return Err(error!(WRONG_OBJECT_TYPE, "{} is a procedure", routine.describe())
                     .with_hint("To call a procedure, use CALL."));
             }
             return self.routine_call(routine, &positions, arguments.values);
+        }
+        if !may_be_built_in {
+            return Err(NoOverload::Missing.for_function(&written.to_string(), &types));
         }
         if name == "make_interval" {
             arguments = interval_arguments(arguments);
@@ -212,7 +230,7 @@ impl<'a> Binder<'a> {
         if arguments.names.iter().any(Option::is_some) {
             return Err(NoOverload::Missing.for_function(name, &types));
         }
-        if let Some(Typed { expr, ty }) = self.introspection(name, &arguments.values)? {
+        if let Some(Typed { expr, ty, .. }) = self.introspection(name, &arguments.values)? {
             let (arguments, columns) = (vec![expr], vec![Column { name: name.into(), ty }]);
             return Ok(Callee::Set(Set { generator: Generator::Elements, arguments, columns }));
         }
@@ -271,12 +289,46 @@ impl<'a> Binder<'a> {
         }
     }
 
+    /// Chooses between the best of a user's routines and the best built-in of that name.
+    fn prefers_built_in(
+        &self,
+        routine: &Routine,
+        positions: &[usize],
+        arguments: &Arguments,
+    ) -> Result<bool> {
+        let (name, types) = (&routine.name, arguments.types());
+        let signatures: Vec<_> = Builtin::named(name).iter().map(|it| it.arguments).collect();
+        let built_in = match (choose_overload(&signatures, &types), resolve_function(name, &types))
+        {
+            _ if arguments.names.iter().any(Option::is_some) => return Ok(false),
+            (Ok(chosen), _) => signatures[chosen].to_vec(),
+            (_, Ok(resolved)) => resolved.arguments.to_vec(),
+            (Err(_), Err(_)) => return Ok(false),
+        };
+        let own: Vec<Type> = routine.arguments().take(positions.len()).map(|it| it.ty).collect();
+        if own == built_in {
+            return Ok(!self.database.schema.precedes_built_ins(routine.namespace));
+        }
+        let chosen = choose_overload(&[&built_in, &own], &types);
+        Ok(chosen.map_err(|problem| problem.for_function(name, &types))? == 0)
+    }
+
     fn choose_routine(
         &self,
-        name: &str,
+        call: &FuncCall,
         arguments: &Arguments,
     ) -> Result<Option<(&'a Routine, Vec<usize>)>> {
-        let routines = self.database.schema.routines_named(name).into_iter();
+        let (schema, written) = (&self.database.schema, tree::qualified(call.funcname())?);
+        let name = written.name;
+        let routines = match self.recall(call.location) {
+            Some(Some(Binding::Routine(id))) => schema.routines.get(id).into_iter().collect(),
+            Some(_) => Vec::new(),
+            None => {
+                schema.namespace_named(written.namespace.unwrap_or(PG_CATALOG))?;
+                schema.routines_named(written)
+            }
+        };
+        let routines = routines.into_iter();
         let mut candidates: Vec<_> = routines
             .filter_map(|routine| Some((routine, arguments.positions_in(routine)?)))
             .collect();
@@ -303,10 +355,10 @@ impl<'a> Binder<'a> {
         for (position, parameter) in routine.arguments().enumerate() {
             let value = match positions.iter().position(|&given| given == position) {
                 Some(given) => values[given].clone(),
-                None => {
-                    let default = parameter.default.as_deref().unwrap_or("NULL");
-                    self.stored(default, None, "DEFAULT expressions")?
-                }
+                None => match &parameter.default {
+                    Some(default) => self.stored(default, None, "DEFAULT expressions")?,
+                    None => Typed::new(Expr::NULL, Type::UNKNOWN),
+                },
             };
             // The argument for a procedure's `OUT` parameter is checked, but not evaluated.
             let value = self.cast(value, parameter.ty, Coercion::Assignment)?;

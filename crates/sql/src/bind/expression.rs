@@ -47,7 +47,10 @@ impl Binder<'_> {
 
     fn any_expression(&mut self, node: Node) -> Result<Typed> {
         let (location, bound) = match node {
-            Node::A_Const(constant) => (constant.location, literal(constant)),
+            Node::A_Const(constant) => match self.recall_literal(constant.location)? {
+                Some(value) => return Ok(value),
+                None => (constant.location, literal(constant)),
+            },
             Node::ColumnRef(reference) => (reference.location, self.column_reference(reference)),
             Node::ParamRef(parameter) => (parameter.location, self.parameter(parameter.number)),
             Node::A_Expr(operation) => (operation.location, self.operation(operation)),
@@ -276,7 +279,7 @@ impl Binder<'_> {
             SVFOP_CURRENT_CATALOG => {
                 return Ok(Typed::new(Expr::constant("shardline"), Type::NAME));
             }
-            SVFOP_CURRENT_SCHEMA => return Ok(Typed::new(Expr::constant("public"), Type::NAME)),
+            SVFOP_CURRENT_SCHEMA => return self.scalar_function("current_schema", Vec::new()),
             _ => refuse!("the type time"),
         };
         let now = self.scalar_function("now", Vec::new())?;
@@ -304,7 +307,8 @@ fn literal(constant: &A_Const) -> Result<Typed> {
         Some(ConstValue::String(text)) => (text.into(), Type::UNKNOWN),
         Some(_) => refuse!("a bit string"),
     };
-    Ok(Typed::new(Expr::Constant(value), ty))
+    let location = (ty == Type::UNKNOWN).then_some(constant.location);
+    Ok(Typed { expr: Expr::Constant(value), ty, location })
 }
 
 /// The name that PostgreSQL gives a column which has no `AS`.

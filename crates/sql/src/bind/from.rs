@@ -10,7 +10,7 @@ use shardline_value::{Coercion, Result, Type};
 use super::scope::{Name, table_names};
 use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
-use crate::catalog::no_such_relation;
+use crate::catalog::{Binding, no_such_relation};
 use crate::parse::tree;
 use crate::plan::{Expr, Join, JoinKind, Op, Operator, Plan, Scan, Slot, Window};
 use crate::{Column, bail, refuse, system};
@@ -99,41 +99,48 @@ impl Binder<'_> {
     }
 
     fn relation(&mut self, relation: &RangeVar) -> Result<Source> {
-        let (namespace, name) = (relation.schemaname(), relation.relname().unwrap_or_default());
-        let schema = &self.database.schema;
-        if namespace.is_none()
+        let written = tree::relation_name(Some(relation))?;
+        let (schema, name) = (&self.database.schema, written.name);
+        if written.namespace.is_none()
             && let Some(rows) = self.common_table(name)?
         {
             return Ok(Source::new(rows, Some(name)));
         }
-        if let Some(position) = system::find_table(namespace, name) {
+        let found = match self.recall(relation.location) {
+            Some(Some(Binding::Relation(id))) => Some(*id),
+            Some(_) => None,
+            None => schema.find_relation(written).filter(|&id| {
+                system::find_table(written.namespace, name).is_none()
+                    || schema.namespace_of(id).is_some_and(|it| schema.precedes_built_ins(it))
+            }),
+        };
+        let Some(id) = found else {
+            let on_path = || {
+                let mut namespaces = written.namespace.is_none().then_some(&schema.path.0)?.iter();
+                namespaces.find_map(|namespace| system::find_table(Some(namespace), name))
+            };
+            let position = system::find_table(written.namespace, name).or_else(on_path);
+            let position = position.ok_or_else(|| no_such_relation(written))?;
             let columns = system::TABLES[position].columns.iter();
             let columns: Vec<_> =
                 columns.map(|&(name, ty)| Column { name: name.into(), ty }).collect();
             let plan = Plan::leaf(Operator::System(position), columns.len());
             return Ok(Source::new(Rows { plan, columns }, Some(name)));
-        }
-        if let Some(namespace) = namespace.filter(|&namespace| namespace != "public") {
-            return Err(no_such_relation(&format!("{namespace}.{name}")));
-        }
-        if let Some(view) = schema.find_view(name) {
-            self.reads.push(view.id);
-            self.needs.push((view.id, Privilege::Select));
-            let mut rows = self.apart(&view.query, |binder, root| binder.query(root, &[]))?;
-            // A `*` in the view stands only for the columns that it stood for at the time.
-            let kept = view.columns.len().min(rows.columns.len());
-            rows.plan = rows.plan.project((0..kept).map(Expr::Column).collect());
-            rows.columns.truncate(kept);
-            rows.columns.iter_mut().zip(&view.columns).for_each(|(c, name)| c.name = name.clone());
-            return Ok(Source::new(rows, Some(name)));
-        }
-        if schema.find_sequence(name).is_some() {
+        };
+        self.record(relation.location, Binding::Relation(id));
+        self.record_item(relation.location, [id, id], name, relation.alias());
+        self.reads.push(id);
+        self.needs.push((id, Privilege::Select));
+        let source = if let Some(view) = schema.views.get(&id) {
+            let rows = self.apart(&view.query, |binder, root| binder.query(root, &[]))?;
+            Source::new(Rows { columns: view.columns.clone(), ..rows }, Some(name))
+        } else if schema.sequences.contains_key(&id) {
             refuse!("reading a sequence as a table");
-        }
-        let table = schema.table_named(name)?;
-        self.reads.push(table.id);
-        self.needs.push((table.id, Privilege::Select));
-        Ok(Source { plan: Scan::whole(table, Mode::Shared), names: table_names(table, name) })
+        } else {
+            let table = schema.table(id)?;
+            Source { plan: Scan::whole(table, Mode::Shared), names: table_names(table, name) }
+        };
+        Ok(Source { names: self.as_defined(id, source.names), ..source })
     }
 
     /// `TABLESAMPLE partition(n)`, by which a client reads a huge table a piece at a time.
@@ -163,15 +170,23 @@ impl Binder<'_> {
         let call =
             item.functions().first().and_then(|entry| tree::members(entry).into_iter().next());
         let call = call.unwrap_or(Node::None);
-        let ((mut rows, is_nameless), _) = self.in_level(|binder| binder.call_in_from(call))?;
+        let ((mut rows, is_nameless, returned), _) =
+            self.in_level(|binder| binder.call_in_from(call))?;
         if let (true, Some(alias)) = (is_nameless, item.alias().and_then(Alias::aliasname)) {
             rows.columns[0].name = alias.into();
         }
+        let (name, width) = (super::expression::column_name(call), rows.columns.len());
         if item.ordinality {
             rows.plan = rows.plan.window(Window::ORDINAL);
             rows.columns.push(Column { name: "ordinality".into(), ty: Type::INT8 });
         }
-        Source::new(rows, super::expression::column_name(call)).aliased(item.alias())
+        let mut source = Source::new(rows, name);
+        if let (Node::FuncCall(call), Some(ids)) = (call, returned) {
+            self.record_item(call.location, ids, name.unwrap_or_default(), item.alias());
+            let ordinality = source.names.split_off(width);
+            source.names = [self.as_defined(ids[1], source.names), ordinality].concat();
+        }
+        source.aliased(item.alias())
     }
 
     fn join(&mut self, join: &JoinExpr) -> Result<Source> {
@@ -203,7 +218,9 @@ impl Binder<'_> {
         let mut merged = Vec::new();
         for column in shared_columns(join, &left, &right) {
             let (on_left, on_right) = names.split_at_mut(left.names.len());
-            let sides = vec![merge(on_left, &column, "left")?, merge(on_right, &column, "right")?];
+            let sides = [merge(on_left, &column, "left")?, merge(on_right, &column, "right")?];
+            sides.iter().for_each(|side| self.use_column(side.origin, -1));
+            let sides = Vec::from(sides.map(|side| side.value));
             conditions.push(self.binary("=", sides[0].clone(), sides[1].clone())?.expr);
             let (mut sides, ty) = self.unify("JOIN/USING", sides)?;
             let value = match kind {
@@ -258,12 +275,12 @@ fn shared_columns(join: &JoinExpr, left: &Source, right: &Source) -> Vec<String>
 }
 
 /// Takes one side's column for `USING`.
-fn merge(names: &mut [Name], column: &str, side: &str) -> Result<Typed> {
+fn merge(names: &mut [Name], column: &str, side: &str) -> Result<Name> {
     let mut found = names.iter_mut().filter(|name| !name.is_merged && name.name == column);
     match (found.next(), found.next()) {
         (Some(name), None) => {
             name.is_merged = true;
-            Ok(name.value.clone())
+            Ok(name.clone())
         }
         (Some(_), Some(_)) => bail!(
             AMBIGUOUS_COLUMN,

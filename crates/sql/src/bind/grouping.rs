@@ -2,27 +2,43 @@
 
 use shardline_value::Result;
 
+use super::Binder;
 use super::scope::Name;
 use super::select::position_in;
 use crate::bail;
+use crate::catalog::{Object, Table};
 use crate::plan::{Aggregation, Expr, Op, Operator, Plan, Stage};
 
 pub fn has_aggregate(expr: &Expr) -> bool {
     expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Aggregate(_), _)))
 }
 
-pub fn group(
-    input: Plan,
-    mut keys: Vec<Expr>,
-    exprs: Vec<&mut Expr>,
-    names: &[Name],
-) -> Result<Plan> {
-    for name in names.iter().filter(|name| !name.determinants.is_empty()) {
-        let is_used = exprs.iter().any(|expr| expr.contains(&|part| *part == name.value.expr));
-        if is_used && name.determinants.iter().all(|column| keys.contains(column)) {
-            position_in(&mut keys, name.value.expr.clone());
+impl Binder<'_> {
+    /// Adds to the keys the columns that are used and that a primary key among them determines.
+    pub(super) fn add_determined(&mut self, keys: &mut Vec<Expr>, exprs: &[&mut Expr]) {
+        for name in self.level().names.clone().iter().filter(|it| !it.determinants.is_empty()) {
+            let is_used = exprs.iter().any(|expr| is_ungrouped(expr, &name.value.expr, keys));
+            if is_used && name.determinants.iter().all(|column| keys.contains(column)) {
+                keys.push(name.value.expr.clone());
+                let table = name.origin.and_then(|(id, _)| self.database.schema.tables.get(&id));
+                if let Some(key) = table.and_then(Table::primary_key) {
+                    self.depend_on(Object::Whole(key.id));
+                }
+            }
         }
     }
+}
+
+fn is_ungrouped(expr: &Expr, column: &Expr, keys: &[Expr]) -> bool {
+    match expr {
+        _ if keys.contains(expr) => false,
+        Expr::Apply(Op::Aggregate(_), _) => false,
+        Expr::Apply(_, arguments) => arguments.iter().any(|it| is_ungrouped(it, column, keys)),
+        _ => expr == column,
+    }
+}
+
+pub fn group(input: Plan, keys: Vec<Expr>, exprs: Vec<&mut Expr>, names: &[Name]) -> Result<Plan> {
     let mut aggregates = Vec::new();
     exprs.into_iter().try_for_each(|expr| regroup(expr, &keys, &mut aggregates, names))?;
 

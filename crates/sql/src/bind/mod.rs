@@ -5,6 +5,7 @@
 
 mod call;
 mod conflict;
+mod definition;
 mod expression;
 mod from;
 mod grouping;
@@ -20,6 +21,9 @@ mod window;
 mod with;
 mod write;
 
+use definition::Naming;
+pub use definition::{as_check, check, derive, derived};
+pub use expression::column_name;
 use pg_raw_parse::Node;
 use scope::Level;
 pub use scope::{Precedence, Shape, Variable, shape_digest};
@@ -29,8 +33,8 @@ pub use statement::{Bound, Planned, count_parameters, plan_statement};
 use with::CommonTable;
 
 use crate::access::Need;
-use crate::catalog::{Attribute, Database, Oid, Presence, Table};
-use crate::parse::tree::{self, Tree};
+use crate::catalog::{Attribute, Database, Oid, Presence};
+use crate::parse::tree;
 use crate::plan::{self, Expr, Op, Plan, Slot, Slots};
 use crate::{Column, bail, error};
 
@@ -42,6 +46,7 @@ const BINDING_STEPS: usize = 512;
 
 pub struct Binder<'a> {
     database: &'a Database,
+    naming: Naming<'a>,
     /// The client's text while that is what is being bound, for pointing at errors.
     text: Option<&'a str>,
     /// Those of unknown type get one from their first use.
@@ -65,6 +70,8 @@ pub struct Binder<'a> {
 pub struct Typed {
     pub expr: Expr,
     pub ty: Type,
+    /// Where it was written, if it is a string that has yet to get a type.
+    location: Option<i32>,
 }
 
 /// A plan with the names and types of its columns.
@@ -76,11 +83,11 @@ pub struct Rows {
 
 impl Typed {
     pub fn new(expr: Expr, ty: Type) -> Typed {
-        Typed { expr, ty }
+        Typed { expr, ty, location: None }
     }
 
     fn boolean(expr: Expr) -> Typed {
-        Typed { expr, ty: Type::BOOL }
+        Typed::new(expr, Type::BOOL)
     }
 }
 
@@ -102,6 +109,7 @@ impl<'a> Binder<'a> {
     pub fn new(database: &'a Database, parameters: Vec<Type>) -> Binder<'a> {
         Binder {
             database,
+            naming: Naming::Current,
             text: None,
             slots: Slots(parameters.len()),
             parameters,
@@ -150,49 +158,18 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
-    /// Binds text from the schema, which sees nothing of the statement that uses it.
-    fn apart<T>(
-        &mut self,
-        text: &str,
-        bind: impl FnOnce(&mut Binder, Node) -> Result<T>,
-    ) -> Result<T> {
-        let tree = Tree::parse(text)?;
-        let mut binder = Binder::new(self.database, Vec::new());
-        (binder.slots.0, binder.depth) = (self.slots.0, self.depth);
-        let bound = binder.nested(|binder| bind(binder, tree.root()))?;
-        self.slots = binder.slots;
-        Ok(bound)
-    }
-
-    /// Binds an expression from the schema, over the columns of `table` if there is one.
-    pub fn stored(
-        &mut self,
-        text: &str,
-        table: Option<&Table>,
-        clause: &'static str,
-    ) -> Result<Typed> {
-        self.apart(&format!("SELECT {text}"), |binder, root| {
-            let Node::SelectStmt(select) = root else { bail!(SYNTAX_ERROR, "invalid expression") };
-            let node = select.target_list().first().map_or(Node::None, |target| target.val());
-            let names = table.map(|table| scope::table_names(table, &table.name));
-            let (typed, _) = binder.in_level(|binder| {
-                binder.level().names = names.unwrap_or_default();
-                binder.in_clause(clause, node)
-            })?;
-            if typed.expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Subquery(_), _))) {
-                bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in {clause}");
-            }
-            Ok(typed)
-        })
-    }
-
     pub fn default_of(&mut self, column: &Attribute) -> Result<Expr> {
-        let Some(text) = &column.default else { return Ok(Expr::NULL) };
-        let value = self.stored(text, None, "DEFAULT expressions")?;
+        let value = match &column.default {
+            Some(default) => self.stored(default, None, "DEFAULT expressions")?,
+            None if column.presence == Presence::RowId => {
+                self.scalar_function("gen_random_uuid", Vec::new())?
+            }
+            None => return Ok(Expr::NULL),
+        };
         self.assigned(value, column)
     }
 
-    fn assigned(&mut self, value: Typed, column: &Attribute) -> Result<Expr> {
+    pub fn assigned(&mut self, value: Typed, column: &Attribute) -> Result<Expr> {
         let (name, wanted, found) = (&column.name, column.ty.base(), value.ty.base());
         self.try_cast(value, column.ty, Coercion::Assignment)?.ok_or_else(|| {
             error!(
@@ -210,6 +187,7 @@ impl<'a> Binder<'a> {
         {
             value = self.read_parameter(slot, to);
         }
+        self.settle_literal(&mut value, to)?;
         let Some(cast) = Cast::find(value.ty, to, coercion) else { return Ok(None) };
         if let Some(function) = naming_function(value.ty, to) {
             return Ok(Some(self.scalar_function(&function, vec![value])?.expr));
@@ -314,40 +292,4 @@ fn naming_function(from: Type, to: Type) -> Option<String> {
     } else {
         (has_names(from) && to.is_string()).then(|| format!("{}out", from.name()))
     }
-}
-
-/// Binds what the hidden column of an index must equal.
-pub fn derived(
-    database: &Database,
-    table: &Table,
-    text: &str,
-    presence: Presence,
-) -> Result<Typed> {
-    let mut binder = Binder::new(database, Vec::new());
-    let value = binder.stored(text, Some(table), "index expressions")?;
-    if value.expr.waits() {
-        crate::refuse!("an index that calls a user's function");
-    } else if value
-        .expr
-        .contains(&|e| matches!(e, Expr::Apply(Op::Cast(c), _) if c.source() == Type::UNKNOWN))
-    {
-        crate::refuse!("an index with a constant that depends on the time or the time zone");
-    } else if !value.expr.is_immutable() {
-        bail!(INVALID_OBJECT_DEFINITION, "functions in index expression must be marked IMMUTABLE");
-    } else if presence != Presence::Condition {
-        return Ok(value);
-    }
-    let condition = binder.require(value, Type::BOOL, "WHERE")?;
-    Ok(Typed::boolean(Expr::Apply(Op::NullIf, vec![condition, Expr::constant(false)])))
-}
-
-/// Binds the condition of a `CHECK`.
-pub fn check(database: &Database, table: &Table, text: &str) -> Result<Expr> {
-    let mut binder = Binder::new(database, Vec::new());
-    let condition = binder.stored(text, Some(table), "check constraints")?;
-    let condition = binder.require(condition, Type::BOOL, "CHECK")?;
-    if condition.waits() {
-        crate::refuse!("a check constraint that calls a user's function or a sequence");
-    }
-    Ok(condition)
 }

@@ -6,6 +6,7 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::A_Indirection;
 use shardline_value::{Result, Type};
 
+use super::scope::Name;
 use super::select::Targets;
 use super::{Binder, Rows, Typed};
 use crate::catalog::Returns;
@@ -56,11 +57,17 @@ impl Binder<'_> {
         let Some((row, columns)) = self.returned_row(&value) else {
             bail!(WRONG_OBJECT_TYPE, "type {} is not composite", value.ty.base())
         };
+        let table = self.table_returned_by(&row);
         let field = |(column, number): (Column, i64)| {
             let element = Expr::Apply(Op::Element, vec![row.clone(), Expr::constant(number)]);
-            (column.name, Typed::new(element, column.ty))
+            Name::new(None, &column.name, Typed::new(element, column.ty))
         };
-        Ok(columns.into_iter().zip(1..).map(field).collect())
+        let mut names: Vec<Name> = columns.into_iter().zip(1..).map(field).collect();
+        if let Some(table) = table {
+            names = self.as_defined(table, names);
+        }
+        names.iter().for_each(|name| self.use_column(name.origin, -1));
+        Ok(names.into_iter().map(|name| (name.name, name.value)).collect())
     }
 
     /// `(row).name`.
@@ -83,7 +90,7 @@ impl Binder<'_> {
         let spread = self.in_level(|binder| {
             let (plan, columns) = match binder.written_row(node)? {
                 Some(fields) => {
-                    let split = |(name, Typed { expr, ty })| (expr, Column { name, ty });
+                    let split = |(name, Typed { expr, ty, .. })| (expr, Column { name, ty });
                     let (exprs, columns) = fields.into_iter().map(split).unzip();
                     (Plan::row(exprs), columns)
                 }

@@ -8,7 +8,7 @@ use pg_raw_parse::nodes::ColumnRef;
 use shardline_value::{Result, Type};
 
 use super::{Binder, Typed};
-use crate::catalog::Table;
+use crate::catalog::{Oid, Table};
 use crate::parse::tree;
 use crate::plan::{Expr, Op, Slot};
 use crate::{Column, bail, error, job, refuse};
@@ -44,6 +44,8 @@ pub struct Name {
     pub is_merged: bool,
     /// Its table's primary key. Grouping by that is as good as grouping by this.
     pub determinants: Vec<Expr>,
+    /// The relation and the position of the column that it is, if it is one.
+    pub origin: Option<(Oid, usize)>,
 }
 
 #[derive(Clone, Debug)]
@@ -77,7 +79,14 @@ pub fn shape_digest(fields: &[Column]) -> i64 {
 impl Name {
     pub fn new(table: Option<&str>, name: &str, value: Typed) -> Name {
         let table = table.map(String::from);
-        Name { table, name: name.into(), value, is_merged: false, determinants: Vec::new() }
+        Name {
+            table,
+            name: name.into(),
+            value,
+            is_merged: false,
+            determinants: Vec::new(),
+            origin: None,
+        }
     }
 
     pub fn shifted(mut self, count: usize) -> Name {
@@ -192,7 +201,7 @@ impl Binder<'_> {
         let variable = self.variable(&parts);
         let column = match (&variable, self.precedence) {
             (Some(_), Precedence::Variable) => None,
-            _ => self.column(table, name)?,
+            _ => self.column(table, name, reference.location)?,
         };
         match (column, variable) {
             (Some(_), Some(_)) if self.precedence == Precedence::Neither => {
@@ -223,7 +232,7 @@ impl Binder<'_> {
         self.level().names.iter().any(|candidate| candidate.name == name)
     }
 
-    fn column(&mut self, table: Option<&str>, name: &str) -> Result<Option<Typed>> {
+    fn column(&mut self, table: Option<&str>, name: &str, location: i32) -> Result<Option<Typed>> {
         let innermost = table.map(|table| self.level_with(table));
         for depth in (0..self.levels.len()).rev() {
             if innermost.is_some_and(|innermost| innermost != Some(depth)) {
@@ -232,7 +241,11 @@ impl Binder<'_> {
             let names = self.levels[depth].names.iter();
             let mut found = names.filter(|found| found.name == name && found.is_in(table));
             match (found.next(), found.next()) {
-                (Some(only), None) => return Ok(Some(self.taken_from(depth, only.value.clone()))),
+                (Some(only), None) => {
+                    let value = only.value.clone();
+                    self.use_column(only.origin, location);
+                    return Ok(Some(self.taken_from(depth, value)));
+                }
                 (Some(_), Some(_)) => {
                     bail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
                 }
@@ -285,19 +298,28 @@ impl Binder<'_> {
         let [name] = tree::names(reference.fields())[..] else { return Ok(None) };
         let mut columns = self.levels.iter().flat_map(|level| &level.names);
         if reference.fields().len() > 1 {
-            return self.star(Node::ColumnRef(reference));
+            return self.all_columns(reference, -1);
         } else if columns.any(|column| column.name == name) {
             return Ok(None);
         }
         match (self.find_variable(None, name), self.level_with(name)) {
-            (None, Some(depth)) => Ok(Some(self.columns_at(depth, Some(name)))),
+            (None, Some(depth)) => Ok(Some(self.columns_at(depth, Some(name), -1))),
             _ => self.record_fields(Node::ColumnRef(reference)).transpose(),
         }
     }
 
-    fn columns_at(&mut self, depth: usize, table: Option<&str>) -> Vec<(String, Typed)> {
-        let names = self.levels[depth].names.clone().into_iter().filter(|name| name.is_in(table));
-        names.map(|name| (name.name, self.taken_from(depth, name.value))).collect()
+    /// `location` is that of the `*` that stands for them, or negative if they make one row.
+    fn columns_at(
+        &mut self,
+        depth: usize,
+        table: Option<&str>,
+        location: i32,
+    ) -> Vec<(String, Typed)> {
+        let names = self.levels[depth].names.iter().filter(|name| name.is_in(table));
+        let names: Vec<Name> = names.cloned().collect();
+        self.record_star(location, &names);
+        names.iter().for_each(|name| self.use_column(name.origin, -1));
+        names.into_iter().map(|name| (name.name, self.taken_from(depth, name.value))).collect()
     }
 
     /// The fields of the record variable that a node names, if it names one.
@@ -309,11 +331,18 @@ impl Binder<'_> {
 
     /// What `*` or `name.*` stands for, if the node is that.
     pub(super) fn star(&mut self, node: Node) -> Result<Option<Vec<(String, Typed)>>> {
-        let reference = match node {
-            Node::ColumnRef(reference) => reference,
-            Node::A_Indirection(selection) => return self.all_fields_of(selection),
-            _ => return Ok(None),
-        };
+        match node {
+            Node::ColumnRef(reference) => self.all_columns(reference, reference.location),
+            Node::A_Indirection(selection) => self.all_fields_of(selection),
+            _ => Ok(None),
+        }
+    }
+
+    fn all_columns(
+        &mut self,
+        reference: &ColumnRef,
+        location: i32,
+    ) -> Result<Option<Vec<(String, Typed)>>> {
         let parts = tree::names(reference.fields());
         if parts.len() == reference.fields().len() {
             return Ok(None);
@@ -325,9 +354,12 @@ impl Binder<'_> {
             Some((table, None)) => {
                 let missing =
                     || error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{table}\"");
-                return self.record_fields(node).ok_or_else(missing)?.map(Some);
+                return self
+                    .record_fields(Node::ColumnRef(reference))
+                    .ok_or_else(missing)?
+                    .map(Some);
             }
         };
-        Ok(Some(self.columns_at(depth, table)))
+        Ok(Some(self.columns_at(depth, table, location)))
     }
 }

@@ -112,7 +112,8 @@ impl Binder<'_> {
             let count = keys.len();
             let mut all: Vec<&mut Expr> = keys.iter_mut().chain(exprs).collect();
             plan = self.expand_sets(plan, &mut all, count);
-            let keys = all.drain(..count).map(|key| key.clone()).collect();
+            let mut keys = all.drain(..count).map(|key| key.clone()).collect();
+            self.add_determined(&mut keys, &all);
             plan = group(plan, keys, all, &self.level().names)?;
         }
         plan = plan.filter(having.map(Expr::into_conjuncts).unwrap_or_default());

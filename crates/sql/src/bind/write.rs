@@ -11,10 +11,10 @@ use super::from::Source;
 use super::scope::{Name, table_names};
 use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
-use crate::catalog::{Attribute, Identity, Oid, Table};
+use crate::catalog::{Attribute, Identity, Oid, Table, no_such_relation};
 use crate::parse::tree;
 use crate::plan::{Action, Expr, Operator, Plan, Scan, Write};
-use crate::{Column, bail, error, refuse};
+use crate::{Column, bail, error, refuse, system};
 
 impl<'a> Binder<'a> {
     /// Gives one row for each that is written, with the columns of `RETURNING`, and names the table.
@@ -77,10 +77,14 @@ impl<'a> Binder<'a> {
         if self.database.schema.find_view(name).is_some() {
             refuse!("writing through a view");
         }
-        self.at(
-            relation.map_or(-1, |relation| relation.location),
-            self.database.schema.table_named(name),
-        )
+        let table = match self.database.schema.find_relation(name) {
+            Some(id) => self.database.schema.table(id),
+            None if system::find_table(name.namespace, name.name).is_some() => {
+                bail!(INSUFFICIENT_PRIVILEGE, "permission denied for table {}", name.name)
+            }
+            None => Err(no_such_relation(name)),
+        };
+        self.at(relation.map_or(-1, |relation| relation.location), table)
     }
 
     fn returning(&mut self, plan: Plan, clause: Option<&ReturningClause>) -> Result<Rows> {

@@ -1,10 +1,14 @@
 //! The schema: every table, view, sequence and function, as one value in the cluster's catalog.
 //!
-//! Expressions and bodies are kept as the text that the user wrote, and bound again by each node.
+//! Objects refer to each other by OID and to columns by position, so names are free to change.
 //! Beside the schema lies its stamp, a hash of its content. Plans are cached by that, because the
 //! catalog's own version also changes with every write to a reference table.
 
 mod database;
+mod definition;
+mod deparse;
+mod dependency;
+mod namespace;
 mod relation;
 mod routine;
 mod table;
@@ -13,16 +17,19 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
 
 pub use database::Database;
+pub use definition::*;
+pub use dependency::{Dependency, Object};
+pub use namespace::*;
 pub use relation::Relation;
 pub use routine::{Language, Parameter, Returns, Routine};
 use serde::{Deserialize, Serialize};
 use shardline_store::{Batch, Space};
 use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
-use shardline_value::{Context, Result, SqlError, Type, key};
+use shardline_value::{Context, Result, Type, key};
 pub use table::*;
 
 use crate::access::{Access, Grant};
-use crate::{Column, bail, error, job};
+use crate::{Column, job};
 
 const SCHEMA_SPACE: Space = FIRST_ENGINE_SPACE;
 const SCHEMA_KEY: &[u8] = b"schema";
@@ -40,11 +47,15 @@ pub struct Stamp(u64);
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Schema {
+    /// How names are looked up. It is the session's, and is not saved.
+    #[serde(skip)]
+    pub path: SearchPath,
+    pub namespaces: Namespaces,
     pub tables: BTreeMap<Oid, Table>,
     pub views: BTreeMap<Oid, View>,
     pub sequences: BTreeMap<Oid, Sequence>,
     pub routines: BTreeMap<Oid, Routine>,
-    /// On a relation, or on one of a table's columns.
+    /// On an object, or on one of a relation's columns.
     pub comments: BTreeMap<(Oid, Option<usize>), String>,
     pub access: Access,
     oids_used: u32,
@@ -55,12 +66,11 @@ pub struct Schema {
 pub struct View {
     pub id: Oid,
     pub name: String,
-    pub columns: Vec<String>,
-    /// The columns that the query had when the view was made, which it must keep.
-    pub outputs: Vec<Column>,
-    pub query: String,
-    /// The tables and views that the query names.
-    pub reads: Vec<Oid>,
+    pub namespace: Oid,
+    pub columns: Vec<Column>,
+    pub query: Definition,
+    /// What the query itself calls the columns.
+    pub query_names: Vec<String>,
 }
 
 /// Its `n`th number is `first + n * increment`, where `n` comes from a counter of the cluster.
@@ -68,6 +78,7 @@ pub struct View {
 pub struct Sequence {
     pub id: Oid,
     pub name: String,
+    pub namespace: Oid,
     pub ty: Type,
     /// Counters cannot be set back, so a restart takes a new one.
     pub counter: u64,
@@ -115,59 +126,16 @@ impl Schema {
         Space(SCHEMA_SPACE.0 + self.spaces_used)
     }
 
-    pub fn find_table(&self, name: &str) -> Option<&Table> {
-        self.tables.values().find(|table| table.name == name)
-    }
-
-    pub fn table_named(&self, name: &str) -> Result<&Table> {
-        match self.find_table(name) {
-            Some(table) => Ok(table),
-            None if self.find_relation(name).is_some() => {
-                bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table")
-            }
-            None => Err(no_such_relation(name)),
+    /// The columns of a table or a view.
+    pub fn row_type(&self, relation: Oid) -> Result<Vec<Column>> {
+        match self.views.get(&relation) {
+            Some(view) => Ok(view.columns.clone()),
+            None => self.table(relation).map(Table::row_type),
         }
-    }
-
-    pub fn find_view(&self, name: &str) -> Option<&View> {
-        self.views.values().find(|view| view.name == name)
-    }
-
-    pub fn find_sequence(&self, name: &str) -> Option<&Sequence> {
-        self.sequences.values().find(|sequence| sequence.name == name)
-    }
-
-    pub fn sequence_named(&self, name: &str) -> Result<&Sequence> {
-        match self.find_sequence(name) {
-            Some(sequence) => Ok(sequence),
-            None if self.find_relation(name).is_none() => Err(no_such_relation(name)),
-            None => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a sequence"),
-        }
-    }
-
-    pub fn find_index(&self, name: &str) -> Option<(&Table, &Index)> {
-        self.indexes().find(|(_, index)| index.name == name)
     }
 
     pub fn indexes(&self) -> impl Iterator<Item = (&Table, &Index)> {
         self.tables.values().flat_map(|table| table.indexes.iter().map(move |index| (table, index)))
-    }
-
-    /// Tables, views, sequences and indexes share one set of names.
-    pub fn find_relation(&self, name: &str) -> Option<Oid> {
-        (self.find_table(name).map(|table| table.id))
-            .or_else(|| self.find_view(name).map(|view| view.id))
-            .or_else(|| self.find_sequence(name).map(|sequence| sequence.id))
-            .or_else(|| self.find_index(name).map(|(_, index)| index.id))
-    }
-
-    pub fn relation_name(&self, id: Oid) -> Option<&str> {
-        let index = || self.indexes().find(|(_, index)| index.id == id);
-        (self.tables.get(&id).map(|table| &table.name))
-            .or_else(|| self.views.get(&id).map(|view| &view.name))
-            .or_else(|| self.sequences.get(&id).map(|sequence| &sequence.name))
-            .or_else(|| index().map(|(_, index)| &index.name))
-            .map(String::as_str)
     }
 
     /// The table or index that a stored key belongs to, and the key in words: `id = 7`.
@@ -197,18 +165,10 @@ impl Schema {
         });
     }
 
-    pub fn routines_named(&self, name: &str) -> Vec<&Routine> {
-        self.routines.values().filter(|routine| routine.name == name).collect()
-    }
-
     /// The foreign keys that point at a table, each with the table that it belongs to.
     pub fn references_to(&self, parent: Oid) -> impl Iterator<Item = (&Table, &ForeignKey)> {
         let tables = self.tables.values();
         let keys = tables.flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)));
         keys.filter(move |(_, key)| key.parent == parent)
     }
-}
-
-pub fn no_such_relation(name: &str) -> SqlError {
-    error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")
 }

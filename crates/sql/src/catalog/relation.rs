@@ -37,12 +37,12 @@ impl Relation {
         };
         let checks =
             table.checks.iter().map(|check| bind::check(database, table, &check.condition));
-        let derived = table.columns.iter().enumerate().filter(|(_, column)| column.is_derived());
-        let derived = derived.map(|(position, column)| {
-            Ok((position, bind::derived(database, table, &column.name, column.presence)?.expr))
-        });
+        let mut derived = Vec::new();
+        for position in positions.clone() {
+            derived.extend(bind::derived(database, table, position)?.map(|it| (position, it.expr)));
+        }
         Ok(Relation {
-            derived: derived.collect::<Result<_>>()?,
+            derived,
             table: table.clone(),
             stored: positions.clone().filter(is_stored).collect(),
             checks: checks.collect::<Result<_>>()?,

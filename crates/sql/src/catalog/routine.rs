@@ -3,15 +3,18 @@
 use serde::{Deserialize, Serialize};
 use shardline_value::Type;
 
-use super::Oid;
+use super::{Definition, Oid};
 use crate::Column;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Routine {
     pub id: Oid,
     pub name: String,
+    pub namespace: Oid,
     pub parameters: Vec<Parameter>,
     pub returns: Returns,
+    /// The table or view that it was declared to return. `returns` follows its columns.
+    pub returns_rows_of: Option<Oid>,
     pub returns_set: bool,
     pub is_procedure: bool,
     /// It returns NULL, without running, if any argument is NULL.
@@ -24,6 +27,9 @@ pub struct Routine {
     pub settings: Vec<(String, String)>,
     pub language: Language,
     pub body: String,
+    /// A body that was written as `RETURN expression`, and so bound when it was defined. One in
+    /// quotes is bound when it runs, as in PostgreSQL.
+    pub bound_body: Option<Definition>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -33,7 +39,7 @@ pub struct Parameter {
     pub ty: Type,
     pub is_input: bool,
     pub is_output: bool,
-    pub default: Option<String>,
+    pub default: Option<Definition>,
 }
 
 /// A call yields one value. A row is an array of its columns, and a set is an array of rows.

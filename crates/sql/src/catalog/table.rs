@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 use shardline_store::Space;
 use shardline_value::{Result, Type, Value};
 
-use super::Oid;
+use super::{Definition, Oid};
 use crate::{Column, error};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Table {
     pub id: Oid,
     pub name: String,
+    pub namespace: Oid,
     pub columns: Vec<Attribute>,
     pub space: Space,
     /// The columns that rows are stored under: the primary key if it can serve, else a made-up one.
@@ -39,7 +40,9 @@ pub struct Attribute {
     pub name: String,
     pub ty: Type,
     pub not_null: bool,
-    pub default: Option<String>,
+    pub default: Option<Definition>,
+    /// For the hidden column of an index, what it is worked out from.
+    pub derivation: Option<Definition>,
     pub identity: Option<Identity>,
     /// Its value in rows that were written before it was added.
     pub missing: Value,
@@ -58,7 +61,7 @@ pub enum Presence {
     /// The random id that tells apart the rows of a table without a primary key.
     RowId,
     Dropped,
-    /// Kept equal to an index's expression, whose text is its name.
+    /// Kept equal to an index's expression.
     Derived,
     /// The same for an index's `WHERE`, but NULL where that is false.
     Condition,
@@ -72,6 +75,20 @@ pub struct Index {
     pub columns: Vec<usize>,
     /// Where its entries are, distributed by its first column. `None` if it is the table's own key.
     pub space: Option<Space>,
+    /// How each element was declared. None of it changes an answer, so it is only shown.
+    pub options: Vec<ElementOptions>,
+    /// The columns of `INCLUDE`. They too are only shown: every entry leads to its whole row.
+    pub included: Vec<usize>,
+    /// The access method, as in `USING btree`.
+    pub method: String,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct ElementOptions {
+    pub is_descending: bool,
+    pub nulls_first: bool,
+    pub operator_class: Option<String>,
+    pub collation: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -86,7 +103,7 @@ pub enum IndexKind {
 pub struct Check {
     pub id: Oid,
     pub name: String,
-    pub condition: String,
+    pub condition: Definition,
     pub columns: Vec<usize>,
 }
 
@@ -120,6 +137,7 @@ impl Attribute {
             ty,
             not_null: false,
             default: None,
+            derivation: None,
             identity: None,
             missing: Value::Null,
             presence: Presence::Visible,
@@ -221,9 +239,23 @@ impl Table {
         self.indexes.iter().filter_map(|index| index.space).chain([self.space])
     }
 
+    pub fn constraints(&self) -> impl Iterator<Item = (Oid, &str)> {
+        let keys = self.indexes.iter().filter(|index| index.is_constraint());
+        (keys.map(|index| (index.id, &*index.name)))
+            .chain(self.checks.iter().map(|check| (check.id, &*check.name)))
+            .chain(self.foreign_keys.iter().map(|key| (key.id, &*key.name)))
+    }
+
     pub fn has_constraint(&self, name: &str) -> bool {
-        self.indexes.iter().any(|index| index.is_constraint() && index.name == name)
-            || self.checks.iter().any(|check| check.name == name)
-            || self.foreign_keys.iter().any(|key| key.name == name)
+        self.constraints().any(|(_, own)| own == name)
+    }
+
+    pub fn constraint_named(&self, name: &str) -> Result<Oid> {
+        self.constraints().find(|&(_, own)| own == name).map(|(id, _)| id).ok_or_else(|| {
+            error!(
+                UNDEFINED_OBJECT,
+                "constraint \"{name}\" of relation \"{}\" does not exist", self.name
+            )
+        })
     }
 }

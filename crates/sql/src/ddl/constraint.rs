@@ -2,17 +2,18 @@
 
 use pg_raw_parse::nodes::Constraint;
 use pg_raw_parse::raw::ConstrType;
-use shardline_value::{Cast, Coercion, Result, SqlState, Type};
+use shardline_value::{Cast, Coercion, Result, Type};
 
 use super::Editor;
+use super::rename::check_no_constraint;
 use super::table::Placed;
-use crate::catalog::{Check, Database, ForeignKey, Index, IndexKind, Oid, Reaction, Table};
-use crate::execute::{Flow, Stop, breathe};
+use crate::catalog::{Check, ForeignKey, Index, IndexKind, Oid, Reaction, Table};
+
 use crate::parse::tree;
 use crate::{bail, bind, error, refuse};
 
 /// What a table's rows must be put through, now that it has a new constraint.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Consequence {
     Rewrite,
     Fill(Oid),
@@ -39,13 +40,8 @@ impl Editor<'_> {
         {
             refuse!("NOT VALID, NULLS NOT DISTINCT or USING INDEX");
         }
-        if let Some(name) = constraint.conname().filter(|name| table.has_constraint(name)) {
-            bail!(
-                DUPLICATE_OBJECT,
-                "constraint \"{name}\" for relation \"{}\" already exists",
-                table.name
-            );
-        }
+        constraint.conname().map_or(Ok(()), |name| check_no_constraint(table, name))?;
+        let included = columns_named(table, tree::names(constraint.including()))?;
         let listed = if constraint.contype == CONSTR_FOREIGN {
             constraint.fk_attrs()
         } else {
@@ -63,11 +59,11 @@ impl Editor<'_> {
             }
             CONSTR_PRIMARY => {
                 columns.iter().for_each(|&column| self.table(id).columns[column].not_null = true);
-                self.add_index(id, constraint.conname(), IndexKind::PrimaryKey, columns)?;
+                self.add_index(id, constraint.conname(), IndexKind::PrimaryKey, columns, included)?;
                 Ok(Consequence::Rewrite)
             }
             CONSTR_UNIQUE => self
-                .add_index(id, constraint.conname(), IndexKind::UniqueConstraint, columns)
+                .add_index(id, constraint.conname(), IndexKind::UniqueConstraint, columns, included)
                 .map(Consequence::Fill),
             CONSTR_CHECK => self.add_check(id, constraint).map(|()| Consequence::CheckRows),
             CONSTR_FOREIGN => {
@@ -84,26 +80,39 @@ impl Editor<'_> {
         name: Option<&str>,
         kind: IndexKind,
         columns: Vec<usize>,
+        included: Vec<usize>,
     ) -> Result<Oid> {
         let name = name.map(String::from).unwrap_or_else(|| {
-            let table = &self.schema.tables[&table];
+            let (table, columns) =
+                (&self.schema.tables[&table], [&columns[..], &included].concat());
             match kind {
                 IndexKind::PrimaryKey => self.name_for(table, &[], "pkey"),
                 IndexKind::UniqueConstraint => self.name_for(table, &columns, "key"),
                 IndexKind::Unique | IndexKind::Plain => self.name_for(table, &columns, "idx"),
             }
         });
-        self.is_free(&name, false)?;
+        self.is_free(self.schema.tables[&table].namespace, &name, false)?;
         let (id, space) = (self.schema.new_oid(), Some(self.schema.new_space()));
-        self.table(table).indexes.push(Index { id, name, kind, columns, space });
+        let (options, method) = (Vec::new(), "btree".into());
+        self.table(table).indexes.push(Index {
+            id,
+            name,
+            kind,
+            columns,
+            space,
+            options,
+            included,
+            method,
+        });
         Ok(id)
     }
 
     fn add_check(&mut self, table: Oid, constraint: &Constraint) -> Result<()> {
-        let condition = self.expression_after("(", constraint.location, usize::MAX);
+        let text = self.expression_after("(", constraint.location, usize::MAX);
         let definition = &self.schema.tables[&table];
-        let columns =
-            bind::check(&Database::draft(&self.schema), definition, &condition)?.columns();
+        let (condition, _) =
+            self.define(&text, Some(definition), "check constraints", bind::as_check)?;
+        let columns: Vec<usize> = condition.columns_of(table).collect();
         let named_for = if columns.len() == 1 { &columns[..] } else { &[] };
         let name = constraint
             .conname()
@@ -158,19 +167,6 @@ impl Editor<'_> {
                 "number of referencing and referenced columns for foreign key disagree"
             );
         }
-        for (&own, &its) in columns.iter().zip(&parent_columns) {
-            let (own, its) = (child.columns[own].ty, parent.columns[its].ty);
-            if !make_equal_keys(own, its) {
-                if Cast::find(own, its, Coercion::Implicit).is_some() {
-                    refuse!("a foreign key from {own} to {its}");
-                }
-                return Err(error!(
-                    DATATYPE_MISMATCH,
-                    "foreign key constraint \"{name}\" cannot be implemented"
-                )
-                .with_detail(format!("Its columns are of incompatible types: {own} and {its}.")));
-            }
-        }
         let (parent, parent_index, id) = (parent.id, index.id, self.schema.new_oid());
         let (on_delete, on_update) =
             (reaction(constraint.fk_del_action as u8), reaction(constraint.fk_upd_action as u8));
@@ -184,59 +180,27 @@ impl Editor<'_> {
             on_delete,
             on_update,
         };
+        check_key_types(&self.schema.tables[&table], &self.schema.tables[&parent], &key)?;
         self.table(table).foreign_keys.push(key);
         Ok(id)
     }
+}
 
-    /// Installs the schema, and brings a table's rows into line with it.
-    pub(super) async fn enforce(&mut self, table: Oid, consequence: Consequence) -> Flow<()> {
-        let outcome = match consequence {
-            Consequence::Rewrite => self.rewrite(table, None).await,
-            _ => self.review(table, consequence).await,
-        };
-        outcome.map_err(|stop| {
-            let Stop::Error(mut error) = stop else { return stop };
-            let name = |name: &Option<String>| name.clone().unwrap_or_default();
-            let (table, column, constraint) = (name(&error.table), name(&error.column), name(&error.constraint));
-            error.message = match error.code {
-                SqlState::UNIQUE_VIOLATION => format!("could not create unique index \"{constraint}\""),
-                SqlState::NOT_NULL_VIOLATION => format!("column \"{column}\" of relation \"{table}\" contains null values"),
-                SqlState::CHECK_VIOLATION => {
-                    format!("check constraint \"{constraint}\" of relation \"{table}\" is violated by some row")
-                }
-                _ => return Stop::Error(error),
-            };
-            Stop::Error(error)
-        })
-    }
-
-    async fn review(&mut self, table: Oid, consequence: Consequence) -> Flow<()> {
-        self.install().await?;
-        let (run, relation) = (self.run, self.run.database().relation(table)?);
-        let (frame, table) = (run.frame(Vec::new()), &relation.table);
-        for share in self.shares(table) {
-            let rows = self.read_share(table, &share).await?;
-            match consequence {
-                Consequence::Fill(id) => {
-                    for index in table.indexes.iter().filter(|index| index.id == id) {
-                        run.fill_index(&relation, index, &rows).await?;
-                    }
-                }
-                Consequence::CheckParents(id) => {
-                    for key in table.foreign_keys.iter().filter(|key| key.id == id) {
-                        run.check_parents(&relation, key, &rows).await?;
-                    }
-                }
-                Consequence::CheckRows | Consequence::Rewrite => {
-                    for row in rows.iter() {
-                        run.check_row(&frame, &relation, row)?;
-                        breathe!(run);
-                    }
-                }
+pub fn check_key_types(child: &Table, parent: &Table, key: &ForeignKey) -> Result<()> {
+    for (&own, &its) in key.columns.iter().zip(&key.parent_columns) {
+        let (own, its) = (child.columns[own].ty, parent.columns[its].ty);
+        if !make_equal_keys(own, its) {
+            if Cast::find(own, its, Coercion::Implicit).is_some() {
+                refuse!("a foreign key from {own} to {its}");
             }
+            return Err(error!(
+                DATATYPE_MISMATCH,
+                "foreign key constraint \"{}\" cannot be implemented", key.name
+            )
+            .with_detail(format!("Its columns are of incompatible types: {own} and {its}.")));
         }
-        Ok(())
     }
+    Ok(())
 }
 
 pub fn column_named(table: &Table, name: &str) -> Result<usize> {

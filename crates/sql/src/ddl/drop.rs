@@ -2,163 +2,143 @@
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{DropStmt, TruncateStmt};
-use pg_raw_parse::raw::{DropBehavior, ObjectType};
-use shardline_value::{Result, SqlError, SqlState};
+use pg_raw_parse::raw::DropBehavior;
+use shardline_value::Result;
 
 use super::Editor;
-use crate::catalog::{ForeignKey, IndexKind, Oid};
-use crate::parse::lexer::quote_if_needed;
+use super::constraint::Consequence;
+use crate::catalog::{Distribution, IndexKind, Object, Oid, SYSTEM_NAMESPACES};
 use crate::parse::tree;
-use crate::{Severity, bail, error, refuse};
+use crate::{Severity, bail, error};
 
 impl Editor<'_> {
     pub(super) fn drop(&mut self, statement: &DropStmt) -> Result<&'static str> {
-        use ObjectType::*;
-        let (kind, tag) = match statement.remove_type {
-            OBJECT_TABLE => ("table", "DROP TABLE"),
-            OBJECT_VIEW => ("view", "DROP VIEW"),
-            OBJECT_INDEX => ("index", "DROP INDEX"),
-            OBJECT_SEQUENCE => ("sequence", "DROP SEQUENCE"),
-            OBJECT_FUNCTION => ("function", "DROP FUNCTION"),
-            OBJECT_PROCEDURE => ("procedure", "DROP PROCEDURE"),
-            OBJECT_ROUTINE => ("routine", "DROP ROUTINE"),
-            _ => refuse!("{}", tree::leading_words(self.text)),
-        };
-        let mut doomed = Vec::new();
+        let (kind, mut targets) = (self.kind(statement.remove_type)?, Vec::new());
         for object in statement.objects() {
-            let found = match object {
-                Node::ObjectWithArgs(routine) => self.find_routine(kind, routine),
-                name => self.find_relation(
-                    kind,
-                    tree::members(name).into_iter().filter_map(Node::as_str).collect(),
-                ),
-            };
-            match found {
-                Ok(id) => doomed.push(id),
+            match self.find(kind, object) {
+                Ok(id) => targets.push(self.check_independent(id).map(|()| Object::Whole(id))?),
                 Err(error) => {
                     let is_missing = error.message.ends_with("does not exist");
                     self.object(error, statement.missing_ok && is_missing)?;
                 }
             }
         }
-        self.drop_all(doomed, statement.behavior == DropBehavior::DROP_CASCADE)?;
-        Ok(tag)
+        self.drop_all(&targets, statement.behavior == DropBehavior::DROP_CASCADE)?;
+        Ok(kind.drop)
     }
 
-    fn find_relation(&self, kind: &str, parts: Vec<&str>) -> Result<Oid> {
-        let (name, schema) = (tree::unqualified(&parts)?, &self.schema);
-        let Some(id) = schema.find_relation(name) else {
-            let code = if kind == "index" {
-                SqlState::UNDEFINED_OBJECT
-            } else {
-                SqlState::UNDEFINED_TABLE
-            };
-            return Err(SqlError::new(code, format!("{kind} \"{name}\" does not exist")));
+    /// Some objects are only how another is implemented, and not even `CASCADE` drops them alone.
+    fn check_independent(&self, id: Oid) -> Result<()> {
+        let schema = &self.schema;
+        let column = schema.sequences.get(&id).and_then(|sequence| sequence.owner);
+        let whole = match (schema.index(id), column) {
+            (Some((_, index)), _) if index.is_constraint() => schema.describe(Object::Whole(id)),
+            (_, Some((table, column)))
+                if self.identity_sequence(table, column).ok() == Some(id) =>
+            {
+                schema.describe(Object::Column(table, column))
+            }
+            _ if SYSTEM_NAMESPACES.iter().any(|&(system, _)| system == id) => {
+                Some("the database system".into())
+            }
+            _ => None,
         };
-        let is_of_kind = match kind {
-            "table" => schema.tables.contains_key(&id),
-            "view" => schema.views.contains_key(&id),
-            "sequence" => schema.sequences.contains_key(&id),
-            _ => schema.find_index(name).is_some(),
-        };
-        if !is_of_kind {
-            bail!(
-                WRONG_OBJECT_TYPE,
-                "\"{name}\" is not {} {kind}",
-                if kind == "index" { "an" } else { "a" }
-            );
-        }
-        match schema.find_index(name) {
-            Some((table, index)) if index.is_constraint() => bail!(
-                DEPENDENT_OBJECTS_STILL_EXIST,
-                "cannot drop index {name} because constraint {name} on table {} requires it",
-                table.name
-            ),
-            _ => Ok(id),
-        }
+        let Some(whole) = whole else { return Ok(()) };
+        let name = schema.relation_name(id).unwrap_or(schema.namespace_name(id));
+        bail!(DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop {name} because {whole} requires it")
     }
 
-    fn drop_all(&mut self, mut doomed: Vec<Oid>, cascades: bool) -> Result<()> {
-        while let Some(view) = self.schema.views.values().find(|view| {
-            !doomed.contains(&view.id) && view.reads.iter().any(|read| doomed.contains(read))
-        }) {
-            self.depends(&format!("view {}", view.name), cascades)?;
-            doomed.push(view.id);
-        }
-        for id in &doomed {
-            self.schema.views.remove(id);
-            self.schema.routines.remove(id);
-            self.schema
-                .sequences
-                .retain(|_, sequence| sequence.owner.is_none_or(|(table, _)| table != *id));
-            self.dropped
-                .extend(self.schema.tables.remove(id).iter().flat_map(|table| table.spaces()));
-            let indexed =
-                self.schema.indexes().find(|(_, index)| index.id == *id).map(|(t, _)| t.id);
-            if let Some(table) = indexed {
-                self.drop_index(table, *id, cascades)?;
+    /// Drops some objects and all that belongs to them. What else needs them goes only by `CASCADE`.
+    pub(super) fn drop_all(&mut self, targets: &[Object], cascades: bool) -> Result<()> {
+        let doomed = self.schema.doomed_by(targets);
+        let describe = |object| self.schema.describe(object).unwrap_or_default();
+        let others = doomed.iter().filter_map(|&(object, needed)| Some((object, needed?)));
+        let lines = others.map(|(object, needed)| match cascades {
+            true => format!("drop cascades to {}", describe(object)),
+            false => format!("{} depends on {}", describe(object), describe(needed)),
+        });
+        match (&lines.collect::<Vec<_>>()[..], cascades) {
+            ([], _) => {}
+            ([only], true) => {
+                self.run.notify(Severity::Notice, error!(SUCCESSFUL_COMPLETION, "{only}"))?
             }
-            if let Some(sequence) = self.schema.sequences.remove(id) {
-                self.drop_defaults(&sequence.name, cascades)?;
+            (lines, true) => {
+                let count = lines.len();
+                let notice =
+                    error!(SUCCESSFUL_COMPLETION, "drop cascades to {count} other objects");
+                self.run.notify(Severity::Notice, notice.with_detail(lines.join("\n")))?
             }
-        }
-        self.drop_foreign_keys(|key| doomed.contains(&key.parent), cascades)
-    }
-
-    pub(super) fn drop_index(&mut self, table: Oid, id: Oid, cascades: bool) -> Result<()> {
-        self.drop_foreign_keys(|key| key.parent_index == id, cascades)?;
-        let removed: Vec<_> =
-            self.table(table).indexes.extract_if(.., |index| index.id == id).collect();
-        for &column in removed.iter().flat_map(|index| &index.columns) {
-            let column = &mut self.table(table).columns[column];
-            if column.is_derived() {
-                column.retire();
+            (lines, false) => {
+                let (what, it) = match *targets {
+                    [only] => (describe(only), "it"),
+                    _ => ("desired object(s)".into(), "them"),
+                };
+                return Err(error!(
+                    DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop {what} because other objects depend on {it}"
+                )
+                .with_detail(lines.join("\n"))
+                .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
             }
         }
-        // If it is the primary key, its space goes when the table is rewritten.
-        let others = removed.iter().filter(|index| index.kind != IndexKind::PrimaryKey);
-        self.dropped.extend(others.filter_map(|index| index.space));
+        doomed.into_iter().for_each(|(object, _)| self.remove(object));
         Ok(())
     }
 
-    fn drop_foreign_keys(
-        &mut self,
-        is_doomed: impl Fn(&ForeignKey) -> bool,
-        cascades: bool,
-    ) -> Result<()> {
-        let mut gone = Vec::new();
-        for table in self.schema.tables.values_mut() {
-            let keys = table.foreign_keys.extract_if(.., |key| is_doomed(key));
-            gone.extend(keys.map(|key| format!("constraint {} on table {}", key.name, table.name)));
-        }
-        gone.iter().try_for_each(|key| self.depends(key, cascades))
-    }
-
-    fn drop_defaults(&mut self, sequence: &str, cascades: bool) -> Result<()> {
-        let call = format!("nextval('{}'", quote_if_needed(sequence));
-        let mut gone = Vec::new();
-        for column in self.schema.tables.values_mut().flat_map(|table| &mut table.columns) {
-            if column.default.take_if(|default| default.contains(&call)).is_some() {
-                gone.push(format!("default value for column {}", column.name));
+    /// Takes one object out of the schema, if it is still there, whatever depends on it.
+    pub(super) fn remove(&mut self, object: Object) {
+        let schema = &mut self.schema;
+        let is_gone = |id, column: Option<usize>| {
+            object.contains(column.map_or(Object::Whole(id), |column| Object::Column(id, column)))
+        };
+        schema.comments.retain(|&(id, column), _| !is_gone(id, column));
+        match object {
+            Object::Default(table, column) => {
+                let column = &mut self.table(table).columns[column];
+                (column.default, column.identity) = (None, None);
+            }
+            Object::Column(id, column) => {
+                let table = self.table(id);
+                table.columns[column].retire();
+                if table.distribution == Distribution::By(column) {
+                    table.distribution = Distribution::Default;
+                }
+                if table.key.contains(&column) {
+                    self.require(id, Consequence::Rewrite);
+                }
+            }
+            Object::Whole(id) => {
+                schema.namespaces.0.retain(|_, own| *own != id);
+                schema.views.remove(&id);
+                schema.sequences.remove(&id);
+                schema.routines.remove(&id);
+                self.dropped.extend(schema.tables.remove(&id).iter().flat_map(|it| it.spaces()));
+                for table in schema.tables.values_mut() {
+                    table.checks.retain(|check| check.id != id);
+                    table.foreign_keys.retain(|key| key.id != id);
+                }
+                if let Some((table, _)) = self.schema.index(id) {
+                    self.remove_index(table.id, id);
+                }
             }
         }
-        gone.iter().try_for_each(|default| self.depends(default, cascades))
     }
 
-    /// Lets something go with what it depends on, or objects.
-    fn depends(&self, dependent: &str, cascades: bool) -> Result<()> {
-        if cascades {
-            return self.run.notify(
-                Severity::Notice,
-                error!(SUCCESSFUL_COMPLETION, "drop cascades to {dependent}"),
-            );
+    fn remove_index(&mut self, table: Oid, id: Oid) {
+        let removed: Vec<_> =
+            self.table(table).indexes.extract_if(.., |index| index.id == id).collect();
+        for index in removed {
+            let columns = &mut self.table(table).columns;
+            for column in index.columns {
+                if columns[column].is_derived() {
+                    columns[column].retire();
+                }
+            }
+            self.dropped.extend(index.space);
+            if index.kind == IndexKind::PrimaryKey {
+                self.require(table, Consequence::Rewrite);
+            }
         }
-        Err(error!(
-            DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop it because other objects depend on it"
-        )
-        .with_detail(format!("The {dependent} depends on it."))
-        .with_hint("Use DROP ... CASCADE to drop the dependent objects too."))
     }
 
     /// A table is emptied by giving it new spaces.

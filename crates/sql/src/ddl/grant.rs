@@ -8,7 +8,7 @@ use shardline_value::Result;
 use super::Editor;
 use crate::access::Privilege::{self, *};
 use crate::access::{Grant, PUBLIC};
-use crate::catalog::{Oid, no_such_relation};
+use crate::catalog::Oid;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
 use crate::{bail, refuse};
@@ -51,22 +51,24 @@ impl Editor<'_> {
     fn granted_objects(&self, statement: &GrantStmt, kind: &str) -> Result<Vec<Oid>> {
         let schema = &self.schema;
         if statement.targtype == GrantTargetType::ACL_TARGET_ALL_IN_SCHEMA {
-            for name in Lexer::new(self.object_list("schema")).filter_map(|token| token.name()) {
-                tree::unqualified(&[&name, ""])?;
-            }
+            let names = Lexer::new(self.object_list("schema")).filter_map(|token| token.name());
+            let namespaces =
+                names.map(|name| schema.namespace_named(&name)).collect::<Result<Vec<_>>>()?;
             let routines = schema.routines.values();
             let routines =
                 routines.filter(|r| kind == "routine" || r.is_procedure == (kind == "procedure"));
-            return Ok(match kind {
+            let mut all: Vec<Oid> = match kind {
                 "table" => schema.tables.keys().chain(schema.views.keys()).copied().collect(),
                 "sequence" => schema.sequences.keys().copied().collect(),
                 _ => routines.map(|routine| routine.id).collect(),
-            });
+            };
+            all.retain(|&id| schema.namespace_of(id).is_some_and(|it| namespaces.contains(&it)));
+            return Ok(all);
         }
         if matches!(kind, "table" | "sequence") {
             let relations = statement.objects().iter().map(|relation| {
                 let name = tree::relation_name(Some(relation))?;
-                schema.find_relation(name).ok_or_else(|| no_such_relation(name))
+                schema.relation_named(name)
             });
             return relations.collect();
         }

@@ -5,70 +5,112 @@
 //! index's last column: the other rows then have entries too, but NULLs never clash.
 
 use pg_raw_parse::Node;
-use pg_raw_parse::nodes::IndexStmt;
-use shardline_value::Result;
+use pg_raw_parse::nodes::{IndexElem, IndexStmt};
+use pg_raw_parse::raw::{SortByDir, SortByNulls};
+use shardline_value::{Result, Type};
 
 use super::Editor;
 use super::constraint::{Consequence, column_named};
 use super::table::storage_option;
-use crate::catalog::{Attribute, Database, IndexKind, Oid, Presence};
-use crate::execute::Flow;
+use crate::catalog::{Attribute, ElementOptions, IndexKind, Oid, Presence};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
-use crate::{bind, refuse};
+use crate::{bail, bind, refuse};
 
 impl Editor<'_> {
-    pub(super) async fn create_index(&mut self, create: &IndexStmt) -> Flow<()> {
+    pub(super) fn create_index(&mut self, create: &IndexStmt) -> Result<()> {
         let table = self.schema.table_named(tree::relation_name(create.relation())?)?;
-        let (id, width) = (table.id, table.columns.len());
-        if !matches!(create.access_method(), Some("btree" | "hash")) || create.nulls_not_distinct {
+        let (id, namespace, width) = (table.id, table.namespace, table.columns.len());
+        let method = create.access_method().unwrap_or_default();
+        if !matches!(method, "btree" | "hash") || create.nulls_not_distinct {
             refuse!("this kind of index");
         }
         create.options().iter().try_for_each(storage_option)?;
-        if !create.idxname().map_or(Ok(true), |name| self.is_free(name, create.if_not_exists))? {
+        if let Some(name) = create.idxname()
+            && !self.is_free(namespace, name, create.if_not_exists)?
+        {
             return Ok(());
         }
-        // Neither a column's direction nor INCLUDE can change an answer.
-        for included in create.index_including_params() {
-            if let Node::IndexElem(element) = included {
-                column_named(self.table(id), element.name().unwrap_or_default())?;
+        let included = create.index_including_params().iter().map(|node| match node {
+            Node::IndexElem(element) if let Some(name) = element.name() => {
+                column_named(table, name)
             }
-        }
-        let mut columns = Vec::new();
+            _ => bail!(FEATURE_NOT_SUPPORTED, "expressions are not supported in included columns"),
+        });
+        let included = included.collect::<Result<_>>()?;
+        let (mut columns, mut options) = (Vec::new(), Vec::new());
         for (element, text) in create.index_params().iter().zip(element_texts(self.text)) {
-            columns.push(match (element.name(), element.expr()) {
+            let column = match (element.name(), element.expr()) {
                 (Some(name), Node::None) => column_named(self.table(id), name)?,
-                _ => self.derive(id, text, Presence::Derived)?,
-            });
+                (_, node) => {
+                    let name = bind::column_name(node).unwrap_or("expr");
+                    self.derive(id, name, text, Presence::Derived)?
+                }
+            };
+            options.push(element_options(element, self.table(id).columns[column].ty)?);
+            columns.push(column);
         }
         if !tree::is_absent(create.where_clause()) {
-            columns.push(self.derive(
-                id,
-                tree::text_after(self.text, "where"),
-                Presence::Condition,
-            )?);
+            let text = tree::text_after(self.text, "where");
+            columns.push(self.derive(id, "predicate", text, Presence::Condition)?);
         }
         let kind = if create.unique { IndexKind::Unique } else { IndexKind::Plain };
-        let index = self.add_index(id, create.idxname(), kind, columns)?;
-        let has_grown = self.table(id).columns.len() > width;
-        self.enforce(id, if has_grown { Consequence::Rewrite } else { Consequence::Fill(index) })
-            .await
+        let index = self.add_index(id, create.idxname(), kind, columns, included)?;
+        let table = self.table(id);
+        let has_grown = table.columns.len() > width;
+        let added = table.indexes.last_mut().expect("it was just added");
+        (added.options, added.method) = (options, method.into());
+        self.require(id, if has_grown { Consequence::Rewrite } else { Consequence::Fill(index) });
+        Ok(())
     }
 
-    fn derive(&mut self, id: Oid, text: &str, presence: Presence) -> Result<usize> {
-        let table = &self.schema.tables[&id];
-        let ty = bind::derived(&Database::draft(&self.schema), table, text, presence)?.ty;
-        let columns = &mut self.table(id).columns;
-        columns.push(Attribute { presence, ..Attribute::new(text, ty) });
+    fn derive(&mut self, id: Oid, name: &str, text: &str, presence: Presence) -> Result<usize> {
+        let table = Some(&self.schema.tables[&id]);
+        let (definition, value) =
+            self.define(text, table, "index expressions", |binder, value| {
+                bind::derive(binder, value, presence)
+            })?;
+        let (derivation, columns) = (Some(definition), &mut self.table(id).columns);
+        columns.push(Attribute { presence, derivation, ..Attribute::new(name, value.ty) });
         Ok(columns.len() - 1)
     }
+}
 
-    /// The hidden columns that are worked out from `column`.
-    pub(super) fn derived_from(&self, id: Oid, column: usize) -> Result<Vec<usize>> {
-        let relation = self.run.database().relation(id)?;
-        let derived = relation.derived.iter().filter(|(_, expr)| expr.columns().contains(&column));
-        Ok(derived.map(|&(position, _)| position).collect())
+fn element_options(element: &IndexElem, ty: Type) -> Result<ElementOptions> {
+    let is_descending = element.ordering == SortByDir::SORTBY_DESC;
+    let nulls_first = match element.nulls_ordering {
+        SortByNulls::SORTBY_NULLS_DEFAULT => is_descending,
+        other => other == SortByNulls::SORTBY_NULLS_FIRST,
+    };
+    let collation = tree::names(element.collation()).pop();
+    if collation.is_some_and(|name| !["C", "POSIX", "default"].contains(&name)) {
+        refuse!("a collation other than \"C\"");
     }
+    // Text is ordered by its bytes, so the classes for patterns are the same as the default ones.
+    let class = tree::names(element.opclass()).pop();
+    let operator_class = match class {
+        Some(
+            name @ ("text_pattern_ops"
+            | "varchar_pattern_ops"
+            | "bpchar_pattern_ops"
+            | "varchar_ops"),
+        ) => {
+            if !ty.is_string() {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "operator class \"{name}\" does not accept data type {ty}"
+                );
+            }
+            Some(name.into())
+        }
+        Some("text_ops") if ty.is_string() => None,
+        Some(name) if name.strip_suffix("_ops") != Some(ty.name()) => {
+            refuse!("the operator class {name} for type {ty}")
+        }
+        Some(_) | None => None,
+    };
+    let collation = collation.filter(|&name| name != "default").map(String::from);
+    Ok(ElementOptions { is_descending, nulls_first, operator_class, collation })
 }
 
 /// Each element of the statement's first list, up to its last bracket. That is all of an expression,

@@ -10,6 +10,10 @@ mod constraint;
 mod drop;
 mod grant;
 mod index;
+mod namespace;
+mod object;
+mod rename;
+mod retype;
 mod rewrite;
 mod role;
 mod routine;
@@ -17,6 +21,8 @@ mod sequence;
 mod setting;
 mod table;
 mod view;
+
+use std::collections::BTreeMap;
 
 use pg_raw_parse::Node;
 use pg_raw_parse::raw::DropBehavior;
@@ -26,7 +32,8 @@ use shardline_store::Space;
 use shardline_value::{Result, SqlError, SqlState};
 
 use crate::access::Privilege;
-use crate::catalog::{Oid, Presence, Schema, Table};
+use crate::bind::{Binder, Typed};
+use crate::catalog::{Database, Definition, Oid, Presence, Returns, Schema, Table};
 use crate::execute::{Boxed, Flow, Run};
 use crate::parse::tree::{self, Tree};
 use crate::{Severity, Tag, error, refuse};
@@ -56,17 +63,12 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
             }
             Node::CreateTableAsStmt(create) => return editor.create_table_as(create).await,
             Node::CreateStmt(create) => editor.create_table(create).map(|()| "CREATE TABLE")?,
-            Node::IndexStmt(create) => {
-                editor.create_index(create).await.map(|()| "CREATE INDEX")?
-            }
-            Node::AlterTableStmt(alter) => {
-                editor.alter_table(alter).await.map(|()| "ALTER TABLE")?
-            }
-            Node::RenameStmt(rename) => {
-                match (editor.rename(rename)?, view::check_views(&editor.schema)) {
-                    (tag, Ok(())) => tag,
-                    (_, Err(_)) => refuse!("renaming what a view uses"),
-                }
+            Node::IndexStmt(create) => editor.create_index(create).map(|()| "CREATE INDEX")?,
+            Node::AlterTableStmt(alter) => editor.alter_table(alter).await?,
+            Node::RenameStmt(rename) => editor.rename(rename)?,
+            Node::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
+            Node::CreateSchemaStmt(create) => {
+                editor.create_namespace(create).map(|()| "CREATE SCHEMA")?
             }
             Node::ViewStmt(create) => editor.create_view(create).map(|()| "CREATE VIEW")?,
             Node::CreateSeqStmt(create) => {
@@ -89,7 +91,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
             _ => refuse!("{}", tree::leading_words(text)),
         };
         run.check_writable(tag)?;
-        editor.install().await?;
+        editor.finish().await?;
         Ok(tag.into())
     })
 }
@@ -102,7 +104,8 @@ fn is_open_to_caller(run: &Run, statement: Node) -> bool {
         Node::TruncateStmt(truncate) if truncate.behavior != DropBehavior::DROP_CASCADE => {
             truncate.relations().iter().all(|relation| {
                 let Node::RangeVar(relation) = relation else { return false };
-                let table = run.database().schema.find_relation(relation.relname().unwrap_or(""));
+                let name = tree::relation_name(Some(relation)).ok();
+                let table = name.and_then(|name| run.database().schema.find_relation(name));
                 table.is_some_and(|table| run.require(&[(table, Privilege::Truncate)]).is_ok())
             })
         }
@@ -120,17 +123,24 @@ struct Editor<'a> {
     schema: Schema,
     /// The spaces that have gone out of use since the schema was last installed.
     dropped: Vec<Space>,
+    /// What the rows of each table must still be put through.
+    pending: BTreeMap<Oid, rewrite::Pending>,
+    /// Each table and foreign key that has had the type of a column changed.
+    retyped_keys: Vec<(Oid, Oid)>,
 }
 
 impl<'a> Editor<'a> {
     fn new(run: &'a Run, text: &'a str) -> Result<Editor<'a>> {
         run.require_superuser("change the schema")?;
+        let (dropped, pending, retyped_keys) = Default::default();
         Ok(Editor {
             run,
             text,
             caller: run.current_role(),
             schema: run.database().schema.clone(),
-            dropped: Vec::new(),
+            dropped,
+            pending,
+            retyped_keys,
         })
     }
 
@@ -138,10 +148,39 @@ impl<'a> Editor<'a> {
         if self.dropped.is_empty() && self.schema.is_same_as(&self.run.database().schema) {
             return Ok(());
         }
-        view::check_views(&self.schema)?;
+        self.follow_row_types()?;
         self.schema.forget_grants_on_dropped();
-        self.forget_comments_on_dropped();
+
         self.run.change_schema(&self.schema, &std::mem::take(&mut self.dropped)).await
+    }
+
+    /// A routine that returns a table's rows returns them as they are now.
+    fn follow_row_types(&mut self) -> Result<()> {
+        let mut routines = std::mem::take(&mut self.schema.routines);
+        for routine in routines.values_mut() {
+            if let Some(relation) = routine.returns_rows_of {
+                routine.returns = Returns::Row(self.schema.row_type(relation)?);
+            }
+        }
+        self.schema.routines = routines;
+        Ok(())
+    }
+
+    /// Binds an expression for keeping, over the columns of `table` if there is one.
+    fn define<T>(
+        &self,
+        text: &str,
+        table: Option<&Table>,
+        clause: &'static str,
+        coerce: impl FnOnce(&mut Binder, Typed) -> Result<T>,
+    ) -> Result<(Definition, T)> {
+        let (database, context) = (Database::draft(&self.schema), &self.run.context());
+        Binder::new(&database, Vec::new()).define_expression(
+            text,
+            context,
+            (table, clause),
+            |binder, value| coerce(binder, value),
+        )
     }
 
     fn table(&mut self, id: Oid) -> &mut Table {
@@ -160,8 +199,8 @@ impl<'a> Editor<'a> {
     }
 
     /// Whether a new relation can have this name.
-    fn is_free(&self, name: &str, is_excused: bool) -> Result<bool> {
-        if self.schema.find_relation(name).is_none() {
+    fn is_free(&self, namespace: Oid, name: &str, is_excused: bool) -> Result<bool> {
+        if self.schema.relation_in(namespace, name).is_none() {
             return Ok(true);
         }
         self.object(error!(DUPLICATE_TABLE, "relation \"{name}\" already exists"), is_excused)?;
@@ -170,26 +209,31 @@ impl<'a> Editor<'a> {
 
     /// Makes up a name for something of a table's, as PostgreSQL does: `wallets_balance_check`.
     fn name_for(&self, table: &Table, columns: &[usize], suffix: &str) -> String {
-        let parts =
-            columns.iter().map(|&column| &table.columns[column]).filter_map(|column| match column
-                .presence
-            {
-                Presence::Condition => None,
-                // An expression goes by the name of the function that it calls.
-                Presence::Derived => {
-                    column.name.split('(').next().filter(|name| !name.is_empty()).or(Some("expr"))
-                }
-                _ => Some(column.name.as_str()),
-            });
-        let stem = [table.name.as_str()].into_iter().chain(parts).collect::<Vec<_>>().join("_");
-        let mut names = (0..).map(|attempt| {
-            let suffix =
-                if attempt == 0 { format!("_{suffix}") } else { format!("_{suffix}{attempt}") };
-            format!("{}{suffix}", &stem[..stem.floor_char_boundary(LONGEST_NAME - suffix.len())])
+        let columns = columns.iter().map(|&column| &table.columns[column]);
+        let parts = columns.filter(|column| column.presence != Presence::Condition);
+        let parts = parts.map(|column| &*column.name).collect::<Vec<_>>().join("_");
+        let mut names = (0..).map(|attempt| match attempt {
+            0 => joined_name(&table.name, &parts, suffix),
+            _ => joined_name(&table.name, &parts, &format!("{suffix}{attempt}")),
         });
         let is_unused = |name: &String| {
-            self.schema.find_relation(name).is_none() && !table.has_constraint(name)
+            let mut neighbours = self.schema.tables.values();
+            self.schema.relation_in(table.namespace, name).is_none()
+                && !neighbours.any(|it| it.namespace == table.namespace && it.has_constraint(name))
         };
         names.find(is_unused).unwrap_or_default()
     }
+}
+
+/// Shortens the longer of the first two parts until the whole fits.
+fn joined_name(table: &str, columns: &str, suffix: &str) -> String {
+    let room = LONGEST_NAME - suffix.len() - 1 - usize::from(!columns.is_empty());
+    let first = table.len().min(room.div_ceil(2).max(room.saturating_sub(columns.len())));
+    let second = columns.len().min(room - first);
+    let parts = [
+        &table[..table.floor_char_boundary(first)],
+        &columns[..columns.floor_char_boundary(second)],
+        suffix,
+    ];
+    parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("_")
 }

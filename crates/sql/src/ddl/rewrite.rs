@@ -1,29 +1,112 @@
-//! Choosing the key that a table's rows are stored under, and moving them when it changes.
+//! Bringing a table's rows into line with its new definition: checking them, indexing them, or
+//! moving them under another key.
+
+use std::collections::BTreeMap;
 
 use shardline_transaction::{Mode, PartitionId};
-use shardline_value::{Type, Value};
+use shardline_value::{SqlState, Type, Value};
 
 use super::Editor;
 use super::constraint::Consequence;
 use crate::bind::Binder;
 use crate::catalog::{Attribute, Distribution, IndexKind, Oid, Presence, Table};
-use crate::execute::{Buffer, Change, Flow, Run, breathe};
+use crate::execute::{Buffer, Change, Flow, Run, Stop, breathe};
 use crate::plan::{Credit, Expr, Gather, Route, Scan};
 
 /// A table is read this many partitions at a time, so that all of it need not fit on one node.
 const PARTITIONS_AT_ONCE: usize = 32;
 
 /// Distributes a table by a column, or with none makes it a reference table.
-pub async fn distribute(run: &Run, table: &str, column: Option<&str>) -> Flow<()> {
+pub async fn distribute(run: &Run, table: Oid, column: Option<&str>) -> Flow<()> {
     let mut editor = Editor::new(run, "")?;
-    let table = editor.schema.table_named(table)?;
+    let table = editor.schema.table(table)?;
     let column = column.map(|column| table.column_named(column)).transpose()?;
     let (id, moves) = (table.id, table.distribution_column() != column);
     editor.table(id).distribution = column.map_or(Distribution::Reference, Distribution::By);
-    if moves { editor.enforce(id, Consequence::Rewrite).await } else { editor.install().await }
+    if moves {
+        editor.require(id, Consequence::Rewrite);
+    }
+    editor.finish().await
+}
+
+/// What a statement has yet to do to the rows of one table.
+pub struct Pending {
+    /// The definition that they are stored by.
+    old: Table,
+    consequences: Vec<Consequence>,
+    /// New values for some columns, over the old row.
+    computed: BTreeMap<usize, Expr>,
 }
 
 impl Editor<'_> {
+    pub(super) fn require(&mut self, table: Oid, consequence: Consequence) {
+        // A table that is not installed yet has no rows.
+        let Some(old) = self.run.database().schema.tables.get(&table).cloned() else { return };
+        let (consequences, computed) = Default::default();
+        let pending = self.pending.entry(table).or_insert(Pending { old, consequences, computed });
+        if !pending.consequences.contains(&consequence) {
+            pending.consequences.push(consequence);
+        }
+    }
+
+    /// Has a column of every row set to a value, which is over the row as it was.
+    pub(super) fn compute(&mut self, table: Oid, column: usize, value: Expr) {
+        self.require(table, Consequence::Rewrite);
+        self.pending.entry(table).and_modify(|it| _ = it.computed.insert(column, value));
+    }
+
+    /// Installs the schema, and does all that it requires of the rows.
+    pub(super) async fn finish(&mut self) -> Flow<()> {
+        self.check_retyped_keys()?;
+        let mut pending = std::mem::take(&mut self.pending);
+        pending.retain(|id, _| self.schema.tables.contains_key(id));
+        // Foreign keys come last, since their parents may have to be rewritten first.
+        let is_key =
+            |consequence: &Consequence| matches!(consequence, Consequence::CheckParents(_));
+        for (&id, work) in &mut pending {
+            if work.consequences.contains(&Consequence::Rewrite) {
+                self.rewrite(id, work).await.map_err(about_old_rows)?;
+                work.consequences.retain(is_key);
+            }
+        }
+        self.install().await?;
+        for wanted in [false, true] {
+            for (&id, work) in &pending {
+                for &consequence in work.consequences.iter().filter(|it| is_key(it) == wanted) {
+                    self.review(id, consequence).await.map_err(about_old_rows)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn review(&self, table: Oid, consequence: Consequence) -> Flow<()> {
+        let (run, relation) = (self.run, self.run.database().relation(table)?);
+        let (frame, table) = (run.frame(Vec::new()), &relation.table);
+        for share in self.shares(table) {
+            let rows = self.read_share(table, &share).await?;
+            match consequence {
+                Consequence::Fill(id) => {
+                    for index in table.indexes.iter().filter(|index| index.id == id) {
+                        run.fill_index(&relation, index, &rows).await?;
+                    }
+                }
+                Consequence::CheckParents(id) => {
+                    for key in table.foreign_keys.iter().filter(|key| key.id == id) {
+                        run.check_parents(&relation, key, &rows).await?;
+                    }
+                }
+                Consequence::CheckRows | Consequence::Rewrite => {
+                    for row in rows.iter() {
+                        run.check_row(&frame, &relation, row)?;
+                        breathe!(run);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Gives a table its key, and new empty spaces for its rows and indexes.
     pub(super) fn lay_out(&mut self, id: Oid) {
         let mut table = self.schema.tables[&id].clone();
@@ -42,12 +125,10 @@ impl Editor<'_> {
             None => {
                 let first = chosen.or(table.visible_columns().next().map(|(position, _)| position));
                 let row_id = row_id.unwrap_or_else(|| {
-                    let (default, presence) = (Some("gen_random_uuid()".into()), Presence::RowId);
-                    table.columns.push(Attribute {
-                        default,
-                        presence,
-                        ..Attribute::new("row id", Type::UUID)
-                    });
+                    let presence = Presence::RowId;
+                    table
+                        .columns
+                        .push(Attribute { presence, ..Attribute::new("row id", Type::UUID) });
                     table.columns.len() - 1
                 });
                 first.into_iter().chain([row_id]).collect()
@@ -61,11 +142,11 @@ impl Editor<'_> {
         self.schema.tables.insert(id, table);
     }
 
-    /// Copies a table's rows from its installed definition to its edited one. A column that is new
-    /// gets its default, and one may be `computed` from the old row.
-    pub(super) async fn rewrite(&mut self, id: Oid, computed: Option<(usize, Expr)>) -> Flow<()> {
-        let mut old = self.run.database().schema.tables[&id].clone();
+    /// Copies a table's rows from its old definition to its edited one.
+    async fn rewrite(&mut self, id: Oid, work: &Pending) -> Flow<()> {
+        let mut old = work.old.clone();
         let old_spaces: Vec<_> = old.spaces().collect();
+        old.columns.iter_mut().for_each(|column| column.default = None);
         (old.id, old.name) = (self.schema.new_oid(), String::new());
         (old.indexes, old.checks, old.foreign_keys) = Default::default();
         old.columns.iter_mut().filter(|column| column.is_derived()).for_each(Attribute::retire);
@@ -79,10 +160,13 @@ impl Editor<'_> {
         let (frame, relation) = (run.frame(Vec::new()), database.relation(id)?);
         let mut exprs = Vec::new();
         for (position, column) in relation.table.columns.iter().enumerate() {
-            exprs.push(match &computed {
-                Some((computed, value)) if *computed == position => value.clone(),
-                _ if position < old.columns.len() => Expr::Column(position),
-                _ => Binder::new(&database, Vec::new()).default_of(column)?,
+            exprs.push(match work.computed.get(&position) {
+                Some(value) => value.clone(),
+                None if position < old.columns.len() => Expr::Column(position),
+                None if column.presence == Presence::RowId => {
+                    Binder::new(&database, Vec::new()).default_of(column)?
+                }
+                None => Expr::Constant(column.missing.clone()),
             });
         }
         for share in self.shares(&old) {
@@ -124,4 +208,23 @@ impl Editor<'_> {
         self.run.gather_from(&frame, &Gather::new(Route::All), &scan, share, &mut keep).await?;
         Ok(rows)
     }
+}
+
+/// Rewords an error for a row that was there before its constraint.
+fn about_old_rows(stop: Stop) -> Stop {
+    let Stop::Error(mut error) = stop else { return stop };
+    let name = |name: &Option<String>| name.clone().unwrap_or_default();
+    let (table, column, constraint) =
+        (name(&error.table), name(&error.column), name(&error.constraint));
+    error.message = match error.code {
+        SqlState::UNIQUE_VIOLATION => format!("could not create unique index \"{constraint}\""),
+        SqlState::NOT_NULL_VIOLATION => {
+            format!("column \"{column}\" of relation \"{table}\" contains null values")
+        }
+        SqlState::CHECK_VIOLATION => format!(
+            "check constraint \"{constraint}\" of relation \"{table}\" is violated by some row"
+        ),
+        _ => return Stop::Error(error),
+    };
+    Stop::Error(error)
 }

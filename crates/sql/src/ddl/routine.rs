@@ -11,11 +11,12 @@ use pg_raw_parse::raw::FunctionParameterMode::*;
 use shardline_value::{Coercion, Result, SqlState, Type};
 
 use super::Editor;
-use crate::bind::Binder;
-use crate::catalog::{Database, Language, Oid, Parameter, Returns, Routine};
+use crate::bind::{Binder, Precedence, Shape, Variable};
+use crate::catalog::{Database, Definition, Language, Oid, Parameter, Returns, Routine};
 use crate::execute::{Flow, Run};
 use crate::parse::lexer::Lexer;
-use crate::parse::tree;
+use crate::parse::{QualifiedName, tree};
+use crate::plan::Slot;
 use crate::plpgsql::{self, Function};
 use crate::{Column, Tag, bail, error, refuse};
 
@@ -34,8 +35,10 @@ fn blank(id: Oid, name: &str) -> Routine {
     Routine {
         id,
         name: name.into(),
+        namespace: Oid(0),
         parameters: Vec::new(),
         returns: Returns::Nothing,
+        returns_rows_of: None,
         returns_set: false,
         is_procedure: false,
         is_strict: false,
@@ -44,6 +47,7 @@ fn blank(id: Oid, name: &str) -> Routine {
         settings: Vec::new(),
         language: Language::PlPgSql,
         body: String::new(),
+        bound_body: None,
     }
 }
 
@@ -68,9 +72,13 @@ fn configure(run: &Run, routine: &mut Routine, option: &DefElem) -> Result<()> {
 
 impl Editor<'_> {
     pub(super) fn create_routine(&mut self, create: &CreateFunctionStmt) -> Result<&'static str> {
-        let name = tree::unqualified(&tree::names(create.funcname()))?;
-        let mut routine =
-            Routine { is_procedure: create.is_procedure, ..blank(self.schema.new_oid(), name) };
+        let name = tree::qualified(create.funcname())?;
+        let (namespace, name) = (self.place(name)?, name.name);
+        let mut routine = Routine {
+            is_procedure: create.is_procedure,
+            namespace,
+            ..blank(self.schema.new_oid(), name)
+        };
         create.options().iter().try_for_each(|option| configure(self.run, &mut routine, option))?;
         if let Node::ReturnStmt(_) = create.sql_body() {
             routine.body = format!("SELECT {}", tree::text_after(self.text, "return"));
@@ -85,13 +93,13 @@ impl Editor<'_> {
         routine.parameters =
             create.parameters().iter().map(|p| self.parameter(p)).collect::<Result<_>>()?;
         routine.returns_set = create.return_type().is_some_and(|name| name.setof);
+        routine.returns_rows_of = self.relation_as_type(create.return_type());
         routine.returns = self.returns(&routine, create.return_type())?;
+        if let Node::ReturnStmt(_) = create.sql_body() {
+            routine.bound_body = Some(self.define_body(&routine)?);
+        }
 
-        let same = self
-            .schema
-            .routines_named(name)
-            .into_iter()
-            .find(|old| old.signature() == routine.signature());
+        let same = self.routine_in(namespace, name, &routine.signature());
         match same {
             None => self.schema.access.open_routine(routine.id),
             Some(_) if !create.replace => {
@@ -104,11 +112,12 @@ impl Editor<'_> {
                 bail!(WRONG_OBJECT_TYPE, "cannot change routine kind")
             }
             Some(old)
-                if (&old.returns, old.returns_set) != (&routine.returns, routine.returns_set) =>
+                if (&old.returns, old.returns_set, old.returns_rows_of)
+                    != (&routine.returns, routine.returns_set, routine.returns_rows_of) =>
             {
                 bail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function")
             }
-            Some(old) => routine.id = old.id,
+            Some(old) => routine.id = check_replaceable(old, &routine).map(|()| old.id)?,
         }
         self.schema.routines.insert(routine.id, routine.clone());
         // PL/pgSQL may name tables that are yet to come. But what is not supported never will be,
@@ -119,6 +128,41 @@ impl Editor<'_> {
             Some(error) => Err(error.clone()),
             None => Ok(if create.is_procedure { "CREATE PROCEDURE" } else { "CREATE FUNCTION" }),
         }
+    }
+
+    fn define_body(&self, routine: &Routine) -> Result<Definition> {
+        let variables = routine.arguments().enumerate().map(|(slot, parameter)| Variable {
+            name: parameter.name.clone(),
+            label: Some(routine.name.clone()),
+            slot: Slot(slot),
+            shape: Shape::Scalar(parameter.ty),
+        });
+        let (database, types) = (self.run.database(), routine.signature());
+        let results: Vec<Type> = routine.columns().iter().map(|column| column.ty).collect();
+        let binder = Binder::new(&database, types.clone());
+        let binder = binder.with_variables(variables.collect(), Precedence::Column, types.len());
+        let context = &self.run.context();
+        Ok(binder
+            .define_statement(&routine.body, context, |binder, root| binder.query(root, &results))?
+            .0)
+    }
+
+    pub(super) fn routine_in(
+        &self,
+        namespace: Oid,
+        name: &str,
+        types: &[Type],
+    ) -> Option<&Routine> {
+        let mut routines = self.schema.routines.values();
+        routines.find(|it| it.namespace == namespace && it.name == name && it.signature() == types)
+    }
+
+    /// The table or view whose name stands where a type's should.
+    fn relation_as_type(&self, name: Option<&TypeName>) -> Option<Oid> {
+        let name = name.filter(|name| !name.pct_type && self.scalar_type(Some(name)).is_err())?;
+        let id =
+            self.schema.find_relation(QualifiedName::new(&tree::type_name_parts(name)).ok()?)?;
+        self.schema.row_type(id).ok().filter(|_| name.array_bounds().is_empty()).map(|_| id)
     }
 
     pub(super) fn alter_routine(&mut self, alter: &AlterFunctionStmt) -> Result<&'static str> {
@@ -133,9 +177,9 @@ impl Editor<'_> {
         if parameter.mode == FUNC_PARAM_VARIADIC {
             refuse!("VARIADIC");
         }
-        let type_name = parameter.arg_type().and_then(|name| tree::type_name_parts(name).pop());
+
         let ty = match self.scalar_type(parameter.arg_type()) {
-            Err(_) if self.schema.find_table(type_name.unwrap_or_default()).is_some() => {
+            Err(_) if self.relation_as_type(parameter.arg_type()).is_some() => {
                 refuse!("a parameter that is a row")
             }
             ty => ty?,
@@ -143,14 +187,12 @@ impl Editor<'_> {
         let default = tree::present(parameter.defexpr()).map(|_| {
             let mut tokens = Lexer::from_location(self.text, parameter.location);
             tokens.find(|token| token.is_any(&["default", "="]));
-            tree::expression_text(self.text, tokens, usize::MAX).to_string()
+            let text = tree::expression_text(self.text, tokens, usize::MAX);
+            self.define(text, None, "DEFAULT expressions", |binder, value| {
+                binder.cast(value, ty, Coercion::Assignment)
+            })
         });
-        if let Some(default) = &default {
-            let database = self.run.database();
-            let mut binder = Binder::new(&database, Vec::new());
-            let value = binder.stored(default, None, "DEFAULT expressions")?;
-            binder.cast(value, ty, Coercion::Assignment)?;
-        }
+        let default = default.transpose()?.map(|(definition, _)| definition);
         Ok(Parameter {
             name: parameter.name().unwrap_or_default().into(),
             is_input: !matches!(parameter.mode, FUNC_PARAM_OUT | FUNC_PARAM_TABLE),
@@ -166,8 +208,8 @@ impl Editor<'_> {
     /// As in PostgreSQL, a function's types lose their modifiers.
     fn scalar_type(&self, name: Option<&TypeName>) -> Result<Type> {
         match name.filter(|name| name.pct_type).map(tree::type_name_parts).as_deref() {
-            Some([.., table, column]) => {
-                let table = self.schema.table_named(table)?;
+            Some([table @ .., column]) => {
+                let table = self.schema.table_named(QualifiedName::new(table)?)?;
                 Ok(table.columns[table.column_named(column)?].ty.base())
             }
             _ => tree::resolve_type(name).map(Type::base),
@@ -191,9 +233,9 @@ impl Editor<'_> {
             [] if ["record", "trigger"].contains(&last_name) => {
                 refuse!("a function that returns {last_name}")
             }
-            [] => match (self.scalar_type(declared), self.schema.find_table(last_name)) {
+            [] => match (self.scalar_type(declared), routine.returns_rows_of) {
                 (Ok(Type::VOID), _) => Returns::Nothing,
-                (Err(_), Some(table)) => Returns::Row(table.row_type()),
+                (Err(_), Some(table)) => Returns::Row(self.schema.row_type(table)?),
                 (ty, _) => Returns::Scalar(ty?),
             },
             [only] if !routine.is_procedure => Returns::Scalar(only.ty),
@@ -202,7 +244,8 @@ impl Editor<'_> {
     }
 
     pub(super) fn find_routine(&self, kind: &str, wanted: &ObjectWithArgs) -> Result<Oid> {
-        let name = tree::unqualified(&tree::names(wanted.objname()))?;
+        let name = tree::qualified(wanted.objname())?;
+        name.namespace.map(|namespace| self.schema.namespace_named(namespace)).transpose()?;
         let types = wanted.objargs().iter().map(|node| match node {
             Node::TypeName(name) => self.scalar_type(Some(name)),
             _ => Err(error!(SYNTAX_ERROR, "a type is missing")),
@@ -225,4 +268,23 @@ impl Editor<'_> {
             _ => bail!(AMBIGUOUS_FUNCTION, "{kind} name \"{name}\" is not unique"),
         }
     }
+}
+
+/// Calls that have been bound to a routine rely on its parameters' names and defaults.
+fn check_replaceable(old: &Routine, new: &Routine) -> Result<()> {
+    for (old, new) in old.arguments().zip(new.arguments()) {
+        if !old.name.is_empty() && old.name != new.name {
+            bail!(
+                INVALID_FUNCTION_DEFINITION,
+                "cannot change name of input parameter \"{}\"",
+                old.name
+            );
+        } else if old.default.is_some() && new.default.is_none() {
+            bail!(
+                INVALID_FUNCTION_DEFINITION,
+                "cannot remove parameter defaults from existing function"
+            );
+        }
+    }
+    Ok(())
 }

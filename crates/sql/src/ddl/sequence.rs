@@ -5,9 +5,10 @@ use pg_raw_parse::nodes::{AlterSeqStmt, CreateSeqStmt, DefElem};
 use shardline_value::{Result, Type};
 
 use super::Editor;
-use crate::catalog::{Oid, Sequence, no_such_relation};
+use super::object::words;
+use crate::catalog::{Identity, Oid, Sequence};
 use crate::execute::{Flow, Run};
-use crate::parse::tree;
+use crate::parse::{QualifiedName, tree};
 use crate::{bail, error, refuse};
 
 impl Sequence {
@@ -16,13 +17,22 @@ impl Sequence {
     pub(super) fn restart(&mut self, run: &Run, first: i128) {
         (self.counter, self.first) = (run.unused_counter(), first);
     }
+
+    /// A bound that was the old type's becomes the new one's.
+    fn retype(&mut self, ty: Type) -> Result<()> {
+        let (old, new) = (largest(self.ty)?, largest(ty)?);
+        self.max = if self.max == old { new } else { self.max };
+        self.min = if self.min == -old - 1 { -new - 1 } else { self.min };
+        self.ty = ty;
+        Ok(())
+    }
 }
 
 /// `setval`. The next number is the one after `value` if that `is_used`, else `value` itself.
-pub async fn set_sequence(run: &Run, name: &str, value: i64, is_used: bool) -> Flow<()> {
+pub async fn set_sequence(run: &Run, id: Oid, value: i64, is_used: bool) -> Flow<()> {
     let mut editor = Editor::new(run, "")?;
-    let sequence = editor.sequence_named(name)?;
-    let Sequence { min, max, increment, .. } = *sequence;
+    let sequence = editor.schema.sequences.get_mut(&id).expect("the caller has found it");
+    let Sequence { ref name, min, max, increment, .. } = *sequence;
     if !(min..=max).contains(&value) {
         bail!(
             NUMERIC_VALUE_OUT_OF_RANGE,
@@ -37,38 +47,29 @@ pub async fn set_sequence(run: &Run, name: &str, value: i64, is_used: bool) -> F
 }
 
 impl Editor<'_> {
-    fn sequence_named(&mut self, name: &str) -> Result<&mut Sequence> {
-        self.schema
-            .sequences
-            .values_mut()
-            .find(|sequence| sequence.name == name)
-            .ok_or_else(|| no_such_relation(name))
-    }
-
     pub(super) fn create_sequence(&mut self, create: &CreateSeqStmt) -> Result<()> {
         let name = tree::relation_name(create.sequence())?;
-        match self.is_free(name, create.if_not_exists)? {
-            true => self.new_sequence(
-                name,
-                Type::INT8,
-                None,
-                &Vec::from_iter(tree::options(create.options())),
-            ),
-            false => Ok(()),
+        let (namespace, options) =
+            (self.place(name)?, Vec::from_iter(tree::options(create.options())));
+        if self.is_free(namespace, name.name, create.if_not_exists)? {
+            self.new_sequence(namespace, name.name, Type::INT8, None, &options)?;
         }
+        Ok(())
     }
 
     pub(super) fn new_sequence(
         &mut self,
+        namespace: Oid,
         name: &str,
         ty: Type,
         owner: Option<(Oid, usize)>,
         options: &[&DefElem],
-    ) -> Result<()> {
+    ) -> Result<Oid> {
         let (id, name) = (self.schema.new_oid(), name.into());
         let mut sequence = Sequence {
             id,
             name,
+            namespace,
             ty,
             counter: 0,
             first: 0,
@@ -83,16 +84,61 @@ impl Editor<'_> {
         self.configure(&mut sequence, options, true)?;
         sequence.restart(self.run, sequence.start.into());
         self.schema.sequences.insert(id, sequence);
-        Ok(())
+        Ok(id)
     }
 
     pub(super) async fn alter_sequence(&mut self, alter: &AlterSeqStmt) -> Flow<()> {
-        let name = tree::relation_name(alter.sequence())?;
-        let Some(old) = self.schema.find_sequence(name).cloned() else {
-            return Ok(self.object(no_such_relation(name), alter.missing_ok)?);
-        };
-        let (mut new, options) = (old.clone(), Vec::from_iter(tree::options(alter.options())));
-        self.configure(&mut new, &options, false)?;
+        match self.schema.relation_named(tree::relation_name(alter.sequence())?) {
+            Ok(id) => self.reconfigure(id, &Vec::from_iter(tree::options(alter.options()))).await,
+            Err(error) => Ok(self.object(error, alter.missing_ok)?),
+        }
+    }
+
+    /// The sequence behind an identity column.
+    pub(super) fn identity_sequence(&self, table: Oid, position: usize) -> Result<Oid> {
+        let table = &self.schema.tables[&table];
+        let column = &table.columns[position];
+        let default = column.default.iter().filter(|_| column.identity.is_some());
+        let sequence = default.flat_map(|default| &default.dependencies).next();
+        sequence.map(|sequence| sequence.oid()).ok_or_else(|| {
+            error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "column \"{}\" of relation \"{}\" is not an identity column",
+                column.name,
+                table.name
+            )
+        })
+    }
+
+    pub(super) async fn alter_identity(
+        &mut self,
+        table: Oid,
+        column: usize,
+        options: Node<'_>,
+    ) -> Flow<()> {
+        let sequence = self.identity_sequence(table, column)?;
+        let mut options: Vec<_> =
+            options.as_node_list().into_iter().flat_map(tree::options).collect();
+        for option in options.extract_if(.., |option| tree::option_name(option) == "generated") {
+            let is_always = number(option)? == Some(b'a'.into());
+            let identity = if is_always { Identity::Always } else { Identity::ByDefault };
+            self.table(table).columns[column].identity = Some(identity);
+        }
+        self.reconfigure(sequence, &options).await
+    }
+
+    pub(super) fn retype_sequence(&mut self, id: Oid, ty: Type) -> Result<()> {
+        let mut sequence = self.schema.sequence(id)?.clone();
+        sequence.retype(ty)?;
+        self.configure(&mut sequence, &[], false)?;
+        self.schema.sequences.insert(id, sequence);
+        Ok(())
+    }
+
+    async fn reconfigure(&mut self, id: Oid, options: &[&DefElem]) -> Flow<()> {
+        let old = self.schema.sequence(id)?.clone();
+        let mut new = old.clone();
+        self.configure(&mut new, options, false)?;
         if let Some(restart) = options.iter().find(|option| tree::option_name(option) == "restart")
         {
             let first = number(restart)?.unwrap_or(new.start);
@@ -104,7 +150,7 @@ impl Editor<'_> {
             != (new.increment, new.min, new.max, new.cycles)
         {
             // Shut everyone else out first, so that the count is the last that the old counter gives.
-            self.run.change_schema(&self.schema, &[]).await?;
+            self.run.change_schema(&self.run.database().schema, &[]).await?;
             let next = match self.run.txn.reserve(old.counter, 1).await?.checked_sub(1) {
                 Some(last) => i128::from(old.number(last)?) + i128::from(new.increment),
                 None => old.first,
@@ -121,10 +167,7 @@ impl Editor<'_> {
         let mut start = None;
         for option in options {
             match (tree::option_name(option), option.arg()) {
-                ("as", Node::TypeName(name)) => {
-                    sequence.ty = tree::resolve_type(Some(name))?;
-                    max = max.or((sequence.increment > 0).then_some(None));
-                }
+                ("as", Node::TypeName(name)) => sequence.retype(tree::resolve_type(Some(name))?)?,
                 ("increment", _) => sequence.increment = number(option)?.unwrap_or(1),
                 ("minvalue", _) => min = Some(number(option)?),
                 ("maxvalue", _) => max = Some(number(option)?),
@@ -133,20 +176,13 @@ impl Editor<'_> {
                     sequence.cache = number(option)?.unwrap_or(1).clamp(1, i32::MAX.into()) as u64
                 }
                 ("cycle", _) => sequence.cycles = tree::option_is_on(option)?,
-                ("owned_by", column) => sequence.owner = self.owner(column)?,
+                ("owned_by", column) => sequence.owner = self.owning_column(sequence, column)?,
                 ("sequence_name", _) if sequence.owner.is_some() && is_new => {}
                 ("restart", _) if !is_new => {}
                 (other, _) => refuse!("the sequence option {other}"),
             }
         }
-        let largest = match sequence.ty {
-            Type::INT2 => i16::MAX.into(),
-            Type::INT4 => i32::MAX.into(),
-            Type::INT8 => i64::MAX,
-            _ => {
-                bail!(INVALID_PARAMETER_VALUE, "sequence type must be smallint, integer, or bigint")
-            }
-        };
+        let largest = largest(sequence.ty)?;
         let ascends = sequence.increment > 0;
         sequence.min =
             min.map_or(sequence.min, |min| min.unwrap_or(if ascends { 1 } else { -largest - 1 }));
@@ -167,11 +203,34 @@ impl Editor<'_> {
         bail!(INVALID_PARAMETER_VALUE, "{problem}")
     }
 
-    fn owner(&self, column: Node) -> Result<Option<(Oid, usize)>> {
-        let parts: Vec<&str> = tree::members(column).into_iter().filter_map(Node::as_str).collect();
-        let [.., table, column] = parts[..] else { return Ok(None) };
-        let table = self.schema.table_named(table)?;
+    fn owning_column(&self, sequence: &Sequence, column: Node) -> Result<Option<(Oid, usize)>> {
+        let is_identity =
+            |(table, column)| self.identity_sequence(table, column).ok() == Some(sequence.id);
+        if sequence.owner.is_some_and(is_identity) {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot change ownership of identity sequence");
+        }
+        let parts = words(column);
+        let [table @ .., column] = &parts[..] else { return Ok(None) };
+        if table.is_empty() {
+            return Ok(None);
+        }
+        let table = self.schema.table_named(QualifiedName::new(table)?)?;
+        if table.namespace != sequence.namespace {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "sequence must be in same schema as table it is linked to"
+            );
+        }
         Ok(Some((table.id, table.column_named(column)?)))
+    }
+}
+
+fn largest(ty: Type) -> Result<i64> {
+    match ty {
+        Type::INT2 => Ok(i16::MAX.into()),
+        Type::INT4 => Ok(i32::MAX.into()),
+        Type::INT8 => Ok(i64::MAX),
+        _ => bail!(INVALID_PARAMETER_VALUE, "sequence type must be smallint, integer, or bigint"),
     }
 }
 

@@ -7,10 +7,11 @@ use shardline_value::{Result, Type};
 
 use super::Editor;
 use crate::bind::Binder;
-use crate::catalog::{Attribute, Database, Distribution, Identity, Oid, Table};
+use crate::catalog::{Attribute, Distribution, Identity, Oid, Table};
 use crate::execute::Flow;
-use crate::parse::lexer::{Lexer, quote_if_needed, quote_name};
+use crate::parse::lexer::Lexer;
 use crate::parse::tree;
+use crate::plan::Expr;
 use crate::{Tag, bail, refuse};
 
 /// PostgreSQL's limit. It counts dropped columns too.
@@ -29,10 +30,11 @@ impl Editor<'_> {
             refuse!("a table that inherits, is partitioned or is typed");
         }
         tree::options(create.options()).try_for_each(storage_option)?;
-        if !self.is_free(name, create.if_not_exists)? {
+        let namespace = self.place(name)?;
+        if !self.is_free(namespace, name.name, create.if_not_exists)? {
             return Ok(());
         }
-        let id = self.new_table(name);
+        let id = self.new_table(namespace, name.name);
         let mut constraints = Vec::new();
         for element in create.table_elts() {
             match element {
@@ -57,7 +59,8 @@ impl Editor<'_> {
             refuse!("a materialized view")
         };
         let name = tree::relation_name(into.rel())?;
-        if !self.is_free(name, create.if_not_exists)? {
+        let namespace = self.place(name)?;
+        if !self.is_free(namespace, name.name, create.if_not_exists)? {
             return Ok("CREATE TABLE AS".into());
         }
         if matches!(create.query(), Node::ExecuteStmt(_)) {
@@ -65,7 +68,8 @@ impl Editor<'_> {
         }
         let query = without_closing_clause(tree::text_after(self.text, "as"));
         let planned = self.run.database().plan_text(query, &[])?;
-        let (id, mut names) = (self.new_table(name), tree::names(into.col_names()).into_iter());
+        let (id, mut names) =
+            (self.new_table(namespace, name.name), tree::names(into.col_names()).into_iter());
         for column in planned.columns.iter().flat_map(|columns| columns.iter()) {
             self.push_column(id, Attribute::new(names.next().unwrap_or(&column.name), column.ty))?;
         }
@@ -74,21 +78,31 @@ impl Editor<'_> {
         if into.skip_data {
             return Ok("CREATE TABLE AS".into());
         }
-        let insert = self
-            .run
-            .database()
-            .plan_text(&format!("INSERT INTO {} {query}", quote_name(name)), &[])?;
+        let insert = self.run.database().plan_text(
+            &format!("INSERT INTO {} {query}", self.schema.qualify(namespace, name.name)),
+            &[],
+        )?;
         let outcome = self.run.execute(&insert, Vec::new()).await?;
         Ok(Tag::Select(outcome.tag.count()))
     }
 
     /// It has no key until it is laid out.
-    fn new_table(&mut self, name: &str) -> Oid {
+    fn new_table(&mut self, namespace: Oid, name: &str) -> Oid {
         let (id, space) = (self.schema.new_oid(), self.schema.new_space());
         let (columns, key, indexes, checks, foreign_keys) = Default::default();
         let (name, distribution) = (name.into(), Distribution::Default);
-        let table =
-            Table { id, name, columns, space, key, distribution, indexes, checks, foreign_keys };
+        let table = Table {
+            id,
+            name,
+            namespace,
+            columns,
+            space,
+            key,
+            distribution,
+            indexes,
+            checks,
+            foreign_keys,
+        };
         self.schema.tables.insert(id, table);
         id
     }
@@ -151,7 +165,7 @@ impl Editor<'_> {
                 CONSTR_DEFAULT => {
                     let end = constraints.peek().map_or(usize::MAX, |next| next.location as usize);
                     let default = self.expression_after("default", constraint.location, end);
-                    self.set_default(id, position, Some(default))?;
+                    self.set_default(id, position, Some(&default))?;
                 }
                 CONSTR_IDENTITY => self.make_identity(id, position, constraint)?,
                 _ => others.push((constraint, Some(position))),
@@ -171,12 +185,14 @@ impl Editor<'_> {
         &mut self,
         id: Oid,
         position: usize,
-        default: Option<String>,
+        text: Option<&str>,
     ) -> Result<()> {
-        let database = Database::draft(&self.schema);
-        let column = &mut self.table(id).columns[position];
-        column.default = default;
-        Binder::new(&database, Vec::new()).default_of(column).map(drop)
+        let column = &self.schema.tables[&id].columns[position];
+        let assign = |binder: &mut Binder, value| binder.assigned(value, column);
+        let default = text.map(|text| self.define(text, None, "DEFAULT expressions", assign));
+        let default = default.transpose()?.filter(|(_, value)| *value != Expr::NULL);
+        self.table(id).columns[position].default = default.map(|(definition, _)| definition);
+        Ok(())
     }
 
     pub(super) fn make_identity(
@@ -210,20 +226,20 @@ impl Editor<'_> {
         let chosen = options.iter().find(|option| tree::option_name(option) == "sequence_name");
         let chosen = chosen.and_then(|option| tree::members(option.arg()).pop()?.as_str());
         let name = chosen.map_or(name, String::from);
-        self.is_free(&name, false)?;
-        self.new_sequence(&name, ty, Some((id, position)), &options)?;
-        let column = &mut self.table(id).columns[position];
-        column.not_null = true;
-        column.default =
-            Some(format!("nextval('{}'::regclass)", quote_if_needed(&name).replace('\'', "''")));
-        Ok(())
+        let namespace = table.namespace;
+        self.is_free(namespace, &name, false)?;
+        let sequence = self.new_sequence(namespace, &name, ty, Some((id, position)), &options)?;
+        self.table(id).columns[position].not_null = true;
+        self.set_default(id, position, Some(&format!("nextval('{}'::regclass)", sequence.0)))
     }
 }
 
-/// How full to make pages means nothing in memory, and changes no answer.
+/// How to fill and vacuum pages means nothing in memory, and changes no answer.
 pub fn storage_option(option: &DefElem) -> Result<()> {
     match tree::option_name(option) {
-        "fillfactor" => Ok(()),
+        "fillfactor" | "deduplicate_items" | "fastupdate" | "parallel_workers" => Ok(()),
+        "oids" if !tree::option_is_on(option)? => Ok(()),
+        name if name.starts_with("autovacuum_") => Ok(()),
         other => refuse!("the storage parameter {other}"),
     }
 }

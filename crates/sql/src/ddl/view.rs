@@ -1,13 +1,14 @@
-//! Views. One is kept as its text, so every change of schema is checked for leaving its meaning alone.
+//! `CREATE VIEW`.
 
 use pg_raw_parse::nodes::ViewStmt;
 use pg_raw_parse::raw::ViewCheckOption;
-use shardline_value::Result;
+use shardline_value::{Result, quote_identifier};
 
 use super::Editor;
 use crate::bind::Binder;
-use crate::catalog::{Database, Oid, Schema, View};
-use crate::parse::tree::{self, Tree};
+use crate::catalog::View;
+use crate::parse::lexer::Lexer;
+use crate::parse::tree;
 use crate::{Column, Tag, bail, refuse};
 
 impl Editor<'_> {
@@ -17,53 +18,63 @@ impl Editor<'_> {
         {
             refuse!("a view with options");
         }
-        let (name, query) =
-            (tree::relation_name(create.view())?, tree::text_after(self.text, "as"));
-        let (outputs, reads) = describe(&self.run.database(), query)?;
-        let mut aliases = tree::names(create.aliases()).into_iter();
-        let columns: Vec<String> =
-            outputs.iter().map(|c| aliases.next().unwrap_or(&c.name).into()).collect();
-        if aliases.next().is_some() {
+        let (name, database) = (tree::relation_name(create.view())?, self.run.database());
+        let (namespace, name) = (self.place(name)?, name.name);
+        let (mut source, context) =
+            (tree::text_after(self.text, "as").to_owned(), &self.run.context());
+        if Lexer::new(self.text).take_while(|word| !word.is("view")).any(|it| it.is("recursive")) {
+            let columns: Vec<_> =
+                tree::names(create.aliases()).into_iter().map(quote_identifier).collect();
+            let (name, columns) = (quote_identifier(name), columns.join(", "));
+            source = format!(
+                "WITH RECURSIVE {name}({columns}) AS ({source}) SELECT {columns} FROM {name}"
+            );
+        }
+        let (query, mut columns) = Binder::new(&database, Vec::new()).define_statement(
+            &source,
+            context,
+            |binder, root| match binder.statement(root)? {
+                Some(bound) if bound.tag == Tag::Select(0) => Ok(bound.rows.columns),
+                _ => bail!(SYNTAX_ERROR, "a view must be a query"),
+            },
+        )?;
+        if writes_in_with(create) {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "views must not contain data-modifying statements in WITH"
+            );
+        }
+        let query_names = columns.iter().map(|column| column.name.clone()).collect();
+        let aliases = tree::names(create.aliases());
+        if aliases.len() > columns.len() {
             bail!(SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
         }
-        if let Some((_, twice)) =
-            columns.iter().enumerate().find(|(i, name)| columns[..*i].contains(name))
-        {
-            bail!(DUPLICATE_COLUMN, "column \"{twice}\" specified more than once");
+        columns.iter_mut().zip(aliases).for_each(|(column, alias)| column.name = alias.into());
+        for (position, Column { name, .. }) in columns.iter().enumerate() {
+            if columns[..position].iter().any(|earlier| earlier.name == *name) {
+                bail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
+            }
         }
-        let id = match self.schema.find_view(name).filter(|_| create.replace) {
-            Some(old) if columns.starts_with(&old.columns) => old.id,
-            Some(_) => bail!(INVALID_TABLE_DEFINITION, "cannot drop or rename columns of a view"),
-            None => self.is_free(name, false).map(|_| self.schema.new_oid())?,
+        let id = match self.schema.relation_in(namespace, name).filter(|_| create.replace) {
+            None => self.is_free(namespace, name, false).map(|_| self.schema.new_oid())?,
+            Some(id) => match self.schema.views.get(&id) {
+                Some(old) if columns.starts_with(&old.columns) => id,
+                Some(_) => bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "cannot drop, rename or change the type of a view's columns"
+                ),
+                None => self.schema.is_not("a view", id)?,
+            },
         };
-        let view = View { id, name: name.into(), columns, outputs, query: query.into(), reads };
+        let view = View { id, name: name.into(), namespace, columns, query, query_names };
         self.schema.views.insert(id, view);
         Ok(())
     }
 }
 
-/// The columns of a view's query, and the relations that it names.
-fn describe(database: &Database, query: &str) -> Result<(Vec<Column>, Vec<Oid>)> {
-    let mut binder = Binder::new(database, Vec::new());
-    match binder.statement(Tree::parse(query)?.root())? {
-        Some(bound) if bound.tag == Tag::Select(0) => Ok((bound.rows.columns, binder.reads)),
-        _ => bail!(SYNTAX_ERROR, "a view must be a query"),
-    }
-}
-
-pub fn check_views(schema: &Schema) -> Result<()> {
-    let database = Database::draft(schema);
-    for view in schema.views.values() {
-        let described = describe(&database, &view.query);
-        if !described
-            .is_ok_and(|(outputs, reads)| outputs.starts_with(&view.outputs) && reads == view.reads)
-        {
-            bail!(
-                DEPENDENT_OBJECTS_STILL_EXIST,
-                "cannot make this change because view {} depends on it",
-                view.name
-            );
-        }
-    }
-    Ok(())
+fn writes_in_with(create: &ViewStmt) -> bool {
+    use pg_raw_parse::Node::SelectStmt;
+    let SelectStmt(select) = create.query() else { return false };
+    let mut tables = select.with_clause().into_iter().flat_map(|clause| clause.ctes());
+    tables.any(|table| !matches!(table.ctequery(), SelectStmt(_)))
 }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use shardline_value::{Type, Value};
 
 use super::{Boxed, Change, Flow, Row, Run};
-use crate::catalog::{ForeignKey, Reaction, Relation, Table};
+use crate::catalog::{ForeignKey, Reaction, Relation, Schema, Table};
 use crate::parse::lexer::quote_name;
 use crate::{error, refuse};
 
@@ -76,8 +76,10 @@ impl Run {
             let types =
                 key.parent_columns.iter().map(|&column| parent.table.columns[column].ty.base());
             let types: Vec<Type> = types.cycle().take(values.len()).collect();
-            let planned =
-                self.database.borrow().plan_text(&action.statement(child, key), &types)?;
+            let planned = self
+                .database
+                .borrow()
+                .plan_text(&action.statement(&self.database().schema, child, key), &types)?;
             let elevation = self.elevate();
             let found = self.execute(&planned, values).await?.rows;
             drop(elevation);
@@ -114,7 +116,7 @@ enum Action {
 
 impl Action {
     /// Its parameters are the old key, then the new one.
-    fn statement(&self, child: &Table, key: &ForeignKey) -> String {
+    fn statement(&self, schema: &Schema, child: &Table, key: &ForeignKey) -> String {
         let columns = child.column_names(&key.columns);
         let pairs = |value: &dyn Fn(usize) -> String, separator| {
             let pairs = columns
@@ -123,9 +125,10 @@ impl Action {
                 .map(|(name, n)| format!("{} = {}", quote_name(name), value(n)));
             pairs.collect::<Vec<_>>().join(separator)
         };
-        let (table, matches) = (quote_name(&child.name), pairs(&|n| format!("${n}"), " AND "));
+        let (table, matches) =
+            (schema.qualify(child.namespace, &child.name), pairs(&|n| format!("${n}"), " AND "));
         let assignments = match self {
-            Action::Find => return format!("SELECT FROM public.{table} WHERE {matches} LIMIT 1"),
+            Action::Find => return format!("SELECT FROM {table} WHERE {matches} LIMIT 1"),
             Action::Delete => return format!("DELETE FROM {table} WHERE {matches}"),
             Action::Set(value) => pairs(&|_| value.to_string(), ", "),
             Action::Follow => pairs(&|n| format!("${}", columns.len() + n), ", "),

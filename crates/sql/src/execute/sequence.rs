@@ -65,10 +65,9 @@ impl Run {
         self.context().random().wrapping_add(made.replace(made.get() + 1))
     }
 
-    pub async fn next_value(&self, name: &str) -> Flow<i64> {
+    pub async fn next_value(&self, sequence: &Sequence) -> Flow<i64> {
         self.check_writable("nextval()")?;
-        let (database, blocks) = (self.database(), self.engine.sequence_blocks());
-        let sequence = database.schema.sequence_named(name)?;
+        let blocks = self.engine.sequence_blocks();
         self.require_on_sequence(sequence.id, &[Privilege::Usage, Privilege::Update])?;
         let (cached, drawn) = blocks.with(sequence, |block| {
             block.drawn += 1;
@@ -95,9 +94,9 @@ impl Run {
     }
 
     /// The number that the session last drew from a sequence, or from any.
-    pub fn current_value(&self, name: Option<&str>) -> Result<i64> {
+    pub fn current_value(&self, wanted: Option<&Sequence>) -> Result<i64> {
         let database = self.database();
-        let wanted = name.map(|name| database.schema.sequence_named(name)).transpose()?;
+        let name = wanted.map(|sequence| &sequence.name);
         let drawn = &self.sequences.borrow().0;
         let last = drawn.iter().rfind(|(id, _)| wanted.is_none_or(|wanted| wanted.id == *id));
         let last = last.filter(|(id, _)| database.schema.sequences.contains_key(id));

@@ -7,6 +7,7 @@ mod control;
 mod copy;
 pub(crate) mod lexer;
 mod literals;
+mod name;
 pub(crate) mod tree;
 
 use std::rc::Rc;
@@ -15,6 +16,7 @@ pub use control::{Control, Modes};
 pub use copy::Copy;
 use lexer::{Kind, Lexer};
 pub(crate) use literals::lift_literals;
+pub(crate) use name::QualifiedName;
 use pg_raw_parse::Node;
 use shardline_value::{Result, Type, Value};
 use tree::Tree;

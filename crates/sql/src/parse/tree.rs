@@ -6,6 +6,7 @@ use pg_raw_parse::{ConstValue, Error, Node, Owned, ParseResult, StmtList};
 use shardline_fiber as fiber;
 use shardline_value::{Result, Type};
 
+use super::QualifiedName;
 use super::lexer::{Kind, Lexer};
 use crate::{bail, error, refuse};
 
@@ -107,19 +108,18 @@ pub fn unqualified<'a>(parts: &[&'a str]) -> Result<&'a str> {
     }
 }
 
-/// The name of a relation that a user owns.
-pub fn relation_name(relation: Option<&RangeVar>) -> Result<&str> {
+/// A dotted name, given as a list.
+pub fn qualified(list: &NodeList) -> Result<QualifiedName<'_>> {
+    QualifiedName::new(&names(list))
+}
+
+pub fn relation_name(relation: Option<&RangeVar>) -> Result<QualifiedName<'_>> {
     let Some(relation) = relation else { bail!(SYNTAX_ERROR, "a relation is missing") };
     if relation.relpersistence as u8 == b't' {
         refuse!("a temporary relation");
     }
-    match relation.schemaname() {
-        None | Some("public") => Ok(relation.relname().unwrap_or_default()),
-        Some(schema @ ("pg_catalog" | "information_schema")) => {
-            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {schema}")
-        }
-        Some(schema) => bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist"),
-    }
+    let name = relation.relname().unwrap_or_default();
+    Ok(QualifiedName { namespace: relation.schemaname(), name })
 }
 
 pub fn type_name_parts(name: &TypeName) -> Vec<&str> {

@@ -11,6 +11,7 @@ use super::program::{Declared, Fragment, FragmentId, Program, Purpose, Target};
 use crate::access::Need;
 use crate::bind::{Binder, Bound, Rows, Shape, Typed, Variable, shape_digest};
 use crate::catalog::{Database, Language, Returns, Routine};
+use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
 use crate::plan::{Credit, Expr, Footprint, Op, Plan, Slot, fit_locks};
@@ -125,13 +126,16 @@ fn shape_of<'v>(
     let names: Vec<String> = path.iter().filter_map(|token| token.name()).collect();
     let names: Vec<&str> = names.iter().map(String::as_str).collect();
     let schema = &database.schema;
-    let row_of =
-        |table: &str| Ok(Shape::Record(Some(schema.table_named(table)?.row_type().into())));
+    let row_of = |table: &[&str]| {
+        Ok(Shape::Record(Some(
+            schema.row_type(schema.relation_named(QualifiedName::new(table)?)?)?.into(),
+        )))
+    };
     match (&names[..], suffix.as_deref()) {
         (["record"], None) => Ok(Shape::Record(None)),
-        ([.., table], Some("rowtype")) => row_of(table),
-        ([.., table, column], Some("type")) => {
-            let table = schema.table_named(table)?;
+        (table, Some("rowtype")) => row_of(table),
+        ([table @ .., column], Some("type")) if !table.is_empty() => {
+            let table = schema.table_named(QualifiedName::new(table)?)?;
             Ok(Shape::Scalar(table.columns[table.column_named(column)?].ty))
         }
         ([name], Some("type")) => {
@@ -139,13 +143,10 @@ fn shape_of<'v>(
             let missing = || error!(UNDEFINED_OBJECT, "variable \"{name}\" does not exist");
             Ok(variable.ok_or_else(missing)?.shape.clone())
         }
-        _ => {
-            match Binder::new(database, Vec::new()).stored(&format!("NULL::{text}"), None, "a type")
-            {
-                Ok(null) => Ok(Shape::Scalar(null.ty)),
-                Err(error) => row_of(names.last().unwrap_or(&"")).map_err(|_: SqlError| error),
-            }
-        }
+        _ => match Binder::new(database, Vec::new()).type_in(text) {
+            Ok(ty) => Ok(Shape::Scalar(ty)),
+            Err(error) => row_of(&names).map_err(|_: SqlError| error),
+        },
     }
 }
 
@@ -171,7 +172,10 @@ impl<'a> Compiler<'a> {
         };
         let parameters = self.routine.arguments().take(numbered).map(|parameter| parameter.ty);
         let visible = fragment.scope.iter().map(|slot| self.variables[slot.0].clone());
-        let binder = Binder::new(self.database, parameters.collect());
+        let mut binder = Binder::new(self.database, parameters.collect());
+        if let Some(body) = &self.routine.bound_body {
+            binder = binder.replaying(body);
+        }
         binder.with_variables(visible.collect(), self.program.precedence, self.variables.len())
     }
 

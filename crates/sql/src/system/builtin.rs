@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_value::{Result, Type, Value};
+use shardline_value::{Type, Value};
 
 use super::lookup::{Call, LOOKUPS, Lookup};
 use crate::access::Privilege;
+use crate::catalog::Oid;
+use crate::ddl;
 use crate::execute::{Flow, Run};
-use crate::parse::lexer::{Lexer, quote_if_needed};
-use crate::parse::tree::unqualified;
-use crate::{bail, ddl};
+use crate::parse::QualifiedName;
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Builtin {
@@ -53,16 +53,16 @@ static SIGNATURES: &[Signature] = signatures! {
     current_setting(TEXT) -> TEXT = CurrentSetting;
     current_setting(TEXT, BOOL) -> TEXT = CurrentSetting;
     set_config(TEXT, TEXT, BOOL) -> TEXT = SetConfig;
-    nextval(TEXT) -> INT8 = NextValue;
-    currval(TEXT) -> INT8 = CurrentValue;
+    nextval(REGCLASS) -> INT8 = NextValue;
+    currval(REGCLASS) -> INT8 = CurrentValue;
     lastval() -> INT8 = LastValue;
-    setval(TEXT, INT8) -> INT8 = SetValue;
-    setval(TEXT, INT8, BOOL) -> INT8 = SetValue;
+    setval(REGCLASS, INT8) -> INT8 = SetValue;
+    setval(REGCLASS, INT8, BOOL) -> INT8 = SetValue;
     pg_get_serial_sequence(TEXT, TEXT) -> TEXT = SerialSequence;
     pg_sleep(FLOAT8) -> VOID = Sleep;
-    create_distributed_table(TEXT, TEXT) -> VOID = CreateDistributedTable;
-    create_reference_table(TEXT) -> VOID = CreateReferenceTable;
-    shardline_dump_sequence(TEXT) -> TEXT = DumpSequence;
+    create_distributed_table(REGCLASS, TEXT) -> VOID = CreateDistributedTable;
+    create_reference_table(REGCLASS) -> VOID = CreateReferenceTable;
+    shardline_dump_sequence(REGCLASS) -> TEXT = DumpSequence;
 };
 
 impl Builtin {
@@ -100,10 +100,12 @@ impl Builtin {
         }
         let text = |position: usize| arguments[position].as_str().unwrap_or_default();
         let flag = |position: usize| arguments.get(position).and_then(Value::as_bool);
-        let relation = || relation_in(text(0));
+        let database = run.database();
+        let relation = || Oid(arguments[0].as_int().unwrap_or_default() as u32);
+        let sequence = || database.schema.sequence(relation());
         Ok(match self {
             Builtin::Lookup(position) => {
-                let database = &run.database();
+                let database = &database;
                 let role = database.schema.access.role(run.current_role()).map_or("", |it| it.0);
                 (LOOKUPS[position].body)(&Call { database, role, arguments })?
             }
@@ -117,31 +119,29 @@ impl Builtin {
                 run.set(text(0), arguments[1].as_str(), flag(2) == Some(true))?;
                 run.settings().show(text(0), run.modes).map_or("", |(_, value)| value).into()
             }
-            Builtin::NextValue => run.next_value(&relation()?).await?.into(),
-            Builtin::CurrentValue => run.current_value(Some(&relation()?))?.into(),
+            Builtin::NextValue => run.next_value(sequence()?).await?.into(),
+            Builtin::CurrentValue => run.current_value(Some(sequence()?))?.into(),
             Builtin::LastValue => run.current_value(None)?.into(),
             Builtin::SetValue => {
                 let value = arguments[1].as_int().unwrap_or_default();
-                let name = relation()?;
-                let sequence = run.database().schema.sequence_named(&name)?.id;
+                let sequence = sequence()?.id;
                 run.require_on_sequence(sequence, &[Privilege::Update])?;
                 let _elevation = run.elevate();
-                ddl::set_sequence(run, &name, value, flag(2).unwrap_or(true)).await?;
+                ddl::set_sequence(run, sequence, value, flag(2).unwrap_or(true)).await?;
                 value.into()
             }
             Builtin::SerialSequence => {
-                let database = run.database();
-                let table = database.schema.table_named(&relation()?)?;
+                let table =
+                    QualifiedName::within(text(0), |name| database.schema.table_named(name))?;
                 let owner = Some((table.id, table.column_named(text(1))?));
                 let sequence = database.schema.sequences.values().find(|s| s.owner == owner);
                 sequence
-                    .map(|sequence| format!("public.{}", quote_if_needed(&sequence.name)))
+                    .map(|sequence| database.schema.qualify(sequence.namespace, &sequence.name))
                     .into()
             }
             Builtin::DumpSequence => {
                 run.require_superuser("dump a sequence")?;
-                let database = run.database();
-                super::dump::sequence_position(run, database.schema.sequence_named(&relation()?)?)
+                super::dump::sequence_position(run, database.schema.sequence(relation())?)
                     .await?
                     .into()
             }
@@ -154,23 +154,13 @@ impl Builtin {
                 "".into()
             }
             Builtin::CreateDistributedTable => {
-                ddl::distribute(run, &relation()?, Some(text(1))).await?;
+                ddl::distribute(run, relation(), Some(text(1))).await?;
                 "".into()
             }
             Builtin::CreateReferenceTable => {
-                ddl::distribute(run, &relation()?, None).await?;
+                ddl::distribute(run, relation(), None).await?;
                 "".into()
             }
         })
-    }
-}
-
-/// The relation that a string names, as it would be written in SQL.
-pub fn relation_in(text: &str) -> Result<String> {
-    let parts = Lexer::new(text).filter(|token| !token.is(".")).map(|token| token.name());
-    match parts.collect::<Option<Vec<String>>>().as_deref() {
-        Some([name]) => Ok(name.clone()),
-        Some([schema, name]) => Ok(unqualified(&[schema, name])?.into()),
-        _ => bail!(INVALID_NAME, "invalid name syntax"),
     }
 }

@@ -1,13 +1,12 @@
 //! Parts of the schema as SQL, spelled as PostgreSQL spells them, since clients parse that text.
 //! Expressions are the exception: they are shown as their author wrote them.
 
-use shardline_value::Type;
+use shardline_value::{Type, quote_identifier};
 
 use crate::catalog::{
-    Attribute, Check, Database, ForeignKey, Index, IndexKind, Oid, Parameter, Reaction, Returns,
-    Routine, Schema, Table, View,
+    Attribute, Check, ForeignKey, Index, IndexKind, Oid, Parameter, Reaction, Returns, Routine,
+    Schema, Table, View,
 };
-use crate::parse::lexer::quote_if_needed;
 
 #[derive(Clone, Copy)]
 pub enum Constraint<'a> {
@@ -49,17 +48,21 @@ impl<'a> Constraint<'a> {
 
 pub fn of_constraint(schema: &Schema, table: &Table, constraint: Constraint) -> String {
     let columns = column_list(table, constraint.columns());
+    let included = match constraint {
+        Constraint::Key(key) => of_included(table, key),
+        Constraint::Check(_) | Constraint::Foreign(_) => String::new(),
+    };
     match constraint {
         Constraint::Key(key) if key.kind == IndexKind::PrimaryKey => {
-            format!("PRIMARY KEY {columns}")
+            format!("PRIMARY KEY {columns}{included}")
         }
-        Constraint::Key(_) => format!("UNIQUE {columns}"),
-        Constraint::Check(check) => format!("CHECK ({})", check.condition),
+        Constraint::Key(_) => format!("UNIQUE {columns}{included}"),
+        Constraint::Check(check) => format!("CHECK ({})", check.condition.expression(schema)),
         Constraint::Foreign(key) => {
             let parent = &schema.tables[&key.parent];
             format!(
                 "FOREIGN KEY {columns} REFERENCES {}{}{}{}",
-                quote_if_needed(&parent.name),
+                schema.show(parent.id),
                 column_list(parent, &key.parent_columns),
                 of_reaction("UPDATE", key.on_update),
                 of_reaction("DELETE", key.on_delete),
@@ -79,36 +82,62 @@ fn of_reaction(event: &str, reaction: Reaction) -> String {
     format!(" ON {event} {action}")
 }
 
-/// `qualifier` goes before the table's name.
-pub fn of_index(table: &Table, index: &Index, qualifier: &str) -> String {
+/// `qualifies` is whether the table gets its namespace even where it does not need that.
+pub fn of_index(schema: &Schema, table: &Table, index: &Index, qualifies: bool) -> String {
     let (columns, condition) = table.index_parts(index);
-    let condition = condition.map(|column| format!(" WHERE {}", table.columns[column].name));
+    let element = |(at, &column): (usize, &usize)| {
+        let mut sql = of_element(schema, &table.columns[column]);
+        let options = index.options.get(at).cloned().unwrap_or_default();
+        sql.extend(options.collation.map(|name| format!(" COLLATE {}", quote_identifier(&name))));
+        sql.extend(options.operator_class.map(|name| format!(" {name}")));
+        sql + match (options.is_descending, options.nulls_first) {
+            (false, false) => "",
+            (false, true) => " NULLS FIRST",
+            (true, true) => " DESC",
+            (true, false) => " DESC NULLS LAST",
+        }
+    };
+    let condition = condition.map(|column| of_element(schema, &table.columns[column]));
     format!(
-        "CREATE {}INDEX {} ON {qualifier}{} USING btree {}{}",
+        "CREATE {}INDEX {} ON {} USING {} ({}){}{}",
         if index.is_unique() { "UNIQUE " } else { "" },
-        quote_if_needed(&index.name),
-        quote_if_needed(&table.name),
-        column_list(table, columns),
-        condition.unwrap_or_default(),
+        quote_identifier(&index.name),
+        if qualifies {
+            schema.qualify(table.namespace, &table.name)
+        } else {
+            schema.show(table.id)
+        },
+        index.method,
+        columns.iter().enumerate().map(element).collect::<Vec<_>>().join(", "),
+        of_included(table, index),
+        condition.map(|condition| format!(" WHERE {condition}")).unwrap_or_default(),
     )
 }
 
+fn of_included(table: &Table, index: &Index) -> String {
+    match &index.included[..] {
+        [] => String::new(),
+        included => format!(" INCLUDE {}", column_list(table, included)),
+    }
+}
+
 /// A column or an expression of an index.
-pub fn of_element(column: &Attribute) -> String {
-    if column.is_derived() { column.name.clone() } else { quote_if_needed(&column.name) }
+pub fn of_element(schema: &Schema, column: &Attribute) -> String {
+    let expression = column.derivation.as_ref().map(|it| it.expression(schema));
+    expression.unwrap_or_else(|| quote_identifier(&column.name).into_owned())
 }
 
 fn column_list(table: &Table, columns: &[usize]) -> String {
-    let names: Vec<_> = columns.iter().map(|&column| of_element(&table.columns[column])).collect();
+    let names: Vec<_> = table.column_names(columns).into_iter().map(quote_identifier).collect();
     format!("({})", names.join(", "))
 }
 
 /// An identity column has a default here, but not in PostgreSQL.
-pub fn of_default(column: &Attribute) -> Option<&str> {
-    column.default.as_deref().filter(|_| column.identity.is_none())
+pub fn of_default(schema: &Schema, column: &Attribute) -> Option<String> {
+    column.default.as_ref().filter(|_| column.identity.is_none()).map(|it| it.expression(schema))
 }
 
-pub fn of_arguments(routine: &Routine, with_defaults: bool) -> String {
+pub fn of_arguments(schema: &Schema, routine: &Routine, with_defaults: bool) -> String {
     let argument = |parameter: &Parameter| {
         let mode = match (parameter.is_input, parameter.is_output) {
             (true, true) => "INOUT ",
@@ -117,7 +146,8 @@ pub fn of_arguments(routine: &Routine, with_defaults: bool) -> String {
             (true, false) => "",
         };
         let default = parameter.default.as_ref().filter(|_| with_defaults);
-        let default = default.map(|text| format!(" DEFAULT {text}")).unwrap_or_default();
+        let default =
+            default.map(|it| format!(" DEFAULT {}", it.expression(schema))).unwrap_or_default();
         format!("{mode}{}{default}", named_type(&parameter.name, parameter.ty))
     };
     routine.parameters.iter().map(argument).collect::<Vec<_>>().join(", ")
@@ -126,27 +156,20 @@ pub fn of_arguments(routine: &Routine, with_defaults: bool) -> String {
 fn named_type(name: &str, ty: Type) -> String {
     match name {
         "" => ty.base().to_string(),
-        _ => format!("{} {}", quote_if_needed(name), ty.base()),
+        _ => format!("{} {}", quote_identifier(name), ty.base()),
     }
 }
 
-pub fn of_result(routine: &Routine) -> Option<String> {
+pub fn of_result(schema: &Schema, routine: &Routine) -> Option<String> {
     let result = match &routine.returns {
         _ if routine.is_procedure => return None,
         Returns::Nothing => "void".to_owned(),
         Returns::Scalar(ty) => ty.base().to_string(),
-        Returns::Row(_) => "record".to_owned(),
+        Returns::Row(_) => routine.returns_rows_of.map_or("record".into(), |id| schema.show(id)),
     };
     Some(if routine.returns_set { format!("SETOF {result}") } else { result })
 }
 
-/// A view keeps only the names of its columns. The types come from planning its query.
-pub fn columns_of_view(database: &Database, view: &View) -> Vec<Attribute> {
-    let planned = database.plan_text(&view.query, &[]).ok();
-    let columns = planned.and_then(|planned| planned.columns.clone()).unwrap_or_default();
-    view.columns
-        .iter()
-        .zip(&*columns)
-        .map(|(name, column)| Attribute::new(name, column.ty))
-        .collect()
+pub fn columns_of_view(view: &View) -> Vec<Attribute> {
+    view.columns.iter().map(|column| Attribute::new(&column.name, column.ty)).collect()
 }

@@ -7,40 +7,44 @@
 //! - `after`: a statement to run once the rows are in;
 //! - `ask`: a query for such a statement, since only a sequence's counter knows where it stands.
 //!
-//! Views, defaults and functions may all name each other. So tables and functions are first made
-//! bare, and get their expressions and bodies once every name exists.
+//! Each object is made after those that it depends on. Defaults and the quoted bodies of functions
+//! may name anything, so they are added last.
 
 use std::collections::BTreeSet;
 
 use shardline_value::{quote_identifier as name, quote_literal as literal};
 
+use super::definition::{self, Constraint, constraints};
 use super::table::{Record, record};
 use crate::access::{PUBLIC, Role, SUPERUSER};
 use crate::catalog::{
-    Attribute, Distribution, ForeignKey, Identity, Index, IndexKind, Language, Oid, Parameter,
-    Reaction, Returns, Routine, Schema, Sequence, Table,
+    Attribute, Dependency, Distribution, Identity, IndexKind, Language, Object, Oid, Routine,
+    Schema, SearchPath, Sequence, Table,
 };
 use crate::execute::{Flow, Run};
 use crate::parse::lexer::Lexer;
 
 pub fn rows(run: &Run) -> Vec<Record> {
-    let database = run.database();
-    let schema = &database.schema;
+    // With no search path, every name is printed with its namespace.
+    let schema = &run.database().schema.with_path(SearchPath(Vec::new()));
     let row = |step: &str, sql: String| record! { step: step, sql: sql };
     let mut rows: Vec<_> = before(schema).into_iter().map(|sql| row("before", sql)).collect();
     for table in schema.tables.values() {
         let partitions = (!table.is_reference()).then(|| run.partitions().count() as i64);
-        rows.push(record! { step: "rows", sql: *name(&table.name), partitions: partitions });
+        rows.push(record! { step: "rows", sql: schema.show(table.id), partitions: partitions });
     }
     for table in schema.tables.values() {
         let keys = table.foreign_keys.iter();
-        rows.extend(keys.map(|key| row("after", foreign_key(schema, table, key))));
+        rows.extend(
+            keys.map(|key| row("after", add_constraint(schema, table, Constraint::Foreign(key)))),
+        );
     }
     // By name, because a restore makes those of identity columns first.
     let mut sequences: Vec<_> = schema.sequences.values().collect();
-    sequences.sort_by_key(|sequence| &sequence.name);
+    sequences.sort_by_key(|sequence| schema.show(sequence.id));
     for sequence in sequences {
-        let query = format!("SELECT shardline_dump_sequence({})", relation(&sequence.name));
+        let query =
+            format!("SELECT shardline_dump_sequence({})", literal(&schema.show(sequence.id)));
         rows.push(row("ask", query));
     }
     // Last of all, since until then the restore logs in with the new cluster's own password.
@@ -55,52 +59,80 @@ pub async fn sequence_position(run: &Run, sequence: &Sequence) -> Flow<String> {
         Ok(next) => (next, false),
         Err(_) => (if sequence.increment > 0 { sequence.max } else { sequence.min }, true),
     };
-    Ok(format!("SELECT setval({}, '{number}', {is_used})", relation(&sequence.name)))
+    let name = run.database().schema.qualify(sequence.namespace, &sequence.name);
+    Ok(format!("SELECT setval({}, '{number}', {is_used})", literal(&name)))
 }
 
 fn before(schema: &Schema) -> Vec<String> {
     let mut sql = Vec::new();
-    for table in schema.tables.values() {
-        sql.push(bare_table(schema, table));
-        match table.distribution {
-            Distribution::Default => {}
-            Distribution::By(column) => {
-                let (table, column) = (relation(&table.name), literal(&table.columns[column].name));
-                sql.push(format!("SELECT create_distributed_table({table}, {column})"));
-            }
-            Distribution::Reference => {
-                sql.push(format!("SELECT create_reference_table({})", relation(&table.name)));
-            }
-        }
+    if schema.find_namespace("public").is_none() {
+        sql.push("DROP SCHEMA public".into());
     }
-    for sequence in schema.sequences.values() {
-        let owner = sequence.owner.map(|(table, column)| {
-            let table = &schema.tables[&table];
-            (table, &table.columns[column])
-        });
-        let owned_by = match owner {
-            None => String::new(),
-            Some((_, column)) if column.identity.is_some() => continue,
-            Some((table, column)) => {
-                format!(" OWNED BY {}.{}", name(&table.name), name(&column.name))
-            }
-        };
-        let (name, options) = (name(&sequence.name), sequence_options(sequence));
-        sql.push(format!("CREATE SEQUENCE {name} AS {} {options}{owned_by}", sequence.ty));
-    }
-    sql.extend(
-        schema.routines.values().map(|r| routine(schema, r, Language::PlPgSql, "BEGIN END")),
-    );
-    let mut made = BTreeSet::new();
-    schema.views.keys().for_each(|&id| view(schema, id, &mut made, &mut sql));
-    sql.extend(schema.routines.values().map(|r| routine(schema, r, r.language, &r.body)));
-    schema.tables.values().for_each(|table| finish_table(table, &mut sql));
+    let namespaces = schema.namespaces.0.keys().filter(|&namespace| namespace != "public");
+    sql.extend(namespaces.map(|namespace| format!("CREATE SCHEMA {}", name(namespace))));
+    let (dependencies, mut made) = (schema.dependencies(), BTreeSet::new());
+    let all = (schema.tables.keys().chain(schema.sequences.keys()))
+        .chain(schema.routines.keys().chain(schema.views.keys()));
+    all.for_each(|&id| create(schema, &dependencies, id, &mut made, &mut sql));
+    let quoted = schema.routines.values().filter(|routine| routine.bound_body.is_none());
+    sql.extend(quoted.map(|it| routine(schema, it, it.language, &it.body)));
+    schema.tables.values().for_each(|table| finish_table(schema, table, &mut sql));
     // Sorted, because a restore gives the subjects other numbers.
     let comments = schema.comments.iter().map(|(&subject, text)| comment(schema, subject, text));
     sql.extend(comments.collect::<BTreeSet<_>>());
     roles(schema, &mut sql);
     grants(schema, &mut sql);
     sql
+}
+
+/// Adds an object, after those that it needs.
+fn create(
+    schema: &Schema,
+    dependencies: &[Dependency],
+    id: Oid,
+    made: &mut BTreeSet<Oid>,
+    sql: &mut Vec<String>,
+) {
+    if !made.insert(id) {
+        return;
+    }
+    let is_own = |object: Object| object.oid() == id && !matches!(object, Object::Default(..));
+    for edge in dependencies.iter().filter(|edge| is_own(edge.dependent)) {
+        create(schema, dependencies, edge.on.oid(), made, sql);
+    }
+    if let Some(table) = schema.tables.get(&id) {
+        sql.push(bare_table(schema, table));
+        let relation = literal(&schema.show(id));
+        match table.distribution {
+            Distribution::Default => {}
+            Distribution::By(column) => {
+                let column = literal(&table.columns[column].name);
+                sql.push(format!("SELECT create_distributed_table({relation}, {column})"));
+            }
+            Distribution::Reference => {
+                sql.push(format!("SELECT create_reference_table({relation})"))
+            }
+        }
+    } else if let Some(sequence) = schema.sequences.get(&id) {
+        let owned_by = match sequence.owner.map(|(id, at)| (id, &schema.tables[&id].columns[at])) {
+            None => String::new(),
+            Some((_, column)) if column.identity.is_some() => return,
+            Some((table, column)) => {
+                format!(" OWNED BY {}.{}", schema.show(table), name(&column.name))
+            }
+        };
+        let (name, options) = (schema.show(id), sequence_options(sequence));
+        sql.push(format!("CREATE SEQUENCE {name} AS {} {options}{owned_by}", sequence.ty));
+    } else if let Some(view) = schema.views.get(&id) {
+        let columns = list(view.columns.iter().map(|column| &*column.name));
+        sql.push(format!(
+            "CREATE VIEW {} ({columns}) AS {}",
+            schema.show(id),
+            view.query.sql(schema)
+        ));
+    } else if let Some(function) = schema.routines.get(&id) {
+        sql.push(routine(schema, function, Language::PlPgSql, "BEGIN END"));
+    }
 }
 
 fn role(verb: &str, role_name: &str, role: &Role) -> String {
@@ -140,28 +172,37 @@ fn set_clauses(settings: &[(String, String)]) -> impl Iterator<Item = String> {
 }
 
 fn grants(schema: &Schema, sql: &mut Vec<String>) {
-    sql.push("REVOKE ALL ON ALL ROUTINES IN SCHEMA public FROM PUBLIC".into());
+    for namespace in schema.namespaces.0.keys() {
+        sql.push(format!("REVOKE ALL ON ALL ROUTINES IN SCHEMA {} FROM PUBLIC", name(namespace)));
+    }
     for grant in &schema.access.grants {
-        let object = match (schema.routines.get(&grant.object), schema.relation_name(grant.object))
-        {
-            (Some(routine), _) => {
-                let types: Vec<_> = routine.signature().iter().map(ToString::to_string).collect();
-                format!("ROUTINE {}({})", name(&routine.name), types.join(", "))
-            }
-            (None, relation) => {
-                let kind =
-                    if schema.sequences.contains_key(&grant.object) { "SEQUENCE" } else { "TABLE" };
-                format!("{kind} {}", name(relation.unwrap_or_default()))
-            }
-        };
+        let object = subject(schema, grant.object).replacen(
+            "VIEW ",
+            "TABLE ",
+            usize::from(schema.views.contains_key(&grant.object)),
+        );
         let role = if grant.role == PUBLIC { "PUBLIC".into() } else { name(&grant.role) };
         sql.push(format!("GRANT {} ON {object} TO {role}", grant.privilege.name()));
     }
 }
 
-/// A relation's name as a function's argument.
-fn relation(relation: &str) -> String {
-    literal(&name(relation))
+/// An object with its kind, as `COMMENT` and `GRANT` name it.
+fn subject(schema: &Schema, id: Oid) -> String {
+    let constraint = constraints(schema).find(|(_, constraint)| constraint.id() == id);
+    if let Some((table, constraint)) = constraint {
+        return format!("CONSTRAINT {} ON {}", name(constraint.name()), schema.show(table.id));
+    } else if let Some(routine) = schema.routines.get(&id) {
+        let types: Vec<_> = routine.signature().iter().map(ToString::to_string).collect();
+        return format!("ROUTINE {}({})", schema.show(id), types.join(", "));
+    }
+    let kind = match () {
+        _ if schema.tables.contains_key(&id) => "TABLE",
+        _ if schema.views.contains_key(&id) => "VIEW",
+        _ if schema.sequences.contains_key(&id) => "SEQUENCE",
+        _ if schema.index(id).is_some() => "INDEX",
+        _ => return format!("SCHEMA {}", name(schema.namespace_name(id))),
+    };
+    format!("{kind} {}", schema.show(id))
 }
 
 fn list<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
@@ -182,75 +223,53 @@ fn bare_table(schema: &Schema, table: &Table) -> String {
         }
         sql
     };
-    let key = table.primary_key().map(|key| constraint(table, key));
+    let key = table.primary_key().map(|key| constraint(schema, table, Constraint::Key(key)));
     let parts: Vec<_> = table.visible_columns().map(column).chain(key).collect();
-    format!("CREATE TABLE {} ({})", name(&table.name), parts.join(", "))
+    format!("CREATE TABLE {} ({})", schema.show(table.id), parts.join(", "))
 }
 
 fn comment(schema: &Schema, (id, column): (Oid, Option<usize>), text: &str) -> String {
-    let relation = name(schema.relation_name(id).unwrap_or_default());
-    let subject = match (schema.tables.get(&id), column) {
-        (Some(table), Some(column)) => {
-            format!("COLUMN {relation}.{}", name(&table.columns[column].name))
-        }
-        (Some(_), None) => format!("TABLE {relation}"),
-        _ if schema.views.contains_key(&id) => format!("VIEW {relation}"),
-        _ if schema.sequences.contains_key(&id) => format!("SEQUENCE {relation}"),
-        _ => format!("INDEX {relation}"),
+    let column = column.map(|column| match schema.views.get(&id) {
+        Some(view) => &view.columns[column].name,
+        None => &schema.tables[&id].columns[column].name,
+    });
+    let subject = match column {
+        Some(column) => format!("COLUMN {}.{}", schema.show(id), name(column)),
+        None => subject(schema, id),
     };
     format!("COMMENT ON {subject} IS {}", literal(text))
 }
 
-fn finish_table(table: &Table, sql: &mut Vec<String>) {
-    let alter = format!("ALTER TABLE {}", name(&table.name));
-    for (_, column) in table.visible_columns().filter(|(_, column)| column.identity.is_none()) {
+fn finish_table(schema: &Schema, table: &Table, sql: &mut Vec<String>) {
+    let alter = format!("ALTER TABLE {}", schema.show(table.id));
+    for (_, column) in table.visible_columns() {
         let set = |default| format!("{alter} ALTER {} SET DEFAULT {default}", name(&column.name));
-        sql.extend(column.default.as_ref().map(set));
+        sql.extend(definition::of_default(schema, column).map(set));
     }
     for check in &table.checks {
-        sql.push(format!(
-            "{alter} ADD CONSTRAINT {} CHECK ({})",
-            name(&check.name),
-            check.condition
-        ));
+        sql.push(add_constraint(schema, table, Constraint::Check(check)));
     }
     for index in &table.indexes {
         sql.push(match index.kind {
             IndexKind::PrimaryKey => continue,
-            IndexKind::UniqueConstraint => format!("{alter} ADD {}", constraint(table, index)),
-            IndexKind::Unique | IndexKind::Plain => super::definition::of_index(table, index, ""),
+            IndexKind::UniqueConstraint => add_constraint(schema, table, Constraint::Key(index)),
+            IndexKind::Unique | IndexKind::Plain => {
+                definition::of_index(schema, table, index, true)
+            }
         });
     }
 }
 
-fn constraint(table: &Table, index: &Index) -> String {
-    let kind = if index.kind == IndexKind::PrimaryKey { "PRIMARY KEY" } else { "UNIQUE" };
+fn constraint(schema: &Schema, table: &Table, constraint: Constraint) -> String {
     format!(
-        "CONSTRAINT {} {kind} ({})",
-        name(&index.name),
-        list(table.column_names(&index.columns))
+        "CONSTRAINT {} {}",
+        name(constraint.name()),
+        definition::of_constraint(schema, table, constraint)
     )
 }
 
-fn foreign_key(schema: &Schema, table: &Table, key: &ForeignKey) -> String {
-    let words = |reaction| match reaction {
-        Reaction::NoAction => "NO ACTION",
-        Reaction::Restrict => "RESTRICT",
-        Reaction::Cascade => "CASCADE",
-        Reaction::SetNull => "SET NULL",
-        Reaction::SetDefault => "SET DEFAULT",
-    };
-    let parent = &schema.tables[&key.parent];
-    format!(
-        "ALTER TABLE {} ADD CONSTRAINT {} FOREIGN KEY ({}) REFERENCES {} ({}) ON DELETE {} ON UPDATE {}",
-        name(&table.name),
-        name(&key.name),
-        list(table.column_names(&key.columns)),
-        name(&parent.name),
-        list(parent.column_names(&key.parent_columns)),
-        words(key.on_delete),
-        words(key.on_update),
-    )
+fn add_constraint(schema: &Schema, table: &Table, added: Constraint) -> String {
+    format!("ALTER TABLE {} ADD {}", schema.show(table.id), constraint(schema, table, added))
 }
 
 fn sequence_options(sequence: &Sequence) -> String {
@@ -261,35 +280,12 @@ fn sequence_options(sequence: &Sequence) -> String {
     )
 }
 
-/// Adds a view, after the views that it reads.
-fn view(schema: &Schema, id: Oid, made: &mut BTreeSet<Oid>, sql: &mut Vec<String>) {
-    let Some(definition) = schema.views.get(&id).filter(|_| made.insert(id)) else { return };
-    definition.reads.iter().for_each(|&read| view(schema, read, made, sql));
-    let columns = list(definition.columns.iter().map(String::as_str));
-    sql.push(format!("CREATE VIEW {} ({columns}) AS {}", name(&definition.name), definition.query));
-}
-
 fn routine(schema: &Schema, routine: &Routine, language: Language, body: &str) -> String {
-    let mut parameters: Vec<_> = routine.parameters.iter().map(parameter).collect();
-    let result = match &routine.returns {
-        Returns::Nothing => "void".to_owned(),
-        Returns::Scalar(ty) => ty.to_string(),
-        Returns::Row(_) if routine.parameters.iter().any(|p| p.is_output) => "record".to_owned(),
-        // It was declared to return a table's rows, as that table then was.
-        Returns::Row(columns) => match schema.tables.values().find(|t| t.row_type() == *columns) {
-            Some(table) => name(&table.name).into_owned(),
-            None => {
-                parameters
-                    .extend(columns.iter().map(|c| format!("OUT {} {}", name(&c.name), c.ty)));
-                if let [only] = &columns[..] { only.ty.to_string() } else { "record".to_owned() }
-            }
-        },
-    };
-    let mut sql = format!("{}({})", name(&routine.name), parameters.join(", "));
-    sql = match (routine.is_procedure, routine.returns_set) {
-        (true, _) => format!("CREATE OR REPLACE PROCEDURE {sql}"),
-        (false, true) => format!("CREATE OR REPLACE FUNCTION {sql} RETURNS SETOF {result}"),
-        (false, false) => format!("CREATE OR REPLACE FUNCTION {sql} RETURNS {result}"),
+    let parameters = definition::of_arguments(schema, routine, true);
+    let mut sql = format!("{}({parameters})", schema.show(routine.id));
+    sql = match definition::of_result(schema, routine) {
+        None => format!("CREATE OR REPLACE PROCEDURE {sql}"),
+        Some(result) => format!("CREATE OR REPLACE FUNCTION {sql} RETURNS {result}"),
     };
     let options = [
         (routine.is_strict, " STRICT"),
@@ -298,17 +294,9 @@ fn routine(schema: &Schema, routine: &Routine, language: Language, body: &str) -
     ];
     sql.extend(options.into_iter().filter_map(|(is_on, words)| is_on.then_some(words)));
     sql.extend(set_clauses(&routine.settings));
+    if let Some(body) = &routine.bound_body {
+        return format!("{sql} RETURN {}", body.expression(schema));
+    }
     let language = if language == Language::Sql { "sql" } else { "plpgsql" };
     format!("{sql} LANGUAGE {language} AS {}", literal(body))
-}
-
-fn parameter(parameter: &Parameter) -> String {
-    let mode = match (parameter.is_input, parameter.is_output) {
-        (true, true) => "INOUT",
-        (true, false) => "IN",
-        (false, _) => "OUT",
-    };
-    let name = if parameter.name.is_empty() { "".into() } else { name(&parameter.name) };
-    let default = parameter.default.iter().map(|default| format!(" DEFAULT {default}"));
-    format!("{mode} {name} {}{}", parameter.ty, default.collect::<String>())
 }

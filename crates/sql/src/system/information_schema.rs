@@ -5,7 +5,7 @@ use shardline_value::{Kind, Type};
 use super::definition::{self, Constraint, constraints};
 use super::pg_catalog::NAMESPACES;
 use super::table::{Record, SystemTable, record};
-use crate::catalog::{Attribute, Identity, IndexKind};
+use crate::catalog::{Attribute, Identity, IndexKind, Schema};
 use crate::execute::Run;
 
 pub fn tables() -> Vec<SystemTable> {
@@ -72,19 +72,24 @@ fn columns(run: &Run) -> Vec<Record> {
     let mut rows = Vec::new();
     for table in database.schema.tables.values() {
         rows.extend(
-            table.visible_columns().map(|(position, it)| column(&table.name, position, it)),
+            table
+                .visible_columns()
+                .map(|(position, it)| column(&database.schema, &table.name, position, it)),
         );
     }
     for view in database.schema.views.values() {
-        let columns = definition::columns_of_view(&database, view);
+        let columns = definition::columns_of_view(view);
         rows.extend(
-            columns.iter().enumerate().map(|(position, it)| column(&view.name, position, it)),
+            columns
+                .iter()
+                .enumerate()
+                .map(|(position, it)| column(&database.schema, &view.name, position, it)),
         );
     }
     rows
 }
 
-fn column(relation: &str, position: usize, column: &Attribute) -> Record {
+fn column(schema: &Schema, relation: &str, position: usize, column: &Attribute) -> Record {
     let yes_or_no = |yes| if yes { "YES" } else { "NO" };
     let ty = column.ty;
     let (precision, scale) = precision_and_scale(ty);
@@ -94,7 +99,7 @@ fn column(relation: &str, position: usize, column: &Attribute) -> Record {
     };
     record! {
         table_name: relation, column_name: column.name, ordinal_position: position + 1,
-        column_default: definition::of_default(column), is_nullable: yes_or_no(!column.not_null),
+        column_default: definition::of_default(schema, column), is_nullable: yes_or_no(!column.not_null),
         data_type: data_type, udt_name: udt_name, character_maximum_length: ty.length_limit(),
         numeric_precision: precision, numeric_scale: scale,
         is_identity: yes_or_no(column.identity.is_some()),

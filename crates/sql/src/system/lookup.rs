@@ -3,12 +3,12 @@
 use shardline_value::{PostgresRoutine, Result, Type, Value};
 
 use super::TABLES;
-use super::builtin::relation_in;
 use super::definition::{self, constraints};
 use super::pg_catalog::NAMESPACES;
 use crate::access::{DATABASE, Privilege, no_such_role};
 use crate::bind::Binder;
-use crate::catalog::{Database, Oid, Routine, Schema, no_such_relation};
+use crate::catalog::{Database, Oid, Routine, Schema};
+use crate::parse::QualifiedName;
 use crate::parse::lexer::quote_if_needed;
 use crate::{bail, error};
 
@@ -46,7 +46,7 @@ pub static LOOKUPS: &[Lookup] = lookups! {
     call;
     version() -> TEXT = concat!("PostgreSQL 15.0 (Shardline ", env!("CARGO_PKG_VERSION"), ")");
     current_database() -> NAME = DATABASE;
-    current_schema() -> NAME = "public";
+    current_schema() -> NAME = call.schema().current_namespace().map(|id| call.schema().namespace_name(id));
     pg_encoding_to_char(INT4) -> NAME = "UTF8";
     pg_is_in_recovery() | pg_relation_is_publishable(OID) -> BOOL = false;
     pg_table_is_visible(OID) | pg_type_is_visible(OID) | pg_function_is_visible(OID)
@@ -64,7 +64,7 @@ pub static LOOKUPS: &[Lookup] = lookups! {
     to_regclass(TEXT) -> REGCLASS = call.relation(0).ok();
     to_regtype(TEXT) -> REGTYPE = call.type_oid().ok();
     to_regproc(TEXT) -> REGPROC = call.routine_oid().ok();
-    regclassout(OID) -> TEXT = call.named(call.relation_name().map(quote_if_needed));
+    regclassout(OID) -> TEXT = call.named(call.relation_name());
     regtypeout(OID) -> TEXT = call.named(Type::from_oid(call.oid().0).map(|ty| ty.to_string()));
     regprocout(OID) -> TEXT = call.named(call.routine_name().map(quote_if_needed));
     regnamespaceout(OID) -> TEXT = call.named(call.namespace_name());
@@ -74,13 +74,13 @@ pub static LOOKUPS: &[Lookup] = lookups! {
     pg_get_indexdef(OID) | pg_get_indexdef(OID, INT4, BOOL) -> TEXT = call.index_definition();
     pg_get_constraintdef(OID) | pg_get_constraintdef(OID, BOOL) -> TEXT = call.constraint_definition();
     pg_get_viewdef(OID) | pg_get_viewdef(OID, BOOL) -> TEXT =
-        call.schema().views.get(&call.oid()).map(|view| view.query.as_str());
+        call.schema().views.get(&call.oid()).map(|view| view.sql(call.schema()));
     pg_get_viewdef(TEXT) | pg_get_viewdef(TEXT, BOOL) -> TEXT =
-        call.schema().views.get(&Oid(call.relation(0)? as u32)).map(|view| view.query.as_str());
-    pg_get_function_result(OID) -> TEXT = call.routine().and_then(definition::of_result);
-    pg_get_function_arguments(OID) -> TEXT = call.routine().map(|it| definition::of_arguments(it, true));
+        call.schema().views.get(&Oid(call.relation(0)? as u32)).map(|view| view.sql(call.schema()));
+    pg_get_function_result(OID) -> TEXT = call.routine().and_then(|it| definition::of_result(call.schema(), it));
+    pg_get_function_arguments(OID) -> TEXT = call.routine().map(|it| definition::of_arguments(call.schema(), it, true));
     pg_get_function_identity_arguments(OID) -> TEXT =
-        call.routine().map(|it| definition::of_arguments(it, false));
+        call.routine().map(|it| definition::of_arguments(call.schema(), it, false));
     has_table_privilege(TEXT, TEXT) -> BOOL = call.has_privilege(call.role, 0)?;
     has_table_privilege(TEXT, TEXT, TEXT) -> BOOL = call.has_privilege(call.text(0), 1)?;
 };
@@ -116,29 +116,34 @@ impl Call<'_> {
         if let Some(number) = self.number(position) {
             return Ok(number);
         }
-        let name = relation_in(self.text(position))?;
-        let found = system_oid(&name).or_else(|| self.schema().find_relation(&name));
-        Ok(found.ok_or_else(|| no_such_relation(&name))?.0.into())
+        QualifiedName::within(self.text(position), |name| {
+            let system = super::find_table(name.namespace, name.name);
+            let system = system.map(|at| Oid(FIRST_SYSTEM_OID + at as u32));
+            Ok(system.map_or_else(|| self.schema().relation_named(name), Ok)?.0.into())
+        })
     }
 
-    fn relation_name(&self) -> Option<&str> {
+    fn relation_name(&self) -> Option<String> {
         let system =
             self.oid().0.checked_sub(FIRST_SYSTEM_OID).and_then(|at| TABLES.get(at as usize));
-        system.map(|table| table.name).or_else(|| self.schema().relation_name(self.oid()))
+        let own =
+            || self.schema().relation_name(self.oid()).map(|_| self.schema().show(self.oid()));
+        system.map(|table| table.name.into()).or_else(own)
     }
 
     fn type_oid(&self) -> Result<i64> {
         self.number(0).map(Ok).unwrap_or_else(|| {
-            let mut binder = Binder::new(self.database, Vec::new());
-            let null = binder.stored(&format!("CAST(NULL AS {})", self.text(0)), None, "a type")?;
-            Ok(null.ty.oid().into())
+            Ok(Binder::new(self.database, Vec::new()).type_in(self.text(0))?.oid().into())
         })
     }
 
     fn routine_oid(&self) -> Result<i64> {
         self.number(0).map(Ok).unwrap_or_else(|| {
-            let name = relation_in(self.text(0))?;
-            match (&self.schema().routines_named(&name)[..], PostgresRoutine::named(&name)) {
+            let name = self.text(0);
+            let (own, built_in) = QualifiedName::within(name, |name| {
+                Ok((self.schema().routines_named(name), PostgresRoutine::named(name.name)))
+            })?;
+            match (&own[..], built_in) {
                 ([only], None) => Ok(only.id.0.into()),
                 ([], Some(builtin)) if !builtin.is_overloaded() => Ok(builtin.oid.into()),
                 ([], None) => bail!(UNDEFINED_FUNCTION, "function \"{name}\" does not exist"),
@@ -194,11 +199,11 @@ impl Call<'_> {
     fn index_definition(&self) -> Option<String> {
         let (table, index) = self.schema().indexes().find(|(_, index)| index.id == self.oid())?;
         match self.int(1) {
-            None => Some(definition::of_index(table, index, "public.")),
-            Some(0) => Some(definition::of_index(table, index, "")),
+            None => Some(definition::of_index(self.schema(), table, index, true)),
+            Some(0) => Some(definition::of_index(self.schema(), table, index, false)),
             Some(number) => {
                 let column = table.index_parts(index).0.get(usize::try_from(number - 1).ok()?)?;
-                Some(definition::of_element(&table.columns[*column]))
+                Some(definition::of_element(self.schema(), &table.columns[*column]))
             }
         }
     }

@@ -33,3 +33,8 @@ pub fn find_table(schema: Option<&str>, name: &str) -> Option<usize> {
     let schema = schema.unwrap_or("pg_catalog");
     TABLES.iter().position(|table| table.schema == schema && table.name == name)
 }
+
+/// Whether some built-in function has this name.
+pub fn is_built_in(name: &str) -> bool {
+    !Builtin::named(name).is_empty() || shardline_value::is_function(name)
+}

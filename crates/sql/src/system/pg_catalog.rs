@@ -7,7 +7,9 @@ use shardline_value::Type;
 use super::definition::{self, Constraint, constraints};
 use super::table::{Record, SystemTable, record};
 use crate::access::{DATABASE, SUPERUSER_ID};
-use crate::catalog::{Attribute, Identity, IndexKind, Language, Oid, Reaction, Returns, Table};
+use crate::catalog::{
+    Attribute, Identity, IndexKind, Language, Oid, Reaction, Returns, Schema, Table,
+};
 use crate::execute::Run;
 
 /// The OIDs in the tables' defaults are PostgreSQL's too: 10 for the superuser, 2200 for `public`.
@@ -91,7 +93,10 @@ pub fn tables() -> Vec<SystemTable> {
              conparentid oid, confrelid oid, confupdtype char, confdeltype char,
              confmatchtype char, conislocal bool true, coninhcount int4, connoinherit bool,
              conkey _int2, confkey _int2, conbin text",
-            |run| constraints(&run.database().schema).map(constraint).collect(),
+            |run| {
+                let schema = &run.database().schema;
+                constraints(schema).map(|it| constraint(schema, it)).collect()
+            },
         ),
         SystemTable::new(
             "pg_sequence",
@@ -135,7 +140,7 @@ pub fn tables() -> Vec<SystemTable> {
             |run| {
                 let database = run.database();
                 let views = database.schema.views.values();
-                views.map(|view| record! { viewname: view.name, definition: view.query }).collect()
+                views.map(|view| record! { viewname: view.name, definition: view.sql(&database.schema) }).collect()
             },
         ),
         SystemTable::new(
@@ -144,7 +149,7 @@ pub fn tables() -> Vec<SystemTable> {
             |run| {
                 let database = run.database();
                 let rows = database.schema.indexes().map(|(table, index)| {
-                    let text = definition::of_index(table, index, "public.");
+                    let text = definition::of_index(&database.schema, table, index, true);
                     record! { tablename: table.name, indexname: index.name, indexdef: text }
                 });
                 rows.collect()
@@ -245,7 +250,7 @@ fn attributes(run: &Run) -> Vec<Record> {
         }));
     }
     for view in database.schema.views.values() {
-        let columns = definition::columns_of_view(&database, view).into_iter().enumerate();
+        let columns = definition::columns_of_view(view).into_iter().enumerate();
         rows.extend(columns.map(|(position, column)| attribute(view.id, position, &column)));
     }
     rows
@@ -255,7 +260,7 @@ fn attribute(relation: Oid, position: usize, column: &Attribute) -> Record {
     record! {
         attrelid: relation, attname: column.name, attnum: position + 1,
         atttypid: column.ty, attlen: column.ty.size(), atttypmod: column.ty.modifier(),
-        attnotnull: column.not_null, atthasdef: definition::of_default(column).is_some(),
+        attnotnull: column.not_null, atthasdef: column.default.is_some() && column.identity.is_none(),
         attidentity: match column.identity {
             Some(Identity::Always) => "a",
             Some(Identity::ByDefault) => "d",
@@ -268,7 +273,7 @@ fn defaults(run: &Run) -> Vec<Record> {
     let database = run.database();
     let rows = database.schema.tables.values().flat_map(|table| {
         table.visible_columns().filter_map(|(position, column)| {
-            let text = definition::of_default(column)?;
+            let text = definition::of_default(&database.schema, column)?;
             Some(record! { adrelid: table.id, adnum: position + 1, adbin: text })
         })
     });
@@ -294,9 +299,7 @@ fn indexes(run: &Run) -> Vec<Record> {
         let (columns, condition) = table.index_parts(index);
         let (width, zeros) = (columns.len(), vec![0; columns.len()]);
         let derived = |&column: &usize| {
-            Some(&table.columns[column])
-                .filter(|column| column.is_derived())
-                .map(|column| column.name.clone())
+            table.columns[column].derivation.as_ref().map(|it| it.expression(&database.schema))
         };
         let keys: Vec<_> =
             columns.iter().map(|column| derived(column).map_or(column + 1, |_| 0)).collect();
@@ -313,7 +316,7 @@ fn indexes(run: &Run) -> Vec<Record> {
     rows.collect()
 }
 
-fn constraint((table, constraint): (&Table, Constraint)) -> Record {
+fn constraint(schema: &Schema, (table, constraint): (&Table, Constraint)) -> Record {
     let letter = |reaction| match reaction {
         Reaction::NoAction => "a",
         Reaction::Restrict => "r",
@@ -330,7 +333,9 @@ fn constraint((table, constraint): (&Table, Constraint)) -> Record {
             let kind = if index.kind == IndexKind::PrimaryKey { "p" } else { "u" };
             record! { contype: kind, conindid: index.id }
         }
-        Constraint::Check(check) => record! { contype: "c", conbin: check.condition },
+        Constraint::Check(check) => {
+            record! { contype: "c", conbin: check.condition.expression(schema) }
+        }
         Constraint::Foreign(key) => record! {
             contype: "f", conindid: key.parent_index, confrelid: key.parent,
             confkey: numbers(&key.parent_columns), confmatchtype: "s",

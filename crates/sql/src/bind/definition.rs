@@ -1,0 +1,348 @@
+//! Making a [`Definition`], and planning from one.
+//!
+//! The binder runs in both cases. The first time it records what each name resolves to. Ever after
+//! it is given those answers, and looks nothing up by name.
+
+use std::collections::btree_map::Entry;
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::Alias as WrittenAlias;
+use shardline_value::{Cast, Coercion, Context, Result, Type, Value, quote_identifier};
+
+use super::scope::{self, Name};
+use super::{Binder, Typed};
+use crate::catalog::{
+    Alias, Binding, Database, Definition, EXPRESSION_PREFIX, Layout, Object, Oid, Presence, Table,
+};
+use crate::parse::QualifiedName;
+use crate::parse::lexer::{Kind, Lexer};
+use crate::parse::tree::{self, Tree};
+use crate::plan::{Expr, Op};
+use crate::{bail, refuse, system};
+
+/// Where the meanings of names come from.
+pub enum Naming<'a> {
+    /// The schema, by its search path.
+    Current,
+    /// The same, and they are kept.
+    Recording(Box<Recorder<'a>>),
+    Replaying(&'a Definition),
+}
+
+pub struct Recorder<'a> {
+    definition: Definition,
+    /// The author's time and time zone, by which literals are read.
+    context: &'a Context,
+    /// The table whose row an expression is over.
+    row: Option<Oid>,
+}
+
+impl<'a> Binder<'a> {
+    /// Binds a statement with `bind`, and keeps it.
+    pub fn define_statement<T>(
+        mut self,
+        source: &str,
+        context: &'a Context,
+        bind: impl FnOnce(&mut Self, Node) -> Result<T>,
+    ) -> Result<(Definition, T)> {
+        let definition = Definition { source: source.into(), ..Definition::default() };
+        self.naming = Naming::Recording(Box::new(Recorder { definition, context, row: None }));
+        let bound = bind(&mut self, Tree::parse(source)?.root())?;
+        let recorder = self.recorder().expect("it is still recording");
+        Ok((std::mem::take(&mut recorder.definition), bound))
+    }
+
+    /// The same for an expression, over the columns of `table` if there is one. Literals get their
+    /// types from `coerce`.
+    pub fn define_expression<T>(
+        self,
+        text: &str,
+        context: &'a Context,
+        (table, clause): (Option<&Table>, &'static str),
+        coerce: impl FnOnce(&mut Self, Typed) -> Result<T>,
+    ) -> Result<(Definition, T)> {
+        self.define_statement(&format!("{EXPRESSION_PREFIX}{text}"), context, |binder, root| {
+            binder.recorder().into_iter().for_each(|it| it.row = table.map(|table| table.id));
+            let value = binder.lone_expression(root, table, clause)?;
+            coerce(binder, value)
+        })
+    }
+
+    /// For the statement that a definition's source is.
+    pub fn replaying(self, definition: &'a Definition) -> Self {
+        Binder { naming: Naming::Replaying(definition), ..self }
+    }
+
+    /// Binds a definition, which sees nothing of the statement that uses it.
+    pub(super) fn apart<T>(
+        &mut self,
+        definition: &Definition,
+        bind: impl FnOnce(&mut Binder, Node) -> Result<T>,
+    ) -> Result<T> {
+        let tree = Tree::parse(&definition.source)?;
+        let mut binder = Binder::new(self.database, Vec::new()).replaying(definition);
+        (binder.slots.0, binder.depth) = (self.slots.0, self.depth);
+        let bound = binder.nested(|binder| bind(binder, tree.root()))?;
+        self.slots = binder.slots;
+        Ok(bound)
+    }
+
+    /// Binds an expression from the schema, over the columns of `table` if there is one.
+    pub fn stored(
+        &mut self,
+        definition: &Definition,
+        table: Option<&Table>,
+        clause: &'static str,
+    ) -> Result<Typed> {
+        let mut value =
+            self.apart(definition, |binder, root| binder.lone_expression(root, table, clause))?;
+        value.location = None;
+        Ok(value)
+    }
+
+    /// The type that some text names.
+    pub fn type_in(&mut self, text: &str) -> Result<Type> {
+        let tree = Tree::parse(&format!("{EXPRESSION_PREFIX}CAST(NULL AS {text})"))?;
+        Ok(self.lone_expression(tree.root(), None, "a type")?.ty)
+    }
+
+    fn lone_expression(
+        &mut self,
+        root: Node,
+        table: Option<&Table>,
+        clause: &'static str,
+    ) -> Result<Typed> {
+        let Node::SelectStmt(select) = root else { bail!(SYNTAX_ERROR, "invalid expression") };
+        let node = select.target_list().first().map_or(Node::None, |target| target.val());
+        let names = table.map(|table| {
+            let name = self.layout(table.id).map_or(&table.name, |layout| &layout.name);
+            self.as_defined(table.id, scope::table_names(table, name))
+        });
+        let (typed, _) = self.in_level(|binder| {
+            binder.level().names = names.unwrap_or_default();
+            binder.in_clause(clause, node)
+        })?;
+        if typed.expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Subquery(_), _))) {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in {clause}");
+        }
+        Ok(typed)
+    }
+
+    fn recorder(&mut self) -> Option<&mut Recorder<'a>> {
+        match &mut self.naming {
+            Naming::Recording(recorder) => Some(recorder),
+            Naming::Current | Naming::Replaying(_) => None,
+        }
+    }
+
+    fn layout(&self, relation: Oid) -> Option<&'a Layout> {
+        let Naming::Replaying(definition) = self.naming else { return None };
+        definition.layouts.get(&relation)
+    }
+
+    /// What the name at this place was bound to, if a definition is being replayed. The inner
+    /// `None` says that it is nothing of a user's.
+    pub(super) fn recall(&self, location: i32) -> Option<Option<&'a Binding>> {
+        let Naming::Replaying(definition) = self.naming else { return None };
+        Some(usize::try_from(location).ok().and_then(|offset| definition.bindings.get(&offset)))
+    }
+
+    pub(super) fn record(&mut self, location: i32, binding: Binding) {
+        if let Binding::Relation(id) | Binding::Routine(id) | Binding::RegClass(id) = binding {
+            self.depend_on(Object::Whole(id));
+        }
+        if let (Some(recorder), Ok(offset)) = (self.recorder(), usize::try_from(location)) {
+            recorder.definition.bindings.insert(offset, binding);
+        }
+    }
+
+    /// Notes that what is being defined, if anything is, needs this object.
+    pub fn depend_on(&mut self, object: Object) {
+        if let Some(recorder) = self.recorder() {
+            recorder.definition.dependencies.insert(object);
+        }
+    }
+
+    /// Notes the use of a relation's column, by a reference at `location` if there is one.
+    pub(super) fn use_column(&mut self, origin: Option<(Oid, usize)>, location: i32) {
+        let Some((relation, column)) = origin else { return };
+        self.depend_on(Object::Column(relation, column));
+        if self.recorder().is_some_and(|recorder| recorder.row == Some(relation)) {
+            self.record(location, Binding::Column(relation, column));
+        }
+    }
+
+    pub(super) fn record_star(&mut self, location: i32, names: &[Name]) {
+        if self.recorder().is_some() && names.iter().any(|name| name.origin.is_some()) {
+            let columns = names.iter().map(|name| {
+                let parts = name.table.iter().chain([&name.name]);
+                parts.map(|part| quote_identifier(part)).collect::<Vec<_>>().join(".")
+            });
+            self.record(location, Binding::Star(columns.collect()));
+        }
+    }
+
+    /// Notes an item of `FROM` that starts at `location`, names `item`, and has a relation's rows.
+    pub(super) fn record_item(
+        &mut self,
+        location: i32,
+        [item, relation]: [Oid; 2],
+        name: &str,
+        alias: Option<&WrittenAlias>,
+    ) {
+        let Some(recorder) = self.recorder() else { return };
+        let (mut depth, mut follows_dot) = (0, true);
+        let tokens = Lexer::from_location(&recorder.definition.source, location);
+        let own = tokens.take_while(|token| {
+            let is_own = depth > 0
+                || follows_dot
+                || token.is(".")
+                || item != relation && token.is_any(&["(", "with", "ordinality"]);
+            (depth, follows_dot) = (depth + token.nesting(), token.is("."));
+            is_own
+        });
+        let end = own.last().map_or(-1, |token| token.end() as i32);
+        let columns = alias.into_iter().flat_map(|alias| tree::names(alias.colnames()));
+        let alias = Alias {
+            relation,
+            item,
+            name: alias.and_then(WrittenAlias::aliasname).unwrap_or(name).into(),
+            columns: columns.map(String::from).collect(),
+            is_written: alias.is_some(),
+        };
+        self.record(end, Binding::Alias(alias));
+    }
+
+    /// A relation's columns, as they were when what is being bound was defined.
+    pub(super) fn as_defined(&mut self, relation: Oid, mut names: Vec<Name>) -> Vec<Name> {
+        let schema = &self.database.schema;
+        match schema.tables.get(&relation) {
+            Some(table) => (names.iter_mut().zip(table.visible_columns()))
+                .for_each(|(name, (position, _))| name.origin = Some((relation, position))),
+            None => (names.iter_mut().zip(0..))
+                .for_each(|(name, position)| name.origin = Some((relation, position))),
+        }
+        if let Some(recorder) = self.recorder() {
+            let columns = names.iter().filter_map(|it| Some((it.origin?.1, it.name.clone())));
+            let name = schema.relation_name(relation).unwrap_or_default().into();
+            recorder
+                .definition
+                .layouts
+                .insert(relation, Layout { name, columns: columns.collect() });
+        }
+        let Some(layout) = self.layout(relation) else { return names };
+        // A column that has been dropped is unused, but a list of aliases still counts it.
+        let table = names.first().and_then(|name| name.table.as_deref());
+        let dropped = Name::new(table, "", Typed::new(Expr::NULL, Type::TEXT));
+        let then = layout.columns.iter().map(|(position, name)| {
+            let now = names.iter().find(|now| now.origin == Some((relation, *position)));
+            Name { name: name.clone(), ..now.unwrap_or(&dropped).clone() }
+        });
+        then.collect()
+    }
+
+    /// A string in a definition keeps the type and the value that it was first given.
+    pub(super) fn recall_literal(&mut self, location: i32) -> Result<Option<Typed>> {
+        Ok(match self.recall(location).flatten() {
+            Some(Binding::RegClass(id)) => Some(Typed::new(regclass(*id), Type::REGCLASS)),
+            Some(Binding::Literal(text, ty)) => {
+                let string = Typed::new(Expr::constant(text.as_str()), Type::UNKNOWN);
+                Some(Typed::new(self.cast(string, *ty, Coercion::Explicit)?, *ty))
+            }
+            _ => None,
+        })
+    }
+
+    /// Settles the meaning of a string that is about to become a `to`, if that can be done now.
+    pub(super) fn settle_literal(&mut self, value: &mut Typed, to: Type) -> Result<()> {
+        let (Expr::Constant(literal), Some(location)) = (&value.expr, value.location) else {
+            return Ok(());
+        };
+        let Some(text) = literal.as_str().filter(|_| to != Type::UNKNOWN) else { return Ok(()) };
+        if to == Type::REGCLASS {
+            let schema = &self.database.schema;
+            let found = match text.parse() {
+                Ok(number) => Some(Oid(number)).filter(|&id| schema.relation_name(id).is_some()),
+                Err(_) => QualifiedName::within(text, |name| {
+                    let is_system = system::find_table(name.namespace, name.name).is_some();
+                    (!is_system).then(|| schema.relation_named(name)).transpose()
+                })?,
+            };
+            if let Some(id) = found {
+                self.record(location, Binding::RegClass(id));
+                *value = Typed::new(regclass(id), to);
+            }
+            return Ok(());
+        }
+        let cast = Cast::find(Type::UNKNOWN, to, Coercion::Explicit).filter(|_| !to.is_oid());
+        let (Some(cast), Some(recorder)) = (cast, self.recorder()) else { return Ok(()) };
+        let mut tokens = Lexer::from_location(&recorder.definition.source, location);
+        let mut is_string = || tokens.next().is_some_and(|token| token.kind == Kind::String);
+        let is_one_token = is_string() && !is_string();
+        let fixed = match cast.apply_anywhere(literal)? {
+            // Its type's modifier says how to read it, so it must stay as it is.
+            Some(_) if to.base() == Type::INTERVAL && to != to.base() => return Ok(()),
+            Some(_) if !is_one_token => return Ok(()),
+            Some(_) => text.to_owned(),
+            None if !is_one_token => refuse!("a time that is written in parts, in a definition,"),
+            None => {
+                let cast = Cast::find(Type::UNKNOWN, to.base(), Coercion::Explicit).unwrap_or(cast);
+                let read = cast.apply(literal.clone(), recorder.context)?;
+                read.to_text(&Context::default()).to_string()
+            }
+        };
+        value.expr = Expr::Constant(Value::from(fixed.as_str()));
+        let binding = Binding::Literal(fixed, to.base());
+        match recorder.definition.bindings.entry(location as usize) {
+            Entry::Vacant(entry) => _ = entry.insert(binding),
+            // One string is compared with values of several types, as in `'1' BETWEEN a AND b`.
+            Entry::Occupied(mut entry) if *entry.get() != binding => {
+                if let Binding::Literal(_, ty) = entry.get_mut() {
+                    *ty = Type::UNKNOWN;
+                }
+            }
+            Entry::Occupied(_) => {}
+        }
+        Ok(())
+    }
+}
+
+fn regclass(id: Oid) -> Expr {
+    Expr::constant(i64::from(id.0))
+}
+
+/// Makes the value of an index's expression, or of its `WHERE`, what its hidden column must equal.
+pub fn derive(binder: &mut Binder, value: Typed, presence: Presence) -> Result<Typed> {
+    if value.expr.waits() {
+        refuse!("an index that calls a user's function");
+    } else if !value.expr.is_immutable() {
+        bail!(INVALID_OBJECT_DEFINITION, "functions in index expression must be marked IMMUTABLE");
+    } else if presence != Presence::Condition {
+        return Ok(value);
+    }
+    let condition = binder.require(value, Type::BOOL, "WHERE")?;
+    Ok(Typed::boolean(Expr::Apply(Op::NullIf, vec![condition, Expr::constant(false)])))
+}
+
+/// Binds what the hidden column at `position` must equal, if it is one.
+pub fn derived(database: &Database, table: &Table, position: usize) -> Result<Option<Typed>> {
+    let (column, mut binder) = (&table.columns[position], Binder::new(database, Vec::new()));
+    let Some(definition) = &column.derivation else { return Ok(None) };
+    let value = binder.stored(definition, Some(table), "index expressions")?;
+    derive(&mut binder, value, column.presence).map(Some)
+}
+
+/// Makes a value the condition of a `CHECK`.
+pub fn as_check(binder: &mut Binder, value: Typed) -> Result<Expr> {
+    let condition = binder.require(value, Type::BOOL, "CHECK")?;
+    if condition.waits() {
+        refuse!("a check constraint that calls a user's function or a sequence");
+    }
+    Ok(condition)
+}
+
+pub fn check(database: &Database, table: &Table, condition: &Definition) -> Result<Expr> {
+    let mut binder = Binder::new(database, Vec::new());
+    let value = binder.stored(condition, Some(table), "check constraints")?;
+    as_check(&mut binder, value)
+}

@@ -1,0 +1,74 @@
+//! A query or an expression that the schema keeps: a view, a default, a check, an index's element.
+//!
+//! It is bound once, when it is defined, and keeps what each of its names and literals then meant.
+//! Planning uses only those bindings. So it cannot be changed by a rename, a new column, a new
+//! overload, or the search path and time zone of whoever uses it. Plans themselves are not stored,
+//! since their form changes from one release to the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use shardline_value::Type;
+
+use super::{Object, Oid};
+
+/// Makes a query of an expression, for the parser.
+pub const EXPRESSION_PREFIX: &str = "SELECT ";
+
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct Definition {
+    /// As its author wrote it, and so perhaps with names that no longer exist. See [`Self::sql`].
+    pub source: String,
+    /// By offset in `source`.
+    pub bindings: BTreeMap<usize, Binding>,
+    /// The relations whose columns it could see, as they then were.
+    pub layouts: BTreeMap<Oid, Layout>,
+    pub dependencies: BTreeSet<Object>,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Binding {
+    Relation(Oid),
+    Routine(Oid),
+    BuiltIn,
+    /// A string, with the type that it was given, spelled so that it is the same in any session.
+    Literal(String, Type),
+    /// A string that names a relation, as in `nextval('s')`.
+    RegClass(Oid),
+
+    // The rest serve only to print it.
+    /// A column of the row that an expression is over.
+    Column(Oid, usize),
+    /// The columns that a `*` stood for.
+    Star(Vec<String>),
+    /// Where an item of `FROM` has its alias, or would have.
+    Alias(Alias),
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Alias {
+    /// The relation whose rows the item gives.
+    pub relation: Oid,
+    /// The relation or the routine that the item names.
+    pub item: Oid,
+    pub name: String,
+    pub columns: Vec<String>,
+    pub is_written: bool,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Layout {
+    pub name: String,
+    /// Each one's position, which never changes, and its name.
+    pub columns: Vec<(usize, String)>,
+}
+
+impl Definition {
+    /// The positions of the columns of a table that it uses.
+    pub fn columns_of(&self, table: Oid) -> impl Iterator<Item = usize> {
+        self.dependencies.iter().filter_map(move |object| match *object {
+            Object::Column(its, column) if its == table => Some(column),
+            _ => None,
+        })
+    }
+}

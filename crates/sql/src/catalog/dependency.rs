@@ -1,0 +1,187 @@
+//! What needs what, as in PostgreSQL's `pg_depend`.
+//!
+//! The edges are worked out from the objects whenever they are wanted, so they cannot go stale.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Definition, Oid, Schema, Table};
+
+/// Anything that can be dropped by itself.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum Object {
+    Whole(Oid),
+    Column(Oid, usize),
+    /// The default of a column.
+    Default(Oid, usize),
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Dependency {
+    pub dependent: Object,
+    pub on: Object,
+    /// The dependent is dropped along with what it is on. Otherwise that takes `CASCADE`.
+    pub is_automatic: bool,
+}
+
+impl Object {
+    pub fn oid(self) -> Oid {
+        match self {
+            Object::Whole(id) | Object::Column(id, _) | Object::Default(id, _) => id,
+        }
+    }
+
+    /// Whether dropping this drops `other` as a part of it.
+    pub fn contains(self, other: Object) -> bool {
+        self == other || self == Object::Whole(other.oid())
+    }
+}
+
+#[derive(Default)]
+struct Edges(Vec<Dependency>);
+
+impl Edges {
+    fn uses(&mut self, dependent: Object, on: Object) {
+        self.0.push(Dependency { dependent, on, is_automatic: false });
+    }
+
+    fn belongs_to(&mut self, dependent: Object, on: Object) {
+        self.0.push(Dependency { dependent, on, is_automatic: true });
+    }
+
+    fn is_defined_by(&mut self, dependent: Object, definition: &Definition) {
+        definition.dependencies.iter().for_each(|&on| self.uses(dependent, on));
+    }
+
+    /// A constraint or an index goes with its table, and with any of its columns.
+    fn is_on(&mut self, id: Oid, table: Oid, columns: impl IntoIterator<Item = usize>) {
+        self.belongs_to(Object::Whole(id), Object::Whole(table));
+        for column in columns {
+            self.belongs_to(Object::Whole(id), Object::Column(table, column));
+        }
+    }
+
+    fn add_table(&mut self, table: &Table) {
+        use Object::{Column, Whole};
+        self.uses(Whole(table.id), Whole(table.namespace));
+        for (position, column) in table.visible_columns() {
+            if let Some(default) = &column.default {
+                let object = Object::Default(table.id, position);
+                self.belongs_to(object, Column(table.id, position));
+                self.is_defined_by(object, default);
+            }
+        }
+        for check in &table.checks {
+            self.is_on(check.id, table.id, check.columns.iter().copied());
+            self.is_defined_by(Whole(check.id), &check.condition);
+        }
+        for index in &table.indexes {
+            for &column in index.columns.iter().chain(&index.included) {
+                match &table.columns[column].derivation {
+                    None => self.is_on(index.id, table.id, [column]),
+                    Some(expression) => {
+                        self.is_on(index.id, table.id, expression.columns_of(table.id));
+                        self.is_defined_by(Whole(index.id), expression);
+                    }
+                }
+            }
+        }
+        for key in &table.foreign_keys {
+            self.is_on(key.id, table.id, key.columns.iter().copied());
+            self.uses(Whole(key.id), Whole(key.parent_index));
+        }
+    }
+}
+
+impl Schema {
+    /// Every edge. Each kind of object lists its own here.
+    pub fn dependencies(&self) -> Vec<Dependency> {
+        use Object::{Column, Whole};
+        let mut edges = Edges::default();
+        self.tables.values().for_each(|table| edges.add_table(table));
+        for view in self.views.values() {
+            edges.uses(Whole(view.id), Whole(view.namespace));
+            edges.is_defined_by(Whole(view.id), &view.query);
+        }
+        for sequence in self.sequences.values() {
+            edges.uses(Whole(sequence.id), Whole(sequence.namespace));
+            if let Some((table, column)) = sequence.owner {
+                edges.belongs_to(Whole(sequence.id), Column(table, column));
+            }
+        }
+        for routine in self.routines.values() {
+            let object = Whole(routine.id);
+            edges.uses(object, Whole(routine.namespace));
+            routine.returns_rows_of.iter().for_each(|&table| edges.uses(object, Whole(table)));
+            let defaults = routine.parameters.iter().flat_map(|parameter| &parameter.default);
+            defaults.chain(&routine.bound_body).for_each(|it| edges.is_defined_by(object, it));
+        }
+        edges.0
+    }
+
+    /// All that goes if the `targets` do, themselves first. With each that goes only by `CASCADE`
+    /// comes what it needs.
+    pub fn doomed_by(&self, targets: &[Object]) -> Vec<(Object, Option<Object>)> {
+        let mut edges_on = BTreeMap::<Oid, Vec<Dependency>>::new();
+        for edge in self.dependencies() {
+            edges_on.entry(edge.on.oid()).or_default().push(edge);
+        }
+        let mut doomed: Vec<_> = targets.iter().map(|&target| (target, None)).collect();
+        let mut places: BTreeMap<_, _> = targets.iter().copied().zip(0..).collect();
+        let mut next = 0;
+        while let Some(&(object, _)) = doomed.get(next) {
+            let edges = edges_on.get(&object.oid()).into_iter().flatten();
+            for edge in edges.filter(|edge| object.contains(edge.on)) {
+                let place = *places.entry(edge.dependent).or_insert_with(|| {
+                    doomed.push((edge.dependent, Some(object)));
+                    doomed.len() - 1
+                });
+                if edge.is_automatic {
+                    doomed[place].1 = None;
+                }
+            }
+            next += 1;
+        }
+        let is_part = |object| {
+            !matches!(object, Object::Whole(_)) && places.contains_key(&Object::Whole(object.oid()))
+        };
+        doomed.retain(|&(object, _)| !is_part(object));
+        doomed
+    }
+
+    /// As PostgreSQL names it in messages: `view v`. `None` if it does not exist.
+    pub fn describe(&self, object: Object) -> Option<String> {
+        let id = object.oid();
+        let (kind, name) = match object {
+            Object::Default(_, column) => {
+                ("default value for", self.describe(Object::Column(id, column))?)
+            }
+            Object::Column(_, column) => {
+                let name = match self.tables.get(&id) {
+                    Some(table) => &table.visible_columns().find(|(at, _)| *at == column)?.1.name,
+                    None => &self.views.get(&id)?.columns.get(column)?.name,
+                };
+                ("column", format!("{name} of {}", self.describe(Object::Whole(id))?))
+            }
+            _ if self.tables.contains_key(&id) => ("table", self.show(id)),
+            _ if self.views.contains_key(&id) => ("view", self.show(id)),
+            _ if self.sequences.contains_key(&id) => ("sequence", self.show(id)),
+            _ if self.routines.contains_key(&id) => ("function", self.routines[&id].describe()),
+            _ if !self.namespace_name(id).is_empty() => ("schema", self.namespace_name(id).into()),
+            _ => match self.constraint(id) {
+                Some((table, name)) => {
+                    ("constraint", format!("{name} on table {}", self.show(table.id)))
+                }
+                None => self.index(id).map(|_| ("index", self.show(id)))?,
+            },
+        };
+        Some(format!("{kind} {name}"))
+    }
+
+    fn constraint(&self, id: Oid) -> Option<(&Table, &str)> {
+        self.tables.values().find_map(|table| {
+            table.constraints().find(|&(own, _)| own == id).map(|(_, name)| (table, name))
+        })
+    }
+}

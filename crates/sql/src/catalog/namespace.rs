@@ -1,0 +1,187 @@
+//! SQL's schemas, called namespaces here as in `pg_namespace`, and finding things by name.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use shardline_value::{Result, SqlError, quote_identifier};
+
+use super::{Index, Oid, Routine, Schema, Sequence, Table, View};
+use crate::parse::QualifiedName;
+use crate::{bail, error};
+
+/// Holds all that is built in. It is searched first, unless the path puts it later.
+pub const PG_CATALOG: &str = "pg_catalog";
+/// These exist without being stored.
+pub const SYSTEM_NAMESPACES: [(Oid, &str); 2] =
+    [(Oid(11), PG_CATALOG), (Oid(13000), "information_schema")];
+
+/// The namespaces that users may create in, by name.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Namespaces(pub BTreeMap<String, Oid>);
+
+/// The namespaces in which a bare name is looked for. They need not exist.
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+pub struct SearchPath(pub Vec<String>);
+
+impl Default for Namespaces {
+    fn default() -> Namespaces {
+        Namespaces([("public".into(), Oid(2200))].into())
+    }
+}
+
+impl Default for SearchPath {
+    fn default() -> SearchPath {
+        SearchPath(vec!["public".into()])
+    }
+}
+
+impl Schema {
+    pub fn with_path(&self, path: SearchPath) -> Schema {
+        Schema { path, ..self.clone() }
+    }
+
+    /// Those of the system too.
+    pub fn all_namespaces(&self) -> impl Iterator<Item = (Oid, &str)> {
+        let own = self.namespaces.0.iter().map(|(name, &id)| (id, name.as_str()));
+        own.chain(SYSTEM_NAMESPACES)
+    }
+
+    pub fn find_namespace(&self, name: &str) -> Option<Oid> {
+        let system = || SYSTEM_NAMESPACES.iter().find(|(_, own)| *own == name).map(|&(id, _)| id);
+        self.namespaces.0.get(name).copied().or_else(system)
+    }
+
+    pub fn namespace_named(&self, name: &str) -> Result<Oid> {
+        self.find_namespace(name)
+            .ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))
+    }
+
+    pub fn namespace_name(&self, id: Oid) -> &str {
+        self.all_namespaces().find(|&(own, _)| own == id).map_or("", |(_, name)| name)
+    }
+
+    /// The namespaces that a name may be in, in the order in which they are tried.
+    pub fn searched(&self, name: QualifiedName) -> Vec<Oid> {
+        match name.namespace {
+            Some(namespace) => self.find_namespace(namespace).into_iter().collect(),
+            None => self.path.0.iter().filter_map(|name| self.find_namespace(name)).collect(),
+        }
+    }
+
+    /// Where an object with a bare name is created.
+    pub fn current_namespace(&self) -> Option<Oid> {
+        self.searched("".into()).first().copied()
+    }
+
+    /// Whether something in `namespace` hides a built-in of the same name.
+    pub fn precedes_built_ins(&self, namespace: Oid) -> bool {
+        let searched = self.searched("".into());
+        let position = |id| searched.iter().position(|&own| own == id);
+        position(namespace).zip(position(SYSTEM_NAMESPACES[0].0)).is_some_and(|(a, b)| a < b)
+    }
+
+    /// Tables, views, sequences and indexes share one set of names. Gives each one's namespace.
+    pub fn relations(&self) -> impl Iterator<Item = (Oid, Oid, &str)> {
+        (self.tables.values().map(|table| (table.id, table.namespace, &table.name)))
+            .chain(self.views.values().map(|view| (view.id, view.namespace, &view.name)))
+            .chain(self.sequences.values().map(|it| (it.id, it.namespace, &it.name)))
+            .chain(self.indexes().map(|(table, index)| (index.id, table.namespace, &index.name)))
+            .map(|(id, namespace, name)| (id, namespace, name.as_str()))
+    }
+
+    pub fn relation_in(&self, namespace: Oid, name: &str) -> Option<Oid> {
+        self.relations().find(|&(_, its, own)| its == namespace && own == name).map(|(id, ..)| id)
+    }
+
+    pub fn find_relation<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Option<Oid> {
+        let name = name.into();
+        self.searched(name).into_iter().find_map(|namespace| self.relation_in(namespace, name.name))
+    }
+
+    pub fn relation_named<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Result<Oid> {
+        let name = name.into();
+        name.namespace.map(|namespace| self.namespace_named(namespace)).transpose()?;
+        self.find_relation(name).ok_or_else(|| no_such_relation(name))
+    }
+
+    pub fn find_view<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Option<&View> {
+        self.views.get(&self.find_relation(name)?)
+    }
+
+    pub fn table_named<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Result<&Table> {
+        self.table(self.relation_named(name)?)
+    }
+
+    pub fn table(&self, id: Oid) -> Result<&Table> {
+        self.tables.get(&id).map_or_else(|| self.is_not("a table", id), Ok)
+    }
+
+    pub fn sequence(&self, id: Oid) -> Result<&Sequence> {
+        self.sequences.get(&id).map_or_else(|| self.is_not("a sequence", id), Ok)
+    }
+
+    pub fn index(&self, id: Oid) -> Option<(&Table, &Index)> {
+        self.indexes().find(|(_, index)| index.id == id)
+    }
+
+    pub fn is_not<T>(&self, kind: &str, relation: Oid) -> Result<T> {
+        match self.relation_name(relation) {
+            Some(name) => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not {kind}"),
+            None => bail!(UNDEFINED_TABLE, "relation with OID {} does not exist", relation.0),
+        }
+    }
+
+    pub fn relation_name(&self, id: Oid) -> Option<&str> {
+        self.relations().find(|&(own, ..)| own == id).map(|(.., name)| name)
+    }
+
+    /// The namespace of a relation or a routine.
+    pub fn namespace_of(&self, id: Oid) -> Option<Oid> {
+        let routine = || self.routines.get(&id).map(|routine| routine.namespace);
+        self.relations()
+            .find(|&(own, ..)| own == id)
+            .map(|(_, namespace, _)| namespace)
+            .or_else(routine)
+    }
+
+    /// One routine hides another, later on the path, that takes the same types.
+    pub fn routines_named<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Vec<&Routine> {
+        let (name, mut found) = (name.into(), Vec::<&Routine>::new());
+        for namespace in self.searched(name) {
+            let all = self.routines.values();
+            for routine in all.filter(|it| it.namespace == namespace && it.name == name.name) {
+                if found.iter().all(|earlier| earlier.signature() != routine.signature()) {
+                    found.push(routine);
+                }
+            }
+        }
+        found
+    }
+
+    /// Whether the bare name of a relation or a routine finds it.
+    pub fn is_visible(&self, id: Oid) -> bool {
+        match (self.routines.get(&id), self.relation_name(id)) {
+            (Some(routine), _) => self.routines_named(&routine.name).iter().any(|it| it.id == id),
+            (None, name) => name.is_some_and(|name| self.find_relation(name) == Some(id)),
+        }
+    }
+
+    /// A name as it is written in SQL, with its namespace.
+    pub fn qualify(&self, namespace: Oid, name: &str) -> String {
+        format!("{}.{}", quote_identifier(self.namespace_name(namespace)), quote_identifier(name))
+    }
+
+    /// The name of a relation or a routine in SQL, with its namespace only if it needs that.
+    pub fn show(&self, id: Oid) -> String {
+        let routine = self.routines.get(&id).map(|routine| routine.name.as_str());
+        let name = routine.or_else(|| self.relation_name(id)).unwrap_or_default();
+        match self.namespace_of(id) {
+            Some(namespace) if !self.is_visible(id) => self.qualify(namespace, name),
+            _ => quote_identifier(name).into_owned(),
+        }
+    }
+}
+
+pub fn no_such_relation(name: impl std::fmt::Display) -> SqlError {
+    error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")
+}

@@ -1,0 +1,63 @@
+//! `CREATE SCHEMA`, and choosing the namespace of a new object.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::CreateSchemaStmt;
+use shardline_value::Result;
+
+use super::Editor;
+use crate::catalog::{Oid, SYSTEM_NAMESPACES};
+use crate::parse::QualifiedName;
+use crate::{bail, error, refuse};
+
+impl Editor<'_> {
+    pub(super) fn create_namespace(&mut self, create: &CreateSchemaStmt) -> Result<()> {
+        if !create.schema_elts().is_empty() {
+            refuse!("creating objects within CREATE SCHEMA");
+        }
+        let owner = create.authrole().map(|role| self.role_named(Node::RoleSpec(role)));
+        let owner = owner.transpose()?;
+        let name = create.schemaname().or(owner.as_deref()).unwrap_or_default();
+        if self.is_free_namespace(name, create.if_not_exists)? {
+            let id = self.schema.new_oid();
+            self.schema.namespaces.0.insert(name.into(), id);
+        }
+        Ok(())
+    }
+
+    pub(super) fn rename_namespace(&mut self, id: Oid, name: &str) -> Result<()> {
+        self.creatable(self.schema.namespace_name(id))?;
+        self.is_free_namespace(name, false)?;
+        self.schema.namespaces.0.retain(|_, own| *own != id);
+        self.schema.namespaces.0.insert(name.into(), id);
+        Ok(())
+    }
+
+    fn is_free_namespace(&self, name: &str, is_excused: bool) -> Result<bool> {
+        if name.starts_with("pg_") {
+            return Err(error!(RESERVED_NAME, "unacceptable schema name \"{name}\"")
+                .with_detail("The prefix \"pg_\" is reserved for system schemas."));
+        }
+        let is_free = self.schema.find_namespace(name).is_none();
+        if !is_free {
+            self.object(error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists"), is_excused)?;
+        }
+        Ok(is_free)
+    }
+
+    /// The namespace that a new object of this name goes into.
+    pub(super) fn place(&self, name: QualifiedName) -> Result<Oid> {
+        let current = || self.schema.current_namespace().map(|id| self.schema.namespace_name(id));
+        match name.namespace.or_else(current) {
+            Some(namespace) => self.creatable(namespace),
+            None => bail!(INVALID_SCHEMA_NAME, "no schema has been selected to create in"),
+        }
+    }
+
+    /// A namespace in which the caller may create.
+    pub(super) fn creatable(&self, name: &str) -> Result<Oid> {
+        if SYSTEM_NAMESPACES.iter().any(|&(_, system)| system == name) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {name}");
+        }
+        self.schema.namespace_named(name)
+    }
+}

@@ -1,0 +1,90 @@
+//! Finding an object of any kind, for the statements that take several kinds.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::raw::ObjectType::{self, *};
+use shardline_value::{Result, SqlError, SqlState};
+
+use super::Editor;
+use crate::catalog::Oid;
+use crate::parse::{QualifiedName, tree};
+use crate::{error, refuse};
+
+pub struct ObjectKind {
+    pub ty: ObjectType::Type,
+    pub noun: &'static str,
+    /// The command tags.
+    pub alter: &'static str,
+    pub drop: &'static str,
+}
+
+macro_rules! kinds {
+    ($($ty:ident $noun:literal $word:literal,)*) => {&[$(ObjectKind {
+        ty: $ty,
+        noun: $noun,
+        alter: concat!("ALTER ", $word),
+        drop: concat!("DROP ", $word),
+    }),*]};
+}
+
+static KINDS: &[ObjectKind] = kinds! {
+    OBJECT_TABLE "table" "TABLE",
+    OBJECT_VIEW "view" "VIEW",
+    OBJECT_INDEX "index" "INDEX",
+    OBJECT_SEQUENCE "sequence" "SEQUENCE",
+    OBJECT_FUNCTION "function" "FUNCTION",
+    OBJECT_PROCEDURE "procedure" "PROCEDURE",
+    OBJECT_ROUTINE "routine" "ROUTINE",
+    OBJECT_SCHEMA "schema" "SCHEMA",
+};
+
+impl Editor<'_> {
+    pub(super) fn kind(&self, ty: ObjectType::Type) -> Result<&'static ObjectKind> {
+        match KINDS.iter().find(|kind| kind.ty == ty) {
+            Some(kind) => Ok(kind),
+            None => refuse!("{}", tree::leading_words(self.text)),
+        }
+    }
+
+    pub(super) fn find(&self, kind: &ObjectKind, object: Node) -> Result<Oid> {
+        match object {
+            Node::ObjectWithArgs(routine) => self.find_routine(kind.noun, routine),
+            Node::String(name) => self.schema.namespace_named(name.sval().unwrap_or_default()),
+            parts => {
+                let name = QualifiedName::new(&words(parts))?;
+                let id = self.schema.relation_named(name).map_err(|error| {
+                    let code = match (error.code, kind.ty) {
+                        (SqlState::INVALID_SCHEMA_NAME, _) => return error,
+                        (_, OBJECT_INDEX) => SqlState::UNDEFINED_OBJECT,
+                        (code, _) => code,
+                    };
+                    SqlError::new(code, format!("{} \"{}\" does not exist", kind.noun, name.name))
+                })?;
+                self.of_kind(kind, id)
+            }
+        }
+    }
+
+    pub(super) fn of_kind(&self, kind: &ObjectKind, relation: Oid) -> Result<Oid> {
+        let (is_of_kind, noun) = match kind.ty {
+            OBJECT_TABLE => (self.schema.tables.contains_key(&relation), "a table"),
+            OBJECT_VIEW => (self.schema.views.contains_key(&relation), "a view"),
+            OBJECT_SEQUENCE => (self.schema.sequences.contains_key(&relation), "a sequence"),
+            _ => (self.schema.index(relation).is_some(), "an index"),
+        };
+        if is_of_kind { Ok(relation) } else { self.schema.is_not(noun, relation) }
+    }
+
+    /// The position of a column of a table or a view.
+    pub(super) fn column_of(&self, relation: Oid, name: &str) -> Result<usize> {
+        let Some(view) = self.schema.views.get(&relation) else {
+            return self.schema.table(relation)?.column_named(name);
+        };
+        let position = view.columns.iter().position(|column| column.name == name);
+        position.ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
+    }
+}
+
+/// The parts of a dotted name.
+pub fn words(list: Node<'_>) -> Vec<&str> {
+    tree::members(list).into_iter().filter_map(Node::as_str).collect()
+}

@@ -1,0 +1,135 @@
+//! `ALTER COLUMN ... TYPE`.
+
+use pg_raw_parse::nodes::ColumnDef;
+use shardline_value::{Coercion, Result, SqlState, Type, Value};
+
+use super::Editor;
+use super::constraint::{Consequence, check_key_types, make_equal_keys};
+use crate::bind::{self, Binder, Typed};
+use crate::catalog::{Database, Object, Oid};
+use crate::parse::tree;
+use crate::plan::Expr;
+use crate::{bail, error};
+
+impl Editor<'_> {
+    pub(super) fn retype(
+        &mut self,
+        id: Oid,
+        column: usize,
+        definition: &ColumnDef,
+        start: i32,
+    ) -> Result<()> {
+        definition.coll_clause().into_iter().try_for_each(tree::check_collation)?;
+        let (before, ty) = (self.run.database(), tree::resolve_type(definition.type_name())?);
+        let table = &before.schema.tables[&id];
+        let old = &table.columns[column];
+        if self.table(id).columns[column].ty != old.ty {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot alter type of column \"{}\" twice", old.name);
+        }
+        let convert = |binder: &mut Binder, value| {
+            binder.cast(value, ty, Coercion::Assignment).map_err(|error| match error.code {
+                SqlState::CANNOT_COERCE => error!(
+                    DATATYPE_MISMATCH,
+                    "column \"{}\" cannot be cast automatically to type {ty}", old.name
+                ),
+                _ => error,
+            })
+        };
+        let using = tree::present(definition.raw_default())
+            .map(|_| self.expression_after("using", start, usize::MAX));
+        let mut binder = Binder::new(&before, Vec::new());
+        let value = match using {
+            Some(using) => {
+                let place = (Some(table), "transform expressions");
+                binder.define_expression(&using, &self.run.context(), place, convert)?.1
+            }
+            None => convert(&mut binder, Typed::new(Expr::Column(column), old.ty))?,
+        };
+        self.check_unused(Object::Column(id, column), &old.name)?;
+        self.table(id).columns[column].ty = ty;
+        if old.identity.is_some() {
+            self.retype_sequence(self.identity_sequence(id, column)?, ty)?;
+        }
+        let is_derived_from = self.rebind(id, column)?;
+        let is_kept = keeps_values(old.ty, ty, &value, column) && !is_derived_from;
+        if !is_kept {
+            self.table(id).columns[column].missing = Value::Null;
+            self.compute(id, column, value);
+        } else if self.table(id).checks.iter().any(|check| check.columns.contains(&column)) {
+            self.require(id, Consequence::CheckRows);
+        }
+        let own = self.schema.tables[&id].foreign_keys.iter();
+        let own = own.filter(|key| key.columns.contains(&column)).map(|key| (id, key.id));
+        let others = self.schema.references_to(id);
+        let others = others.filter(|(_, key)| key.parent_columns.contains(&column));
+        let keys: Vec<_> = own.chain(others.map(|(child, key)| (child.id, key.id))).collect();
+        for (child, key) in keys {
+            self.retyped_keys.push((child, key));
+            if !is_kept {
+                self.require(child, Consequence::CheckParents(key));
+            }
+        }
+        Ok(())
+    }
+
+    /// A table's own constraints and indexes follow a column's type. Nothing else does.
+    fn check_unused(&self, column: Object, name: &str) -> Result<()> {
+        let edges: Vec<_> =
+            self.schema.dependencies().into_iter().filter(|edge| edge.on == column).collect();
+        let follows = |object| edges.iter().any(|it| it.dependent == object && it.is_automatic);
+        let Some(edge) = edges.iter().find(|edge| !follows(edge.dependent)) else { return Ok(()) };
+        let user = self.schema.describe(edge.dependent).unwrap_or_default();
+        let kind = if user.starts_with("view") { "a view or rule" } else { &user };
+        Err(error!(FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by {kind}")
+            .with_detail(format!("{user} depends on column \"{name}\"")))
+    }
+
+    /// Binds a table's expressions to a column's new type. Says whether an index derives from it.
+    fn rebind(&mut self, id: Oid, column: usize) -> Result<bool> {
+        let database = Database::draft(&self.schema);
+        let table = &database.schema.tables[&id];
+        let (name, ty) = (&table.columns[column].name, table.columns[column].ty);
+        Binder::new(&database, Vec::new()).default_of(&table.columns[column]).map_err(|_| {
+            error!(
+                DATATYPE_MISMATCH,
+                "default for column \"{name}\" cannot be cast automatically to type {ty}"
+            )
+        })?;
+        let mut is_derived_from = false;
+        for position in 0..table.columns.len() {
+            if let Some(value) = bind::derived(&database, table, position)? {
+                is_derived_from |= value.expr.columns().contains(&column);
+                self.table(id).columns[position].ty = value.ty;
+            }
+        }
+        for check in &table.checks {
+            bind::check(&database, table, &check.condition)?;
+        }
+        Ok(is_derived_from)
+    }
+
+    /// Left until the statement ends, since it may change both sides of a key.
+    pub(super) fn check_retyped_keys(&mut self) -> Result<()> {
+        for (child, id) in std::mem::take(&mut self.retyped_keys) {
+            let child = &self.schema.tables[&child];
+            for key in child.foreign_keys.iter().filter(|key| key.id == id) {
+                check_key_types(child, &self.schema.tables[&key.parent], key)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether the stored rows and keys are already right for the new type, as when it is only wider.
+fn keeps_values(old: Type, new: Type, value: &Expr, column: usize) -> bool {
+    let is_longer = old.base() == Type::VARCHAR
+        && new.base() == Type::VARCHAR
+        && old.length_limit().zip(new.length_limit()).is_some_and(|(old, new)| old <= new);
+    let is_same = match value {
+        Expr::Apply(crate::plan::Op::Cast(cast), inner) if is_longer && cast.target() == new => {
+            inner[0] == Expr::Column(column)
+        }
+        _ => *value == Expr::Column(column),
+    };
+    is_same && make_equal_keys(old, new) && (old == new || old.is_integer() || old.is_string())
+}

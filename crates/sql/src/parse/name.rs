@@ -1,0 +1,52 @@
+//! The names of objects, as statements and strings give them.
+
+use std::fmt;
+
+use shardline_value::Result;
+
+use super::lexer::Lexer;
+use crate::{bail, refuse};
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct QualifiedName<'a> {
+    pub namespace: Option<&'a str>,
+    pub name: &'a str,
+}
+
+impl<'a> QualifiedName<'a> {
+    pub fn new(parts: &[&'a str]) -> Result<QualifiedName<'a>> {
+        match *parts {
+            [name] => Ok(name.into()),
+            [namespace, name] => Ok(QualifiedName { namespace: Some(namespace), name }),
+            [] => bail!(INVALID_NAME, "invalid name syntax"),
+            _ => refuse!("a reference to another database"),
+        }
+    }
+
+    /// Reads a name that is given as a string, as to `regclass`, and hands it to `find`.
+    pub fn within<T>(text: &str, find: impl FnOnce(QualifiedName) -> Result<T>) -> Result<T> {
+        let parts = Lexer::new(text).filter(|token| !token.is(".")).map(|token| token.name());
+        let parts = parts.collect::<Option<Vec<String>>>().unwrap_or_default();
+        find(QualifiedName::new(&parts.iter().map(String::as_str).collect::<Vec<_>>())?)
+    }
+}
+
+impl<'a> From<&'a str> for QualifiedName<'a> {
+    fn from(name: &'a str) -> QualifiedName<'a> {
+        QualifiedName { namespace: None, name }
+    }
+}
+
+impl<'a> From<&'a String> for QualifiedName<'a> {
+    fn from(name: &'a String) -> QualifiedName<'a> {
+        name.as_str().into()
+    }
+}
+
+/// Without quotes, as in messages.
+impl fmt::Display for QualifiedName<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.namespace.iter().try_for_each(|namespace| write!(f, "{namespace}."))?;
+        f.write_str(self.name)
+    }
+}

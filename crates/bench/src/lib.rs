@@ -7,21 +7,21 @@
 
 mod client;
 mod drive;
-mod expression;
+pub mod expression;
 mod files;
 mod integer;
-mod invariants;
+pub mod invariants;
 mod link;
-mod load;
-mod placement;
+pub mod load;
+pub mod placement;
 mod record;
 mod report;
 mod router;
 mod schedule;
-mod script;
-mod tally;
+pub mod script;
+pub mod tally;
 mod variant;
-mod workload;
+pub mod workload;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -120,13 +120,13 @@ enum Step {
 
 /// One of several processes that share a load or a run.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-struct Part {
+pub struct Part {
     index: usize,
     count: usize,
 }
 
 impl Part {
-    const WHOLE: Self = Self { index: 0, count: 1 };
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
 }
 
 impl std::str::FromStr for Part {

@@ -29,8 +29,8 @@ const SMALL_TABLE_ROWS: i64 = 20_000;
 
 /// A table's first rows, numbered `:n` from 1.
 pub struct Table {
-    copy: String,
-    rows: i64,
+    pub copy: String,
+    pub rows: i64,
     /// A line of `COPY` text: each value with the text before it, and then the rest of the line.
     values: Vec<(String, Expression)>,
     line_end: String,
@@ -65,13 +65,13 @@ impl Table {
         Ok(Self { copy, rows, values, line_end: rest.to_owned(), key })
     }
 
-    fn is_small(&self) -> bool {
+    pub fn is_small(&self) -> bool {
         self.rows <= SMALL_TABLE_ROWS
     }
 
     /// The numbers of one part's rows, in batches. Consecutive batches go to different partitions,
     /// so that loaders keep all the nodes busy, and each partition gets its rows in order.
-    fn batches(&self, partitions: Option<usize>, part: Part) -> Result<Vec<Vec<i64>>> {
+    pub fn batches(&self, partitions: Option<usize>, part: Part) -> Result<Vec<Vec<i64>>> {
         let mut rng = SmallRng::seed_from_u64(0);
         let mut groups = BTreeMap::<usize, Vec<i64>>::new();
         for n in 1..=self.rows {
@@ -96,7 +96,7 @@ impl Table {
         Ok(batches)
     }
 
-    fn text(&self, numbers: impl IntoIterator<Item = i64>) -> Result<Bytes> {
+    pub fn text(&self, numbers: impl IntoIterator<Item = i64>) -> Result<Bytes> {
         let mut text = String::new();
         for n in numbers {
             let mut rng = SmallRng::seed_from_u64(n as u64);

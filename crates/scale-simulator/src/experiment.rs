@@ -1,0 +1,178 @@
+//! One run: bootstrap a cluster, load a workload, drive it through faults, and check it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::FxHashMap;
+use shardline_bench::books::reconcile;
+use shardline_bench::workload::{Choice, Workload};
+
+use crate::cluster::Cluster;
+use crate::machine::{Load, Machine, Usage, profile};
+use crate::{Fault, FaultKind, Report, Steal};
+
+/// Fewer than on real machines, to save memory, but enough that ordinary riders seldom meet.
+const RIDERS_PER_NODE: i64 = 10_000;
+/// Fewer than this are not worth a thread.
+const NODES_PER_THREAD: usize = 6;
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Experiment {
+    /// Each has a machine of its own
+    #[arg(long, default_value_t = 12)]
+    pub nodes: usize,
+    #[command(flatten)]
+    pub choice: Choice,
+    /// Transactions offered a second [default: 1,100 for each node]
+    #[arg(long)]
+    pub rate: Option<u32>,
+    /// Simulated seconds of load, with the warm-up
+    #[arg(long, default_value_t = 6)]
+    pub seconds: u64,
+    /// Seconds that only the timeline shows
+    #[arg(long, default_value_t = 1)]
+    pub warmup: u64,
+    /// Connections from each machine
+    #[arg(long, default_value_t = 192)]
+    pub clients: usize,
+    /// A client leaves a node that has not answered in this long
+    #[arg(long, default_value_t = 5000)]
+    pub timeout_ms: u64,
+    #[command(flatten)]
+    pub steal: Steal,
+    /// KIND@FROM-UNTIL[:TARGET]. Kinds: kill, power-loss, pause, isolate, packet-loss,
+    /// slow-network, drain, add-node. Targets: a node's number, hot (the default), hot-backup
+    #[arg(long = "fault")]
+    pub faults: Vec<Fault>,
+    /// No client uses the first fault's target as its gateway
+    #[arg(long)]
+    pub avoid_victim: bool,
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// The result is the same with any number
+    #[arg(long, default_value_t = 8)]
+    pub threads: usize,
+}
+
+impl Default for Experiment {
+    fn default() -> Experiment {
+        clap::Parser::parse_from([""])
+    }
+}
+
+impl Experiment {
+    pub fn rate(&self) -> u32 {
+        self.rate.unwrap_or(1100 * self.nodes as u32)
+    }
+
+    /// Fails if the cluster could not be set up or never recovered. Wrong answers are in the report.
+    pub fn run(&self) -> Result<Report> {
+        let mut rng = SmallRng::seed_from_u64(self.seed);
+        let workload = self.workload()?;
+        let mut cluster = self.cluster(&mut rng);
+        cluster.bootstrap(self.nodes)?;
+        cluster.load(&workload, self.nodes)?;
+        let stored_before = cluster.stored(&workload)?;
+        cluster.wait_until_healthy()?;
+
+        let (nodes, steal) = (self.nodes, self.steal.distribute(self.nodes, &mut rng));
+        let victim = self.faults.first().map(|fault| cluster.resolve(fault.target));
+        let load = Arc::new(Load {
+            workload,
+            span: cluster.now..cluster.now + Duration::from_secs(self.seconds),
+            machines: nodes,
+            rate: f64::from(self.rate()) / nodes as f64,
+            clients: self.clients,
+            timeout: Duration::from_millis(self.timeout_ms),
+            avoided: victim.filter(|_| self.avoid_victim),
+        });
+        let shared = load.clone();
+        cluster.each(move |machine| {
+            if machine.id < nodes {
+                machine.set_steal(steal[machine.id]);
+                machine.start_load(shared.clone());
+            }
+        });
+        let usage = self.drive(&mut cluster, &load);
+        cluster.wait_until(|cluster| {
+            cluster.each(|it| it.has_busy_clients()).contains(&true).then(|| "clients wait".into())
+        })?;
+
+        let (samples, violations): (Vec<_>, Vec<_>) =
+            cluster.each(Machine::end_load).into_iter().unzip();
+        let mut report = Report::new(self.clone(), load.clone(), samples.concat(), usage);
+        report.violations = violations.concat();
+        cluster.each(|machine| machine.set_steal(0.0));
+        cluster.wait_until_healthy()?;
+        let workload = &load.workload;
+        report.violations.extend(cluster.check(&workload.checks)?);
+        let stored = cluster.stored(workload)?;
+        report.violations.extend(reconcile(workload, &report.tally(), &stored_before, &stored));
+        Ok(report)
+    }
+
+    fn workload(&self) -> Result<Workload> {
+        let workload = Workload::open(&self.choice)?;
+        if self.choice.riders.is_some() || !workload.constants.contains_key("riders") {
+            return Ok(workload);
+        }
+        let riders = Some(RIDERS_PER_NODE * self.nodes as i64);
+        Workload::open(&Choice { riders, ..self.choice.clone() })
+    }
+
+    fn cluster(&self, rng: &mut SmallRng) -> Cluster {
+        let spares = self.faults.iter().filter(|fault| fault.kind == FaultKind::AddNode).count();
+        let machines = self.nodes + spares;
+        let directory: FxHashMap<_, _> = (0..machines).map(|id| (profile(id).id(), id)).collect();
+        let directory = Arc::new(directory);
+        let seeds = Vec::from_iter((0..machines).map(|_| rng.random()));
+        let threads = self.threads.min(machines / NODES_PER_THREAD).max(1);
+        Cluster::new(machines, threads, move |id| Machine::new(id, seeds[id], directory.clone()))
+    }
+
+    /// Runs until the load and the faults have ended, and returns what each machine did while it
+    /// was measured.
+    fn drive(&self, cluster: &mut Cluster, load: &Load) -> Vec<Usage> {
+        enum Step {
+            BeginMeasuring,
+            EndMeasuring,
+            BeginFault(usize),
+            EndFault(usize),
+        }
+        let mut steps = vec![
+            (Duration::from_secs(self.warmup), Step::BeginMeasuring),
+            (Duration::from_secs(self.seconds), Step::EndMeasuring),
+        ];
+        for (index, fault) in self.faults.iter().enumerate() {
+            steps.extend([
+                (fault.from, Step::BeginFault(index)),
+                (fault.until, Step::EndFault(index)),
+            ]);
+        }
+        steps.sort_by_key(|&(at, _)| at);
+        let (mut usage, mut spares) = (Vec::new(), self.nodes..);
+        let mut victims = vec![0; self.faults.len()];
+        for (at, step) in steps {
+            cluster.run_for(load.span.start + at - cluster.now);
+            match step {
+                Step::BeginMeasuring | Step::EndMeasuring => {
+                    usage = cluster.each(Machine::take_usage);
+                }
+                Step::BeginFault(index) => {
+                    let fault = self.faults[index];
+                    victims[index] = match (fault.kind, load.avoided) {
+                        (FaultKind::AddNode, _) => spares.next().expect("the range has no end"),
+                        (_, Some(avoided)) if index == 0 => avoided,
+                        _ => cluster.resolve(fault.target),
+                    };
+                    cluster.begin_fault(fault, victims[index]);
+                }
+                Step::EndFault(index) => cluster.end_fault(self.faults[index], victims[index]),
+            }
+        }
+        usage
+    }
+}

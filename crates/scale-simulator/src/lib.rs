@@ -1,0 +1,26 @@
+//! A deterministic simulation of large clusters under SQL load.
+//!
+//! It runs the server's own SQL engine, transactions and replication on the workloads of
+//! `shardline bench`. Machines are simulated, with costs and delays that were fitted to runs on real
+//! ones, so it shows latency, queueing and collapse as well as wrong answers.
+//!
+//! - `hardware`: what things cost, and how noisy the hosts are.
+//! - `machine`: one machine, with its node, disk, network and share of the clients.
+//! - `cluster`: runs the machines in step, on several threads.
+//! - `operator`: bootstraps a cluster, loads a workload and checks its invariants.
+//! - `fault`, `experiment`, `report`: what fails when, one run, and its figures.
+//!
+//! It leaves out the PostgreSQL protocol and its admission queues, sockets and files.
+
+mod cluster;
+mod experiment;
+mod fault;
+mod hardware;
+mod machine;
+mod operator;
+mod report;
+
+pub use experiment::Experiment;
+pub use fault::{Fault, FaultKind, Target};
+pub use hardware::Steal;
+pub use report::Report;

@@ -1,0 +1,272 @@
+//! A node's client sessions: what `shardline-postgres` does, without the wire protocol.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use futures::future::{Either, select};
+use futures::stream::FuturesUnordered;
+use rustc_hash::FxHashMap;
+use shardline_client::Failure;
+use shardline_sql::{self as sql, Control, Prepared, Query, Reply, Script, SqlEngine, Statement};
+use shardline_transaction::{self as transaction, Age, Block, Client, Task};
+use shardline_value::{Context as SqlContext, SqlError, SqlState, Type, Value};
+
+use super::MachineId;
+use super::process::Flag;
+
+/// The server lets a statement run on for this long after its client has gone.
+const HANG_UP_GRACE: Duration = Duration::from_secs(1);
+/// The Unix time, in microseconds, at which a simulation starts.
+const EPOCH_MICROS: i64 = 1_800_000_000_000_000;
+
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+pub struct ConnectionId {
+    /// None for the operator.
+    pub machine: Option<MachineId>,
+    pub number: u64,
+}
+
+#[derive(Clone)]
+pub struct Command {
+    pub sql: String,
+    pub parameters: Vec<i64>,
+    /// The rows of a `COPY FROM`.
+    pub data: String,
+}
+
+impl From<&str> for Command {
+    fn from(sql: &str) -> Command {
+        Command { sql: sql.into(), parameters: Vec::new(), data: String::new() }
+    }
+}
+
+pub type Response = Result<Vec<Vec<Value>>, Failure>;
+
+pub struct Gateway {
+    sessions: FuturesUnordered<Task<()>>,
+    woken: Arc<Flag>,
+    connections: FxHashMap<ConnectionId, UnboundedSender<Command>>,
+    hung_up: VecDeque<(Duration, ConnectionId)>,
+    shared: Rc<Shared>,
+}
+
+struct Shared {
+    client: Client,
+    engine: SqlEngine,
+    now: Cell<Duration>,
+    seed: Cell<u64>,
+    prepared: RefCell<FxHashMap<String, Prepared>>,
+    responses: RefCell<Vec<(ConnectionId, Response)>>,
+}
+
+impl Gateway {
+    pub fn new(client: Client, engine: SqlEngine, seed: u64) -> Gateway {
+        let (now, prepared, responses) = Default::default();
+        let shared =
+            Rc::new(Shared { client, engine, now, seed: seed.into(), prepared, responses });
+        let (sessions, woken, connections, hung_up) = Default::default();
+        Gateway { sessions, woken, connections, hung_up, shared }
+    }
+
+    /// False if the connection was to an earlier incarnation.
+    pub fn request(&mut self, id: ConnectionId, is_first: bool, command: Command) -> bool {
+        if is_first {
+            let (sender, commands) = mpsc::unbounded();
+            let (shared, transaction, age) = (self.shared.clone(), None, None);
+            self.sessions.push(Box::pin(Session { shared, commands, transaction, age }.serve(id)));
+            self.connections.insert(id, sender);
+            self.woken.wake_by_ref();
+        }
+        self.connections.get(&id).is_some_and(|sender| sender.unbounded_send(command).is_ok())
+    }
+
+    pub fn hang_up(&mut self, id: ConnectionId, now: Duration) {
+        self.hung_up.push_back((now + HANG_UP_GRACE, id));
+    }
+
+    pub fn connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.connections.keys().copied()
+    }
+
+    pub fn run(&mut self, now: Duration) {
+        self.shared.now.set(now);
+        while let Some((_, id)) = self.hung_up.pop_front_if(|(at, _)| *at <= now) {
+            self.connections.remove(&id);
+        }
+        while self.woken.take() {
+            let waker = Waker::from(self.woken.clone());
+            let mut context = Context::from_waker(&waker);
+            while let Poll::Ready(Some(())) = self.sessions.poll_next_unpin(&mut context) {}
+        }
+    }
+
+    pub fn take_responses(&self) -> Vec<(ConnectionId, Response)> {
+        self.shared.responses.take()
+    }
+}
+
+struct Session {
+    shared: Rc<Shared>,
+    commands: UnboundedReceiver<Command>,
+    transaction: Option<OpenTransaction>,
+    /// That of a transaction which was aborted, for its retry.
+    age: Option<Age>,
+}
+
+struct OpenTransaction {
+    block: Block,
+    modes: sql::TransactionModes,
+}
+
+impl Session {
+    async fn serve(mut self, id: ConnectionId) {
+        while let Some(command) = self.commands.next().await {
+            let response = self.execute(command).await;
+            if response.is_err()
+                && let Some(OpenTransaction { block, .. }) = self.transaction.take()
+            {
+                self.age = Some(block.age());
+            }
+            self.shared.responses.borrow_mut().push((id, response));
+        }
+    }
+
+    async fn execute(&mut self, Command { sql, parameters, data }: Command) -> Response {
+        let context = self.context();
+        let mut script = Script::new(sql::Session {
+            context: context.clone(),
+            modes: self.transaction.as_ref().map(|it| it.modes).unwrap_or_default(),
+            ..sql::Session::default()
+        });
+        let known = self.shared.prepared.borrow().get(&sql).cloned();
+        let prepared = match known {
+            Some(prepared) => prepared,
+            None => match self.shared.engine.parse(&sql).map_err(rejected)?.remove(0) {
+                Statement::Control(control) => return self.control(control).await,
+                Statement::Copy(copy) => {
+                    let prepared = self.prepare(&copy.query).await?;
+                    let rows = decode(&data, prepared.parameters(), &context);
+                    script.push_rows(&prepared, rows.map_err(rejected)?);
+                    return self.run(script).await;
+                }
+                Statement::Query(query) if parameters.is_empty() => {
+                    script.push(&query);
+                    return self.run(script).await;
+                }
+                Statement::Query(query) => {
+                    let prepared = self.prepare(&query).await?;
+                    self.shared.prepared.borrow_mut().insert(sql, prepared.clone());
+                    prepared
+                }
+            },
+        };
+        let typed = parameters.iter().zip(prepared.parameters());
+        let values = typed.map(|(value, &ty)| Value::from_text(&value.to_string(), ty, &context));
+        script.push_prepared(&prepared, values.collect::<Result<_, _>>().map_err(rejected)?);
+        self.run(script).await
+    }
+
+    fn context(&self) -> SqlContext {
+        self.shared.seed.update(|seed| seed.wrapping_add(1));
+        let now = EPOCH_MICROS + self.shared.now.get().as_micros() as i64;
+        SqlContext::new(now, self.shared.seed.get())
+    }
+
+    async fn prepare(&self, query: &Query) -> Result<Prepared, Failure> {
+        let Shared { client, engine, .. } = &*self.shared;
+        if let Ok(prepared) = engine.prepare(&client.catalog(), query, &[]) {
+            return Ok(prepared);
+        }
+        engine
+            .prepare(&*client.fresh_catalog().await.map_err(failed)?, query, &[])
+            .map_err(rejected)
+    }
+
+    async fn control(&mut self, control: Control) -> Response {
+        match control {
+            Control::Begin { modes, .. } => {
+                let block = self.shared.client.begin(self.age.take());
+                let read_only = modes.read_only == Some(true);
+                let modes = sql::TransactionModes { read_only, ..Default::default() };
+                self.transaction = Some(OpenTransaction { block, modes });
+            }
+            Control::Commit { .. } => {
+                if let Some(OpenTransaction { block, .. }) = self.transaction.take() {
+                    block.commit().await.map_err(failed)?;
+                }
+            }
+            Control::Rollback { .. } => self.transaction = None,
+            other => return Err(Failure::Rejected(format!("{other:?} is not simulated"))),
+        }
+        Ok(Vec::new())
+    }
+
+    async fn run(&mut self, script: Script) -> Response {
+        if let Some(OpenTransaction { block, .. }) = &mut self.transaction {
+            return rows(reply(block.step(script.encode()).await)?);
+        }
+        let Shared { client, engine, .. } = &*self.shared;
+        let home = engine.home(&client.catalog(), client.partition_count(), &script);
+        let mut request = client.submit(home.unwrap_or_else(|| client.nearby()), script.encode());
+        // A client sends nothing while it waits, so the next thing to come is its hanging up.
+        let result = match select(&mut request, self.commands.next()).await {
+            Either::Left((result, _)) => result,
+            Either::Right(_) => {
+                request.cancel();
+                request.await
+            }
+        };
+        let whole = reply(result)?;
+        if !whole.is_too_big {
+            return rows(whole);
+        }
+        let mut block = client.begin(None);
+        let rows = rows(reply(block.step(script.encode_as_only_step()).await)?)?;
+        block.commit().await.map_err(failed)?;
+        Ok(rows)
+    }
+}
+
+/// The workloads' rows have no escapes and no nulls.
+fn decode(data: &str, types: &[Type], context: &SqlContext) -> Result<Vec<Vec<Value>>, SqlError> {
+    let row = |line: &str| {
+        line.split('\t').zip(types).map(|(text, &ty)| Value::from_text(text, ty, context)).collect()
+    };
+    data.lines().map(row).collect()
+}
+
+fn reply(result: Result<Vec<u8>, transaction::Failure>) -> Result<Reply, Failure> {
+    result.map(|bytes| Reply::decode(&bytes)).map_err(failed)
+}
+
+fn rows(mut reply: Reply) -> Response {
+    match reply.error {
+        Some(error) => Err(rejected(error)),
+        None => Ok(reply.outcomes.pop().map(|outcome| outcome.rows).unwrap_or_default()),
+    }
+}
+
+fn failed(failure: transaction::Failure) -> Failure {
+    match failure {
+        transaction::Failure::Error(bytes) => {
+            rejected(Reply::decode(&bytes).error.expect("a job that fails says why"))
+        }
+        transaction::Failure::Unknown { .. } => Failure::Lost(format!("{failure:?}")),
+        _ => Failure::Transient(format!("{failure:?}")),
+    }
+}
+
+fn rejected(error: SqlError) -> Failure {
+    let text = format!("{}: {error}", error.code.as_str());
+    match error.code {
+        SqlState::UNIQUE_VIOLATION => Failure::Duplicate(text),
+        code if code.as_str().starts_with("40") => Failure::Transient(text),
+        _ => Failure::Rejected(text),
+    }
+}

@@ -1,0 +1,336 @@
+//! One machine's share of the clients, which behave as those of `shardline bench` do.
+//!
+//! The load is open-loop: arrivals are a Poisson process, each waits for a free connection, and its
+//! latency counts from when it was due.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::distr::weighted::WeightedIndex;
+use rand_distr::Exp1;
+use shardline_bench::workload::Workload;
+use shardline_client::Failure;
+
+use super::gateway::ConnectionId;
+use super::transaction::{Action, Transaction, Try};
+use super::{Event, Machine, MachineId, Message, Response};
+use crate::hardware::{Thread, cost};
+
+const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
+/// How long after the end a backlog is still sent.
+const GRACE: Duration = Duration::from_secs(2);
+const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// To connect, log in and prepare the statements.
+const RECONNECT_TIME: Duration = Duration::from_millis(10);
+/// A machine's clients start out on this many of the machines that follow it.
+const GATEWAYS: usize = 3;
+const CLIENTS_PER_SIDE_SCRIPT: usize = 4;
+
+pub struct Load {
+    pub workload: Workload,
+    pub span: Range<Duration>,
+    /// How many machines have clients, and nodes for them to use.
+    pub machines: usize,
+    /// Transactions a second, and connections, from each.
+    pub rate: f64,
+    pub clients: usize,
+    pub timeout: Duration,
+    /// A node that no client uses as its gateway.
+    pub avoided: Option<MachineId>,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum Outcome {
+    Committed,
+    /// Committed by an earlier try, whose response was lost.
+    Resolved,
+    Refused,
+    Unknown,
+    /// No connection came free for it.
+    Unsent,
+}
+
+/// How one transaction ended. Times count from the start of the load.
+#[derive(Clone, Copy)]
+pub struct Sample {
+    pub due: Duration,
+    pub latency: Duration,
+    pub script: usize,
+    /// The distribution key of its first row, if the workload says.
+    pub key: Option<i64>,
+    pub summand: i64,
+    pub retries: u32,
+    pub outcome: Outcome,
+}
+
+pub enum ClientEvent {
+    Arrival { pool: usize },
+    Resume { client: usize },
+    Response(ConnectionId, Response),
+    CheckTimeouts,
+}
+
+pub struct Generator {
+    load: Arc<Load>,
+    thread: Thread,
+    pools: Vec<Pool>,
+    clients: Vec<Client>,
+    samples: Vec<Sample>,
+    /// Errors and answers that no correct run gives.
+    violations: Vec<String>,
+}
+
+/// Clients that share one stream of arrivals: the mix, or a script with a rate of its own.
+struct Pool {
+    rate: f64,
+    scripts: WeightedIndex<u32>,
+    idle: VecDeque<usize>,
+    backlog: VecDeque<Duration>,
+}
+
+struct Client {
+    pool: usize,
+    gateway: MachineId,
+    /// Its index plus a multiple of the number of clients, which grows with each new connection.
+    connection: u64,
+    is_connected: bool,
+    is_waiting: bool,
+    transaction: Option<Transaction>,
+}
+
+impl Load {
+    fn gateway(&self, wanted: usize) -> MachineId {
+        let is_avoided = self.avoided == Some(wanted % self.machines);
+        (wanted + usize::from(is_avoided) * GATEWAYS) % self.machines
+    }
+}
+
+impl Generator {
+    fn add_pool(&mut self, machine: MachineId, rate: f64, weights: Vec<u32>, clients: usize) {
+        let (pool, first) = (self.pools.len(), self.clients.len());
+        self.clients.extend((first..first + clients).map(|index| Client {
+            pool,
+            gateway: self.load.gateway(machine + 1 + index % GATEWAYS),
+            connection: index as u64,
+            is_connected: false,
+            is_waiting: false,
+            transaction: None,
+        }));
+        let scripts = WeightedIndex::new(weights).expect("some script has a share");
+        let idle = (first..first + clients).collect();
+        self.pools.push(Pool { rate, scripts, idle, backlog: VecDeque::new() });
+    }
+}
+
+impl Machine {
+    pub fn start_load(&mut self, load: Arc<Load>) {
+        let (thread, pools, clients, samples, violations) = Default::default();
+        let mut generator =
+            Generator { load: load.clone(), thread, pools, clients, samples, violations };
+        let scripts = &load.workload.scripts;
+        let shares = scripts.iter().map(|script| script.traits.share).collect();
+        generator.add_pool(self.id, load.rate, shares, load.clients);
+        for (index, script) in scripts.iter().enumerate().filter(|_| self.id == 0) {
+            let Some(rate) = script.traits.rate else { continue };
+            let only = (0..scripts.len()).map(|other| u32::from(other == index)).collect();
+            generator.add_pool(self.id, rate, only, CLIENTS_PER_SIDE_SCRIPT);
+        }
+        (0..generator.pools.len()).for_each(|pool| self.draw_arrival(&generator, pool));
+        self.generator = Some(generator);
+        self.schedule(self.now, Event::Client(ClientEvent::CheckTimeouts));
+        self.schedule(self.now, Event::Probe);
+    }
+
+    pub(super) fn load(&self) -> Option<&Load> {
+        self.generator.as_ref().map(|generator| &*generator.load)
+    }
+
+    pub fn has_busy_clients(&self) -> bool {
+        let mut clients = self.generator.iter().flat_map(|generator| &generator.clients);
+        clients.any(|client| client.transaction.is_some())
+    }
+
+    /// Returns the samples and the violations.
+    pub fn end_load(&mut self) -> (Vec<Sample>, Vec<String>) {
+        self.generator.take().map(|it| (it.samples, it.violations)).unwrap_or_default()
+    }
+
+    pub(super) fn on_response(&mut self, connection: ConnectionId, response: Response) {
+        let Some(generator) = &mut self.generator else { return };
+        let read = generator.thread.run(self.now, cost::CLIENT, self.steal, &mut self.rng);
+        self.schedule(read, Event::Client(ClientEvent::Response(connection, response)));
+    }
+
+    pub(super) fn on_client_event(&mut self, event: ClientEvent) {
+        let Some(mut owned) = self.generator.take() else { return };
+        let generator = &mut owned;
+        match event {
+            ClientEvent::Arrival { pool } => {
+                generator.pools[pool].backlog.push_back(self.now);
+                self.dispatch(generator, pool);
+                self.draw_arrival(generator, pool);
+            }
+            ClientEvent::Resume { client } => self.proceed(generator, client),
+            ClientEvent::Response(connection, response) => {
+                let index = connection.number as usize % generator.clients.len();
+                if generator.clients[index].connection == connection.number {
+                    self.take_response(generator, index, response);
+                }
+            }
+            ClientEvent::CheckTimeouts => {
+                for index in 0..generator.clients.len() {
+                    let client = &generator.clients[index];
+                    let began = client.transaction.as_ref().map(|it| it.this_try.began);
+                    if client.is_waiting
+                        && began < Some(self.now.saturating_sub(generator.load.timeout))
+                    {
+                        self.take_response(generator, index, Err(Failure::Lost("timeout".into())));
+                    }
+                }
+                self.schedule(self.now + TIMEOUT_CHECK_INTERVAL, Event::Client(event));
+            }
+        }
+        self.generator = Some(owned);
+    }
+
+    fn draw_arrival(&mut self, generator: &Generator, pool: usize) {
+        let gap = self.rng.sample::<f64, _>(Exp1) / generator.pools[pool].rate;
+        let due = self.now + Duration::from_secs_f64(gap);
+        if due < generator.load.span.end {
+            self.schedule(due, Event::Client(ClientEvent::Arrival { pool }));
+        }
+    }
+
+    fn dispatch(&mut self, generator: &mut Generator, pool: usize) {
+        let load = generator.load.clone();
+        while let Pool { scripts, idle, backlog, .. } = &mut generator.pools[pool]
+            && !idle.is_empty()
+            && let Some(due) = backlog.pop_front()
+        {
+            let (script, now) = (self.rng.sample(&*scripts), self.now);
+            if now > load.span.end + GRACE {
+                let (due, latency, outcome) = (due - load.span.start, now - due, Outcome::Unsent);
+                let (key, summand, retries) = Default::default();
+                generator.samples.push(Sample {
+                    due,
+                    latency,
+                    script,
+                    key,
+                    summand,
+                    retries,
+                    outcome,
+                });
+                continue;
+            }
+            let index = idle.pop_front().expect("one is idle");
+            let given = [(self.id * load.clients + index) as i64, now.as_secs() as i64];
+            let this_try = Try::new(&load.workload.scripts[script], given, self.rng.random(), now);
+            generator.clients[index].transaction = Some(Transaction {
+                script,
+                due,
+                began: now,
+                retries: 0,
+                in_doubt: false,
+                this_try,
+            });
+            self.proceed(generator, index);
+        }
+    }
+
+    fn proceed(&mut self, generator: &mut Generator, index: usize) {
+        let client = &mut generator.clients[index];
+        let transaction = client.transaction.as_mut().expect("the client is busy");
+        match transaction.this_try.next_action(&generator.load.workload.scripts[transaction.script])
+        {
+            Action::Send(command) => {
+                let connection = ConnectionId { machine: Some(self.id), number: client.connection };
+                let is_first = !std::mem::replace(&mut client.is_connected, true);
+                client.is_waiting = true;
+                let sent = generator.thread.run(self.now, cost::CLIENT, self.steal, &mut self.rng);
+                self.send_at(
+                    sent,
+                    client.gateway,
+                    Message::Request { connection, is_first, command },
+                );
+            }
+            Action::Sleep(span) => {
+                self.schedule(
+                    self.now + span,
+                    Event::Client(ClientEvent::Resume { client: index }),
+                );
+            }
+            Action::Finish => self.finish(generator, index, Outcome::Committed),
+        }
+    }
+
+    fn take_response(&mut self, generator: &mut Generator, index: usize, response: Response) {
+        let (load, clients) = (&generator.load, generator.clients.len() as u64);
+        let client = &mut generator.clients[index];
+        let mut pause = Duration::ZERO;
+        if let Err(Failure::Lost(_)) = response {
+            let connection = ConnectionId { machine: Some(self.id), number: client.connection };
+            self.send_at(self.now, client.gateway, Message::HangUp(connection));
+            let step = self.rng.random_range(1..load.machines.max(2));
+            client.gateway = load.gateway(client.gateway + step);
+            (client.connection, client.is_connected) = (client.connection + clients, false);
+            pause = RECONNECT_TIME;
+        }
+        if !std::mem::take(&mut client.is_waiting) {
+            return;
+        }
+        let transaction = client.transaction.as_mut().expect("a client that waits is busy");
+        let script = &load.workload.scripts[transaction.script];
+        let failure = match response {
+            Ok(rows) => {
+                transaction.this_try.take_rows(script, &rows);
+                return self.proceed(generator, index);
+            }
+            Err(Failure::Duplicate(_)) if transaction.in_doubt => {
+                return self.finish(generator, index, Outcome::Resolved);
+            }
+            Err(failure) => failure,
+        };
+        transaction.in_doubt |=
+            matches!(failure, Failure::Lost(_)) && transaction.this_try.asked_to_commit;
+        if failure.is_final() {
+            generator.violations.push(format!("{} failed: {failure}", script.name));
+        }
+        if failure.is_final() || self.now > transaction.began + GIVE_UP_AFTER {
+            let outcome = if transaction.in_doubt { Outcome::Unknown } else { Outcome::Refused };
+            return self.finish(generator, index, outcome);
+        }
+        transaction.retries += 1;
+        if transaction.retries > 3 {
+            let longest = u64::from(transaction.retries.min(50));
+            pause += Duration::from_millis(self.rng.random_range(0..=longest));
+        }
+        transaction.this_try = transaction.this_try.again(script, self.now + pause);
+        self.schedule(self.now + pause, Event::Client(ClientEvent::Resume { client: index }));
+    }
+
+    fn finish(&mut self, generator: &mut Generator, index: usize, outcome: Outcome) {
+        let client = &mut generator.clients[index];
+        let Transaction { script, due, retries, mut this_try, .. } =
+            client.transaction.take().expect("the client is busy");
+        let definition = &generator.load.workload.scripts[script];
+        let is_committed = outcome == Outcome::Committed;
+        if is_committed && this_try.evaluate(&definition.expect) == 0 {
+            generator.violations.push(format!("{} read an impossible answer", definition.name));
+        }
+        generator.samples.push(Sample {
+            due: due - generator.load.span.start,
+            latency: self.now - due,
+            script,
+            key: definition.keys.first().map(|key| this_try.evaluate(key)),
+            summand: if is_committed { this_try.evaluate(&definition.summand) } else { 0 },
+            retries,
+            outcome,
+        });
+        let pool = client.pool;
+        generator.pools[pool].idle.push_back(index);
+        self.dispatch(generator, pool);
+    }
+}

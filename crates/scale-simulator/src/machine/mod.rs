@@ -1,0 +1,140 @@
+//! One machine: a node, its disk, its end of the network, and its share of the clients.
+//!
+//! Faults strike only the node. The clients go on, as if they ran elsewhere.
+
+mod disk;
+mod events;
+mod gateway;
+mod generator;
+mod network;
+mod process;
+mod transaction;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use disk::Disk;
+use events::{Event, EventQueue};
+pub use gateway::{Command, Response};
+use generator::Generator;
+pub use generator::{Load, Outcome, Sample};
+pub use network::InFlight;
+use network::{Message, Network};
+use process::Process;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+use shardline_transaction::replication::{NodeId, Profile};
+pub use transaction::{integer, text};
+
+use crate::hardware::Thread;
+
+pub type MachineId = usize;
+
+pub struct Machine {
+    pub id: MachineId,
+    now: Duration,
+    rng: SmallRng,
+    events: EventQueue,
+    directory: Arc<FxHashMap<NodeId, MachineId>>,
+    /// The share of its CPU time that its host takes.
+    steal: f64,
+    node_thread: Thread,
+    process: Option<Process>,
+    has_power: bool,
+    disk: Disk,
+    network: Network,
+    generator: Option<Generator>,
+    /// For the operator, by the number of the command.
+    responses: Vec<(u64, Response)>,
+    usage: Usage,
+}
+
+/// What a machine has done since it was last asked.
+#[derive(Clone, Default)]
+pub struct Usage {
+    pub packets_sent: u64,
+    pub packets_received: u64,
+    pub bytes_sent: u64,
+    pub fsyncs: u64,
+    pub node_cpu: Duration,
+    pub tunnel_cpu: Duration,
+    /// Bare round trips to other machines.
+    pub round_trips: Vec<Duration>,
+    pub events: BTreeMap<&'static str, u64>,
+}
+
+pub fn profile(id: MachineId) -> Profile {
+    let name = format!("n{id}");
+    Profile { machine: name.clone(), peer_address: name.clone(), name, ..Profile::default() }
+}
+
+impl Machine {
+    pub fn new(id: MachineId, seed: u64, directory: Arc<FxHashMap<NodeId, MachineId>>) -> Machine {
+        Machine {
+            id,
+            now: Duration::ZERO,
+            rng: SmallRng::seed_from_u64(seed),
+            events: EventQueue::default(),
+            network: Network::new(directory.len()),
+            directory,
+            steal: 0.0,
+            node_thread: Thread::default(),
+            process: None,
+            has_power: true,
+            disk: Disk::default(),
+            generator: None,
+            responses: Vec::new(),
+            usage: Usage::default(),
+        }
+    }
+
+    pub fn run_until(&mut self, until: Duration) {
+        while let Some((at, event)) = self.events.pop_before(until) {
+            self.now = at;
+            match event {
+                Event::Transmit(messages) => self.transmit(messages),
+                Event::Arrive(from, message) => self.arrive(from, message),
+                Event::Deliver(from, message) => self.deliver(from, message),
+                Event::Timer => self.on_timer(),
+                Event::Turn => self.turn(),
+                Event::Append(incarnation, writes) => self.append(incarnation, writes),
+                Event::Synced(number) => self.on_synced(number),
+                Event::Client(event) => self.on_client_event(event),
+                Event::Probe => self.probe(),
+            }
+        }
+        self.now = until;
+    }
+
+    pub fn locate(&self, node: NodeId) -> MachineId {
+        self.directory[&node]
+    }
+
+    pub fn set_steal(&mut self, steal: f64) {
+        self.steal = steal;
+    }
+
+    pub fn take_usage(&mut self) -> Usage {
+        self.collect_counts();
+        Usage {
+            node_cpu: std::mem::take(&mut self.node_thread.busy),
+            tunnel_cpu: std::mem::take(&mut self.network.tunnel.busy),
+            ..std::mem::take(&mut self.usage)
+        }
+    }
+
+    pub fn take_responses(&mut self) -> Vec<(u64, Response)> {
+        std::mem::take(&mut self.responses)
+    }
+
+    fn schedule(&mut self, at: Duration, event: Event) {
+        let number = self.events.next_number();
+        self.events.push(at.max(self.now), self.id, number, event);
+    }
+
+    fn send_at(&mut self, at: Duration, to: MachineId, message: Message) {
+        self.schedule(at, Event::Transmit(vec![(to, message)]));
+    }
+}

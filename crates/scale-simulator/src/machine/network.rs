@@ -1,0 +1,167 @@
+//! A machine's end of the network. Every packet takes its turn on the tunnel's thread, on the way
+//! out and on the way in. Between two nodes packets arrive in order, as on a TCP connection.
+
+use std::time::Duration;
+
+use rand::Rng;
+use shardline_client::Failure;
+use shardline_transaction::replication::{Hello, Incarnation, Peer};
+
+use super::gateway::ConnectionId;
+use super::process::Input;
+use super::{Command, Event, Machine, MachineId, Response};
+use crate::hardware::{self, TCP_RETRANSMIT_TIMEOUT, Thread, cost};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+
+pub enum Message {
+    Peer(PeerMessage),
+    Request {
+        connection: ConnectionId,
+        is_first: bool,
+        command: Command,
+    },
+    HangUp(ConnectionId),
+    Response(ConnectionId, Response),
+    /// These measure the bare round trip, as `scripts/netfloor.c` does. Each has its start.
+    Ping(Duration),
+    Pong(Duration),
+}
+
+pub enum PeerMessage {
+    Connect(Box<Hello>),
+    Accept(Box<Hello>),
+    Packet { from: Peer, to: Incarnation, bytes: Vec<u8> },
+    Reset,
+}
+
+pub struct InFlight {
+    pub to: MachineId,
+    from: MachineId,
+    number: u64,
+    arrival: Duration,
+    message: Message,
+}
+
+/// What is wrong with the network. Every machine has a copy.
+#[derive(Clone, Default)]
+pub struct Conditions {
+    /// Added to every packet.
+    pub extra_delay: Duration,
+    /// Nodes that nothing reaches or leaves.
+    pub isolated: Vec<MachineId>,
+    /// A node that loses this share of the packets to and from its peers.
+    pub lossy: Option<(MachineId, f64)>,
+}
+
+pub struct Network {
+    pub tunnel: Thread,
+    conditions: Conditions,
+    /// When the last packet to each peer arrives.
+    last_arrival: Vec<Duration>,
+    sent: Vec<InFlight>,
+    probe_thread: Thread,
+}
+
+impl Network {
+    pub fn new(machines: usize) -> Network {
+        let (tunnel, conditions, sent, probe_thread) = Default::default();
+        let last_arrival = vec![Duration::ZERO; machines];
+        Network { tunnel, conditions, last_arrival, sent, probe_thread }
+    }
+}
+
+impl Machine {
+    pub fn conditions(&mut self) -> &mut Conditions {
+        &mut self.network.conditions
+    }
+
+    pub fn take_sent(&mut self) -> impl Iterator<Item = InFlight> {
+        self.network.sent.drain(..)
+    }
+
+    pub fn expect(&mut self, InFlight { from, number, arrival, message, .. }: InFlight) {
+        self.events.push(arrival, from, number, Event::Arrive(from, message));
+    }
+
+    pub(super) fn transmit(&mut self, messages: Vec<(MachineId, Message)>) {
+        for (to, message) in messages {
+            let Network { tunnel, conditions, last_arrival, sent, .. } = &mut self.network;
+            let is_isolated = |machine| conditions.isolated.contains(&machine);
+            let is_dropped = match message {
+                Message::Peer(_) => is_isolated(self.id) || is_isolated(to),
+                Message::Request { .. } | Message::HangUp(_) => is_isolated(to),
+                Message::Response(..) => is_isolated(self.id),
+                Message::Ping(_) | Message::Pong(_) => false,
+            };
+            if is_dropped {
+                continue;
+            }
+            let departure = tunnel.run(self.now, cost::TUNNEL, self.steal, &mut self.rng);
+            let mut arrival =
+                departure + hardware::network_delay(&mut self.rng) + conditions.extra_delay;
+            if let Message::Peer(_) = message {
+                // One that waits behind a lost packet goes with its retransmission.
+                let is_waiting = last_arrival[to] > arrival;
+                if let Some((lossy, share)) = conditions.lossy
+                    && (lossy == self.id || lossy == to)
+                    && !is_waiting
+                {
+                    let losses = (0..5).take_while(|_| self.rng.random_bool(share)).count();
+                    arrival += TCP_RETRANSMIT_TIMEOUT * ((1 << losses) - 1);
+                }
+                arrival = arrival.max(last_arrival[to]);
+                last_arrival[to] = arrival;
+            }
+            let number = self.events.next_number();
+            sent.push(InFlight { to, from: self.id, number, arrival, message });
+        }
+    }
+
+    pub(super) fn arrive(&mut self, from: MachineId, message: Message) {
+        let (now, steal, rng) = (self.now, self.steal, &mut self.rng);
+        let mut ready = self.network.tunnel.run(now, cost::TUNNEL, steal, rng);
+        if let Message::Ping(_) | Message::Pong(_) = message {
+            ready = self.network.probe_thread.run(ready, cost::SEND, steal, rng);
+        }
+        self.schedule(ready, Event::Deliver(from, message));
+    }
+
+    pub(super) fn deliver(&mut self, from: MachineId, message: Message) {
+        let running = self.incarnation();
+        let reset = Message::Peer(PeerMessage::Reset);
+        match message {
+            Message::Ping(start) => self.send_at(self.now, from, Message::Pong(start)),
+            Message::Pong(start) => self.usage.round_trips.push(self.now - start),
+            Message::Response(connection, response) => self.on_response(connection, response),
+            _ if !self.has_power => {}
+            Message::Peer(PeerMessage::Packet { to, .. }) if running != Some(to) => {
+                self.send_at(self.now, from, reset);
+            }
+            Message::Peer(PeerMessage::Connect(_)) if running.is_none() => {
+                self.send_at(self.now, from, reset);
+            }
+            Message::Peer(message) => self.feed(Input::Peer(from, message)),
+            Message::Request { connection, .. } if running.is_none() => self.refuse(connection),
+            Message::Request { connection, is_first, command } => {
+                self.feed(Input::Request { connection, is_first, command });
+            }
+            Message::HangUp(connection) => self.feed(Input::HangUp(connection)),
+        }
+    }
+
+    pub(super) fn refuse(&mut self, connection: ConnectionId) {
+        if let Some(client) = connection.machine {
+            let response = Err(Failure::Lost("the connection was reset".into()));
+            self.send_at(self.now, client, Message::Response(connection, response));
+        }
+    }
+
+    pub(super) fn probe(&mut self) {
+        let Some(load) = self.load().filter(|load| self.now < load.span.end) else { return };
+        let machines = load.machines;
+        let to = (self.id + self.rng.random_range(1..machines.max(2))) % machines;
+        self.send_at(self.now, to, Message::Ping(self.now));
+        self.schedule(self.now + PROBE_INTERVAL, Event::Probe);
+    }
+}

@@ -72,7 +72,7 @@ impl Cluster {
             });
             self.execute(copies.collect::<Result<_>>()?)?;
         }
-        Ok(())
+        workload.setup.iter().try_for_each(|sql| self.query(sql).map(drop))
     }
 
     pub fn stored(&mut self, workload: &Workload) -> Result<Stored> {

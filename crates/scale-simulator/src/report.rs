@@ -177,7 +177,8 @@ impl Report {
 
     fn write_machines(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "\nmachines                  median   busiest")?;
-        let rates: [(_, fn(&Usage) -> f64); 5] = [
+        type Total = fn(&Usage) -> f64;
+        let rates: [(_, Total); 5] = [
             ("packets in and out /s", |it| (it.packets_sent + it.packets_received) as f64),
             ("kB sent /s", |it| it.bytes_sent as f64 / 1000.0),
             ("fsyncs /s", |it| it.fsyncs as f64),

@@ -136,7 +136,8 @@ impl Machine {
         for (index, script) in scripts.iter().enumerate().filter(|_| self.id == 0) {
             let Some(rate) = script.traits.rate else { continue };
             let only = (0..scripts.len()).map(|other| u32::from(other == index)).collect();
-            generator.add_pool(self.id, rate, only, CLIENTS_PER_SIDE_SCRIPT);
+            let clients = script.traits.clients.unwrap_or(CLIENTS_PER_SIDE_SCRIPT);
+            generator.add_pool(self.id, rate, only, clients);
         }
         (0..generator.pools.len()).for_each(|pool| self.draw_arrival(&generator, pool));
         self.generator = Some(generator);

@@ -5,8 +5,9 @@ PORT    ?= 5433
 RIDERS  ?= 200000
 DEMO    := data/demo
 BINARY  := target/release/shardline
+SIMULATOR := cargo run --profile simulation --package shardline-scale-simulator --
 
-.PHONY: build demo stop test build-checker lint packages
+.PHONY: build demo stop test simulate simulate-scale simulate-faults build-checker lint packages
 
 # Makes a faster binary than `cargo build --release`, which works too.
 build: packages
@@ -39,6 +40,18 @@ test: packages
 	target/release/shardline-checker local --dir target/tmp/checker --seconds 25 \
 	    --beside copy,cancel,constraints,rights,reports,sequences,transfers \
 	    --faults kill-unheard,wake-alone,old-disk,kill-all
+
+# Kestrel on a simulated cluster. ARGS may give its size, a variant or faults; see ARGS=--help.
+simulate: packages
+	$(SIMULATOR) run $(ARGS)
+
+# Compares the simulation with real machines, and then runs 200 nodes on hosts as noisy as theirs.
+simulate-scale: packages
+	$(SIMULATOR) calibrate
+	$(SIMULATOR) run --nodes 200 --seconds 24 --warmup 4 --median-steal 11 --max-steal 58
+
+simulate-faults: packages
+	$(SIMULATOR) seeds $(ARGS)
 
 build-checker: build
 	cargo build --release --locked --package shardline-checker

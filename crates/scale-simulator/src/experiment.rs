@@ -7,8 +7,9 @@ use anyhow::Result;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
-use shardline_bench::books::reconcile;
+use shardline_bench::invariants::reconcile;
 use shardline_bench::workload::{Choice, Workload};
+use shardline_transaction::replication::Config;
 
 use crate::cluster::Cluster;
 use crate::machine::{Load, Machine, Usage, profile};
@@ -26,6 +27,12 @@ pub struct Experiment {
     pub nodes: usize,
     #[command(flatten)]
     pub choice: Choice,
+    /// A script to leave out of the mix
+    #[arg(long, value_name = "SCRIPT")]
+    pub without: Vec<String>,
+    /// A further query that must return no rows at the end
+    #[arg(long = "check", value_name = "SQL")]
+    pub checks: Vec<String>,
     /// Transactions offered a second [default: 1,100 for each node]
     #[arg(long)]
     pub rate: Option<u32>,
@@ -50,6 +57,9 @@ pub struct Experiment {
     /// No client uses the first fault's target as its gateway
     #[arg(long)]
     pub avoid_victim: bool,
+    /// Nodes checkpoint, and take their packets through relays, at a fraction of the usual load
+    #[arg(long)]
+    pub small_limits: bool,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     /// The result is the same with any number
@@ -115,12 +125,14 @@ impl Experiment {
     }
 
     fn workload(&self) -> Result<Workload> {
-        let workload = Workload::open(&self.choice)?;
-        if self.choice.riders.is_some() || !workload.constants.contains_key("riders") {
-            return Ok(workload);
+        let mut workload = Workload::open(&self.choice)?;
+        if self.choice.riders.is_none() && workload.constants.contains_key("riders") {
+            let riders = Some(RIDERS_PER_NODE * self.nodes as i64);
+            workload = Workload::open(&Choice { riders, ..self.choice.clone() })?;
         }
-        let riders = Some(RIDERS_PER_NODE * self.nodes as i64);
-        Workload::open(&Choice { riders, ..self.choice.clone() })
+        workload.scripts.retain(|script| !self.without.contains(&script.name));
+        workload.checks.extend(self.checks.iter().cloned());
+        Ok(workload)
     }
 
     fn cluster(&self, rng: &mut SmallRng) -> Cluster {
@@ -130,7 +142,15 @@ impl Experiment {
         let directory = Arc::new(directory);
         let seeds = Vec::from_iter((0..machines).map(|_| rng.random()));
         let threads = self.threads.min(machines / NODES_PER_THREAD).max(1);
-        Cluster::new(machines, threads, move |id| Machine::new(id, seeds[id], directory.clone()))
+        let configure: fn(&mut Config) = match self.small_limits {
+            true => {
+                |config| (config.checkpoint_bytes, config.aggregation_threshold) = (64 << 10, 200)
+            }
+            false => |_| {},
+        };
+        Cluster::new(machines, threads, move |id| {
+            Machine::new(id, seeds[id], directory.clone(), configure)
+        })
     }
 
     /// Runs until the load and the faults have ended, and returns what each machine did while it

@@ -15,7 +15,9 @@ use crate::machine::{MachineId, profile};
 const SLOW_NETWORK_DELAY: Duration = Duration::from_micros(24_400);
 const PACKET_LOSS: f64 = 0.15;
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::Display, strum::EnumString)]
+#[derive(
+    Clone, Copy, Debug, Eq, PartialEq, strum::Display, strum::EnumString, strum::VariantArray,
+)]
 #[strum(serialize_all = "kebab-case")]
 pub enum FaultKind {
     Kill,

@@ -9,9 +9,11 @@
 //! - `cluster`: runs the machines in step, on several threads.
 //! - `operator`: bootstraps a cluster, loads a workload and checks its invariants.
 //! - `fault`, `experiment`, `report`: what fails when, one run, and its figures.
+//! - `calibration`, `scenario`, `seeds`: the runs that are checked.
 //!
 //! It leaves out the PostgreSQL protocol and its admission queues, sockets and files.
 
+mod calibration;
 mod cluster;
 mod experiment;
 mod fault;
@@ -19,8 +21,13 @@ mod hardware;
 mod machine;
 mod operator;
 mod report;
+mod scenario;
+mod seeds;
 
+pub use calibration::MEASUREMENTS;
 pub use experiment::Experiment;
 pub use fault::{Fault, FaultKind, Target};
 pub use hardware::Steal;
-pub use report::Report;
+pub use report::{Latencies, Report};
+pub use scenario::Scenario;
+pub use seeds::run_fault_seed;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use shardline_bench::Part;
-use shardline_bench::books::Stored;
+use shardline_bench::invariants::Stored;
 use shardline_bench::workload::Workload;
 use shardline_client::Failure;
 use shardline_transaction::Node;

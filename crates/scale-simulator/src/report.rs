@@ -127,6 +127,10 @@ impl Report {
         events
     }
 
+    pub(crate) fn script_name(&self, sample: &Sample) -> &str {
+        &self.load.workload.scripts[sample.script].name
+    }
+
     fn commits(&self) -> impl Iterator<Item = &Sample> {
         self.samples.iter().filter(|sample| sample.is_committed())
     }

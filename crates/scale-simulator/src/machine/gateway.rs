@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use rustc_hash::FxHashMap;
 use shardline_client::Failure;
 use shardline_sql::{self as sql, Control, Prepared, Query, Reply, Script, SqlEngine, Statement};
-use shardline_transaction::{self as transaction, Age, Block, Client, Task};
+use shardline_transaction::{self as transaction, Age, Client, Interactive, Task};
 use shardline_value::{Context as SqlContext, SqlError, SqlState, Type, Value};
 
 use super::MachineId;
@@ -120,7 +120,7 @@ struct Session {
 }
 
 struct OpenTransaction {
-    block: Block,
+    block: Interactive,
     modes: sql::TransactionModes,
 }
 

@@ -25,7 +25,7 @@ use process::Process;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
-use shardline_transaction::replication::{NodeId, Profile};
+use shardline_transaction::replication::{Config, NodeId, Profile};
 pub use transaction::{integer, text};
 
 use crate::hardware::Thread;
@@ -38,6 +38,8 @@ pub struct Machine {
     rng: SmallRng,
     events: EventQueue,
     directory: Arc<FxHashMap<NodeId, MachineId>>,
+    /// Changes the node's settings from the server's defaults.
+    configure: fn(&mut Config),
     /// The share of its CPU time that its host takes.
     steal: f64,
     node_thread: Thread,
@@ -71,7 +73,12 @@ pub fn profile(id: MachineId) -> Profile {
 }
 
 impl Machine {
-    pub fn new(id: MachineId, seed: u64, directory: Arc<FxHashMap<NodeId, MachineId>>) -> Machine {
+    pub fn new(
+        id: MachineId,
+        seed: u64,
+        directory: Arc<FxHashMap<NodeId, MachineId>>,
+        configure: fn(&mut Config),
+    ) -> Machine {
         Machine {
             id,
             now: Duration::ZERO,
@@ -79,6 +86,7 @@ impl Machine {
             events: EventQueue::default(),
             network: Network::new(directory.len()),
             directory,
+            configure,
             steal: 0.0,
             node_thread: Thread::default(),
             process: None,

@@ -111,7 +111,8 @@ impl Machine {
         let me = Peer { node: profile.id(), incarnation };
         let (engine, jobs, woken) = (SqlEngine::new(), Rc::default(), Arc::<Flag>::default());
         let metered = Rc::new(Metered(engine.clone(), Rc::clone(&jobs)));
-        let config = Config::new(profile, incarnation);
+        let mut config = Config::new(profile, incarnation);
+        (self.configure)(&mut config);
         let node = Node::new(config, self.disk.replay(), metered, time(self.now));
         node.set_waker(woken.clone().into());
         self.has_power = true;

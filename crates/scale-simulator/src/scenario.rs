@@ -1,0 +1,110 @@
+//! Trouble on the network, with limits on what it may cost.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use crate::{Experiment, Fault, FaultKind, Report, Steal, Target};
+
+const WARMUP: Duration = Duration::from_secs(1);
+const FAULT: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(9);
+const END: Duration = Duration::from_secs(15);
+const RECOVERY_LIMIT: Duration = Duration::from_secs(2);
+/// Latency is normal if the p99 of each such interval is within this factor of the usual one.
+const INTERVAL: Duration = Duration::from_millis(250);
+const NORMAL_FACTOR: u32 = 2;
+/// A row that is offered this many transactions a second is contended.
+const CONTENDED_RATE: f64 = 10.0;
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Scenario {
+    /// Every round trip jumps to 50 ms, and later recovers
+    SlowNetwork,
+    /// The machine with the settlement account loses 15% of its packets
+    PacketLoss,
+}
+
+impl Scenario {
+    /// Half the usual rate, on 12 quiet machines, with households as busy as on 200.
+    pub fn experiment(self, seed: u64) -> Experiment {
+        let kind = match self {
+            Scenario::SlowNetwork => FaultKind::SlowNetwork,
+            Scenario::PacketLoss => FaultKind::PacketLoss,
+        };
+        let mut experiment = Experiment {
+            rate: Some(6600),
+            seconds: END.as_secs(),
+            warmup: WARMUP.as_secs(),
+            clients: 768,
+            steal: Steal::QUIET,
+            faults: vec![Fault {
+                kind,
+                from: FAULT.start,
+                until: FAULT.end,
+                target: Target::HotPrimary,
+            }],
+            // Whoever is connected to the lossy machine suffers for as long as it does.
+            avoid_victim: kind == FaultKind::PacketLoss,
+            seed,
+            ..Experiment::default()
+        };
+        experiment.choice.workload = "kestrel-households".into();
+        experiment.choice.define = vec!["households=2".into()];
+        experiment
+    }
+
+    /// Returns the report, and the limits that were missed.
+    pub fn run(self, seed: u64) -> Result<(Report, Vec<String>)> {
+        let report = self.experiment(seed).run()?;
+        let mut missed = report.violations.clone();
+        if report.failed() > 0 {
+            missed.push(format!("{} transactions failed", report.failed()));
+        }
+        match self {
+            Scenario::SlowNetwork => {
+                missed.extend(collapsed_rows(&report));
+                missed.extend(late_recovery(&report, FAULT.end));
+            }
+            Scenario::PacketLoss => missed.extend(late_recovery(&report, FAULT.start)),
+        }
+        Ok((report, missed))
+    }
+}
+
+/// Whether any transaction was slow later than the limit allows.
+fn late_recovery(report: &Report, from: Duration) -> Option<String> {
+    let usual = report.latencies("all", WARMUP..FAULT.start).quantile(0.99);
+    let starts =
+        std::iter::successors(Some(from + RECOVERY_LIMIT), |&start| Some(start + INTERVAL));
+    let p99s = starts.take_while(|&start| start < END).map(|start| {
+        let span = start..start + INTERVAL;
+        let ended = report.samples.iter().filter(|sample| span.contains(&sample.ended()));
+        (span.end, ended.map(|sample| sample.latency).collect::<crate::Latencies>().quantile(0.99))
+    });
+    let (end, p99) = p99s.filter(|&(_, p99)| p99 > usual * NORMAL_FACTOR).last()?;
+    Some(format!("after {:.2?} the p99 was still {p99:.0?}, against {usual:.0?}", end - from))
+}
+
+/// The kinds of transaction, and the contended rows, that were served less than half of what they
+/// were offered, once the first second of the fault had passed.
+fn collapsed_rows(report: &Report) -> Vec<String> {
+    let span = FAULT.start + Duration::from_secs(1)..FAULT.end;
+    let step = 1.0 / (span.end - span.start).as_secs_f64();
+    let mut rates = BTreeMap::<String, (f64, f64)>::new();
+    for sample in &report.samples {
+        let kind = report.script_name(sample).to_owned();
+        for name in sample.key.map(|key| format!("key {key}")).into_iter().chain([kind]) {
+            let (offered, served) = rates.entry(name).or_default();
+            *offered += if span.contains(&sample.due) { step } else { 0.0 };
+            *served +=
+                if sample.is_committed() && span.contains(&sample.ended()) { step } else { 0.0 };
+        }
+    }
+    rates.retain(|_, (offered, served)| *offered >= CONTENDED_RATE && *served < *offered / 2.0);
+    let line = |(name, (offered, served))| {
+        format!("{name} was served {served:.0} of {offered:.0} a second")
+    };
+    rates.into_iter().map(line).collect()
+}

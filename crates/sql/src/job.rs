@@ -8,6 +8,7 @@ use std::borrow::Cow;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 use shardline_fiber::{extend_in_parts, step};
+use shardline_transaction::CommandId;
 use shardline_value::{Context, Result, SqlError, Value};
 use smallvec::SmallVec;
 
@@ -24,6 +25,9 @@ pub struct Header<'a> {
     /// The role whose rights it has, if that is not the session's.
     pub acting: Option<Oid>,
     pub modes: TransactionModes,
+    pub command: CommandId,
+    /// The sender has gone on without waiting, so the job must fail if it has anything to report.
+    pub is_assumed: bool,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -50,7 +54,6 @@ pub enum Job<'a> {
     Accesses {
         #[serde(with = "shardline_value::one_by_one")]
         accesses: Vec<Access>,
-        assumed: bool,
     },
 }
 

@@ -107,7 +107,14 @@ impl Script {
             });
         }
         let (context, settings) = (Cow::Borrowed(context), settings.bytes());
-        let header = Header { context, settings, acting: None, modes: *modes };
+        let header = Header {
+            context,
+            settings,
+            acting: None,
+            modes: *modes,
+            command: Default::default(),
+            is_assumed: false,
+        };
         let sequences = Cow::Borrowed(sequences);
         job::encode(&(header, Job::Script { steps, sequences, is_only_step }))
     }

@@ -476,9 +476,17 @@ impl<'a> Binder<'a> {
         let conditions = self.conditions("FILTER", call.agg_filter())?;
         Ok((!conditions.is_empty()).then(|| {
             // The arguments of a row that is left out are not evaluated, so they raise no errors.
-            let condition = super::expression::all_of(conditions);
+            let mut condition = super::expression::all_of(conditions);
             for input in inputs.iter_mut().filter(|input| matches!(input, Expr::Apply(..))) {
-                *input = Expr::Apply(Op::Case, vec![condition.clone(), input.clone(), Expr::NULL]);
+                let test = match condition.is_volatile() {
+                    true => {
+                        let slot = self.slots.take();
+                        let first = std::mem::replace(&mut condition, Expr::Variable(slot));
+                        Expr::Apply(Op::Assign(slot), vec![first])
+                    }
+                    false => condition.clone(),
+                };
+                *input = Expr::Apply(Op::Case, vec![test, input.clone(), Expr::NULL]);
             }
             inputs.push(condition);
             inputs.len() - 1

@@ -71,10 +71,7 @@ impl Binder<'_> {
         let is_meant = |index: &Index| {
             let (columns, condition) = table.index_parts(index);
             let own: Vec<Expr> = columns.iter().map(|&column| relation.value_of(column)).collect();
-            let needed = match condition.map(|column| relation.value_of(column)) {
-                Some(Expr::Apply(_, mut sides)) => sides.remove(0).into_conjuncts(),
-                _ => Vec::new(),
-            };
+            let needed = condition.map(|column| relation.predicate(column)).unwrap_or_default();
             own.iter().all(|element| elements.contains(element))
                 && elements.iter().all(|element| own.contains(element))
                 && needed.iter().all(|condition| known.contains(condition))

@@ -33,9 +33,9 @@ impl Binder<'_> {
 
     /// Binds an expression that may never be evaluated, so that nothing in it may be run ahead.
     fn lazily(&mut self, node: Node) -> Result<Typed> {
-        let may_hoist = std::mem::take(&mut self.level().may_hoist);
+        let outer = std::mem::replace(&mut self.level().is_conditional, true);
         let bound = self.expression(node)?;
-        self.level().may_hoist = may_hoist;
+        self.level().is_conditional = outer;
         if self.level().allows_sets && super::sets::has_set(&bound.expr) {
             bail!(
                 FEATURE_NOT_SUPPORTED,

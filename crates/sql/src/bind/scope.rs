@@ -21,7 +21,10 @@ pub struct Level {
     pub captures: Vec<(Slot, Expr)>,
     /// Subqueries that do not depend on the row, to be run once before the query.
     pub hoisted: Vec<(Slot, Expr)>,
-    pub may_hoist: bool,
+    /// Whether its expressions may be evaluated more than once.
+    pub has_rows: bool,
+    /// Whether the expression being bound may never be evaluated.
+    pub is_conditional: bool,
     /// The clause being bound, if it may hold no aggregates.
     pub clause: Option<&'static str>,
     /// Whether the clause being bound may hold set-returning functions.

@@ -44,7 +44,7 @@ impl Binder<'_> {
         check_entries(select.group_clause().len())?;
         check_entries(select.sort_clause().len().max(select.distinct_clause().len()))?;
         self.with(select.with_clause(), |binder| {
-            binder.level().may_hoist = !select.from_clause().is_empty();
+            binder.level().has_rows = !select.from_clause().is_empty();
             let rows = match select.op {
                 SetOperation::SETOP_NONE if select.values_lists().is_empty() => {
                     return binder.select(select, expected);
@@ -427,6 +427,12 @@ impl Binder<'_> {
             }
             let count = outputs.len();
             plan = self.expand_sets(plan, &mut Vec::from_iter(&mut outputs), count);
+        }
+        // As in PostgreSQL, functions are called for the rows that `OFFSET` skips too.
+        if order.offset != Expr::NULL && outputs.iter().any(Expr::is_volatile) {
+            let (keys, count, offset) = (std::mem::take(&mut order.keys), Expr::NULL, Expr::NULL);
+            plan = ordered(plan, Order { keys, count, offset, is_partial: false });
+            return Rows { plan: ordered(plan.project(outputs), order), columns };
         }
         Rows { plan: ordered(plan, order).project(outputs), columns }
     }

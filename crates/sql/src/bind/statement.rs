@@ -131,9 +131,9 @@ impl Binder<'_> {
     pub fn statement(&mut self, node: Node) -> Result<Option<Bound>> {
         let (rows, tag) = match node {
             Node::SelectStmt(_) => (self.query(node, &[])?, Tag::Select(0)),
-            Node::InsertStmt(_) => (self.write(node)?.0, Tag::Insert(0)),
-            Node::UpdateStmt(_) => (self.write(node)?.0, Tag::Update(0)),
-            Node::DeleteStmt(_) => (self.write(node)?.0, Tag::Delete(0)),
+            Node::InsertStmt(_) => (self.write(node)?, Tag::Insert(0)),
+            Node::UpdateStmt(_) => (self.write(node)?, Tag::Update(0)),
+            Node::DeleteStmt(_) => (self.write(node)?, Tag::Delete(0)),
             Node::CallStmt(statement) => {
                 let Some(call) = statement.funccall() else { return Ok(None) };
                 (self.procedure_call(call)?.0, "CALL".into())

@@ -10,7 +10,7 @@ use shardline_value::{Coercion, Result, Type};
 use super::operator::{Binary, membership};
 use super::{Binder, Rows, Typed};
 use crate::parse::tree;
-use crate::plan::{Comparison, Expr, Op, Plan, Slot, Subquery, SubqueryKind};
+use crate::plan::{Comparison, Expr, Op, Operator, Plan, Slot, Subquery, SubqueryKind};
 use crate::system::Builtin;
 use crate::{bail, refuse};
 
@@ -26,7 +26,14 @@ impl Binder<'_> {
         let (rows, captures) = self.subselect(link)?;
         let (kind, ty) = match (link.sub_link_type, &rows.columns[..]) {
             (EXISTS_SUBLINK, _) => {
-                let plan = rows.plan.project(Vec::new());
+                // Its select list is never evaluated.
+                let mut plan = rows.plan;
+                match &mut plan.operator {
+                    Operator::Project(exprs) => exprs.fill(Expr::NULL),
+                    Operator::Values(rows) if rows.len() == 1 => rows[0].fill(Expr::NULL),
+                    _ => {}
+                }
+                let plan = plan.project(Vec::new());
                 return Ok(Typed::boolean(self.once(SubqueryKind::Exists, plan, captures)));
             }
             (ANY_SUBLINK | ALL_SUBLINK, _) => return self.quantified(link, rows, captures),
@@ -95,14 +102,36 @@ impl Binder<'_> {
         if is_correlated { expr } else { self.hoist(expr) }
     }
 
-    /// A variable that holds the value of `expr` from before the query starts, if one may.
+    /// Has `expr` evaluated once for all of a query's rows: before the query, or else when a row first
+    /// needs it, if it is conditional or has effects. In `WHERE` it may be what names the rows.
     fn hoist(&mut self, expr: Expr) -> Expr {
-        if !self.level().may_hoist {
+        if !self.level().has_rows {
             return expr;
         }
+        let has_effects =
+            matches!(&expr, Expr::Apply(Op::Subquery(it), _) if self.has_effects(&it.plan));
         let slot = self.slots.take();
-        self.level().hoisted.push((slot, expr));
+        let level = self.level();
+        if level.is_conditional || has_effects && level.clause != Some("WHERE") {
+            level.hoisted.push((slot, Expr::NULL));
+            return Expr::Apply(Op::Once(slot), vec![expr]);
+        }
+        level.hoisted.push((slot, expr));
         Expr::Variable(slot)
+    }
+
+    /// Whether a query calls a volatile function, or reads a query of `WITH` that does.
+    pub(super) fn has_effects(&self, plan: &Plan) -> bool {
+        let (routines, mut found) = (&self.database.schema.routines, false);
+        plan.visit_exprs(&mut |expr| match expr {
+            Expr::Apply(Op::Routine(id), _) => found |= !routines[id].is_stable,
+            Expr::Apply(Op::Builtin(builtin), _) => found |= builtin.writes(),
+            _ => {}
+        });
+        plan.visit_plans(&mut |plan| {
+            found |= matches!(plan.operator, Operator::CommonTable(it) if self.volatile_tables.contains(&it));
+        });
+        found
     }
 
     /// Hoists a call in `WHERE` that gives the same answer for every row, so that it can name a key.

@@ -1,21 +1,21 @@
 //! `WITH`. A query that can safely be repeated is copied to each place that names it, where
-//! conditions can be pushed into it. Any other runs once, first, and its rows go into a variable.
+//! conditions can be pushed into it. Any other runs at most once; `plan::command` decides when.
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{CommonTableExpr, SelectStmt, WithClause};
 use pg_raw_parse::raw::{CTEMaterialize, SetOperation};
 use shardline_value::{Result, Type, common_type};
 
-use super::subquery::subquery;
 use super::{Binder, Rows};
-use crate::access::Privilege;
-use crate::catalog::Oid;
 use crate::parse::tree;
-use crate::plan::{Expr, Operator, Plan, SubqueryKind};
+use crate::plan::{Expr, Operator, Plan, Slot};
 use crate::{bail, refuse};
 
 /// Copies within copies double a plan's size each time, so a big query is never copied.
 const LARGEST_COPIED: usize = 64;
+
+/// A query that is not copied, and the slot by which its readers name it.
+type Materialized = (Slot, Plan);
 
 pub struct CommonTable {
     name: String,
@@ -43,8 +43,8 @@ impl Binder<'_> {
     ) -> Result<Rows> {
         let outer = self.common_tables.len();
         self.check_depth(clause.map_or(0, |clause| clause.ctes().len()))?;
-        let ((rows, is_reused), level) = self.in_level(|binder| {
-            let mut written = Vec::new();
+        let ((rows, queries), level) = self.in_level(|binder| {
+            let mut queries = Vec::new();
             let tables =
                 clause.into_iter().flat_map(|c| c.ctes().iter().map(move |table| (c, table)));
             for (clause, table) in tables {
@@ -52,28 +52,22 @@ impl Binder<'_> {
                 if binder.common_tables[outer..].iter().any(|known| known.name == name) {
                     bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
                 }
-                let (rows, writes) = binder.define(table, clause)?;
+                let (rows, query) = binder.define(table, clause)?;
                 binder.common_tables.push(CommonTable { name: name.into(), rows, recursion: None });
-                let deletes = matches!(table.ctequery(), Node::DeleteStmt(_));
-                written
-                    .extend(writes.map(|id| (id, deletes, binder.reads.len(), binder.needs.len())));
+                queries.push(query);
             }
-            let rows = bind(binder)?;
-            let is_felt_later = |&(table, deletes, reads, needs): &(Oid, bool, usize, usize)| {
-                let (schema, used) = (&binder.database.schema, &binder.reads[reads..]);
-                let is_inserted =
-                    |parent| binder.needs[needs..].contains(&(parent, Privilege::Insert));
-                used.contains(&table)
-                    || deletes
-                        && schema.references_to(table).any(|(child, _)| used.contains(&child.id))
-                    || schema.tables[&table].foreign_keys.iter().any(|key| is_inserted(key.parent))
-            };
-            Ok((rows, written.iter().any(is_felt_later)))
+            Ok((bind(binder)?, queries))
         })?;
+        let mut plan = rows.plan.with_variables(level.hoisted);
         self.common_tables.truncate(outer);
-        let plan = rows.plan.with_variables(level.hoisted);
-        // The parts of one statement do not see each other's writes, nor do its foreign keys.
-        Ok(Rows { plan: if is_reused { plan.with_writes_last() } else { plan }, ..rows })
+        for (slot, query) in queries.into_iter().flatten().rev() {
+            plan = Plan {
+                operator: Operator::With(slot),
+                width: plan.width,
+                inputs: vec![query, plan],
+            };
+        }
+        Ok(Rows { plan, ..rows })
     }
 
     pub(super) fn common_table(&mut self, name: &str) -> Result<Option<Rows>> {
@@ -134,25 +128,22 @@ impl Binder<'_> {
         Ok((rows, state == Some(Recursion::Used)))
     }
 
-    /// Gives the rows that the name stands for, and the table that it writes.
+    /// Gives the rows that the name stands for, and their query unless it is copied.
     fn define(
         &mut self,
         table: &CommonTableExpr,
         clause: &WithClause,
-    ) -> Result<(Option<Rows>, Option<Oid>)> {
+    ) -> Result<(Option<Rows>, Option<Materialized>)> {
         if table.search_clause().is_some() || table.cycle_clause().is_some() {
             refuse!("SEARCH or CYCLE");
         }
-        let (mut rows, written) = match table.ctequery() {
+        let (mut rows, writes) = match table.ctequery() {
             Node::SelectStmt(select) => {
                 let recursion =
                     if clause.recursive { self.recursion(table, select)? } else { None };
-                (recursion.map_or_else(|| self.query(table.ctequery(), &[]), Ok)?, None)
+                (recursion.map_or_else(|| self.query(table.ctequery(), &[]), Ok)?, false)
             }
-            write if self.levels.len() == 1 => {
-                let (rows, written) = self.write(write)?;
-                (rows, Some(written))
-            }
+            write if self.levels.len() == 1 => (self.write(write)?, true),
             _ => bail!(
                 FEATURE_NOT_SUPPORTED,
                 "WITH clause containing a data-modifying statement must be at the top level"
@@ -161,17 +152,17 @@ impl Binder<'_> {
         rows = renamed(table, rows)?;
         let is_copied = rows.plan.is_repeatable()
             && rows.plan.size() <= LARGEST_COPIED
-            && table.ctematerialized != CTEMaterialize::CTEMaterializeAlways
-            // A copy would run after the other queries' writes, and see them.
-            && clause.ctes().iter().all(|other| matches!(other.ctequery(), Node::SelectStmt(_)));
-        if !is_copied {
+            && table.ctematerialized != CTEMaterialize::CTEMaterializeAlways;
+        let query = (!is_copied).then(|| {
             let slot = self.slots.take();
-            let stored = Plan::unpack(Expr::Variable(slot), rows.plan.width);
-            let plan = std::mem::replace(&mut rows.plan, stored);
-            self.level().hoisted.push((slot, subquery(SubqueryKind::Rows, plan, Vec::new())));
-        }
-        let has_rows = written.is_none() || !rows.columns.is_empty();
-        Ok((has_rows.then_some(rows), written))
+            if !writes && self.has_effects(&rows.plan) {
+                self.volatile_tables.push(slot);
+            }
+            let reader = Plan::leaf(Operator::CommonTable(slot), rows.plan.width);
+            (slot, std::mem::replace(&mut rows.plan, reader))
+        });
+        let has_rows = !writes || !rows.columns.is_empty();
+        Ok((has_rows.then_some(rows), query))
     }
 
     /// `None` for a `UNION` that does not refer to itself.

@@ -11,14 +11,14 @@ use super::from::Source;
 use super::scope::{Name, table_names};
 use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
-use crate::catalog::{Attribute, Identity, Oid, Table, no_such_relation};
+use crate::catalog::{Attribute, Identity, Table, no_such_relation};
 use crate::parse::tree;
 use crate::plan::{Action, Expr, Operator, Plan, Scan, Write};
 use crate::{Column, bail, error, refuse, system};
 
 impl<'a> Binder<'a> {
-    /// Gives one row for each that is written, with the columns of `RETURNING`, and names the table.
-    pub(super) fn write(&mut self, node: Node) -> Result<(Rows, Oid)> {
+    /// Gives one row for each that is written, with the columns of `RETURNING`.
+    pub(super) fn write(&mut self, node: Node) -> Result<Rows> {
         let (with, relation, returning) = match node {
             Node::InsertStmt(s) => (s.with_clause(), s.relation(), s.returning_clause()),
             Node::UpdateStmt(s) => (s.with_clause(), s.relation(), s.returning_clause()),
@@ -28,10 +28,9 @@ impl<'a> Binder<'a> {
         let table = self.written_table(relation)?;
         let alias = relation.and_then(RangeVar::alias).and_then(|alias| alias.aliasname());
         let names = table_names(table, alias.unwrap_or(&table.name));
-        let mut is_read_again = false;
-        let mut rows = self.with(with, |binder| {
+        self.with(with, |binder| {
             binder.reads.push(table.id);
-            binder.level().may_hoist = true;
+            binder.level().has_rows = true;
             let (input, write) = match node {
                 Node::InsertStmt(insert) => binder.insert(insert, table, names)?,
                 Node::UpdateStmt(update) => {
@@ -57,19 +56,8 @@ impl<'a> Binder<'a> {
             };
             let privileges = privileges(node, &write, returning.is_some());
             binder.needs.extend(privileges.into_iter().map(|privilege| (table.id, privilege)));
-            let earlier = binder.reads.len();
-            let rows = binder.returning(input.then(Operator::Write(Box::new(write))), returning)?;
-            // A subquery in `RETURNING` sees the table as it was.
-            is_read_again = binder.reads[earlier..].contains(&table.id);
-            Ok(rows)
-        })?;
-        if is_read_again {
-            if !self.levels.is_empty() {
-                refuse!("a write in WITH whose RETURNING reads its own table");
-            }
-            rows.plan = rows.plan.with_writes_last();
-        }
-        Ok((rows, table.id))
+            binder.returning(input.then(Operator::Write(Box::new(write))), returning)
+        })
     }
 
     pub(super) fn written_table(&self, relation: Option<&RangeVar>) -> Result<&'a Table> {

@@ -165,6 +165,13 @@ impl Schema {
         });
     }
 
+    /// With the table that it belongs to.
+    pub fn foreign_key(&self, id: Oid) -> Option<(&Table, &ForeignKey)> {
+        self.tables
+            .values()
+            .find_map(|table| Some((table, table.foreign_keys.iter().find(|key| key.id == id)?)))
+    }
+
     /// The foreign keys that point at a table, each with the table that it belongs to.
     pub fn references_to(&self, parent: Oid) -> impl Iterator<Item = (&Table, &ForeignKey)> {
         let tables = self.tables.values();

@@ -68,10 +68,27 @@ impl Relation {
         derived.map_or(Expr::Column(column), |(_, expr)| expr.clone())
     }
 
+    /// For an expression of a partial index, the column for the index's `WHERE`. In the rows that
+    /// fail it, the expression is not worked out.
+    pub fn condition_of(&self, column: usize) -> Option<usize> {
+        let index = self.table.indexes.iter().find(|index| index.columns.contains(&column))?;
+        self.table.index_parts(index).1.filter(|&condition| condition != column)
+    }
+
+    /// The conjuncts of the `WHERE` that a hidden column stands for.
+    pub fn predicate(&self, condition: usize) -> Vec<Expr> {
+        match self.value_of(condition) {
+            Expr::Apply(_, mut sides) => sides.remove(0).into_conjuncts(),
+            _ => Vec::new(),
+        }
+    }
+
     /// Completes a row that is about to be written.
     pub fn derive(&self, frame: &Frame, values: &mut [Value]) -> Result<()> {
-        for (column, expr) in &self.derived {
-            values[*column] = frame.eval(expr, values)?;
+        // An index's condition comes after its expressions, and is needed before them.
+        for (column, expr) in self.derived.iter().rev() {
+            let is_excluded = self.condition_of(*column).is_some_and(|it| values[it].is_null());
+            values[*column] = if is_excluded { Value::Null } else { frame.eval(expr, values)? };
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ use crate::plpgsql::{self, Function};
 use crate::{Column, Tag, bail, error, refuse};
 
 pub async fn run_block(run: &Run, block: &DoStmt) -> Flow<Tag> {
-    let mut routine = blank(Oid(0), "inline_code_block");
+    let mut routine = Routine { is_procedure: true, ..blank(Oid(0), "inline_code_block") };
     block.args().iter().try_for_each(|option| configure(run, &mut routine, option))?;
     if routine.language != Language::PlPgSql {
         bail!(FEATURE_NOT_SUPPORTED, "language \"sql\" does not support inline code execution");

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_store::{Batch, Space, changes};
-use shardline_transaction::{Mode, PartitionId};
+use shardline_transaction::{CommandId, Mode, PartitionId};
 use shardline_value::{Result, SqlError, Value};
 
 use super::memory::ITEM_STEPS;
@@ -65,8 +65,13 @@ pub struct Access {
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Verb {
+    /// Reads the latest row.
     Get(Mode),
-    /// Reads from the key up to another.
+    /// Reads the row that the statement sees.
+    Read(Mode),
+    /// Asks which command has changed a row since the statement began.
+    ChangedBy,
+    /// Reads from the key up to another, as the statement sees them.
     Range {
         #[serde(with = "serde_bytes")]
         to: Vec<u8>,
@@ -84,6 +89,7 @@ pub enum Answer {
     Done,
     Failed,
     Rows(Vec<ByteBuf>),
+    ChangedBy(CommandId),
 }
 
 impl Answer {
@@ -94,17 +100,17 @@ impl Answer {
     pub fn into_rows(self) -> impl Iterator<Item = Vec<u8>> {
         let rows = match self {
             Answer::Rows(rows) => rows,
-            Answer::Done | Answer::Failed => Vec::new(),
+            Answer::Done | Answer::Failed | Answer::ChangedBy(_) => Vec::new(),
         };
         rows.into_iter().map(ByteBuf::into_vec)
     }
 }
 
 impl Verb {
-    /// The answer to any verb but `Range`, given what the key holds.
+    /// The answer to any verb but `Range` and `ChangedBy`, given what the key holds.
     fn answer(&self, found: Option<&[u8]>) -> Answer {
         match (self, found) {
-            (Verb::Get(_), _) => Answer::rows(found),
+            (Verb::Get(_) | Verb::Read(_), _) => Answer::rows(found),
             (Verb::Require(_), None) | (Verb::Insert(_), Some(_)) => Answer::Failed,
             _ => Answer::Done,
         }
@@ -167,12 +173,12 @@ impl Run {
         self.exchange_shares(accesses.len(), split(accesses)).await
     }
 
-    /// Carries out accesses that are expected to succeed, and names the first that did not.
+    /// Carries out accesses that are expected to succeed, and names those that did not.
     pub(super) async fn apply(
         &self,
         accesses: Vec<(Place, Access)>,
         credit: &Credit,
-    ) -> Flow<Option<usize>> {
+    ) -> Flow<Vec<usize>> {
         let count = accesses.len();
         let mut shares = split(accesses);
         let remote: Vec<_> = shares.keys().filter_map(|&place| self.remote(place)).collect();
@@ -182,15 +188,15 @@ impl Run {
         {
             for &partition in &remote {
                 let (_, accesses) = shares.remove(&Place::Partition(partition)).unwrap_or_default();
-                self.defer(partition, &Job::Accesses { accesses, assumed: true });
+                self.defer(partition, &Job::Accesses { accesses });
             }
         }
         let answers = self.exchange_shares(count, shares).await?;
-        let failure = answers.iter().position(|answer| *answer == Answer::Failed);
+        let failures = Vec::from_iter((0..count).filter(|&at| answers[at] == Answer::Failed));
         if !remote.is_empty() {
-            credit.record(failure.is_none());
+            credit.record(failures.is_empty());
         }
-        Ok(failure)
+        Ok(failures)
     }
 
     async fn exchange_shares(&self, count: usize, mut shares: Shares) -> Flow<Vec<Answer>> {
@@ -209,7 +215,7 @@ impl Run {
             let mut accesses = accesses.into_iter();
             for positions in positions.chunks(MOST_ACCESSES_A_JOB) {
                 let accesses = accesses.by_ref().take(positions.len()).collect();
-                calls.push(self.send(partition, &Job::Accesses { accesses, assumed: false })?);
+                calls.push(self.send(partition, &Job::Accesses { accesses })?);
                 sent.push(positions.to_vec());
             }
         }
@@ -245,10 +251,18 @@ impl Run {
                     answers.push(Answer::Rows(rows));
                     continue;
                 }
-                Verb::Get(mode) | Verb::Require(mode) => *mode,
-                Verb::Insert(_) | Verb::Put(_) | Verb::Delete => Mode::Exclusive,
+                Verb::Get(mode) | Verb::Read(mode) | Verb::Require(mode) => *mode,
+                Verb::ChangedBy | Verb::Insert(_) | Verb::Put(_) | Verb::Delete => Mode::Exclusive,
             };
-            let answer = verb.answer(self.txn.get(space, &key, mode).await?.as_deref());
+            let latest = self.txn.get(space, &key, mode).await?;
+            let answer = match verb {
+                Verb::Read(_) => verb.answer(self.visible_row(space, &key, latest).as_deref()),
+                Verb::ChangedBy => self
+                    .txn
+                    .overwritten(space, &key)
+                    .map_or(Answer::Done, |it| Answer::ChangedBy(it.by)),
+                _ => verb.answer(latest.as_deref()),
+            };
             match verb {
                 Verb::Insert(row) | Verb::Put(row) if answer == Answer::Done => {
                     check_size(key.len() + row.len())?;
@@ -278,27 +292,34 @@ impl Run {
 
     async fn access_catalog(&self, accesses: Vec<Access>) -> Flow<Vec<Answer>> {
         let mut rows = self.txn.catalog().rows.clone();
+        let (visible, mut is_refused) = (self.visible_catalog(), false);
         let (mut changes, mut answers) = (Batch::new(), Vec::new());
         for Access { space, key, verb } in accesses {
             let answer = match &verb {
                 Verb::Range { to } => {
-                    Answer::rows(rows.tree(space).range(&key, Some(to)).map(|(_, row)| row))
+                    Answer::rows(visible.rows.tree(space).range(&key, Some(to)).map(|(_, row)| row))
                 }
+                Verb::Read(_) => verb.answer(visible.rows.get(space, &key)),
+                Verb::ChangedBy => self
+                    .reference_changed_by(rows.tree(space), space, &key)
+                    .map_or(Answer::Done, Answer::ChangedBy),
                 verb => verb.answer(rows.get(space, &key)),
             };
             let earlier = changes.as_bytes().len();
             match verb {
-                Verb::Insert(row) | Verb::Put(row) if answer == Answer::Done => {
-                    changes.put(space, &key, &row)
-                }
+                Verb::Insert(_) if answer == Answer::Failed => is_refused = true,
+                Verb::Insert(row) | Verb::Put(row) => changes.put(space, &key, &row),
                 Verb::Delete => changes.delete(space, &key),
                 _ => {}
+            }
+            if changes.as_bytes().len() > earlier {
+                self.note_reference_change(space, &key);
             }
             rows.apply(&changes.as_bytes()[earlier..]);
             answers.push(answer);
             breathe!(self, ROWS_AN_ACCESS);
         }
-        if !changes.is_empty() && !answers.contains(&Answer::Failed) {
+        if !changes.is_empty() && !is_refused {
             self.check_catalog_room(&changes)?;
             self.txn.change_catalog(changes, &[]).await?;
         }

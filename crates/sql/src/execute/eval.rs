@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 
 use super::ShortRow;
+use super::lazy::CommonTables;
 use shardline_fiber::step;
 use shardline_value::{Context, Result, SqlError, Value};
 
@@ -19,7 +20,7 @@ pub struct Frame<'a> {
     variables: RefCell<Vec<Value>>,
     /// How often the job had changed the schema when the plans that use this frame were made.
     pub(super) schema_changes: Cell<u32>,
-    pub(super) postponed: RefCell<Vec<super::postpone::Postponed>>,
+    pub(super) common_tables: Option<&'a dyn CommonTables>,
 }
 
 /// Walks the arguments of an operation that evaluates only those it needs. Both evaluators use it.
@@ -78,8 +79,14 @@ impl<'a> Frame<'a> {
             context,
             variables: RefCell::new(variables),
             schema_changes: Cell::new(0),
-            postponed: RefCell::default(),
+            common_tables: None,
         }
+    }
+
+    /// A copy whose variables go their own way.
+    pub(super) fn fork(&self) -> Frame<'a> {
+        let (variables, schema_changes) = (self.variables.clone(), self.schema_changes.clone());
+        Frame { variables, schema_changes, ..*self }
     }
 
     /// Gives the slots that have no value yet the ones in `initial`.
@@ -171,6 +178,10 @@ impl<'a> Frame<'a> {
             (Op::Compare(_), [Value::Null, _] | [_, Value::Null]) => Value::Null,
             (Op::Compare(comparison), [left, right]) => comparison.holds(left.cmp(right)).into(),
             (Op::Cast(cast), [value]) => cast.apply(value.clone(), &self.context.borrow())?,
+            (Op::Assign(slot), [value]) => {
+                self.set(*slot, value.clone());
+                value.clone()
+            }
             (Op::Not, [value]) => value.as_bool().map(|truth| !truth).into(),
             (Op::IsNull, [value]) => value.is_null().into(),
             (Op::IsDistinct, [left, right]) => (left != right).into(),

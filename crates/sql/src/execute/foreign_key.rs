@@ -1,108 +1,192 @@
-//! The parent's side of foreign keys: what becomes of the rows that refer to a key which has gone.
+//! Foreign keys, which must hold at the end of each statement.
 //!
-//! Each reaction is an ordinary statement on the child table, so it is planned, cached and locked
-//! like any other, and uses an index if there is one.
+//! A row's parent is looked up, and locked, as the row is written. Only if it is missing is the check
+//! made again later. What becomes of the rows that refer to a key which has gone is an ordinary
+//! statement on the child table, so it is planned, cached and locked like any other.
 
 use rustc_hash::FxHashSet;
-use shardline_value::{Type, Value};
+use shardline_transaction::Mode;
+use shardline_value::{Result, SqlError, Type, Value};
 
-use super::{Boxed, Change, Flow, Row, Run};
+use super::access::{Answer, Spot, Verb};
+use super::event::{Cause, Event};
+use super::{Change, Flow, Row, Run};
 use crate::catalog::{ForeignKey, Reaction, Relation, Schema, Table};
 use crate::parse::lexer::quote_name;
+use crate::plan::Operator;
 use crate::{error, refuse};
 
 impl Run {
-    /// Called once the changes have been made.
-    pub(super) fn settle_references<'a>(
-        &'a self,
-        parent: &'a Relation,
-        changes: &'a [Change],
-    ) -> Boxed<'a, ()> {
-        Box::pin(async move {
-            let database = self.database();
-            // A cascade through one key may remove the rows that another key would object for.
-            for is_checking in [false, true] {
-                for (child, key) in database.schema.references_to(parent.table.id) {
-                    self.settle(parent, child, key, changes, is_checking).await?;
-                }
-            }
-            Ok(())
-        })
-    }
-
-    async fn settle(
+    /// The access that fails unless the parent has this key. A key with a NULL in it needs none.
+    pub(super) fn parent_probe(
         &self,
         parent: &Relation,
-        child: &Table,
         key: &ForeignKey,
-        changes: &[Change<'_>],
-        is_checking: bool,
-    ) -> Flow<()> {
-        let key_of =
-            |row: &[Value]| Row::from_iter(key.parent_columns.iter().map(|&c| row[c].clone()));
-        // A key that goes from 1.0 to 1.00 has changed too, and a cascade copies that.
-        let changes = changes.iter().filter(|change| match (change.old, change.new) {
-            (Some(old), Some(new)) => {
-                key.parent_columns.iter().any(|&c| !old[c].is_identical(&new[c]))
-            }
-            _ => true,
-        });
-        let arrived: FxHashSet<Row> =
-            changes.clone().filter_map(|change| change.new.map(key_of)).collect();
-        for change in changes {
-            let Some(old) = change.old else { continue };
-            let mut values = key_of(old);
-            let reaction = if change.new.is_some() { key.on_update } else { key.on_delete };
-            let is_replaced = arrived.contains(&values);
-            let action = match reaction {
-                _ if values.iter().any(Value::is_null) => continue,
-                Reaction::NoAction if is_replaced => continue,
-                Reaction::NoAction | Reaction::Restrict | Reaction::SetDefault if is_checking => {
-                    Action::Find
+        values: impl Iterator<Item = Value>,
+    ) -> Result<Option<(Spot, Verb)>> {
+        let index = parent.table.indexes.iter().find(|index| index.id == key.parent_index);
+        let index = index.ok_or_else(|| SqlError::internal("a foreign key has lost its index"))?;
+        // Either lock keeps the key from going away. Take the one that the parent's other users share.
+        let is_escrowed = !parent.escrowed.borrow().is_empty() && index.space.is_none();
+        let mode = if is_escrowed { Mode::Escrow } else { Mode::Shared };
+        let row = spread(parent, &key.parent_columns, values);
+        let probe = || (Spot::of_entry(self, parent, index, &row), Verb::Require(mode));
+        Ok(Relation::must_be_unique(index, &row).then(probe))
+    }
+
+    /// Fails at once if nothing that follows could supply the parent.
+    pub(super) fn miss_parent(
+        &self,
+        child: &Relation,
+        key: &ForeignKey,
+        row: &[Value],
+    ) -> Result<()> {
+        if !self.has_snapshot() {
+            return Err(self.orphan(child, key, row));
+        }
+        let values = key.columns.iter().map(|&column| row[column].clone()).collect();
+        self.queue(child.table.id, Cause::MissingParent { foreign_key: key.id, key: values });
+        Ok(())
+    }
+
+    pub(super) fn queue_lost_parents(&self, parent: &Relation, changes: &[Change]) -> Result<()> {
+        let database = self.database();
+        for (_, key) in database.schema.references_to(parent.table.id) {
+            let key_of =
+                |row: &[Value]| Row::from_iter(key.parent_columns.iter().map(|&c| row[c].clone()));
+            let keys = changes
+                .iter()
+                .filter_map(|change| Some((key_of(change.old?), change.new.map(key_of))));
+            // The children follow even a change that leaves the key equal, as from 1.0 to 1.00.
+            let is_kept =
+                |old: &Row, new: &Row| old.iter().zip(new).all(|(a, b)| a.is_identical(b));
+            let keys = Vec::from_iter(
+                keys.filter(|(old, new)| !new.as_ref().is_some_and(|new| is_kept(old, new))),
+            );
+            let moved = keys.iter().filter_map(|(old, new)| new.as_ref().filter(|new| *new != old));
+            let arrived: FxHashSet<Row> = moved.cloned().collect();
+            for (old, new) in keys.into_iter().filter(|(old, _)| !old.iter().any(Value::is_null)) {
+                match key.on_update {
+                    _ if !arrived.contains(&old) => {}
+                    Reaction::NoAction => continue,
+                    Reaction::Restrict => {}
+                    _ => refuse!("a cascade from keys that take each other's places"),
                 }
-                Reaction::NoAction | Reaction::Restrict => continue,
-                _ if is_checking => continue,
-                _ if is_replaced && change.alters(&key.parent_columns) => {
-                    refuse!("a cascade from keys that take each other's places")
-                }
-                Reaction::SetNull => Action::Set("NULL"),
-                Reaction::SetDefault => Action::Set("DEFAULT"),
-                Reaction::Cascade if change.new.is_none() => Action::Delete,
-                Reaction::Cascade => {
-                    values.extend(change.new.map(key_of).unwrap_or_default());
-                    Action::Follow
-                }
-            };
-            let types =
-                key.parent_columns.iter().map(|&column| parent.table.columns[column].ty.base());
-            let types: Vec<Type> = types.cycle().take(values.len()).collect();
-            let planned = self
-                .database
-                .borrow()
-                .plan_text(&action.statement(&self.database().schema, child, key), &types)?;
-            let elevation = self.elevate();
-            let found = self.execute(&planned, values).await?.rows;
-            drop(elevation);
-            if !found.is_empty() {
-                let (name, described) =
-                    (&key.name, self.describe_key(parent, old, &key.parent_columns));
-                let error = error!(
-                    FOREIGN_KEY_VIOLATION,
-                    "update or delete on table \"{}\" violates foreign key constraint \"{name}\" on table \"{}\"",
-                    parent.table.name,
-                    child.name
+                self.queue(
+                    parent.table.id,
+                    Cause::LostParent { foreign_key: key.id, key: old, new },
                 );
-                let detail =
-                    format!("{described} is still referenced from table \"{}\".", child.name);
-                return Err(error
-                    .with_detail(detail)
-                    .with_table(&child.name)
-                    .with_constraint(name)
-                    .into());
             }
         }
         Ok(())
     }
+
+    pub(super) async fn handle_reference(&self, event: &Event) -> Flow<()> {
+        let (Cause::MissingParent { foreign_key, key: old }
+        | Cause::LostParent { foreign_key, key: old, .. }) = &event.cause;
+        let database = self.database();
+        let Some((child, key)) = database.schema.foreign_key(*foreign_key) else { return Ok(()) };
+        let parent = database.relation(key.parent)?;
+        let act =
+            async |action, values| self.act_on_children(&parent, child, key, action, values).await;
+        let Cause::LostParent { new, .. } = &event.cause else {
+            // The row itself may have gone by now. Only the coordinator can search for it.
+            if self.has_parent(&parent, key, old).await?
+                || self.is_coordinator && !act(Action::Find, old.clone()).await?
+            {
+                return Ok(());
+            }
+            let child = database.relation(child.id)?;
+            return Err(self
+                .orphan(&child, key, &spread(&child, &key.columns, old.iter().cloned()))
+                .into());
+        };
+        let reaction = if new.is_some() { key.on_update } else { key.on_delete };
+        let action = match (reaction, new) {
+            (Reaction::NoAction | Reaction::Restrict, _) => None,
+            (Reaction::SetNull, _) => Some((Action::Set("NULL"), old.clone())),
+            (Reaction::SetDefault, _) => Some((Action::Set("DEFAULT"), old.clone())),
+            (Reaction::Cascade, None) => Some((Action::Delete, old.clone())),
+            (Reaction::Cascade, Some(new)) => Some((Action::Follow, [&old[..], new].concat())),
+        };
+        if let Some((action, values)) = action {
+            act(action, values).await?;
+        }
+        if matches!(reaction, Reaction::Cascade | Reaction::SetNull)
+            || !act(Action::Find, old.clone()).await?
+            || reaction != Reaction::Restrict && self.has_parent(&parent, key, old).await?
+        {
+            return Ok(());
+        }
+        let row = spread(&parent, &key.parent_columns, old.iter().cloned());
+        let (name, described) = (&key.name, self.describe_key(&parent, &row, &key.parent_columns));
+        let error = error!(
+            FOREIGN_KEY_VIOLATION,
+            "update or delete on table \"{}\" violates foreign key constraint \"{name}\" on table \"{}\"",
+            parent.table.name,
+            child.name
+        );
+        let detail = format!("{described} is still referenced from table \"{}\".", child.name);
+        Err(error.with_detail(detail).with_table(&child.name).with_constraint(name).into())
+    }
+
+    async fn has_parent(
+        &self,
+        parent: &Relation,
+        key: &ForeignKey,
+        values: &[Value],
+    ) -> Flow<bool> {
+        let probe = self.parent_probe(parent, key, values.iter().cloned())?;
+        let answers =
+            self.exchange(Vec::from_iter(probe.map(|(spot, verb)| spot.access(verb)))).await?;
+        Ok(!answers.contains(&Answer::Failed))
+    }
+
+    /// Says whether there were any. Its own events wait behind those that are queued already.
+    async fn act_on_children(
+        &self,
+        parent: &Relation,
+        child: &Table,
+        key: &ForeignKey,
+        action: Action,
+        values: Row,
+    ) -> Flow<bool> {
+        let types = key.parent_columns.iter().map(|&column| parent.table.columns[column].ty.base());
+        let types: Vec<Type> = types.cycle().take(values.len()).collect();
+        let planned = self
+            .database
+            .borrow()
+            .plan_text(&action.statement(&self.database().schema, child, key), &types)?;
+        let Some(plan) = &planned.plan else { return Ok(false) };
+        let plan = if plan.operator == Operator::Command { &plan.inputs[0] } else { plan };
+        let (_owner, _snapshot) = (self.elevate(), self.take_snapshot()?);
+        let is_count_needed = matches!(action, Action::Find);
+        Ok(self.perform(&self.frame(values), plan, is_count_needed).await? > 0)
+    }
+
+    fn orphan(&self, child: &Relation, key: &ForeignKey, row: &[Value]) -> SqlError {
+        let (name, table) = (&key.name, &child.table.name);
+        let parent = &self.database().schema.tables[&key.parent].name.clone();
+        let described = self.describe_key(child, row, &key.columns);
+        error!(
+            FOREIGN_KEY_VIOLATION,
+            "insert or update on table \"{table}\" violates foreign key constraint \"{name}\""
+        )
+        .with_detail(format!("{described} is not present in table \"{parent}\"."))
+        .with_table(table)
+        .with_constraint(name)
+    }
+}
+
+/// A row that has these values in these columns, and is NULL elsewhere.
+pub(super) fn spread(
+    relation: &Relation,
+    columns: &[usize],
+    values: impl Iterator<Item = Value>,
+) -> Row {
+    let mut row = vec![Value::Null; relation.width()];
+    columns.iter().zip(values).for_each(|(&column, value)| row[column] = value);
+    row
 }
 
 /// What is done to the rows that refer to an old key.

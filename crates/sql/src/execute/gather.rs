@@ -30,6 +30,22 @@ impl Run {
         input: &'a Plan,
         sink: Sink<'a>,
     ) -> Boxed<'a, bool> {
+        if self.has_older_references() {
+            return Box::pin(async move {
+                let (gather, input) = self.with_visible_references(gather, input)?;
+                self.route(frame, &gather, &input, sink).await
+            });
+        }
+        self.route(frame, gather, input, sink)
+    }
+
+    fn route<'a>(
+        &'a self,
+        frame: &'a Frame,
+        gather: &'a Gather,
+        input: &'a Plan,
+        sink: Sink<'a>,
+    ) -> Boxed<'a, bool> {
         let partitions = match &gather.route {
             Route::One(value) => {
                 match frame.eval(value, &[]).map(|value| self.partition_of(&value)) {
@@ -67,8 +83,7 @@ impl Run {
         partitions: &[PartitionId],
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        self.check_current(frame)?;
-        let job = self.piece_job(frame, gather, input, false);
+        let job = self.piece_job(frame, gather, input, false)?;
         if let [partition] = *partitions
             && Some(partition) != self.here
             && input.writes()
@@ -127,12 +142,10 @@ impl Run {
             true => self.stream(frame, input, sink).await,
             false => Ok(true),
         };
-        let wants_more = matches!(own, Ok(true));
-        let replies = self.finish_calls(calls, own.map(drop)).await?;
-        for reply in replies.iter().take_while(|_| wants_more) {
-            if !self.unpack(reply, input.width, sink).await? {
-                return Ok(false);
-            }
+        let mut wants_more = matches!(own, Ok(true));
+        for reply in self.finish_calls(calls, own.map(drop)).await? {
+            let rows = self.take_events(&reply)?;
+            wants_more = wants_more && self.unpack(rows, input.width, sink).await?;
         }
         Ok(wants_more)
     }
@@ -155,7 +168,8 @@ impl Run {
     pub fn only_remote_partition(&self, frame: &Frame, plan: &Plan) -> Option<PartitionId> {
         let Operator::Gather(gather) = &plan.operator else { return None };
         let Route::One(value) = &gather.route else { return None };
-        Some(self.partition_of(&frame.eval(value, &[]).ok()?)).filter(|&p| Some(p) != self.here)
+        let partition = self.partition_of(&frame.eval(value, &[]).ok()?);
+        (Some(partition) != self.here && !self.has_older_references()).then_some(partition)
     }
 
     /// Starts such a plan, for [`Run::receive`] to finish.
@@ -163,11 +177,11 @@ impl Run {
         let Operator::Gather(gather) = &plan.operator else {
             return Err(SqlError::internal("only a whole piece can be sent ahead"));
         };
-        self.send(partition, &self.piece_job(frame, gather, &plan.inputs[0], false))
+        self.send(partition, &self.piece_job(frame, gather, &plan.inputs[0], false)?)
     }
 
     pub async fn receive(&self, call: Call, width: usize, sink: Sink<'_>) -> Flow<bool> {
-        self.unpack(&call.await.map_err(stop)?, width, sink).await
+        self.unpack(self.take_events(&call.await.map_err(stop)?)?, width, sink).await
     }
 
     /// Runs a plan whose rows are not needed, and counts them. If `is_count_needed` is false the
@@ -178,6 +192,9 @@ impl Run {
         mut plan: &Plan,
         is_count_needed: bool,
     ) -> Flow<u64> {
+        if plan.operator == Operator::Command {
+            return self.perform_command(frame, &plan.inputs[0], is_count_needed).await;
+        }
         while let Operator::Let(variables) = &plan.operator {
             Box::pin(self.set_variables(frame, variables)).await?;
             plan = &plan.inputs[0];
@@ -193,11 +210,12 @@ impl Run {
             && let partition = self.partition_of(&frame.eval(value, &[])?)
             && self.is_worth_deferring(partition)
             && plan.writes()
+            && !self.has_older_references()
         {
             if self.may_defer(&gather.credit) {
                 self.defer(
                     partition,
-                    &self.piece_job(frame, gather, &plan.inputs[0], is_count_needed),
+                    &self.piece_job(frame, gather, &plan.inputs[0], is_count_needed)?,
                 );
                 gather.credit.record(true);
                 return Ok(1);
@@ -209,11 +227,25 @@ impl Run {
             count += 1;
             Ok(true)
         };
+        let events = self.events.borrow().len();
         let outcome = self.stream_inline(frame, plan, &mut tally).await;
         if let (Some(credit), Ok(_) | Err(Stop::Error(_))) = (credit, &outcome) {
-            credit.record(outcome.is_ok() && (count == 1 || !is_count_needed));
+            credit.record(
+                outcome.is_ok()
+                    && self.events.borrow().len() == events
+                    && (count == 1 || !is_count_needed),
+            );
         }
         outcome.map(|_| count)
+    }
+
+    fn perform_command<'a>(
+        &'a self,
+        frame: &'a Frame,
+        plan: &'a Plan,
+        is_count_needed: bool,
+    ) -> Boxed<'a, u64> {
+        Box::pin(self.in_command(async move || self.perform(frame, plan, is_count_needed).await))
     }
 
     /// Calls a function: on another partition, if that holds all the rows that it needs.
@@ -230,10 +262,13 @@ impl Run {
             return Ok(Value::Null);
         }
         let _overridden = self.override_settings(&function.routine.settings)?;
+        let _latest = (!function.routine.is_stable).then(|| self.see_latest());
         let frame = self.frame(arguments);
         // If the place cannot be worked out, the function will meet that error at its proper time.
         let partition = match function.footprint.reach() {
-            Reach::One(place) if self.is_coordinator => frame.eval(place, &[]).ok(),
+            Reach::One(place) if self.is_coordinator && !self.has_older_references() => {
+                frame.eval(place, &[]).ok()
+            }
             Reach::One(_) | Reach::Nowhere | Reach::Many => None,
         };
         let partition = partition.map(|value| self.partition_of(&value));
@@ -267,10 +302,11 @@ impl Run {
         gather: &'a Gather,
         input: &Plan,
         must_find_one: bool,
-    ) -> Job<'a> {
+    ) -> Result<Job<'a>> {
+        self.check_current(frame)?;
         let parcel = gather.parcel(&self.database.borrow().schema, input);
         let values = parcel.variables.iter().map(|&slot| frame.get(slot)).collect();
-        Job::Piece { piece: &parcel.bytes, values, must_find_one }
+        Ok(Job::Piece { piece: &parcel.bytes, values, must_find_one })
     }
 
     pub(super) fn send(&self, partition: PartitionId, job: &Job) -> Result<Call> {
@@ -278,7 +314,7 @@ impl Run {
             return Err(SqlError::internal("work that was sent to one partition needs another"));
         }
         self.note_finality(false);
-        Ok(self.txn.call(partition, self.encode(job)))
+        Ok(self.txn.call(partition, self.encode(job, false)))
     }
 
     /// Sends a write whose result is needed. If it has usually been its transaction's last work, the
@@ -286,7 +322,7 @@ impl Run {
     fn send_write(&self, partition: PartitionId, job: &Job, finality: &Rc<Credit>) -> Result<Call> {
         self.note_finality(false);
         let call = match finality.is_earned() && self.deferrals_left.get() > 0 {
-            true => self.txn.call_last(partition, self.encode(job)),
+            true => self.txn.call_last(partition, self.encode(job, false)),
             false => self.send(partition, job)?,
         };
         // In a block, each step's last write would pass for the transaction's.
@@ -335,13 +371,23 @@ impl Run {
     pub(super) fn defer(&self, partition: PartitionId, job: &Job) {
         self.note_finality(false);
         self.deferrals_left.update(|left| left.saturating_sub(1));
-        self.txn.defer(partition, self.encode(job));
+        self.txn.defer(partition, self.encode(job, true));
     }
 
-    fn encode(&self, job: &Job) -> Vec<u8> {
+    fn encode(&self, job: &Job, is_assumed: bool) -> Vec<u8> {
         let (context, settings) = (Cow::Owned(self.context().fork()), self.settings());
         let (settings, acting) = (settings.bytes(), self.acting.get());
-        job::encode(&(Header { context, settings, acting, modes: self.modes }, job))
+        job::encode(&(
+            Header {
+                context,
+                settings,
+                acting,
+                modes: self.modes,
+                command: self.txn.command(),
+                is_assumed,
+            },
+            job,
+        ))
     }
 }
 

@@ -13,18 +13,20 @@ mod access;
 mod aggregate;
 mod escrow;
 mod eval;
+mod event;
 mod foreign_key;
 mod gather;
 mod join;
+mod lazy;
 mod memory;
 mod operators;
 mod order;
-mod postpone;
 mod rights;
 mod scan;
 mod sequence;
 mod serve;
 mod settings;
+mod snapshot;
 mod update;
 mod upsert;
 mod wait;
@@ -111,6 +113,11 @@ pub struct Run {
     schema_changes: Cell<u32>,
     notices: RefCell<Vec<Notice>>,
     sequences: RefCell<Sequences>,
+    /// One for each snapshot that is open.
+    references: RefCell<Vec<snapshot::References>>,
+    /// Those of the statements that are running, the innermost's last.
+    events: RefCell<Vec<event::Event>>,
+    demand: Cell<lazy::Demand>,
     /// Lent to each statement for its key and its row.
     scratch: Cell<Vec<u8>>,
     work: Cell<usize>,
@@ -236,7 +243,10 @@ impl Run {
 
     pub fn pause(&self) -> Boxed<'_, ()> {
         self.work.set(0);
-        Box::pin(async { Ok(self.txn.pause().await?) })
+        Box::pin(async {
+            self.txn.verify_assumptions().await?;
+            Ok(self.txn.pause().await?)
+        })
     }
 }
 

@@ -61,15 +61,15 @@ impl Run {
             Operator::Recurse { slot, all } => {
                 Box::pin(self.recurse(frame, inputs, *slot, *all, sink))
             }
-            Operator::Settle => Box::pin(self.settle_postponed(frame, &inputs[0], sink)),
+            Operator::Command => Box::pin(self.command(frame, &inputs[0], sink)),
+            Operator::With(slot) => Box::pin(self.with(frame, *slot, inputs, sink)),
+            Operator::CommonTable(slot) => Box::pin(self.read_common_table(frame, *slot, sink)),
             Operator::Gather(gather) => self.gather(frame, gather, &inputs[0], sink),
             Operator::Write(write) => match (&write.action, &inputs[0].operator) {
                 (Action::UpdateInPlace, Operator::Scan(scan)) => {
                     Box::pin(self.update_in_place(frame, write, scan, sink))
                 }
-                (Action::Insert, Operator::Values(rows))
-                    if rows.len() == 1 && !write.is_postponed =>
-                {
+                (Action::Insert, Operator::Values(rows)) if rows.len() == 1 => {
                     Box::pin(self.insert_one(frame, write, &rows[0], sink))
                 }
                 _ => Box::pin(self.write(frame, write, &inputs[0], sink)),
@@ -151,13 +151,8 @@ impl Run {
             let mut pass = |row: &[Value]| Ok(!frame.holds(conditions, row)? || sink(row)?);
             return self.stream(frame, input, &mut pass).await;
         }
-        for row in self.collect(frame, input).await?.iter() {
-            if self.holds(frame, conditions, row).await? && !sink(row)? {
-                return Ok(false);
-            }
-            breathe!(self);
-        }
-        Ok(true)
+        let test = async |row: Row| Ok(self.holds(frame, conditions, &row).await?.then_some(row));
+        self.map_rows(frame, input, sink, test).await
     }
 
     async fn project(
@@ -183,13 +178,8 @@ impl Run {
         exprs: &[Expr],
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        for row in self.collect(frame, input).await?.iter() {
-            if !sink(&self.evaluate_all(frame, exprs, row).await?)? {
-                return Ok(false);
-            }
-            breathe!(self);
-        }
-        Ok(true)
+        let project = async |row: Row| self.evaluate_all(frame, exprs, &row).await.map(Some);
+        self.map_rows(frame, input, sink, project).await
     }
 
     async fn expand(

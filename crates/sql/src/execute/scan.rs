@@ -90,7 +90,7 @@ impl Run {
     async fn read_key(&self, reader: &mut Reader<'_>, key: &[u8], sink: Sink<'_>) -> Flow<bool> {
         let table = &reader.relation.table;
         Ok(if table.is_reference() {
-            let catalog = self.txn.catalog();
+            let catalog = self.visible_catalog();
             catalog
                 .rows
                 .get(table.space, key)
@@ -98,7 +98,10 @@ impl Run {
         } else {
             let Reader { frame, relation, scan, .. } = *reader;
             let intent = if self.modes.read_only { Intent::Read } else { scan.intent };
-            if intent == Intent::WriteElsewhere && !relation.escrowed.borrow().is_empty() {
+            if intent == Intent::WriteElsewhere
+                && !relation.escrowed.borrow().is_empty()
+                && !self.has_snapshot()
+            {
                 match Box::pin(self.read_in_escrow(frame, relation, scan, key)).await? {
                     Tried::Done(row) => return Ok(reader.read(key, &row, sink)?),
                     Tried::Absent => return Ok(true),
@@ -109,6 +112,7 @@ impl Run {
             let will_write = intent == Intent::Write && self.may(table.id, Privilege::AnyChange);
             let mode = if will_write { Mode::Exclusive } else { scan.mode };
             let row = self.txn.get(table.space, key, mode).await?;
+            let row = self.visible_row(table.space, key, row);
             row.map_or(Ok(true), |row| reader.read(key, &row, sink))?
         })
     }
@@ -129,7 +133,7 @@ impl Run {
                 }
             };
             let tree = match table.is_reference() {
-                true => self.txn.catalog().rows.tree(table.space).clone(),
+                true => self.visible_catalog().rows.tree(table.space).clone(),
                 false => self.lock_range(table.space, &from, &to, scan.mode).await?,
             };
             let mut rows = tree.range(&from, Some(&to));
@@ -152,7 +156,10 @@ impl Run {
         to: &[u8],
         mode: Mode,
     ) -> Flow<Tree> {
-        Ok(self.txn.scan(space, from, Some(to).filter(|to| *to != [AFTER_ALL]), mode).await?)
+        let to = Some(to).filter(|to| *to != [AFTER_ALL]);
+        let mut tree = self.txn.scan(space, from, to, mode).await?;
+        self.txn.rewind(&mut tree, space, from, to);
+        Ok(tree)
     }
 
     /// This partition's share of the keys that a scan lists in full.
@@ -193,7 +200,7 @@ impl Run {
                 None => self.partitions().map(Place::Partition).collect(),
             };
             // The entries are only read, whatever becomes of their rows.
-            let verb = range.to.map_or(Verb::Get(Mode::Shared), |to| Verb::Range { to });
+            let verb = range.to.map_or(Verb::Read(Mode::Shared), |to| Verb::Range { to });
             let access =
                 Access { space: index.space.unwrap_or(table.space), key: range.from, verb };
             lookups.extend(places.into_iter().map(|place| (place, access.clone())));
@@ -204,7 +211,7 @@ impl Run {
         let is_key_enough = mode == Mode::Shared
             && !relation.stored.iter().any(|&column| reader.scan.wanted[column]);
         let fetches =
-            keys.iter().map(|key| Spot::of_key(self, relation, key).access(Verb::Get(mode)));
+            keys.iter().map(|key| Spot::of_key(self, relation, key).access(Verb::Read(mode)));
         let rows: Vec<Option<Vec<u8>>> = match is_key_enough {
             true => vec![Some(Vec::new()); keys.len()],
             false => self

@@ -28,6 +28,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     let (header, job): (Header, Job) = job::decode(&bytes).map_err(fail)?;
     let is_coordinator = matches!(job, Job::Script { .. });
     let current = engine.settings(header.settings).map_err(fail)?;
+    txn.set_command(header.command);
     let run = Run {
         here: txn.here(),
         modes: header.modes,
@@ -41,12 +42,16 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         notices: RefCell::default(),
         sequences: RefCell::default(),
         latest_write: Cell::default(),
+        references: RefCell::default(),
+        events: RefCell::default(),
+        demand: Cell::default(),
         scratch: Cell::default(),
         work: Cell::default(),
         is_coordinator,
         txn,
         engine,
     };
+    let is_piece = matches!(job, Job::Piece { .. });
     let answer = match job {
         Job::Script { steps, sequences, is_only_step } => {
             return run.script(steps, &sequences, is_only_step).await;
@@ -57,11 +62,21 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         Job::Call { function, arguments } => {
             Box::pin(run.call(function, arguments, true)).await.map(|result| job::encode(&result))
         }
-        Job::Accesses { accesses, assumed } => match Box::pin(run.access_here(accesses)).await {
-            Ok(answers) if assumed && answers.contains(&Answer::Failed) => Err(misjudged()),
+        Job::Accesses { accesses } => match Box::pin(run.access_here(accesses)).await {
+            Ok(answers) if header.is_assumed && answers.contains(&Answer::Failed) => {
+                Err(misjudged())
+            }
             answers => answers.map(|answers| job::encode(&answers)),
         },
     };
+    let answer = answer.and_then(|mut reply| {
+        if header.is_assumed && !run.events.borrow().is_empty() {
+            return Err(misjudged());
+        } else if is_piece {
+            run.append_events(&mut reply);
+        }
+        Ok(reply)
+    });
     answer.map_err(|stop| match stop {
         Stop::Error(error) => fail(error),
         Stop::Abort(abort) => Halt::Abort(abort),

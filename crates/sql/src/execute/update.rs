@@ -1,6 +1,7 @@
 //! Updates of rows that are named by key, and that no index or foreign key is concerned with.
 //! Only the columns that matter are decoded; the others are copied as they are.
 
+use shardline_store::Space;
 use shardline_transaction::Mode;
 use shardline_value::{Result, Value};
 use smallvec::SmallVec;
@@ -53,6 +54,13 @@ impl Run {
         Ok(wants_more)
     }
 
+    /// Only another write of the same statement can have, since no function is concerned.
+    async fn has_changed(&self, space: Space, write: &Write, key: &[u8]) -> Flow<bool> {
+        let mode = if write.escrow.is_some() { Mode::Escrow } else { Mode::Exclusive };
+        self.txn.get(space, key, mode).await?;
+        Ok(self.txn.overwritten(space, key).is_some())
+    }
+
     /// `bytes` holds the key, and is used for the new row too.
     async fn update_row(
         &self,
@@ -64,6 +72,9 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let (space, wanted) = (relation.table.space, |column: usize| scan.wanted[column]);
+        if write.is_shared && Box::pin(self.has_changed(space, write, bytes)).await? {
+            return Ok(true);
+        }
         let mut row = nulls(relation.width());
         if let Some(escrow) = &write.escrow {
             match self

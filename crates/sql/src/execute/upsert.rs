@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shardline_transaction::Mode;
-use shardline_value::Value;
+use shardline_value::{SqlError, Value};
 
 use super::access::{ROWS_AN_ACCESS, Spot, Verb};
 use super::escrow::Tried;
@@ -79,7 +79,15 @@ impl Run {
             breathe!(self, ROWS_AN_ACCESS);
         }
         let updates = matches!(write.action, Action::Upsert(_));
-        let mut found = self.occupants(relation, &spots, updates).await?.into_iter();
+        let found = self.occupants(relation, &spots, updates).await?;
+        if updates && write.is_shared {
+            let commands =
+                self.changed_by(relation, found.iter().flatten().map(|row| &row[..])).await?;
+            if commands.iter().any(Option::is_some) {
+                return Err(affected_twice().into());
+            }
+        }
+        let mut found = found.into_iter();
 
         let (mut olds, mut news) = (Vec::new(), Buffer::default());
         for (row, spots) in rows.iter().zip(&spots) {
@@ -87,10 +95,7 @@ impl Run {
             let occupant = found.by_ref().take(spots.len()).fold(None, Option::or);
             let is_repeat = spots.iter().any(|spot| taken.contains(spot));
             let new = match &occupant {
-                _ if is_repeat && updates => {
-                    let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
-                    return Err(error!(CARDINALITY_VIOLATION, "{message}").into());
-                }
+                _ if is_repeat && updates => return Err(affected_twice().into()),
                 None if !is_repeat => row.clone(),
                 Some(old) if updates => {
                     let both = [&old[..], row].concat();
@@ -108,9 +113,12 @@ impl Run {
             news.push(new);
         }
         let changes = olds.iter().zip(news.iter());
-        let changes: Vec<_> =
+        let mut changes: Vec<_> =
             changes.map(|(old, new)| Change { old: old.as_deref(), new: Some(new) }).collect();
-        self.make_or_postpone(frame, write, relation, &changes).await?;
+        if write.is_shared {
+            self.skip_changed(relation, &mut changes).await?;
+        }
+        self.make_changes(frame, relation, &changes, &write.credit).await?;
         Ok(news)
     }
 
@@ -147,4 +155,8 @@ impl Run {
         }
         Ok(occupants)
     }
+}
+
+fn affected_twice() -> SqlError {
+    error!(CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
 }

@@ -56,7 +56,16 @@ impl Run {
         match op {
             Op::Routine(routine) => Box::pin(async move {
                 let arguments = self.evaluate_all(frame, arguments, row).await?;
+                self.await_demand().await;
                 self.call(*routine, arguments, true).await
+            }),
+            Op::Once(slot) => Box::pin(async move {
+                if let Some([known]) = frame.get(*slot).as_array() {
+                    return Ok(known.clone());
+                }
+                let value = self.evaluate(frame, &arguments[0], row).await?;
+                frame.set(*slot, Value::Array([value.clone()].into()));
+                Ok(value)
             }),
             Op::Subquery(subquery) => Box::pin(async move {
                 let values = self.evaluate_all(frame, arguments, row).await?;
@@ -64,7 +73,12 @@ impl Run {
                 self.subquery(frame, subquery).await
             }),
             Op::Builtin(builtin) => Box::pin(async move {
-                builtin.call(self, &self.evaluate_all(frame, arguments, row).await?).await
+                let arguments = self.evaluate_all(frame, arguments, row).await?;
+                if builtin.writes() {
+                    self.await_demand().await;
+                }
+                let _latest = self.see_latest();
+                builtin.call(self, &arguments).await
             }),
             _ if op.is_lazy() => Box::pin(async move {
                 let mut lazy = Lazy::new(op, arguments.len());

@@ -1,7 +1,7 @@
 //! Inserts, updates and deletes in general, with the indexes and constraints that they concern.
 //!
-//! A statement reads all its rows before it writes any, so it never meets its own changes. Then
-//! everything old is removed before anything new is added, so keys need be unique only at its end.
+//! Rows are written in batches: all of a statement's at once, unless a function could tell. Within a
+//! batch everything old is removed before anything new is added, so keys need be unique only at its end.
 
 use shardline_transaction::Mode;
 use shardline_value::{Result, SqlError, Value};
@@ -42,7 +42,7 @@ enum Guard<'a> {
 
 /// Accesses, each with the row that it is for and what its failure would mean.
 #[derive(Default)]
-pub(super) struct Edits<'a> {
+struct Edits<'a> {
     accesses: Vec<(Place, Access)>,
     purposes: Vec<(&'a [Value], Guard<'a>)>,
 }
@@ -63,18 +63,39 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         self.check_writable(write.verb())?;
-        let mut rows = self.collect(frame, input).await?;
-        let relation = self.relation(frame, write.table)?;
-        if !write.inserts() && input.width > relation.width() {
-            rows = self.once_each(&relation, rows)?;
+        if !write.is_row_by_row {
+            let rows = self.collect(frame, input).await?;
+            return self.write_batch(frame, write, rows, sink).await;
         }
+        let (mut input, mut wants_more) = (self.lazy_rows(frame, input), true);
+        let mut pass = |row: &[Value]| {
+            wants_more = wants_more && sink(row)?;
+            Ok(true)
+        };
+        while let Some(rows) = input.next().await? {
+            for row in rows.into_rows() {
+                self.await_demand().await;
+                self.write_batch(frame, write, Buffer { rows: vec![row] }, &mut pass).await?;
+            }
+        }
+        Ok(wants_more)
+    }
+
+    async fn write_batch(
+        &self,
+        frame: &Frame<'_>,
+        write: &Write,
+        mut rows: Buffer,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let relation = self.relation(frame, write.table)?;
         if write.inserts() {
             rows.rows.iter_mut().try_for_each(|row| relation.derive(frame, row))?;
-        } else if write.is_postponed {
-            rows.rows.retain(|row| !frame.has_changed(&relation, row));
+        } else if rows.first().is_some_and(|row| row.len() > relation.width()) {
+            rows = once_each(&relation, rows);
         }
         let mut updated = Buffer::default();
-        let changes: Vec<Change> = match &write.action {
+        let mut changes: Vec<Change> = match &write.action {
             Action::InsertOrSkip(arbiters) => {
                 return self.upsert(frame, write, arbiters, &rows, sink).await;
             }
@@ -92,8 +113,17 @@ impl Run {
                 pairs.map(|(old, new)| Change { old: Some(old), new: Some(new) }).collect()
             }
         };
-        self.make_or_postpone(frame, write, &relation, &changes).await?;
-        self.emit(if updated.is_empty() { &rows } else { &updated }, sink).await
+        if write.is_shared {
+            self.skip_changed(&relation, &mut changes).await?;
+        }
+        self.make_changes(frame, &relation, &changes, &write.credit).await?;
+        for row in changes.iter().filter_map(|change| change.new.or(change.old)) {
+            if !sink(row)? {
+                return Ok(false);
+            }
+            breathe!(self);
+        }
+        Ok(true)
     }
 
     /// The commonest insert needs no lists: one row, on this partition, with nothing else to keep in step.
@@ -133,23 +163,11 @@ impl Run {
         check_size(bytes.len())?;
         let (key, stored) = bytes.split_at(key_length);
         if self.txn.get(table.space, key, Mode::Exclusive).await?.is_some() {
-            return Err(self.violation(&relation, &row, Guard::Key).into());
+            return Err(self.duplicate(&relation, &row, None).into());
         }
         self.txn.put(table.space, key, stored);
         self.scratch.set(bytes);
         Ok(sink(&row)?)
-    }
-
-    /// A row that a join has matched several times is changed only once.
-    fn once_each(&self, relation: &Relation, mut rows: Buffer) -> Result<Buffer> {
-        let mut seen = Seen::default();
-        for row in std::mem::take(&mut rows.rows) {
-            let key: Row = relation.table.key.iter().map(|&column| row[column].clone()).collect();
-            if seen.is_new(&key) {
-                rows.rows.push(row);
-            }
-        }
-        Ok(rows)
     }
 
     pub(super) async fn assign(
@@ -174,12 +192,20 @@ impl Run {
         changes: &[Change<'_>],
         credit: &Credit,
     ) -> Flow<()> {
-        let edits = self.edits_for(frame, relation, changes).await?;
-        self.carry_out_with_references(relation, changes, edits, credit).await
+        self.check_current(frame)?;
+        let mut edits = self.edits_for(frame, relation, changes).await?;
+        for key in &relation.table.foreign_keys {
+            self.require_parents(key, changes, &mut edits).await?;
+        }
+        self.carry_out(relation, edits, credit).await?;
+        if relation.is_referenced {
+            self.queue_lost_parents(relation, changes)?;
+        }
+        Ok(())
     }
 
     /// What changes need done to rows and index entries.
-    pub(super) async fn edits_for<'a>(
+    async fn edits_for<'a>(
         &self,
         frame: &Frame<'_>,
         relation: &'a Relation,
@@ -224,24 +250,6 @@ impl Run {
         Ok(edits)
     }
 
-    /// Makes the edits, and holds the changes to the foreign keys from and to their table.
-    pub(super) async fn carry_out_with_references<'a>(
-        &self,
-        relation: &'a Relation,
-        changes: &[Change<'a>],
-        mut edits: Edits<'a>,
-        credit: &Credit,
-    ) -> Flow<()> {
-        for key in &relation.table.foreign_keys {
-            self.require_parents(key, changes, &mut edits).await?;
-        }
-        self.carry_out(relation, edits, credit).await?;
-        if relation.is_referenced && changes.iter().any(|change| change.old.is_some()) {
-            self.settle_references(relation, changes).await?;
-        }
-        Ok(())
-    }
-
     /// Gives a new index its entries for some rows.
     pub async fn fill_index(&self, relation: &Relation, index: &Index, rows: &[Row]) -> Flow<()> {
         let mut edits = Edits::default();
@@ -283,40 +291,28 @@ impl Run {
         edits: &mut Edits<'a>,
     ) -> Flow<()> {
         let parent = self.database.borrow().relation(key.parent)?;
-        let index = parent.table.indexes.iter().find(|index| index.id == key.parent_index);
-        let index = index.ok_or_else(|| SqlError::internal("a foreign key has lost its index"))?;
-        // Either lock keeps the key from going away. Take the one that the parent's other users share.
-        let mode = if !parent.escrowed.borrow().is_empty() && index.space.is_none() {
-            Mode::Escrow
-        } else {
-            Mode::Shared
-        };
-        let mut wanted = vec![Value::Null; parent.width()];
         for new in changes.iter().filter(|change| change.alters(&key.columns)).filter_map(|c| c.new)
         {
-            key.columns
-                .iter()
-                .zip(&key.parent_columns)
-                .for_each(|(&own, &its)| wanted[its] = new[own].clone());
-            if Relation::must_be_unique(index, &wanted) {
-                let spot = Spot::of_entry(self, &parent, index, &wanted);
-                edits.push(spot, Verb::Require(mode), new, Guard::Parent(key));
+            let values = key.columns.iter().map(|&column| new[column].clone());
+            if let Some((spot, verb)) = self.parent_probe(&parent, key, values)? {
+                edits.push(spot, verb, new, Guard::Parent(key));
             }
             breathe!(self, ROWS_AN_ACCESS);
         }
         Ok(())
     }
 
-    pub(super) async fn carry_out(
-        &self,
-        relation: &Relation,
-        edits: Edits<'_>,
-        credit: &Credit,
-    ) -> Flow<()> {
-        match self.apply(edits.accesses, credit).await?.map(|failure| edits.purposes[failure]) {
-            Some((row, guard)) => Err(self.violation(relation, row, guard).into()),
-            None => Ok(()),
+    async fn carry_out(&self, relation: &Relation, edits: Edits<'_>, credit: &Credit) -> Flow<()> {
+        for failure in self.apply(edits.accesses, credit).await? {
+            match edits.purposes[failure] {
+                (row, Guard::Key) => return Err(self.duplicate(relation, row, None).into()),
+                (row, Guard::Unique(index)) => {
+                    return Err(self.duplicate(relation, row, Some(index)).into());
+                }
+                (row, Guard::Parent(key)) => self.miss_parent(relation, key, row)?,
+            }
         }
+        Ok(())
     }
 
     pub fn check_row(&self, frame: &Frame, relation: &Relation, row: &[Value]) -> Result<()> {
@@ -351,26 +347,10 @@ impl Run {
         Ok(())
     }
 
-    fn violation(&self, relation: &Relation, row: &[Value], guard: Guard) -> SqlError {
+    /// Without an index, it is about the key that the rows are stored under.
+    fn duplicate(&self, relation: &Relation, row: &[Value], index: Option<&Index>) -> SqlError {
         let table = &relation.table;
-        let index = match guard {
-            Guard::Key => table.primary_key(),
-            Guard::Unique(index) => Some(index),
-            Guard::Parent(key) => {
-                let (name, parent) =
-                    (&key.name, &self.database().schema.tables[&key.parent].name.clone());
-                let described = self.describe_key(relation, row, &key.columns);
-                return error!(
-                    FOREIGN_KEY_VIOLATION,
-                    "insert or update on table \"{}\" violates foreign key constraint \"{name}\"",
-                    table.name
-                )
-                .with_detail(format!("{described} is not present in table \"{parent}\"."))
-                .with_table(&table.name)
-                .with_constraint(name);
-            }
-        };
-        let Some(index @ Index { name, .. }) = index else {
+        let Some(index @ Index { name, .. }) = index.or(table.primary_key()) else {
             return SqlError::internal("two rows were given the same id");
         };
         let (columns, _) = table.index_parts(index);
@@ -403,4 +383,14 @@ impl Run {
         });
         texts.collect::<Vec<_>>().join(", ")
     }
+}
+
+/// A row that a join has matched several times is changed only once.
+fn once_each(relation: &Relation, mut rows: Buffer) -> Buffer {
+    let mut seen = Seen::default();
+    rows.rows.retain(|row| {
+        let key: Row = relation.table.key.iter().map(|&column| row[column].clone()).collect();
+        seen.is_new(&key)
+    });
+    rows
 }

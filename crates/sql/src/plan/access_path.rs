@@ -12,7 +12,12 @@ use crate::catalog::{Database, Relation};
 /// A plan for the rows of `scan` that also meet `conditions`.
 pub fn restricted(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -> Plan {
     // An index on an expression is one on the hidden column that equals it.
-    for (column, derived) in &relation.derived {
+    let is_kept = |column: usize| {
+        let needed = relation.condition_of(column).map(|it| relation.predicate(it));
+        needed.unwrap_or_default().iter().all(|condition| conditions.contains(condition))
+    };
+    for (column, derived) in Vec::from_iter(relation.derived.iter().filter(|(it, _)| is_kept(*it)))
+    {
         conditions.iter_mut().for_each(|condition| condition.replace(derived, *column));
     }
     let scan = narrowed(relation, scan, conditions);
@@ -36,7 +41,7 @@ pub fn find_key_first(database: &Database, slots: &mut Slots, plan: &mut Plan) -
     let relation = database.relation(write.table)?;
     let table = &relation.table;
     let is_simple =
-        write.action == Action::Update && !write.is_postponed && write.is_self_contained(table);
+        write.action == Action::Update && !write.is_row_by_row && write.is_self_contained(table);
     // A part of a key that is NULL could not be found again by `=`.
     let has_nulls = table.key.iter().any(|&column| !table.columns[column].not_null);
     if !is_simple || has_nulls || !scan.is_distant_point(table) {

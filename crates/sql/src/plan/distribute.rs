@@ -108,11 +108,13 @@ fn place(database: &Database, mut top: Plan) -> Result<Placed> {
                 Placed { plan: top, locus }
             }
         },
-        Operator::Write(write) if write.is_postponed => at_coordinator(top, inputs),
+        Operator::Write(write) if write.is_row_by_row => at_coordinator(top, inputs),
         Operator::Write(write) => place_write(database, (**write).clone(), inputs.remove(0))?,
         Operator::System(_)
         | Operator::Window(_)
-        | Operator::Settle
+        | Operator::Command
+        | Operator::With(_)
+        | Operator::CommonTable(_)
         | Operator::Append
         | Operator::Intersect { .. }
         | Operator::Except { .. }
@@ -278,6 +280,7 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
     let is_with_rows = stays && matches!(input.locus, Locus::Partitions { .. });
     if let Action::Upsert(arbiter) = write.action
         && is_with_rows
+        && !write.is_shared
         && input.plan.as_row().is_some()
         && table.indexes[arbiter].space.is_none()
         && write.is_self_contained(table)

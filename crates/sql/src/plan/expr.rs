@@ -71,8 +71,13 @@ pub enum Op {
     /// A value, then as for `Case`, with values to compare it with in place of conditions.
     Switch,
 
+    /// Its argument, which it also puts in a variable for the expressions that follow.
+    Assign(Slot),
+
     // These may have to wait, and run only where the transaction is coordinated.
     Subquery(Box<Subquery>),
+    /// Its argument, which is evaluated only if this variable does not hold its value yet.
+    Once(Slot),
     Routine(Oid),
     Builtin(Builtin),
 
@@ -162,7 +167,7 @@ impl Comparison {
 
 impl Op {
     pub fn waits(&self) -> bool {
-        matches!(self, Op::Subquery(_) | Op::Routine(_) | Op::Builtin(_))
+        matches!(self, Op::Subquery(_) | Op::Once(_) | Op::Routine(_) | Op::Builtin(_))
     }
 
     pub fn is_lazy(&self) -> bool {
@@ -175,6 +180,8 @@ impl Op {
             Op::Cast(cast) => cast.volatility(),
             Op::Quantified { test, .. } => test.volatility(),
             Op::RowText | Op::Aggregate(_) | Op::Window(_) | Op::Set(_) => Volatility::Stable,
+            Op::Once(_) => Volatility::Stable,
+            Op::Assign(_) => Volatility::Volatile,
             Op::Subquery(subquery) if subquery.plan.is_repeatable() => Volatility::Stable,
             Op::Builtin(builtin) if !builtin.writes() => Volatility::Stable,
             Op::Subquery(_) | Op::Routine(_) | Op::Builtin(_) => Volatility::Volatile,

@@ -29,6 +29,8 @@ pub struct Footprint {
     ranges: Vec<IntegerRange>,
     /// Whether it may write, or do anything else that the footprint does not show.
     pub writes: bool,
+    /// Whether it may insert, update or delete.
+    pub changes_rows: bool,
     /// The tables that it reads or writes, in functions too.
     pub tables: Vec<Oid>,
 }
@@ -90,7 +92,7 @@ impl Footprint {
 
     /// For work that cannot be looked into.
     pub fn add_anything(&mut self) {
-        (self.roams, self.writes) = (true, true);
+        (self.roams, self.writes, self.changes_rows) = (true, true, true);
     }
 
     /// Forgets the places that depend on variables whose values are not known at the start.
@@ -173,7 +175,7 @@ impl Footprint {
             }
             Operator::Write(write) => {
                 self.add_table(write.table);
-                self.writes = true;
+                (self.writes, self.changes_rows) = (true, true);
                 self.roams |= !is_sent;
                 if !is_sent && write.inserts() {
                     let table = &database.schema.tables[&write.table];
@@ -224,6 +226,7 @@ impl Footprint {
         self.roams |= other.roams;
         self.scatters |= other.scatters;
         self.writes |= other.writes;
+        self.changes_rows |= other.changes_rows;
     }
 
     fn add_route(&mut self, route: &Route) {

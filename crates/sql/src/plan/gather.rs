@@ -68,6 +68,11 @@ impl Gather {
         }
     }
 
+    /// A copy for another input.
+    pub fn unpacked(&self) -> Gather {
+        Gather { parcel: OnceCell::new(), ..self.clone() }
+    }
+
     pub fn parcel(&self, schema: &Schema, input: &Plan) -> &Parcel {
         self.parcel.get().unwrap_or_else(|| {
             // Outside the cell, since another job may make the same while this one is set aside.

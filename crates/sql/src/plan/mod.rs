@@ -1,7 +1,7 @@
 //! Plans: trees of operators, each of which turns the rows of its inputs into rows of its own.
 //!
 //! The binder makes a plan that reads whole tables and knows nothing of partitions. [`optimize`]
-//! then rewrites it in three passes:
+//! has `simplify` and `command` settle what is evaluated when, and then rewrites it in three passes:
 //!
 //! 1. `pushdown` moves conditions to the scans, which choose their keys, and `join_order` plans the joins;
 //! 2. `prune` finds the columns that nobody reads;
@@ -10,6 +10,7 @@
 //! There are no statistics. A plan is judged only by how much of each key it names.
 
 mod access_path;
+mod command;
 mod distribute;
 mod escrow;
 mod explain;
@@ -22,6 +23,7 @@ mod prune;
 mod pushdown;
 mod range;
 mod scan;
+mod simplify;
 mod window;
 mod write;
 
@@ -36,6 +38,7 @@ pub use locking::fit_locks;
 pub use range::{IntegerRange, few_between};
 pub use scan::{Intent, KeyPart, Scan};
 use serde::{Deserialize, Serialize};
+use shardline_transaction::Mode;
 use shardline_value::{Function, Result, Value};
 pub use window::{Edge, Window, WindowFunction};
 pub use write::*;
@@ -82,8 +85,11 @@ pub enum Operator {
     },
     Gather(Box<Gather>),
     Write(Box<Write>),
-    /// Runs its input, then makes the changes that the writes in it have postponed.
-    Settle,
+    /// Runs a whole statement under a snapshot, then handles the events that its writes have queued.
+    Command,
+    /// Runs its second input, and its first as far as the `CommonTable`s with this slot read it.
+    With(Slot),
+    CommonTable(Slot),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -279,24 +285,50 @@ impl Plan {
     }
 
     pub fn writes(&self) -> bool {
-        self.contains(&|plan| matches!(plan.operator, Operator::Write(_) | Operator::Settle))
+        self.contains(&|plan| matches!(plan.operator, Operator::Write(_)))
     }
 
-    /// Makes all its writes, those of `WITH` too, take effect only once everything has been read.
-    pub fn with_writes_last(mut self) -> Plan {
-        fn postpone(plan: &mut Plan) {
-            plan.inputs.iter_mut().for_each(postpone);
-            if let Operator::Write(write) = &mut plan.operator {
-                write.is_postponed = true;
-            }
-            for expr in plan.operator.exprs_mut() {
+    /// Visits it and every plan within it, in subqueries too.
+    pub fn visit_plans(&self, visitor: &mut dyn FnMut(&Plan)) {
+        visitor(self);
+        self.inputs.iter().for_each(|input| input.visit_plans(visitor));
+        for expr in self.operator.exprs() {
+            expr.visit(&mut |expr| {
                 if let Expr::Apply(Op::Subquery(subquery), _) = expr {
-                    postpone(&mut subquery.plan);
+                    subquery.plan.visit_plans(visitor);
                 }
-            }
+            });
         }
-        postpone(&mut self);
-        self.then(Operator::Settle)
+    }
+
+    pub fn visit_plans_mut(&mut self, visitor: &mut dyn FnMut(&mut Plan)) {
+        visitor(self);
+        self.inputs.iter_mut().for_each(|input| input.visit_plans_mut(visitor));
+        for expr in self.operator.exprs_mut() {
+            expr.visit_mut(&mut |expr| {
+                if let Expr::Apply(Op::Subquery(subquery), _) = expr {
+                    subquery.plan.visit_plans_mut(visitor);
+                }
+            });
+        }
+    }
+
+    /// Whether any part of it writes or locks rows for writing, apart from the functions that it calls.
+    pub fn writes_or_locks(&self) -> bool {
+        let mut found = false;
+        self.visit_plans(&mut |plan| match &plan.operator {
+            Operator::Write(_) => found = true,
+            Operator::Scan(scan) => found |= scan.mode != Mode::Shared,
+            _ => {}
+        });
+        found
+    }
+
+    /// The same for writes alone.
+    pub fn writes_anywhere(&self) -> bool {
+        let mut found = false;
+        self.visit_plans(&mut |plan| found |= matches!(plan.operator, Operator::Write(_)));
+        found
     }
 
     /// Whether running it twice is as good as running it once.
@@ -345,7 +377,9 @@ macro_rules! list_exprs {
                 | Operator::Window(_)
                 | Operator::Distinct(_)
                 | Operator::Append
-                | Operator::Settle
+                | Operator::Command
+ | Operator::With(_)
+ | Operator::CommonTable(_)
                 | Operator::Intersect { .. }
                 | Operator::Except { .. }
                 | Operator::Recurse { .. } => vec![],
@@ -359,7 +393,15 @@ impl Operator {
     list_exprs!(exprs_mut, iter_mut, mut);
 }
 
-pub fn optimize(database: &Database, slots: &mut Slots, plan: Plan) -> Result<Plan> {
+/// Takes the plan of a whole statement.
+pub fn optimize(database: &Database, slots: &mut Slots, mut plan: Plan) -> Result<Plan> {
+    simplify::simplify(database, &mut plan);
+    let needs_command = command::order_effects(database, &mut plan);
+    let plan = optimize_query(database, slots, plan)?;
+    Ok(if needs_command { plan.then(Operator::Command) } else { plan })
+}
+
+fn optimize_query(database: &Database, slots: &mut Slots, plan: Plan) -> Result<Plan> {
     let mut plan = pushdown::push_down(database, slots, plan);
     access_path::find_key_first(database, slots, &mut plan)?;
     optimize_subqueries(database, slots, &mut plan)?;
@@ -379,7 +421,7 @@ fn optimize_expr(database: &Database, slots: &mut Slots, expr: &mut Expr) -> Res
     let Expr::Apply(op, arguments) = expr else { return Ok(()) };
     if let Op::Subquery(subquery) = op {
         let plan = std::mem::replace(&mut subquery.plan, Plan::row(vec![]));
-        subquery.plan = optimize(database, slots, plan)?;
+        subquery.plan = optimize_query(database, slots, plan)?;
     }
     arguments.iter_mut().try_for_each(|argument| optimize_expr(database, slots, argument))
 }

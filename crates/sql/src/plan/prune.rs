@@ -41,8 +41,14 @@ pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
             write.returned = (0..wanted.len()).filter(|&column| wanted[column]).collect();
             wanted = vec![true; width];
         }
-        Operator::Append | Operator::Settle | Operator::Let(_) | Operator::Gather(_) => {}
+        Operator::With(_) => {
+            let whole = vec![true; width];
+            prune(&mut plan.inputs[0], whole);
+            return prune(&mut plan.inputs[1], wanted);
+        }
+        Operator::Append | Operator::Command | Operator::Let(_) | Operator::Gather(_) => {}
         Operator::Values(_)
+        | Operator::CommonTable(_)
         | Operator::System(_)
         | Operator::Aggregate(_)
         | Operator::Window(_)

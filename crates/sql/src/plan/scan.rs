@@ -114,7 +114,7 @@ impl Scan {
         }
     }
 
-    fn all_conditions(&self, table: &Table) -> Vec<Expr> {
+    pub fn all_conditions(&self, table: &Table) -> Vec<Expr> {
         let parts = self.key_columns(table).iter().zip(&self.prefix);
         let named = parts.map_while(|(&column, part)| match part {
             KeyPart::Is(value) => Some(Expr::equal(Expr::Column(column), value.clone())),

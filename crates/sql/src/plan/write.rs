@@ -17,8 +17,10 @@ pub struct Write {
     pub conditions: Vec<Expr>,
     /// The columns of its rows that anyone reads.
     pub returned: Vec<usize>,
-    /// Whether its changes wait for a `Settle`.
-    pub is_postponed: bool,
+    /// Whether another part of its statement may get to a row first.
+    pub is_shared: bool,
+    /// Whether each row is written before the next is worked out, because a function could tell.
+    pub is_row_by_row: bool,
     /// For an update in place or an upsert, how to make it if it commutes.
     pub escrow: Option<Escrow>,
     #[serde(skip)]
@@ -47,7 +49,8 @@ impl Write {
             assignments,
             conditions,
             returned,
-            is_postponed: false,
+            is_shared: false,
+            is_row_by_row: false,
             escrow: None,
             credit,
         }
@@ -76,12 +79,21 @@ impl Write {
             && !table.foreign_keys.iter().any(|key| self.assigns_any(&key.columns))
     }
 
+    /// Whether it may leave anything to be done at the end of its statement.
+    pub fn queues_events(&self, schema: &Schema) -> bool {
+        schema.references_to(self.table).any(|(_, key)| self.removes(&key.parent_columns))
+    }
+
+    /// Whether it may take values of these columns out of the table.
+    fn removes(&self, columns: &[usize]) -> bool {
+        self.action == Action::Delete || self.assigns_any(columns)
+    }
+
     /// Whether all that it reads and writes for a row is on that row's partition.
     pub fn stays_beside_row(&self, schema: &Schema, table: &Table) -> bool {
         let Some(distribution) = table.distribution_column() else { return false };
-        let deletes = self.action == Action::Delete;
         let adds = |columns: &[usize]| self.inserts() || self.assigns_any(columns);
-        let removes = |columns: &[usize]| deletes || self.assigns_any(columns);
+        let removes = |columns: &[usize]| self.removes(columns);
         let moves_entry = |columns| adds(columns) || removes(columns) || removes(&table.key);
         let is_near = |key| is_parent_near(schema, distribution, key);
         !self.assigns_any(&[distribution])

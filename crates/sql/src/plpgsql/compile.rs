@@ -199,9 +199,6 @@ impl<'a> Compiler<'a> {
             });
         };
         let (mut rows, mut stores) = (bound.rows, Vec::new());
-        if self.routine.is_stable && rows.plan.writes() {
-            bail!(FEATURE_NOT_SUPPORTED, "a write is not allowed in a non-volatile function");
-        }
         match (&fragment.purpose, tree.root()) {
             (Purpose::Value(ty), _) => rows = converted(&mut binder, rows, &[*ty])?,
             (Purpose::Result, _) => {

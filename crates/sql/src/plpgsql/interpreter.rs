@@ -185,6 +185,9 @@ impl Interpreter<'_> {
     /// A fragment that is about to run.
     fn unit<'f>(&self, function: &'f Function, fragment: FragmentId) -> Result<&'f Unit> {
         let unit = function.units[fragment.0].as_ref().map_err(Clone::clone)?;
+        if function.routine.is_stable && function.footprint.writes {
+            check_reads_only(unit.plan.as_ref())?;
+        }
         self.run.require(&unit.needs)?;
         Ok(unit)
     }
@@ -344,14 +347,11 @@ impl Interpreter<'_> {
         body: &'a [Statement],
     ) -> Flow<Next<'a>> {
         let function = self.current()?;
-        let (mut rows, mut range) = (Buffer::default(), (0, 0, 0));
+        let (mut portal, mut range) = (None, (0, 0, 0));
         match iteration {
             Iteration::Rows(query) | Iteration::Elements(query) => {
                 let (unit, plan) = self.planned(&function, *query)?;
-                rows = self.run.collect(self.frame, plan).await?;
-                if rows.is_empty() && matches!(iteration, Iteration::Rows(_)) {
-                    self.store(&unit.stores, &vec![Value::Null; plan.width])?;
-                }
+                portal = Some((self.run.open_portal(self.frame, plan).await?, unit));
             }
             Iteration::Range { from, to, step, is_reversed, .. } => {
                 range = self.range([*from, *to, *step], *is_reversed).await?;
@@ -370,10 +370,15 @@ impl Interpreter<'_> {
                 {
                     self.frame.set(*counter, Value::Int(first + rounds * step));
                 }
-                Iteration::Rows(query) | Iteration::Elements(query)
-                    if (rounds as usize) < rows.len() =>
-                {
-                    self.store(&self.planned(&function, *query)?.0.stores, &rows[rounds as usize])?;
+                Iteration::Rows(_) | Iteration::Elements(_) => {
+                    let Some((portal, unit)) = &mut portal else { break Next::Onward };
+                    let Some(row) = portal.fetch(self.prefetch(rounds)).await? else {
+                        if rounds == 0 && matches!(iteration, Iteration::Rows(_)) {
+                            self.store(&unit.stores, &vec![Value::Null; unit.columns.len()])?;
+                        }
+                        break Next::Onward;
+                    };
+                    self.store(&unit.stores, &row)?;
                 }
                 _ => break Next::Onward,
             }
@@ -396,6 +401,16 @@ impl Interpreter<'_> {
             self.frame.set(found, (rounds > 0).into());
         }
         Ok(next)
+    }
+
+    /// How many rows PostgreSQL reads ahead for a loop: none where the code might commit.
+    fn prefetch(&self, rounds: i64) -> usize {
+        let is_procedure = self.function.borrow().routine.is_procedure;
+        match rounds {
+            _ if is_procedure && self.run.txn.here().is_some() => 1,
+            0 => 10,
+            _ => 50,
+        }
     }
 
     /// The first value of a counter, its last, and its step.
@@ -446,6 +461,9 @@ impl Interpreter<'_> {
         let mut last = None;
         for statement in crate::parse::split(text) {
             let planned = self.run.database().plan_text(statement, &types)?;
+            if function.routine.is_stable {
+                check_reads_only(planned.plan.as_ref())?;
+            }
             last = Some((self.run.execute(&planned, values.clone()).await?, planned));
         }
         let Some((outcome, planned)) = last else { return Ok(()) };
@@ -491,4 +509,12 @@ fn check_count(rows: u64, needs_one: bool) -> Result<()> {
         0 | 1 => Ok(()),
         _ => bail!(TOO_MANY_ROWS, "query returned more than one row"),
     }
+}
+
+/// A statement without a plan changes the schema.
+fn check_reads_only(plan: Option<&Plan>) -> Result<()> {
+    if plan.is_none_or(Plan::writes_or_locks) {
+        bail!(FEATURE_NOT_SUPPORTED, "a write is not allowed in a non-volatile function");
+    }
+    Ok(())
 }

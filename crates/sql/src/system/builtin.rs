@@ -147,6 +147,7 @@ impl Builtin {
             }
             Builtin::Sleep => {
                 if let Value::Float(seconds @ 0.0..) = arguments[0] {
+                    run.txn.verify_assumptions().await?;
                     run.txn
                         .sleep(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
                         .await?;

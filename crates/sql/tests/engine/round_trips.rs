@@ -105,3 +105,23 @@ fn a_result_that_is_seldom_the_usual_one_stops_being_assumed() {
     }
     assert_eq!(node.count("abort by a wrong assumption"), 1);
 }
+
+#[test]
+fn an_assumed_result_is_verified_before_any_long_work() {
+    let node = cluster();
+    for work in ["PERFORM pg_sleep(1)", "WHILE FOUND LOOP END LOOP"] {
+        let function = format!(
+            "CREATE OR REPLACE FUNCTION poll(rider bigint) RETURNS void LANGUAGE plpgsql AS $$
+             BEGIN
+                 PERFORM FROM wallets WHERE rider_id = rider;
+                 LOOP
+                     UPDATE accounts SET balance = balance + 1 WHERE account_id = -1;
+                     EXIT WHEN NOT FOUND;
+                     {work};
+                 END LOOP;
+             END $$"
+        );
+        assert_eq!(node.run(&function).error, None);
+        assert!(most_round_trips(&node, "SELECT poll(#)") < 50);
+    }
+}

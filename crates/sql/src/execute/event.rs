@@ -1,0 +1,106 @@
+//! What a write leaves to be done at the end of its statement, as PostgreSQL's queue of AFTER
+//! triggers does. The events of work that was sent to a partition come back with its reply.
+
+use serde::{Deserialize, Serialize};
+use shardline_value::{Result, SqlError, Value};
+
+use super::{Boxed, Flow, Frame, Row, Run, Sink, breathe};
+use crate::catalog::Oid;
+use crate::job;
+use crate::plan::Plan;
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Event {
+    /// The table that was written.
+    pub table: Oid,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Cause {
+    /// A row refers to a key that was not there when the row was written.
+    MissingParent { foreign_key: Oid, key: Row },
+    /// A key that rows may refer to has been deleted, or changed to `new`.
+    LostParent { foreign_key: Oid, key: Row, new: Option<Row> },
+}
+
+/// Drops the events of a statement that has failed.
+struct Queued<'a> {
+    run: &'a Run,
+    start: usize,
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.run.events.borrow_mut().truncate(self.start);
+    }
+}
+
+impl Run {
+    pub(super) fn queue(&self, table: Oid, cause: Cause) {
+        self.events.borrow_mut().push(Event { table, cause });
+    }
+
+    /// Does a statement's work under a snapshot, and then handles its events.
+    pub(super) async fn in_command<T>(&self, work: impl AsyncFnOnce() -> Flow<T>) -> Flow<T> {
+        let queued = Queued { run: self, start: self.events.borrow().len() };
+        let snapshot = self.take_snapshot()?;
+        let result = work().await?;
+        drop(snapshot);
+        self.handle_events(queued.start).await?;
+        Ok(result)
+    }
+
+    pub(super) async fn command(
+        &self,
+        frame: &Frame<'_>,
+        input: &Plan,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        // Every row is changed, whether or not anyone still wants to see it.
+        let (must_finish, mut wants_more) = (input.writes(), true);
+        let mut pass = |row: &[Value]| {
+            wants_more = wants_more && sink(row)?;
+            Ok(wants_more || must_finish)
+        };
+        self.in_command(async || self.stream(frame, input, &mut pass).await).await?;
+        Ok(wants_more)
+    }
+
+    /// Takes the events from `start` on in order, and then those that they have caused.
+    fn handle_events(&self, start: usize) -> Boxed<'_, ()> {
+        Box::pin(async move {
+            while self.events.borrow().len() > start {
+                let events = self.events.borrow_mut().split_off(start);
+                for event in events {
+                    self.handle_reference(&event).await?;
+                    breathe!(self, 8);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Ends the reply to a piece: its events if it has any, then their length or else one zero.
+    pub(super) fn append_events(&self, reply: &mut Vec<u8>) {
+        let events = self.events.take();
+        if !events.is_empty() {
+            let bytes = job::encode(&events);
+            reply.extend(bytes.iter().chain(&(bytes.len() as u64).to_le_bytes()));
+        }
+        if !reply.is_empty() {
+            reply.push((!events.is_empty()).into());
+        }
+    }
+
+    /// Queues the events of a piece, and gives the rest of its reply.
+    pub(super) fn take_events<'r>(&self, reply: &'r [u8]) -> Result<&'r [u8]> {
+        let [rest @ .., 1] = reply else { return Ok(&reply[..reply.len().saturating_sub(1)]) };
+        let parts = rest.split_last_chunk().and_then(|(rest, length)| {
+            rest.split_at_checked(rest.len().checked_sub(u64::from_le_bytes(*length) as usize)?)
+        });
+        let (rows, events) = parts.ok_or_else(|| SqlError::internal("malformed reply"))?;
+        self.events.borrow_mut().extend(job::decode::<Vec<Event>>(events)?);
+        Ok(rows)
+    }
+}

@@ -1,0 +1,218 @@
+//! Pulling rows from a plan, so that a function runs only for the rows that somebody asks for.
+//!
+//! Operators push their rows, and a sink cannot wait. But a plan that is run through [`LazyRows`]
+//! is suspended before each call of a function, if it has rows that have not been taken. So calls
+//! happen in the same order as under PostgreSQL's executor, and rows without calls between them
+//! still come in one batch.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+
+use shardline_transaction::CommandId;
+use shardline_value::Value;
+
+use super::snapshot::Snapshot;
+use super::{Boxed, Buffer, Flow, Frame, Row, Run, Sink};
+use crate::plan::{Plan, Slot};
+
+/// The state of the innermost [`LazyRows`] that is being polled.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Demand {
+    #[default]
+    Unmet,
+    Met,
+    Suspended,
+}
+
+pub struct LazyRows<'a> {
+    run: &'a Run,
+    /// `None` once it has finished.
+    producer: Option<Boxed<'a, bool>>,
+    rows: Rc<RefCell<Buffer>>,
+    command: CommandId,
+}
+
+impl LazyRows<'_> {
+    /// The rows up to the next call of a function, or `None` at the end.
+    pub async fn next(&mut self) -> Flow<Option<Buffer>> {
+        let run = self.run;
+        if let Some(producer) = &mut self.producer {
+            run.await_demand().await;
+            let is_finished = poll_fn(|cx| {
+                let demand =
+                    if self.rows.borrow().is_empty() { Demand::Unmet } else { Demand::Met };
+                let outer = (run.demand.replace(demand), run.txn.command());
+                // It may have been left in the middle of a function, which has a command of its own.
+                run.txn.set_command(self.command);
+                let poll = producer.as_mut().poll(cx);
+                self.command = run.txn.command();
+                run.txn.set_command(outer.1);
+                match run.demand.replace(outer.0) {
+                    Demand::Suspended => Poll::Ready(Ok(false)),
+                    _ => poll.map_ok(|_| true),
+                }
+            });
+            if is_finished.await? {
+                self.producer = None;
+            }
+        }
+        Ok(Some(self.rows.take()).filter(|rows| !rows.is_empty()))
+    }
+}
+
+/// The rows of a query that other statements run between, as those of a `FOR` loop.
+pub struct Portal<'a> {
+    rows: VecDeque<Row>,
+    rest: Option<(LazyRows<'a>, Option<Snapshot<'a>>)>,
+}
+
+impl Portal<'_> {
+    /// If no row is at hand, it first works out as many as `prefetch`.
+    pub async fn fetch(&mut self, prefetch: usize) -> Flow<Option<Row>> {
+        let wanted = if self.rows.is_empty() { prefetch } else { 0 };
+        while self.rows.len() < wanted
+            && let Some((rest, _)) = &mut self.rest
+            && let Some(rows) = rest.next().await?
+        {
+            self.rows.extend(rows.into_rows());
+        }
+        Ok(self.rows.pop_front())
+    }
+}
+
+/// A query of `WITH`, which runs once and only as far as its readers ask.
+struct CommonTable<'a> {
+    slot: Slot,
+    /// Taken while it is being advanced.
+    source: RefCell<Option<LazyRows<'a>>>,
+    batches: RefCell<Vec<Rc<Buffer>>>,
+    outer: Option<&'a dyn CommonTables>,
+}
+
+/// The queries of `WITH` that a frame can read.
+pub(super) trait CommonTables {
+    fn batch(&self, slot: Slot, number: usize) -> Boxed<'_, Option<Rc<Buffer>>>;
+}
+
+impl CommonTables for CommonTable<'_> {
+    fn batch(&self, slot: Slot, number: usize) -> Boxed<'_, Option<Rc<Buffer>>> {
+        if let Some(outer) = self.outer.filter(|_| slot != self.slot) {
+            return outer.batch(slot, number);
+        }
+        Box::pin(async move {
+            if number == self.batches.borrow().len()
+                && let Some(mut source) = self.source.take()
+                && let Some(rows) = source.next().await?
+            {
+                self.batches.borrow_mut().push(Rc::new(rows));
+                self.source.replace(Some(source));
+            }
+            Ok(self.batches.borrow().get(number).cloned())
+        })
+    }
+}
+
+impl Run {
+    /// The plan sees the variables as they are now.
+    pub fn lazy_rows<'a>(&'a self, frame: &Frame<'a>, plan: &'a Plan) -> LazyRows<'a> {
+        let (frame, rows) = (frame.fork(), Rc::<RefCell<Buffer>>::default());
+        let kept = rows.clone();
+        let producer = Box::pin(async move {
+            let mut keep = |row: &[Value]| {
+                self.demand.set(Demand::Met);
+                kept.borrow_mut().keep(row)
+            };
+            self.stream(&frame, plan, &mut keep).await
+        });
+        LazyRows { run: self, producer: Some(producer), rows, command: self.txn.command() }
+    }
+
+    /// A query that calls functions is run as its rows are fetched, and any other at once.
+    pub async fn open_portal<'a>(&'a self, frame: &Frame<'a>, plan: &'a Plan) -> Flow<Portal<'a>> {
+        if plan.is_repeatable() || plan.writes_anywhere() {
+            let rows = self.collect(frame, plan).await?.into_rows().collect();
+            return Ok(Portal { rows, rest: None });
+        }
+        let snapshot = self.take_snapshot()?;
+        let rows = self.lazy_rows(frame, plan);
+        if snapshot.is_some() {
+            self.txn.set_command(rows.command.without_snapshot());
+        }
+        Ok(Portal { rows: VecDeque::new(), rest: Some((rows, snapshot)) })
+    }
+
+    /// Comes before any effect: waits until the rows that have been made so far have been used.
+    pub(super) async fn await_demand(&self) {
+        poll_fn(|_| match self.demand.get() {
+            Demand::Unmet => Poll::Ready(()),
+            Demand::Met | Demand::Suspended => {
+                self.demand.set(Demand::Suspended);
+                Poll::Pending
+            }
+        })
+        .await
+    }
+
+    /// Passes on what `step` makes of each row of the input, if anything.
+    pub(super) async fn map_rows(
+        &self,
+        frame: &Frame<'_>,
+        input: &Plan,
+        sink: Sink<'_>,
+        step: impl AsyncFn(Row) -> Flow<Option<Row>>,
+    ) -> Flow<bool> {
+        let mut input = self.lazy_rows(frame, input);
+        while let Some(rows) = input.next().await? {
+            for row in rows.into_rows() {
+                if let Some(row) = step(row).await?
+                    && !sink(&row)?
+                {
+                    return Ok(false);
+                }
+                super::breathe!(self);
+            }
+        }
+        Ok(true)
+    }
+
+    /// As in PostgreSQL, a write in `WITH` that nobody has read to its end is finished last.
+    pub(super) async fn with(
+        &self,
+        frame: &Frame<'_>,
+        slot: Slot,
+        inputs: &[Plan],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let source = RefCell::new(Some(self.lazy_rows(frame, &inputs[0])));
+        let table =
+            CommonTable { slot, source, batches: RefCell::default(), outer: frame.common_tables };
+        let mut inner = frame.fork();
+        inner.common_tables = Some(&table);
+        let wants_more = self.stream(&inner, &inputs[1], sink).await?;
+        if let Some(mut rest) = table.source.take().filter(|_| inputs[0].writes()) {
+            while rest.next().await?.is_some() {}
+        }
+        Ok(wants_more)
+    }
+
+    pub(super) async fn read_common_table(
+        &self,
+        frame: &Frame<'_>,
+        slot: Slot,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let Some(tables) = frame.common_tables else { return Ok(true) };
+        for number in 0.. {
+            // Waiting here keeps a suspended reader from holding the table.
+            self.await_demand().await;
+            let Some(rows) = tables.batch(slot, number).await? else { break };
+            if !self.emit(&rows, sink).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

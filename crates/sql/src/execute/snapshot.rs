@@ -1,0 +1,206 @@
+//! What a statement sees of its own transaction's writes.
+//!
+//! The rule is PostgreSQL's. A statement reads the rows as they were when it began, and so do its
+//! views, subqueries and stable functions. A volatile function that it calls starts statements of
+//! its own, which see everything written so far. Constraints are checked against the latest rows.
+//! A statement changes only rows that are still as it saw them: it skips one that it has changed
+//! itself, and fails on one that a function or a trigger has changed.
+//!
+//! Most statements read all that they need before they write, and take no snapshot; `plan::command`
+//! finds the others. Partitions apply a snapshot by the command ids on the transaction's writes.
+//! Reference tables are in the catalog, of which the coordinator keeps the old version.
+
+use std::rc::Rc;
+
+use rustc_hash::FxHashSet;
+use shardline_store::{Space, Tree};
+use shardline_transaction::{Catalog, CommandId, Row, Txn};
+use shardline_value::Result;
+
+use super::access::{Answer, Spot, Verb};
+use super::{Change, Flow, Run};
+use crate::catalog::Relation;
+use crate::error;
+use crate::plan::{Expr, Gather, Operator, Plan};
+
+/// Keeps a snapshot open, and the job in the command that reads it.
+pub struct Snapshot<'a> {
+    run: &'a Run,
+    command: CommandId,
+    outer: CommandId,
+}
+
+/// The reference tables as an open snapshot sees them.
+pub(super) struct References {
+    command: CommandId,
+    catalog: Rc<Catalog>,
+    /// The keys that the command has changed itself.
+    changed: FxHashSet<(Space, Vec<u8>)>,
+}
+
+/// Lets the job see all writes for as long as it lives.
+pub struct Latest<'a> {
+    txn: &'a Txn,
+    outer: CommandId,
+}
+
+impl Drop for Snapshot<'_> {
+    fn drop(&mut self) {
+        self.run.references.borrow_mut().retain(|open| open.command != self.command);
+        self.run.txn.set_command(self.outer);
+    }
+}
+
+impl Drop for Latest<'_> {
+    fn drop(&mut self) {
+        self.txn.set_command(self.outer);
+    }
+}
+
+impl Run {
+    #[inline]
+    pub(super) fn has_snapshot(&self) -> bool {
+        self.txn.command().has_snapshot()
+    }
+
+    /// `None` in a stable function, which goes on with its caller's.
+    pub fn take_snapshot(&self) -> Flow<Option<Snapshot<'_>>> {
+        if self.has_snapshot() {
+            return Ok(None);
+        }
+        let (outer, command) = (self.txn.command(), self.txn.new_command()?);
+        let (catalog, changed) = (self.txn.catalog(), FxHashSet::default());
+        self.references.borrow_mut().push(References { command, catalog, changed });
+        self.txn.set_command(command);
+        Ok(Some(Snapshot { run: self, command, outer }))
+    }
+
+    #[inline]
+    pub fn see_latest(&self) -> Latest<'_> {
+        let outer = self.txn.command();
+        self.txn.set_command(outer.without_snapshot());
+        Latest { txn: &self.txn, outer }
+    }
+
+    fn with_references<T>(&self, act: impl FnOnce(&mut References) -> T) -> Option<T> {
+        let command = self.txn.command();
+        self.references.borrow_mut().iter_mut().rfind(|open| open.command == command).map(act)
+    }
+
+    /// The catalog that reference tables are read from.
+    #[inline]
+    pub(super) fn visible_catalog(&self) -> Rc<Catalog> {
+        self.with_references(|open| open.catalog.clone()).unwrap_or_else(|| self.txn.catalog())
+    }
+
+    /// Whether another partition would read newer reference tables than this statement may.
+    #[inline]
+    pub(super) fn has_older_references(&self) -> bool {
+        self.with_references(|open| !Rc::ptr_eq(&open.catalog, &self.txn.catalog())) == Some(true)
+    }
+
+    /// A copy of a piece that carries the snapshot's rows of the reference tables that it reads.
+    pub(super) fn with_visible_references(
+        &self,
+        gather: &Gather,
+        input: &Plan,
+    ) -> Result<(Gather, Plan)> {
+        let mut input = input.clone();
+        self.inline_references(&mut input)?;
+        Ok((gather.unpacked(), input))
+    }
+
+    fn inline_references(&self, plan: &mut Plan) -> Result<()> {
+        if let Operator::Scan(scan) = &plan.operator
+            && let relation = self.database.borrow().relation(scan.table)?
+            && relation.table.is_reference()
+        {
+            let catalog = self.visible_catalog();
+            let stored = catalog.rows.tree(relation.table.space).range(&[], None);
+            let rows = stored.map(|(key, row)| relation.decode_whole(key, row));
+            let mut rows =
+                Vec::from_iter(rows.map(|row| row.into_iter().map(Expr::Constant).collect()));
+            if scan.is_backward {
+                rows.reverse();
+            }
+            let conditions = scan.all_conditions(&relation.table);
+            *plan = Plan::leaf(Operator::Values(rows), plan.width).filter(conditions);
+        }
+        plan.inputs.iter_mut().try_for_each(|input| self.inline_references(input))
+    }
+
+    /// The version that the statement sees of a row that has just been read.
+    #[inline]
+    pub(super) fn visible_row(&self, space: Space, key: &[u8], latest: Option<Row>) -> Option<Row> {
+        if !self.has_snapshot() {
+            return latest;
+        }
+        self.txn.overwritten(space, key).map_or(latest, |overwritten| overwritten.row)
+    }
+
+    pub(super) fn note_reference_change(&self, space: Space, key: &[u8]) {
+        self.with_references(|open| open.changed.insert((space, key.to_vec())));
+    }
+
+    /// Which command has changed a row of a reference table since the snapshot, if any has.
+    pub(super) fn reference_changed_by(
+        &self,
+        latest: &Tree,
+        space: Space,
+        key: &[u8],
+    ) -> Option<CommandId> {
+        self.with_references(|open| {
+            if open.changed.contains(&(space, key.to_vec())) {
+                return Some(open.command);
+            }
+            (open.catalog.rows.get(space, key) != latest.get(key))
+                .then(|| open.command.without_snapshot())
+        })?
+    }
+
+    /// For each row, the command that has changed it since the snapshot, if any has.
+    pub(super) async fn changed_by<'r>(
+        &self,
+        relation: &Relation,
+        rows: impl Iterator<Item = &'r [shardline_value::Value]>,
+    ) -> Flow<Vec<Option<CommandId>>> {
+        let probes = rows.map(|row| Spot::of_row(self, relation, row).access(Verb::ChangedBy));
+        let commands =
+            self.exchange(probes.collect()).await?.into_iter().map(|answer| match answer {
+                Answer::ChangedBy(command) => Some(command),
+                _ => None,
+            });
+        Ok(commands.collect())
+    }
+
+    /// Drops the changes to rows that the statement has changed already.
+    pub(super) async fn skip_changed(
+        &self,
+        relation: &Relation,
+        changes: &mut Vec<Change<'_>>,
+    ) -> Flow<()> {
+        let commands = self.changed_by(relation, changes.iter().filter_map(|it| it.old)).await?;
+        let (mut commands, mut kept) = (commands.into_iter(), Vec::new());
+        for change in changes.drain(..) {
+            match change.old.and_then(|_| commands.next().flatten()) {
+                Some(command) => self.check_own(command, change.new.is_none())?,
+                None => kept.push(change),
+            }
+        }
+        *changes = kept;
+        Ok(())
+    }
+
+    /// Fails unless the command that has changed a row is the current one.
+    pub(super) fn check_own(&self, command: CommandId, deletes: bool) -> Result<()> {
+        if command == self.txn.command() {
+            return Ok(());
+        }
+        let verb = if deletes { "deleted" } else { "updated" };
+        Err(error!(
+            TRIGGERED_DATA_CHANGE_VIOLATION,
+            "tuple to be {verb} was already modified by an operation triggered by the current command"
+        )
+        .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows."))
+    }
+}

@@ -1,0 +1,86 @@
+//! Keeps a condition from raising an error that another condition was written to prevent.
+//!
+//! Later passes take conditions out of their order: they work out keys before reading any row, and
+//! send whatever they can to the rows ahead of calls of users' functions.
+
+use shardline_value::{Cast, Coercion, Value};
+
+use super::{Expr, Op, Operator, Plan};
+use crate::catalog::Database;
+
+pub fn simplify(database: &Database, plan: &mut Plan) {
+    plan.visit_plans_mut(&mut |plan| {
+        plan.operator.exprs_mut().into_iter().for_each(|expr| expr.visit_mut(&mut fold));
+        let conditions = match &mut plan.operator {
+            Operator::Filter(conditions) => conditions,
+            Operator::Join(join) => &mut join.conditions,
+            _ => return,
+        };
+        guard_values(conditions);
+        keep_behind_calls(database, conditions);
+    });
+}
+
+/// Drops the arguments that cannot affect a result, and their errors with them, as PostgreSQL does.
+fn fold(expr: &mut Expr) {
+    let Expr::Apply(op, arguments) = expr else { return };
+    let decisive = match op {
+        Op::Compare(_) | Op::Not => Value::Null,
+        Op::Function(function) if function.is_strict() => Value::Null,
+        Op::And => false.into(),
+        Op::Or => true.into(),
+        _ => return,
+    };
+    if arguments.iter().any(|argument| matches!(argument, Expr::Constant(it) if *it == decisive)) {
+        *expr = Expr::Constant(decisive);
+    }
+}
+
+/// Tests the conditions that need no row first. In `x <> 0 AND id = 4 / x`, the key is NULL unless
+/// they hold.
+fn guard_values(conditions: &mut Vec<Expr>) {
+    fn guard(expr: &mut Expr, test: &Expr) {
+        if expr.is_steady() && may_fail(expr) {
+            *expr = Expr::Apply(Op::Case, vec![test.clone(), expr.clone(), Expr::NULL]);
+        } else if let Expr::Apply(_, arguments) = expr {
+            arguments.iter_mut().for_each(|argument| guard(argument, test));
+        }
+    }
+    let guards: Vec<Expr> = conditions.extract_if(.., |condition| condition.is_steady()).collect();
+    if !guards.is_empty() {
+        let test = Expr::Apply(Op::And, guards.clone());
+        conditions.iter_mut().for_each(|condition| guard(condition, &test));
+        conditions.splice(0..0, guards);
+    }
+}
+
+/// In `is_number(v) AND v::int > 1`, makes the cast part of the condition with the call.
+fn keep_behind_calls(database: &Database, conditions: &mut Vec<Expr>) {
+    // One that writes is called only for the rows that pass the other conditions, as in PostgreSQL.
+    let is_test = |expr: &Expr| matches!(expr, Expr::Apply(Op::Routine(id), _) if database.function(*id).is_ok_and(|f| !f.footprint.writes));
+    let Some(first) = conditions.iter().position(|condition| condition.contains(&is_test)) else {
+        return;
+    };
+    let fails_on_rows = |expr: &Expr| can_raise(expr) && !expr.uses_only(|_| false);
+    let is_held =
+        |condition: &mut Expr| condition.contains(&is_test) || condition.contains(&fails_on_rows);
+    let held: Vec<Expr> = conditions.extract_if(first.., is_held).collect();
+    conditions.push(Expr::Apply(Op::And, held));
+}
+
+fn may_fail(expr: &Expr) -> bool {
+    expr.contains(&can_raise)
+}
+
+/// Whether its outermost operation can fail. The functions that are listed often name keys.
+fn can_raise(expr: &Expr) -> bool {
+    match expr {
+        Expr::Apply(Op::Cast(cast), _) => {
+            Cast::find(cast.source(), cast.target(), Coercion::Implicit).is_none()
+        }
+        Expr::Apply(Op::Function(function), _) => {
+            !["lower", "upper", "now", "~~"].contains(&function.name())
+        }
+        _ => false,
+    }
+}

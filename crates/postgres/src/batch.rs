@@ -131,7 +131,7 @@ impl Connection<'_> {
         let (client, is_whole) = (&frontend.client, first && then == Then::Commit);
         let find_home =
             || frontend.engine.home(&client.catalog(), client.partition_count(), script);
-        let home = is_whole.then(find_home).flatten();
+        let home = is_whole.then(|| self.alarm.during(limit, find_home)).flatten();
         let queue = home.map(|home| frontend.partition_queues.queue(home));
         let mut slots = [None, None];
         for (slot, queue) in

@@ -61,6 +61,12 @@ impl Listener<'_> {
         self.signal.raised.set(false);
     }
 
+    /// Tells whether there is a request, and leaves it there.
+    pub fn probe(&self) -> impl Fn() -> bool + use<> {
+        let signal = self.signal.clone();
+        move || signal.raised.get()
+    }
+
     pub fn poll_canceled(&self, cx: &mut Context<'_>) -> Poll<()> {
         if self.signal.raised.take() {
             return Poll::Ready(());

@@ -8,6 +8,7 @@ use shardline_transaction::Age;
 use shardline_value::{SqlError, SqlState};
 
 use crate::Frontend;
+use crate::alarm::Alarm;
 use crate::batch::{Batch, Then};
 use crate::cancel::Listener;
 use crate::extended::{Portals, Statements};
@@ -23,6 +24,7 @@ pub struct Connection<'a> {
     pub frontend: &'a Frontend,
     pub link: &'a mut Link,
     pub listener: Listener<'a>,
+    pub alarm: &'a Alarm,
     pub settings: Scopes,
     /// The settings at login, which DISCARD ALL goes back to.
     pub initial_settings: Rc<Settings>,
@@ -65,11 +67,13 @@ impl<'a> Connection<'a> {
     pub fn new(
         frontend: &'a Frontend,
         link: &'a mut Link,
+        alarm: &'a Alarm,
         settings: Rc<Settings>,
     ) -> Connection<'a> {
         Connection {
             frontend,
             link,
+            alarm,
             listener: frontend.connections.listen(),
             settings: Scopes::new(settings.clone()),
             initial_settings: settings.clone(),
@@ -86,6 +90,7 @@ impl<'a> Connection<'a> {
     }
 
     pub async fn serve(mut self) -> Closed {
+        self.alarm.listen(self.listener.probe());
         for (name, value) in self.settings.current.news(None) {
             self.link.output.parameter_status(name, value);
         }
@@ -153,7 +158,7 @@ impl<'a> Connection<'a> {
 
     async fn query(&mut self, text: &str) -> Handled {
         self.forget_unnamed();
-        let statements = self.frontend.engine.parse_simple(text)?;
+        let statements = self.timed(|| self.frontend.engine.parse_simple(text))?;
         if statements.is_empty() {
             self.link.output.signal(Signal::EmptyQuery);
         }
@@ -173,6 +178,16 @@ impl<'a> Connection<'a> {
             }
         }
         self.sync().await
+    }
+
+    /// Makes a call of the engine that a cancel request or `statement_timeout` can stop.
+    pub fn timed<T>(&self, call: impl FnOnce() -> Result<T, SqlError>) -> Result<T, SqlError> {
+        let result = self.alarm.during(self.settings.current.statement_timeout, call);
+        result.inspect_err(|error| {
+            if error.code == SqlState::QUERY_CANCELED {
+                self.listener.clear()
+            }
+        })
     }
 
     /// Runs what has been gathered and, unless the client has opened a block, commits.

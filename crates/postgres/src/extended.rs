@@ -159,7 +159,7 @@ impl Connection<'_> {
         if name.is_empty() {
             self.statements.remove(name);
         }
-        let mut statements = self.frontend.engine.parse(text)?;
+        let mut statements = self.timed(|| self.frontend.engine.parse(text))?;
         let statement = statements.pop();
         if !statements.is_empty() {
             let message = "cannot insert multiple commands into a prepared statement";
@@ -208,11 +208,14 @@ impl Connection<'_> {
         // waits to be told, need a round trip to be sure of. Some clients block a thread meanwhile.
         if matches!(self.link.socket.next_tag(), Some(b'B' | b'S'))
             && let Some(catalog) = self.transaction.catalog().or_else(|| client.settled_catalog())
-            && let Ok(prepared) = engine.prepare(&catalog, query, declared)
         {
-            return Ok(prepared);
+            match self.timed(|| engine.prepare(&catalog, query, declared)) {
+                Err(error) if error.code != SqlState::QUERY_CANCELED => {}
+                result => return Ok(result?),
+            }
         }
-        Ok(engine.prepare(&*self.current_catalog().await?, query, declared)?)
+        let catalog = self.current_catalog().await?;
+        Ok(self.timed(|| engine.prepare(&catalog, query, declared))?)
     }
 
     /// The catalog with every committed change, and with the transaction's own.

@@ -12,6 +12,7 @@
 //! thousands of them touches fewer cache lines for each payment.
 
 mod admission;
+mod alarm;
 mod batch;
 mod cancel;
 mod connection;
@@ -32,6 +33,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use admission::{Admission, PartitionQueues};
+use alarm::Alarm;
 use connection::Connection;
 use link::Link;
 pub use metrics::{Histogram, Metrics};
@@ -98,21 +100,21 @@ impl Frontend {
 
 /// Serves one client until it leaves. Spawn it on the node's thread.
 pub async fn serve(stream: TcpStream, frontend: Rc<Frontend>) {
-    let client = frontend.client.clone();
+    let (client, alarm) = (frontend.client.clone(), Rc::new(Alarm::default()));
     let pause = async |rest| {
         client.rest(rest).await;
-        None
+        alarm.check()
     };
     // A panic outside a guard may have left the conversation half-way, so it closes the connection.
-    _ = shardline_fiber::run(Box::pin(converse(stream, frontend)), pause).await;
+    _ = shardline_fiber::run(Box::pin(converse(stream, frontend, alarm.clone())), pause).await;
 }
 
-async fn converse(stream: TcpStream, frontend: Rc<Frontend>) {
+async fn converse(stream: TcpStream, frontend: Rc<Frontend>, alarm: Rc<Alarm>) {
     frontend.metrics.borrow_mut().connections_accepted += 1;
     let Ok(peer) = stream.set_nodelay(true).and_then(|()| stream.peer_addr()) else { return };
     let mut link = Link::new(stream);
     let closed = match Box::pin(startup::log_in(&frontend, &mut link, peer)).await {
-        Ok(settings) => Connection::new(&frontend, &mut link, settings).serve().await,
+        Ok(settings) => Connection::new(&frontend, &mut link, &alarm, settings).serve().await,
         Err(closed) => closed,
     };
     if let Closed::Fatal(error) = closed {

@@ -34,8 +34,8 @@ pub use cast::{Cast, Coercion};
 pub use context::Context;
 pub use error::{ErrorFields, Result, SqlError};
 pub use function::{
-    Function, Volatility, is_function, quote_identifier, quote_literal, resolve_function,
-    resolve_operator,
+    Function, Volatility, function_signatures, is_function, quote_identifier, quote_literal,
+    resolve_function, resolve_operator,
 };
 pub use numeric::Numeric;
 pub use overload::{NoOverload, Resolved, choose_overload, common_type};

@@ -76,7 +76,7 @@ pub(crate) enum Parameter {
 }
 
 impl Parameter {
-    fn concrete(self) -> Option<Type> {
+    pub fn concrete(self) -> Option<Type> {
         if let Self::Of(concrete) = self { Some(concrete) } else { None }
     }
 

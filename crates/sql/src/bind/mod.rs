@@ -15,6 +15,7 @@ mod row;
 mod scope;
 mod select;
 mod sets;
+mod shared;
 mod statement;
 mod subquery;
 mod window;

@@ -7,6 +7,7 @@ use pg_raw_parse::raw::SubLinkType;
 use shardline_value::{Coercion, Result, Type, Value, common_type, resolve_operator};
 
 use super::expression::all_of;
+use super::shared::Shared;
 use super::{Binder, Typed};
 use crate::parse::tree;
 use crate::plan::{Comparison, Expr, Op};
@@ -112,11 +113,11 @@ impl Binder<'_> {
                 let is_kept = [Type::DATE, Type::TIMESTAMP, Type::FLOAT4, Type::NAME]
                     .contains(&left.ty.base());
                 if is_kept && left.ty.base() != compared {
+                    let mut shared = Shared::default();
+                    let left = shared.operand(&mut self.slots, left);
                     let same = self.binary("=", left.clone(), right)?.expr;
-                    return Ok(Typed::new(
-                        Expr::apply(Op::Case, vec![same, Expr::NULL, left.expr]),
-                        left.ty,
-                    ));
+                    let kept = Expr::apply(Op::Case, vec![same, Expr::NULL, left.expr]);
+                    return Ok(Typed::new(shared.finish(kept), left.ty));
                 }
                 let ty =
                     if left.ty.is_integer() && compared.is_integer() { left.ty } else { compared };
@@ -124,13 +125,16 @@ impl Binder<'_> {
             }
             AEXPR_IN => self.in_list(symbol, left, tree::members(right)),
             AEXPR_BETWEEN | AEXPR_NOT_BETWEEN | AEXPR_BETWEEN_SYM | AEXPR_NOT_BETWEEN_SYM => {
-                let value = self.expression(left)?;
+                let (value, mut shared) = (self.expression(left)?, Shared::default());
+                let value = shared.operand(&mut self.slots, value);
                 let bounds = self.expressions(tree::members(right))?;
+                let bounds = shared.operands(&mut self.slots, bounds);
                 let mut within = self.between(&value, &bounds[0], &bounds[1])?;
                 if matches!(operation.kind, AEXPR_BETWEEN_SYM | AEXPR_NOT_BETWEEN_SYM) {
                     let swapped = self.between(&value, &bounds[1], &bounds[0])?;
                     within = Expr::apply(Op::Or, vec![within, swapped]);
                 }
+                let within = shared.finish(within);
                 let is_negated =
                     matches!(operation.kind, AEXPR_NOT_BETWEEN | AEXPR_NOT_BETWEEN_SYM);
                 Ok(Typed::boolean(if is_negated { within.negated() } else { within }))
@@ -159,7 +163,6 @@ impl Binder<'_> {
     }
 
     fn between(&mut self, value: &Typed, low: &Typed, high: &Typed) -> Result<Expr> {
-        [value, low, high].into_iter().try_for_each(check_copyable)?;
         let above = self.binary(">=", value.clone(), low.clone())?;
         let below = self.binary("<=", value.clone(), high.clone())?;
         Ok(all_of(vec![above.expr, below.expr]))
@@ -177,8 +180,9 @@ impl Binder<'_> {
         let Some((left, right)) = pairs.pop() else { refuse!("comparing rows of no fields") };
         let mut result = self.binary(symbol, left, right)?;
         // Working back from the last field: each earlier one decides, unless it is equal.
+        let mut shared = Shared::default();
         while let Some((left, right)) = pairs.pop() {
-            [&left, &right].into_iter().try_for_each(check_copyable)?;
+            let [left, right] = [left, right].map(|side| shared.operand(&mut self.slots, side));
             let equal = self.binary("=", left.clone(), right.clone())?.expr;
             result.expr = match symbol {
                 "=" => all_of(vec![equal, result.expr]),
@@ -195,14 +199,15 @@ impl Binder<'_> {
                 _ => refuse!("the operator {symbol} between rows"),
             };
         }
-        Ok(result)
+        Ok(Typed::new(shared.finish(result.expr), result.ty))
     }
 
     /// As in PostgreSQL, the choices that need no row are brought to one type with the value, if
     /// there is one, and tested as an array. The others are compared one by one.
     fn in_list(&mut self, symbol: &str, left: Node, list: Vec<Node>) -> Result<Typed> {
         let is_negated = symbol == "<>";
-        let value = self.fields(left)?;
+        let (value, mut shared) = (self.fields(left)?, Shared::default());
+        let value = shared.operands(&mut self.slots, value);
         let mut choices =
             list.into_iter().map(|node| self.fields(node)).collect::<Result<Vec<_>>>()?;
         let is_listed =
@@ -223,15 +228,9 @@ impl Binder<'_> {
             tests.push(self.compare_rows(symbol, value.clone(), choice)?.expr);
         }
         let is_conjunction = is_negated || tests.len() == 1;
-        Ok(Typed::boolean(if is_conjunction { all_of(tests) } else { Expr::apply(Op::Or, tests) }))
+        let test = if is_conjunction { all_of(tests) } else { Expr::apply(Op::Or, tests) };
+        Ok(Typed::boolean(shared.finish(test)))
     }
-}
-
-fn check_copyable(value: &Typed) -> Result<()> {
-    if !value.expr.may_be_copied() {
-        bail!(STATEMENT_TOO_COMPLEX, "an operand that is needed twice is too complex");
-    }
-    Ok(())
 }
 
 fn paired(left: Vec<Typed>, right: Vec<Typed>) -> Result<impl Iterator<Item = (Typed, Typed)>> {

@@ -38,6 +38,9 @@ impl Binder<'_> {
             }
             (ANY_SUBLINK | ALL_SUBLINK, _) => return self.quantified(link, rows, captures),
             (EXPR_SUBLINK, [column]) => (SubqueryKind::Scalar, column.ty),
+            (ARRAY_SUBLINK, [column]) if column.ty.element().is_some() => {
+                refuse!("an array of several dimensions")
+            }
             (ARRAY_SUBLINK, [column]) => (SubqueryKind::Array, column.ty.array()),
             (EXPR_SUBLINK | ARRAY_SUBLINK, _) => {
                 bail!(SYNTAX_ERROR, "subquery must return only one column")
@@ -152,7 +155,9 @@ impl Binder<'_> {
         let mut left = self.fields(link.testexpr())?;
         let mut right: Vec<Typed> = rows.outputs().collect();
         check_widths(&left, &right)?;
-        if left.len() > 1 {
+        if left.is_empty() {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot compare rows of zero length");
+        } else if left.len() > 1 {
             let array = self.once(SubqueryKind::Rows, rows.plan, captures);
             let mut conditions = Vec::new();
             // That each field is among its column's values adds nothing, but may name a key.

@@ -93,8 +93,21 @@ impl Relation {
         Ok(())
     }
 
+    /// A key is decoded by its column's type. If a bug has given a value another, this statement
+    /// fails, and not every later one that reads the row.
+    #[inline]
+    fn encode_key(&self, values: &[Value], column: usize, bytes: &mut Vec<u8>) {
+        let (start, ty) = (bytes.len(), self.table.columns[column].ty);
+        key::encode(&values[column], bytes);
+        if !(ty.is_integer() && matches!(values[column], Value::Int(_))) {
+            let mut encoded = &bytes[start..];
+            key::skip(&mut encoded, ty);
+            assert!(encoded.is_empty(), "a value of a key is not of its column's type");
+        }
+    }
+
     pub fn append_key(&self, values: &[Value], bytes: &mut Vec<u8>) {
-        self.table.key.iter().for_each(|&column| key::encode(&values[column], bytes));
+        self.table.key.iter().for_each(|&column| self.encode_key(values, column, bytes));
     }
 
     pub fn key(&self, values: &[Value]) -> Vec<u8> {
@@ -189,7 +202,7 @@ impl Relation {
 
     pub fn index_key(&self, index: &Index, values: &[Value]) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(32);
-        index.columns.iter().for_each(|&column| key::encode(&values[column], &mut bytes));
+        index.columns.iter().for_each(|&column| self.encode_key(values, column, &mut bytes));
         if !Relation::must_be_unique(index, values) {
             self.append_key(values, &mut bytes);
         }

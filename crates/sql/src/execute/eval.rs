@@ -199,6 +199,7 @@ impl<'a> Frame<'a> {
                 None => bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record is not assigned yet"),
             },
             (Op::RowText, [row]) => row.as_array().map(|fields| self.row_text(fields)).into(),
+            (Op::Template(template), _) => self.eval(template, values)?,
             (Op::InSorted, [value, array]) => {
                 array.as_array().and_then(|set| is_in(value, set)).into()
             }

@@ -61,6 +61,8 @@ pub enum Op {
     },
     /// `x = ANY (array)`, for a sorted array.
     InSorted,
+    /// An expression whose row is the arguments, so that it can use each of them several times.
+    Template(Box<Expr>),
 
     // These evaluate only the arguments that they need.
     And,
@@ -178,6 +180,7 @@ impl Op {
         match self {
             Op::Function(function) => function.volatility(),
             Op::Cast(cast) => cast.volatility(),
+            Op::Template(template) if !template.is_immutable() => Volatility::Stable,
             Op::Quantified { test, .. } => test.volatility(),
             Op::RowText | Op::Aggregate(_) | Op::Window(_) | Op::Set(_) => Volatility::Stable,
             Op::Once(_) => Volatility::Stable,

@@ -1,5 +1,6 @@
 //! Parses the structure of a body: its parameters, blocks, declarations and handlers.
 
+use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_value::{Result, SqlState, Type};
 
 use super::cursor::Cursor;
@@ -7,6 +8,7 @@ use super::program::*;
 use crate::bind::Precedence;
 use crate::catalog::{Language, Parameter, Returns, Routine};
 use crate::execute::ITEM_STEPS;
+use crate::parse::lexer::Lexer;
 use crate::parse::tree::Tree;
 use crate::plan::Slot;
 use crate::{bail, error, parse, refuse};
@@ -18,7 +20,10 @@ pub struct Parser<'a> {
     pub cursor: Cursor<'a>,
     pub routine: &'a Routine,
     pub program: Program,
+    /// The variables in view, in the order of their slots.
     pub scope: Vec<Slot>,
+    /// The variables of each name. Some may have gone out of view.
+    by_name: FxHashMap<String, Vec<Slot>>,
     /// The blocks and loops around this point: each one's label, and whether it is a loop.
     pub enclosing: Vec<(Option<String>, bool)>,
     pub handlers_open: usize,
@@ -36,8 +41,9 @@ pub fn parse(routine: &Routine) -> Result<Program> {
         is_dynamic: false,
     };
     let cursor = Cursor::new(&routine.body);
-    let (scope, enclosing) = Default::default();
-    let mut parser = Parser { cursor, routine, program, scope, enclosing, handlers_open: 0 };
+    let (scope, by_name, enclosing) = Default::default();
+    let mut parser =
+        Parser { cursor, routine, program, scope, by_name, enclosing, handlers_open: 0 };
     parser.declare_parameters();
     match routine.language {
         Language::Sql => parser.plain_sql()?,
@@ -122,14 +128,30 @@ impl Parser<'_> {
             Declaration { name: name.into(), label, ty, is_constant: false, not_null: false };
         self.program.declarations.push(declaration);
         self.scope.push(slot);
+        let namesakes = self.by_name.entry(name.into()).or_default();
+        while namesakes.pop_if(|old| self.scope.binary_search(old).is_err()).is_some() {}
+        namesakes.push(slot);
         slot
     }
 
+    /// The variables in view that have this name, the innermost last.
+    fn named(&self, name: &str) -> impl DoubleEndedIterator<Item = Slot> + use<'_> {
+        let namesakes = self.by_name.get(name).into_iter().flatten().copied();
+        namesakes.filter(|slot| self.scope.binary_search(slot).is_ok())
+    }
+
     pub fn find(&self, label: Option<&str>, name: &str) -> Option<Slot> {
-        self.scope.iter().rev().copied().find(|slot| {
-            let declaration = &self.program.declarations[slot.0];
-            declaration.name == name && (label.is_none() || declaration.label.as_deref() == label)
+        self.named(name).rfind(|slot| {
+            label.is_none() || self.program.declarations[slot.0].label.as_deref() == label
         })
+    }
+
+    /// The variables that some text may refer to. To keep all that are in view would be quadratic.
+    fn mentioned_in(&self, text: &str) -> Vec<Slot> {
+        let names: FxHashSet<_> = Lexer::new(text).filter_map(|token| token.name()).collect();
+        let mut slots: Vec<_> = names.iter().flat_map(|name| self.named(name)).collect();
+        slots.sort_unstable();
+        slots
     }
 
     pub fn fragment(&mut self, sql: &str, purpose: Purpose) -> Result<FragmentId> {
@@ -139,7 +161,7 @@ impl Parser<'_> {
         })?;
         self.program.fragments.push(Fragment {
             sql: sql.into(),
-            scope: self.scope.clone(),
+            scope: self.mentioned_in(sql),
             purpose,
             is_whole: false,
         });
@@ -247,7 +269,7 @@ impl Parser<'_> {
             false => Kind::Reset(slot),
         };
         self.cursor.expect(";")?;
-        self.declare(&name, Declared::Written(ty.into(), self.scope.clone()));
+        self.declare(&name, Declared::Written(ty.into(), self.mentioned_in(ty)));
         let declaration = &mut self.program.declarations[slot.0];
         (declaration.is_constant, declaration.not_null) = (is_constant, not_null);
         // A frame starts out reset, so only a block that may be entered again needs it done.
@@ -263,6 +285,7 @@ impl Parser<'_> {
         let inputs = self.routine.parameters.iter().take_while(|parameter| parameter.is_input);
         match number.filter(|number| (1..=inputs.count()).contains(number)) {
             Some(number) if self.program.declarations[number - 1].name.is_empty() => {
+                self.by_name.entry(name.clone()).or_default().insert(0, Slot(number - 1));
                 self.program.declarations[number - 1].name = name;
             }
             _ => refuse!("ALIAS for anything but a parameter without a name"),

@@ -44,7 +44,7 @@ pub struct FragmentId(pub usize);
 /// A statement of SQL. An expression is a `SELECT` of it.
 pub struct Fragment {
     pub sql: String,
-    /// The variables in view, the innermost last.
+    /// The variables in view that it mentions, the innermost last.
     pub scope: Vec<Slot>,
     pub purpose: Purpose,
     /// Whether it is an expression that is assigned or returned, and so may be a whole row.

@@ -96,6 +96,20 @@ static BY_ID: LazyLock<HashMap<u32, Function>> = LazyLock::new(|| {
     by_id
 });
 
+/// The name, parameters and result of every function and operator. `None` is a polymorphic type.
+pub fn function_signatures() -> impl Iterator<Item = (&'static str, Vec<Option<Type>>, Option<Type>)>
+{
+    let mut all: Vec<_> = TABLE.all().collect();
+    all.sort_by_key(|definition| definition.id);
+    all.into_iter().map(|Definition { name, parameters, result, .. }| {
+        (
+            *name,
+            parameters.iter().map(|parameter| parameter.concrete()).collect(),
+            result.concrete(),
+        )
+    })
+}
+
 pub fn is_function(name: &str) -> bool {
     !TABLE.named(name).is_empty()
 }

@@ -77,35 +77,73 @@ impl Grammar {
         result.into_iter().for_each(|ty| self.add(&format!("{}_call", rule_of(ty)), &call));
     }
 
+    pub fn derive(&self, rule: &str, rng: &mut StdRng) -> Derivation {
+        let mut fuel = 1 << rng.random_range(0..6);
+        self.derive_with(rule, rng, &mut fuel)
+    }
+
+    /// Derives one part afresh. A statement that worked then gets past the binder with one odd part.
+    pub fn mutate(&self, derivation: &mut Derivation, rng: &mut StdRng) {
+        let mut skipped = rng.random_range(0..derivation.size());
+        let part = derivation.nth(&mut skipped).expect("it has that many parts");
+        *part = self.derive(&part.rule, rng);
+    }
+
     /// Once `fuel` references have been expanded, every rule takes its first choice.
-    pub fn derive(&self, rule: &str, rng: &mut StdRng, fuel: &mut u32) -> String {
+    fn derive_with(&self, rule: &str, rng: &mut StdRng, fuel: &mut u32) -> Derivation {
         let is_mistyped =
             self.types.iter().any(|ty| ty == rule) && rng.random_ratio(1, MISTYPED_ONE_IN);
         let choices = match rule.strip_suffix("_literal").or(rule.strip_suffix("_call")) {
             Some(_) if !self.rules.contains_key(rule) => &self.rules["literal"],
             _ => self.rules.get(if is_mistyped { "expr" } else { rule }).expect(rule),
         };
-        let is_leaf = !choices.iter().any(|choice| reference(choice).is_some());
-        let choice =
-            if *fuel == 0 && !is_leaf { &choices[0] } else { choices.choose(rng).unwrap() };
+        let must_end = *fuel == 0 && choices.iter().any(|choice| reference(choice).is_some());
+        let mut text = if must_end { &choices[0] } else { choices.choose(rng).unwrap() }.as_str();
         *fuel = fuel.saturating_sub(1);
-        self.expand(choice, rng, fuel)
+        let mut parts = Vec::new();
+        while let Some((before, inner, after)) = reference(text) {
+            let (inner, count) = match inner.split_at(inner.len() - 1) {
+                (inner, "?") => (inner, rng.random_ratio(1, 3).into()),
+                (inner, "*") => (inner, rng.random_range(0..4)),
+                (inner, "+") => (inner, rng.random_range(1..4)),
+                _ => (inner, 1),
+            };
+            // Those on the left must not use up all the fuel.
+            let kept = if reference(after).is_some() { rng.random_range(0..=*fuel) } else { 0 };
+            *fuel -= kept;
+            let items = (0..count).map(|_| self.derive_with(inner, rng, fuel)).collect();
+            *fuel += kept;
+            parts.push((before.into(), items));
+            text = after;
+        }
+        parts.push((text.into(), Vec::new()));
+        Derivation { rule: rule.into(), parts }
+    }
+}
+
+#[derive(Clone)]
+pub struct Derivation {
+    rule: String,
+    /// Some text, then a list.
+    parts: Vec<(String, Vec<Derivation>)>,
+}
+
+impl Derivation {
+    pub fn text(&self) -> String {
+        let list = |items: &[Derivation]| Vec::from_iter(items.iter().map(Self::text)).join(", ");
+        self.parts.iter().map(|(text, items)| format!("{text}{}", list(items))).collect()
     }
 
-    fn expand(&self, text: &str, rng: &mut StdRng, fuel: &mut u32) -> String {
-        let Some((before, rule, after)) = reference(text) else { return text.into() };
-        let (rule, count) = match rule.split_at(rule.len() - 1) {
-            (rule, "?") => (rule, rng.random_ratio(1, 3).into()),
-            (rule, "*") => (rule, rng.random_range(0..4)),
-            (rule, "+") => (rule, rng.random_range(1..4)),
-            _ => (rule, 1),
-        };
-        // Those on the left must not use up all the fuel.
-        let kept = if reference(after).is_some() { rng.random_range(0..=*fuel) } else { 0 };
-        *fuel -= kept;
-        let items: Vec<_> = (0..count).map(|_| self.derive(rule, rng, fuel)).collect();
-        *fuel += kept;
-        format!("{before}{}{}", items.join(", "), self.expand(after, rng, fuel))
+    fn size(&self) -> usize {
+        1 + self.parts.iter().flat_map(|(_, items)| items).map(Self::size).sum::<usize>()
+    }
+
+    fn nth(&mut self, skipped: &mut usize) -> Option<&mut Derivation> {
+        if *skipped == 0 {
+            return Some(self);
+        }
+        *skipped -= 1;
+        self.parts.iter_mut().flat_map(|(_, items)| items).find_map(|item| item.nth(skipped))
     }
 }
 

@@ -9,14 +9,17 @@ mod harness;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use grammar::Grammar;
+use grammar::{Derivation, Grammar};
 use harness::Cluster;
 use postgres::Client;
 use postgres::error::SqlState;
 use rand::prelude::*;
 
-const SHORT_RUN: Range<u64> = 0..12;
-const STATEMENTS_A_SEED: usize = 400;
+const SHORT_RUN: Range<u64> = 0..8;
+const STATEMENTS_A_SEED: usize = 24;
+const DDL_ROUNDS_A_SEED: usize = 3;
+/// How many tries each of those gets.
+const GENERATIONS: usize = 16;
 
 #[derive(Default)]
 struct Findings {
@@ -37,21 +40,17 @@ struct Session<'a> {
 impl Session<'_> {
     fn run(&mut self) {
         self.client.batch_execute(include_str!("schema.sql")).unwrap();
-        for _ in 0..STATEMENTS_A_SEED * 3 / 4 {
-            self.try_rule("statement");
+        for _ in 0..STATEMENTS_A_SEED {
+            self.evolve("statement", Self::attempt);
         }
         // Changes of schema are undone, or the grammar's names would soon mean nothing.
-        for _ in 0..STATEMENTS_A_SEED / 4 / 20 {
-            self.client.batch_execute("BEGIN").unwrap();
-            for rule in ["ddl", "ddl", "ddl", "use_of_ddl", "statement"].repeat(4) {
-                let is_alive = self.client.batch_execute("SAVEPOINT s").is_ok()
-                    && (self.try_rule(rule) || self.client.batch_execute("ROLLBACK TO s").is_ok());
-                if !is_alive {
-                    break;
-                }
+        self.client.batch_execute("BEGIN").unwrap();
+        for rule in ["ddl", "ddl", "use_of_ddl"].repeat(DDL_ROUNDS_A_SEED) {
+            if let Some(last) = self.evolve(rule, |own, sql| own.attempt_in_block(sql, false)) {
+                self.attempt_in_block(&last, true);
             }
-            self.client.batch_execute("ROLLBACK").unwrap();
         }
+        self.client.batch_execute("ROLLBACK").unwrap();
         // Whatever has been stored can be read and deleted.
         let tables =
             ["child", "t", "keyed"].map(|t| format!("SELECT * FROM {t}; DELETE FROM {t};"));
@@ -60,13 +59,35 @@ impl Session<'_> {
         cleaned.unwrap_or_else(|error| panic!("seed {}: {error:?}", self.seed));
     }
 
-    fn try_rule(&mut self, rule: &str) -> bool {
-        let mut fuel = 4 << self.rng.random_range(0..5);
-        let sql = self.grammar.derive(rule, &mut self.rng, &mut fuel);
+    /// Tries a statement and mutants of it, each made from the last that worked, which it returns.
+    fn evolve(&mut self, rule: &str, attempt: fn(&mut Self, &str) -> bool) -> Option<String> {
+        let mut working: Option<Derivation> = None;
+        for _ in 0..GENERATIONS {
+            let mut next = working.clone();
+            next.iter_mut().for_each(|it| self.grammar.mutate(it, &mut self.rng));
+            let next = next.unwrap_or_else(|| self.grammar.derive(rule, &mut self.rng));
+            if attempt(self, &next.text()) {
+                working = Some(next);
+            }
+        }
+        working.map(|it| it.text())
+    }
+
+    fn attempt_in_block(&mut self, sql: &str, is_kept: bool) -> bool {
+        self.client.batch_execute("SAVEPOINT s").unwrap();
+        let succeeded = self.attempt(sql);
+        // A timeout takes the savepoint with it.
+        if !(succeeded && is_kept) && self.client.batch_execute("ROLLBACK TO s").is_err() {
+            self.client.batch_execute("ROLLBACK; BEGIN").unwrap();
+        }
+        succeeded
+    }
+
+    fn attempt(&mut self, sql: &str) -> bool {
         // Prepared statements keep their literals, and give results in binary.
         let result = match self.rng.random() {
-            true => self.client.batch_execute(&sql),
-            false => self.client.query_typed(&sql, &[]).map(drop),
+            true => self.client.batch_execute(sql),
+            false => self.client.query_typed(sql, &[]).map(drop),
         };
         self.findings.statements += 1;
         self.findings.succeeded += usize::from(result.is_ok());
@@ -75,9 +96,9 @@ impl Session<'_> {
         if let Some(error) = error.as_db_error().filter(|it| *it.code() == SqlState::INTERNAL_ERROR)
         {
             let cause = format!("{}: {:.100}", error.message(), error.detail().unwrap_or_default());
-            let known = self.findings.bugs.entry(cause).or_insert((self.seed, sql.clone()));
+            let known = self.findings.bugs.entry(cause).or_insert((self.seed, sql.into()));
             if sql.len() < known.1.len() {
-                *known = (self.seed, sql);
+                *known = (self.seed, sql.into());
             }
         }
         false
@@ -100,5 +121,5 @@ fn no_statement_gives_an_internal_error() {
     println!("{statements} statements, of which {succeeded} succeeded");
     bugs.iter().for_each(|(cause, (seed, sql))| println!("{cause}\n  seed {seed}: {sql}"));
     assert!(bugs.is_empty(), "{} internal errors", bugs.len());
-    assert!(succeeded > statements / 10, "too few statements get past the binder");
+    assert!(succeeded > statements / 4, "too few statements get past the binder");
 }

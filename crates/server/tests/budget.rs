@@ -6,6 +6,7 @@ use std::fs;
 
 use harness::{Cluster, eventually};
 use postgres::Client;
+use postgres::error::SqlState;
 
 const MEMORY_LIMIT_MIB: u64 = 256;
 
@@ -86,4 +87,66 @@ fn a_greedy_statement_stays_within_the_memory_limit_and_gives_it_back() {
         client.batch_execute(&format!("INSERT INTO t VALUES ({number})")).unwrap();
     }
     eventually("the memory is given back", || memory(&cluster, 0, "VmRSS") < MEMORY_LIMIT_MIB / 3);
+}
+
+#[test]
+fn nesting_and_long_lists_cost_no_more_than_their_text() {
+    let cluster = Cluster::start_with(1, &["--", "--memory-limit", "256MiB"]);
+    let mut client = cluster.connect(0);
+    for (template, core) in [
+        ("(# IN (x, x, x))", "x"),
+        ("(# NOT IN (NOT x, false, false))", "x"),
+        ("(# BETWEEN x AND x)", "x"),
+        ("(x BETWEEN SYMMETRIC # AND x)", "x"),
+        ("((#, 1) >= (x, 1))", "x"),
+        ("((#, 1) IN ((x, 1), (x, 2)))", "x"),
+        ("((#, 1) IN (SELECT true, 1))", "x"),
+        ("(SELECT # IN (x, x))", "x"),
+        ("nullif(#, now())", "d"),
+    ] {
+        let nested = nest(template, core, 60);
+        let sql = format!(
+            "SELECT count(*) FROM (SELECT x, date '2020-01-01' + n d FROM generate_series(1, 2) n,
+             LATERAL (SELECT n > 0 x OFFSET 0) s) s WHERE {nested} = {core} GROUP BY {nested}, d"
+        );
+        let rows = client.query(&sql, &[]).unwrap_or_else(|error| panic!("{template}: {error:?}"));
+        assert_eq!(rows.len(), 2, "{template}");
+    }
+    let variables: String = (0..35_000).map(|n| format!("v{n} int := {n}; ")).collect();
+    let block = format!("DO $$ DECLARE {variables} BEGIN ASSERT v34999 = v1 + v34998; END $$");
+    client.batch_execute(&block).unwrap();
+}
+
+#[test]
+fn planning_at_the_gateway_obeys_the_timeout_and_cancel_requests() {
+    let cluster = Cluster::start_with(1, &["--", "--memory-limit", "2GiB"]);
+    let mut client = cluster.connect(0);
+    let folded = vec!["length(md5(repeat('x', 16000)))"; 1000].join(",");
+    let slow = format!("SELECT 1 FROM (VALUES {}) v", vec![format!("({folded})"); 50].join(","));
+    let token = client.cancel_token();
+    std::thread::scope(|scope| {
+        let planning = scope.spawn(|| client.prepare(&slow).map(drop));
+        while !planning.is_finished() {
+            token.cancel_query(postgres::NoTls).unwrap();
+        }
+        assert_eq!(planning.join().unwrap().unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+    });
+    let mut client = cluster.connect(0);
+    client.batch_execute("SET statement_timeout = 10").unwrap();
+    assert_eq!(client.prepare(&slow).unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+    assert_eq!(code_of(&mut client, &slow), "57014");
+}
+
+#[test]
+fn empty_rows_and_nested_arrays_are_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE tags (k int[] PRIMARY KEY)").unwrap();
+    for sql in [
+        "SELECT ROW() IN (SELECT)",
+        "SELECT ROW() = ALL (SELECT)",
+        "INSERT INTO tags VALUES (ARRAY(SELECT ARRAY[1000, 2]))",
+    ] {
+        assert_eq!(code_of(&mut client, sql), "0A000", "{sql}");
+    }
 }

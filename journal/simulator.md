@@ -55,7 +55,7 @@ been told apart since.
 Two things had hardly been simulated, since a dozen clients seldom reach them. Seeds from 2,000,000,000 on now do: 20,000 of them carry
 1,030,368 [passengers](shared-commits.md), where 100,000 ordinary ones carry 29,183; and their storms may run a single task a turn. Neither
 gave a wrong answer. What did turn up, by reading, was a crowd of 100 at a primary that could save nothing: 92 of them heard no error in 20 s,
-since being passed over for a question excused its silence without limit. That is [a story](../crates/simulator/src/story/outage.rs) now.
+since being passed over for a question excused its silence without limit. That is [a story](../crates/simulator/src/scenario/outage.rs) now.
 
 ## Where the test was wrong
 
@@ -113,7 +113,7 @@ get through their backlog, whatever the order.
 
 Nine mutants survived every storm, and for three no other check failed either. More random faults would not
 have helped, since each needs four or five in one exact order. So I worked out by hand, or from the model's
-counterexample, what each rule prevents, and [wrote that down as a story](../crates/simulator/src/story/stings.rs).
+counterexample, what each rule prevents, and [wrote that down as a story](../crates/simulator/src/scenario/directed.rs).
 Eight then failed within 1,000 seeds.
 
 Five of those first break an invariant that no client can see yet: two epochs of one number both hold. The

@@ -5,7 +5,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Mutex, Once};
 use std::time::Duration;
 
-use crate::story::{Plan, Story};
+use crate::scenario::{Plan, Scenario};
 use crate::{Counts, Violation, Waits};
 
 /// One seed in this many is run twice, to prove that it replays.
@@ -32,19 +32,19 @@ pub fn is_timed(seed: u64) -> bool {
 
 pub fn run(seed: u64) -> Run {
     let (plan, world) = Plan::draw(seed);
-    let story = Story::new(world);
-    let verdict = catch_panic(|| story.play(story.tell(&plan)));
-    let (simulated, fingerprint) = (crate::simulated_time(), story.world().fingerprint());
-    let waits = story.waits.take();
+    let scenario = Scenario::new(world);
+    let verdict = catch_panic(|| scenario.play(scenario.run(&plan)));
+    let (simulated, fingerprint) = (crate::simulated_time(), scenario.world().fingerprint());
+    let waits = scenario.waits.take();
     match verdict {
         Ok(verdict) => {
-            story.world().trace_statuses();
-            let counts = story.world().all_counts();
+            scenario.world().trace_statuses();
+            let counts = scenario.world().all_counts();
             Run { verdict, counts, simulated, fingerprint, waits }
         }
         Err(panic) => {
             // A node that broke half-way through a step might panic again if it were dropped.
-            std::mem::forget(story);
+            std::mem::forget(scenario);
             Run { verdict: Err(panic), counts: Counts::default(), simulated, fingerprint, waits }
         }
     }

@@ -6,7 +6,7 @@
 //!
 //! - `world`: machines, connections, disks and clocks.
 //! - `workload`: clients, and a small engine in the place of SQL.
-//! - `story`: what fails when, and what is demanded afterwards.
+//! - `scenario`: what fails when, and what is demanded afterwards.
 //! - `check`: the clients' history against the promises.
 //! - `epochs`: no seeds, but every order of events, for the rules of failover alone.
 //!
@@ -14,9 +14,9 @@
 
 mod campaign;
 mod check;
-mod dice;
 pub mod epochs;
-mod story;
+mod rng;
+mod scenario;
 mod waits;
 mod workload;
 mod world;
@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use campaign::{Campaign, Run, is_timed, run};
-pub use story::{
+pub use scenario::{
     FIRST_CROWDED_SEED, FIRST_HOT_SEED, ScaleReport, crowd_at_a_stranded_primary, report_orphaned,
     reports_during_moves, scale,
 };

@@ -68,7 +68,7 @@ const RARE_PATHS: &[&str] = &[
     "slice swept",
     "failover_from_degraded_node",
     "slow_path_bypassed",
-    "sting played out",
+    "directed test completed",
     "stream_repaired",
     "failover",
     "tardy branch ended",

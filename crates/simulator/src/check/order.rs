@@ -11,7 +11,7 @@ use std::fmt::Write;
 
 use super::history::{Entry, Moment};
 use super::model::{Mark, Model};
-use crate::dice::{millis, seconds};
+use crate::rng::{millis, seconds};
 use crate::workload::program::Seen;
 
 /// A history that needs more tries than this is reported, not passed.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use shardline_transaction::PartitionId;
 
 use super::program::{Slot, Step, Table, Write};
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 /// What a part of a program does.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, strum::VariantArray)]
@@ -61,7 +61,7 @@ pub struct Draft {
 
 pub struct Author<'a> {
     repertoire: &'a Repertoire,
-    dice: &'a Dice,
+    rng: &'a Rng,
     touched: Vec<PartitionId>,
     written: Vec<PartitionId>,
     /// A deferred job would run under a later catalog, so no program has both.
@@ -71,46 +71,46 @@ pub struct Author<'a> {
 }
 
 impl Repertoire {
-    pub fn draft(&self, dice: &Dice) -> Draft {
+    pub fn draft(&self, rng: &Rng) -> Draft {
         let (touched, written) = (Vec::new(), Vec::new());
         let mut author = Author {
             repertoire: self,
-            dice,
+            rng,
             touched,
             written,
             alters: false,
             defers: false,
             tries: 0,
         };
-        if self.payments > 0.0 && dice.chance(self.payments) {
+        if self.payments > 0.0 && rng.chance(self.payments) {
             return author.payment();
         }
-        let frozen = author.dice.chance(self.frozen);
+        let frozen = author.rng.chance(self.frozen);
         let mut parts: Vec<_> = if frozen {
             // Sometimes it already holds locks, or has work deferred, when it freezes.
             let before = author
-                .dice
+                .rng
                 .chance(0.3)
-                .then(|| author.motif(author.dice.pick(&[Motif::ReadBalances, Motif::ReadLists])));
+                .then(|| author.motif(author.rng.pick(&[Motif::ReadBalances, Motif::ReadLists])));
             let after = [Motif::Survey, Motif::ReadLists].map(|motif| author.motif(motif));
             before.into_iter().chain([vec![Step::Freeze]]).chain(after).collect()
         } else {
-            (0..author.dice.within(1..=self.length)).map(|_| author.any_motif()).collect()
+            (0..author.rng.within(1..=self.length)).map(|_| author.any_motif()).collect()
         };
-        if let Some(partition) = author.dice.pick_any(&author.written) {
+        if let Some(partition) = author.rng.pick_any(&author.written) {
             parts.push(vec![Step::Sign(partition)]);
         }
-        let home = author.dice.pick_any(&author.touched).filter(|_| author.dice.chance(0.9));
+        let home = author.rng.pick_any(&author.touched).filter(|_| author.rng.chance(0.9));
         Draft { parts, home, frozen }
     }
 
     /// A read of one row, or of one partition's table.
-    pub fn glance(&self, dice: &Dice) -> Step {
-        let table = dice.pick(&[Table::Accounts, Table::Lists]);
-        if dice.chance(0.3) {
+    pub fn glance(&self, rng: &Rng) -> Step {
+        let table = rng.pick(&[Table::Accounts, Table::Lists]);
+        if rng.chance(0.3) {
             Step::Scan(table, 0..Slot::MAX)
         } else {
-            Step::Read(table, dice.below(self.slots.into()) as Slot)
+            Step::Read(table, rng.below(self.slots.into()) as Slot)
         }
     }
 
@@ -123,13 +123,13 @@ impl Repertoire {
 impl Author<'_> {
     /// Most have the same home. Some do more, which may be anything at all.
     fn payment(mut self) -> Draft {
-        let home = if self.dice.chance(0.7) { PartitionId(1) } else { self.partition() };
-        let (slot, amount) = (self.slot(), self.dice.pick(&[-3, -2, -1, 1, 2, 3]));
+        let home = if self.rng.chance(0.7) { PartitionId(1) } else { self.partition() };
+        let (slot, amount) = (self.slot(), self.rng.pick(&[-3, -2, -1, 1, 2, 3]));
         let (other, other_slot) = self.account();
         let debit = vec![Step::Write(slot, Write::Add(-amount)), Step::Read(Table::Accounts, slot)];
         // Both legs are in one part, since a block goes on after a part has failed.
         let mut steps = vec![Step::Visit(vec![(home, debit)])];
-        if self.dice.chance(0.3) {
+        if self.rng.chance(0.3) {
             steps.extend(self.any_motif());
         }
         steps.extend(self.arrange(vec![(other, vec![Step::Claim(other_slot, amount)])]));
@@ -138,7 +138,7 @@ impl Author<'_> {
     }
 
     fn any_motif(&mut self) -> Vec<Step> {
-        let motif = self.dice.pick(&self.repertoire.motifs);
+        let motif = self.rng.pick(&self.repertoire.motifs);
         self.motif(motif)
     }
 
@@ -151,7 +151,7 @@ impl Author<'_> {
             Motif::HotTransfer => {
                 let mut accounts =
                     [self.account(), (PartitionId(self.repertoire.partitions / 2), 0)];
-                accounts.rotate_left(self.dice.below(2));
+                accounts.rotate_left(self.rng.below(2));
                 self.transfer(accounts, 4)
             }
             Motif::Sweep => {
@@ -162,7 +162,7 @@ impl Author<'_> {
             Motif::ReadBalances => self.several(false, Self::read_balance),
             Motif::ReadOneBalance => {
                 let hot = (PartitionId(self.repertoire.partitions / 2), 0);
-                let (partition, slot) = if self.dice.chance(0.5) { hot } else { self.account() };
+                let (partition, slot) = if self.rng.chance(0.5) { hot } else { self.account() };
                 self.touched.push(partition);
                 vec![Step::Visit(vec![(partition, vec![Step::Read(Table::Accounts, slot)])])]
             }
@@ -170,21 +170,21 @@ impl Author<'_> {
             Motif::ReadThenWrite => {
                 let (read, written) = (self.partition(), self.partition());
                 self.written.push(written);
-                let require = Step::Require { slot: self.slot(), exists: self.dice.chance(0.5) };
-                let check = if self.dice.chance(0.5) { require } else { self.read_list() };
+                let require = Step::Require { slot: self.slot(), exists: self.rng.chance(0.5) };
+                let check = if self.rng.chance(0.5) { require } else { self.read_list() };
                 let pieces = vec![(read, vec![check]), (written, vec![self.edit_list()])];
                 self.arrange(pieces)
             }
             Motif::ReadLists => self.several(false, Self::read_list),
             Motif::Purge => self.several(true, |author| Step::Purge(author.slots())),
             Motif::Survey => {
-                let table = self.dice.pick(&[Table::Accounts, Table::Lists]);
+                let table = self.rng.pick(&[Table::Accounts, Table::Lists]);
                 self.partition();
                 vec![self.repertoire.everywhere(&[Step::Scan(table, 0..Slot::MAX)])]
             }
-            Motif::Try if self.tries < 3 && self.dice.chance(0.7) => {
+            Motif::Try if self.tries < 3 && self.rng.chance(0.7) => {
                 self.tries += 1;
-                let (written, undo) = (self.written.len(), self.dice.chance(0.3));
+                let (written, undo) = (self.written.len(), self.rng.chance(0.3));
                 let steps = [self.any_motif(), self.any_motif()].concat();
                 if undo {
                     self.written.truncate(written);
@@ -193,28 +193,28 @@ impl Author<'_> {
             }
             Motif::Try => self.several(true, |author| {
                 let steps = vec![author.edit_list(), author.edit_list()];
-                Step::Try { steps, undo: author.dice.chance(0.3) }
+                Step::Try { steps, undo: author.rng.chance(0.3) }
             }),
-            Motif::Raise if self.dice.chance(0.3) => vec![Step::Raise],
-            Motif::Alter if !self.alters && !self.defers && self.dice.chance(0.2) => {
+            Motif::Raise if self.rng.chance(0.3) => vec![Step::Raise],
+            Motif::Alter if !self.alters && !self.defers && self.rng.chance(0.2) => {
                 self.alters = true;
                 let partition = self.partition();
                 self.written.push(partition);
-                vec![Step::ReadCatalog, Step::Alter { truncate: self.dice.chance(0.5) }]
+                vec![Step::ReadCatalog, Step::Alter { truncate: self.rng.chance(0.5) }]
             }
-            Motif::Alter if self.dice.chance(0.3) => vec![Step::ReadCatalog],
+            Motif::Alter if self.rng.chance(0.3) => vec![Step::ReadCatalog],
             Motif::Alter => self.several(false, |_| Step::ReadCatalog),
             Motif::Raise => self.motif(Motif::EditLists),
-            Motif::Reserve => vec![Step::Reserve(self.dice.within(1..=3).into())],
+            Motif::Reserve => vec![Step::Reserve(self.rng.within(1..=3).into())],
         }
     }
 
     fn transfer(&mut self, [from, to]: [(PartitionId, Slot); 2], most: u32) -> Vec<Step> {
-        let amount = i64::from(self.dice.within(1..=most));
+        let amount = i64::from(self.rng.within(1..=most));
         let mut leg = |(partition, slot), delta| {
             self.written.push(partition);
             let exact = Step::Write(slot, Write::Add(delta));
-            (partition, vec![if self.dice.chance(0.8) { Step::Claim(slot, delta) } else { exact }])
+            (partition, vec![if self.rng.chance(0.8) { Step::Claim(slot, delta) } else { exact }])
         };
         let legs = vec![leg(from, -amount), leg(to, amount)];
         self.arrange(legs)
@@ -223,11 +223,11 @@ impl Author<'_> {
     /// Does one or two things in each of up to three partitions.
     fn several(&mut self, writes: bool, step: impl Fn(&mut Self) -> Step) -> Vec<Step> {
         let mut pieces = Vec::new();
-        for _ in 0..self.dice.pick(&[1, 1, 2, 2, 3]) {
+        for _ in 0..self.rng.pick(&[1, 1, 2, 2, 3]) {
             let partition = self.partition();
             self.written.extend(writes.then_some(partition));
             let mut steps = vec![step(self)];
-            if self.dice.chance(0.3) {
+            if self.rng.chance(0.3) {
                 steps.extend([Step::Pause, step(self)]);
             }
             pieces.push((partition, steps));
@@ -237,11 +237,11 @@ impl Author<'_> {
 
     /// Sends pieces of work all at once, or one by one with some deferred.
     fn arrange(&mut self, pieces: Vec<(PartitionId, Vec<Step>)>) -> Vec<Step> {
-        if self.dice.chance(0.3) {
+        if self.rng.chance(0.3) {
             return vec![Step::Visit(pieces)];
         }
         let send = |(partition, steps)| {
-            let defer = !self.alters && self.dice.chance(self.repertoire.deferred);
+            let defer = !self.alters && self.rng.chance(self.repertoire.deferred);
             self.defers |= defer;
             if defer {
                 Step::Defer(partition, steps)
@@ -253,7 +253,7 @@ impl Author<'_> {
     }
 
     fn read_balance(&mut self) -> Step {
-        match self.dice.below(3) {
+        match self.rng.below(3) {
             0 => Step::Pin(self.slot()),
             1 => Step::Scan(Table::Accounts, self.slots()),
             _ => Step::Read(Table::Accounts, self.slot()),
@@ -261,7 +261,7 @@ impl Author<'_> {
     }
 
     fn read_list(&mut self) -> Step {
-        if self.dice.chance(0.5) {
+        if self.rng.chance(0.5) {
             Step::Read(Table::Lists, self.slot())
         } else {
             Step::Scan(Table::Lists, self.slots())
@@ -270,11 +270,11 @@ impl Author<'_> {
 
     fn edit_list(&mut self) -> Step {
         use Write::*;
-        Step::Write(self.slot(), self.dice.pick(&[Append, Append, Append, Insert, Delete, Delete]))
+        Step::Write(self.slot(), self.rng.pick(&[Append, Append, Append, Insert, Delete, Delete]))
     }
 
     fn partition(&mut self) -> PartitionId {
-        let partition = PartitionId(self.dice.within(0..=self.repertoire.partitions - 1));
+        let partition = PartitionId(self.rng.within(0..=self.repertoire.partitions - 1));
         self.touched.push(partition);
         partition
     }
@@ -284,11 +284,11 @@ impl Author<'_> {
     }
 
     fn slot(&mut self) -> Slot {
-        self.dice.below(self.repertoire.slots.into()) as Slot
+        self.rng.below(self.repertoire.slots.into()) as Slot
     }
 
     fn slots(&mut self) -> Range<Slot> {
         let (a, b) = (self.slot(), self.slot());
-        a.min(b)..if self.dice.chance(0.2) { Slot::MAX } else { a.max(b) + 1 }
+        a.min(b)..if self.rng.chance(0.2) { Slot::MAX } else { a.max(b) + 1 }
     }
 }

@@ -1,7 +1,7 @@
 //! What the simulated clients do, and how fast.
 //!
 //! A run lasts seconds, and a full load all that time would make it slow. So clients trickle, and
-//! rush when the story says so, which is mostly just before a fault.
+//! rush when the scenario says so, which is mostly just before a fault.
 
 mod author;
 mod interpreter;
@@ -22,7 +22,7 @@ pub use session::Session;
 use shardline_transaction::Client;
 
 use crate::check::History;
-use crate::dice::{Dice, micros};
+use crate::rng::{Rng, micros};
 use crate::world::{Agenda, HostId};
 
 pub struct Workload {
@@ -58,8 +58,8 @@ impl Workload {
         }
     }
 
-    pub fn session(self: &Rc<Self>, host: HostId, client: Client, dice: Dice) -> Session {
-        Session { workload: self.clone(), host, client, dice, age: None }
+    pub fn session(self: &Rc<Self>, host: HostId, client: Client, rng: Rng) -> Session {
+        Session { workload: self.clone(), host, client, rng, age: None }
     }
 
     pub fn rush(&self, transactions: u32) {
@@ -68,15 +68,15 @@ impl Workload {
     }
 
     /// Waits until a client should send again. False if it should leave instead.
-    async fn next_turn(&self, host: HostId, dice: &Dice) -> bool {
+    async fn next_turn(&self, host: HostId, rng: &Rng) -> bool {
         if self.hurried.get() == 0 && !self.closed.get() {
             let (waker, rushed) = oneshot::channel();
             self.resting.borrow_mut().push(waker);
             let rest = self.rest.get();
-            select(rushed, pin!(self.agenda.sleep(Some(host), dice.span(rest / 4, rest)))).await;
+            select(rushed, pin!(self.agenda.sleep(Some(host), rng.span(rest / 4, rest)))).await;
         }
         self.hurried.set(self.hurried.get().saturating_sub(1));
-        self.agenda.sleep(Some(host), dice.span(micros(5), micros(1000))).await;
+        self.agenda.sleep(Some(host), rng.span(micros(5), micros(1000))).await;
         !self.closed.get()
     }
 

@@ -12,14 +12,14 @@ use super::author::Draft;
 use super::interpreter::settings;
 use super::program::{Job, Report, Seen, Step, decode, encode};
 use crate::check::{EntryId, Kind, Outcome};
-use crate::dice::{Dice, micros, millis};
+use crate::rng::{Rng, micros, millis};
 use crate::world::HostId;
 
 pub struct Session {
     pub(super) workload: Rc<Workload>,
     pub(super) host: HostId,
     pub(super) client: Client,
-    pub(super) dice: Dice,
+    pub(super) rng: Rng,
     /// The age of the last block, if it was aborted.
     pub(super) age: Option<Age>,
 }
@@ -29,14 +29,14 @@ impl Session {
     pub async fn work(mut self) {
         let workload = self.workload.clone();
         let repertoire = &workload.repertoire;
-        while workload.next_turn(self.host, &self.dice).await {
+        while workload.next_turn(self.host, &self.rng).await {
             if self.client.partition_count() == 0 {
                 continue;
             }
-            let draft = repertoire.draft(&self.dice);
+            let draft = repertoire.draft(&self.rng);
             if matches!(&draft.parts[..], [part] if matches!(part[..], [Step::ReadCatalog])) {
                 self.read_catalog().await;
-            } else if self.dice.chance(repertoire.blocks) {
+            } else if self.rng.chance(repertoire.blocks) {
                 self.block(draft).await;
             } else {
                 let home = draft.home.unwrap_or_else(|| self.client.nearby());
@@ -52,12 +52,12 @@ impl Session {
         while !self.workload.closed.get() {
             self.workload
                 .agenda
-                .sleep(Some(self.host), self.dice.span(millis(30), millis(300)))
+                .sleep(Some(self.host), self.rng.span(millis(30), millis(300)))
                 .await;
             if self.client.partition_count() > 0 {
                 let home = self.client.nearby();
                 let glance =
-                    Step::Visit(vec![(home, vec![self.workload.repertoire.glance(&self.dice)])]);
+                    Step::Visit(vec![(home, vec![self.workload.repertoire.glance(&self.rng)])]);
                 self.whole(home, vec![glance], Some(millis(100))).await;
             }
         }
@@ -75,11 +75,11 @@ impl Session {
         let entry = self.begin(Kind::Whole, job);
         let result = match self.within(patience, &mut request).await {
             Some(result) => Some(result),
-            None if self.dice.chance(0.3) => None,
+            None if self.rng.chance(0.3) => None,
             None => {
                 request.cancel();
                 self.workload.history.borrow_mut().cancel(entry);
-                self.within(patience.filter(|_| self.dice.chance(0.8)), request).await
+                self.within(patience.filter(|_| self.rng.chance(0.8)), request).await
             }
         };
         let outcome = match result {
@@ -131,7 +131,7 @@ impl Session {
             self.sleep_up_to(self.workload.think).await;
         }
         self.workload.history.borrow_mut().ask_to_commit(whole, done, report.clone());
-        if self.dice.chance(0.05) {
+        if self.rng.chance(0.05) {
             return self.end(whole, Outcome::Refused(Failure::Aborted(Abort::Canceled)));
         }
         let patience = self.patience();
@@ -165,8 +165,8 @@ impl Session {
     }
 
     fn patience(&mut self) -> Option<Duration> {
-        let impatient = self.dice.chance(self.workload.repertoire.impatient);
-        impatient.then(|| self.dice.span(micros(20), millis(50)))
+        let impatient = self.rng.chance(self.workload.repertoire.impatient);
+        impatient.then(|| self.rng.span(micros(20), millis(50)))
     }
 
     async fn within<T>(
@@ -183,7 +183,7 @@ impl Session {
     }
 
     async fn sleep_up_to(&mut self, most: Duration) {
-        self.workload.agenda.sleep(Some(self.host), self.dice.span(micros(10), most)).await;
+        self.workload.agenda.sleep(Some(self.host), self.rng.span(micros(10), most)).await;
     }
 
     fn begin(&self, kind: Kind, job: Job) -> EntryId {

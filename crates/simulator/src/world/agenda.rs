@@ -21,7 +21,7 @@ pub(super) enum Event {
         host: HostId,
         sync: u64,
     },
-    /// Ends a sleep of one of a host's clients, or else of the story.
+    /// Ends a sleep of one of a host's clients, or else of the scenario.
     Alarm {
         host: Option<HostId>,
         bell: oneshot::Sender<()>,
@@ -54,7 +54,7 @@ impl Agenda {
 
     pub(super) fn advance(&self) -> Event {
         let next = self.events.borrow_mut().pop_first();
-        let ((at, _), event) = next.expect("the story always waits with an alarm set");
+        let ((at, _), event) = next.expect("the scenario always waits with an alarm set");
         self.now.set(at);
         TRACE_TIME.set(at);
         event

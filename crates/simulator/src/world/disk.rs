@@ -12,7 +12,7 @@ use shardline_transaction::replication::{LogWrite, WriteNumber};
 use super::agenda::Event;
 use super::process::Input;
 use super::{HostId, World};
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 /// What a disk holds for certain. A clone is a copy that a careless operator may put back later.
 #[derive(Clone, Default)]
@@ -29,12 +29,12 @@ impl Contents {
         self.writes().map(<[u8]>::len).sum()
     }
 
-    fn keep(&mut self, write: LogWrite, dice: &Dice) {
+    fn keep(&mut self, write: LogWrite, rng: &Rng) {
         self.writes.push(write.bytes.into());
         if let Some(keep) = write.keep {
             // The real log drops whole files, so what it keeps may start at any earlier write.
             let all = self.writes.len() - keep as usize;
-            self.writes.drain(..if dice.chance(0.7) { all } else { dice.below(all + 1) });
+            self.writes.drain(..if rng.chance(0.7) { all } else { rng.below(all + 1) });
         }
     }
 }
@@ -55,12 +55,12 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub(super) fn crash(&mut self, dice: &Dice) {
+    pub(super) fn crash(&mut self, rng: &Rng) {
         let all = self.unsynced.len();
-        let some = dice.below(all + 1);
-        let survivors = dice.pick(&[0, 0, some, all]);
+        let some = rng.below(all + 1);
+        let survivors = rng.pick(&[0, 0, some, all]);
         for write in std::mem::take(&mut self.unsynced).into_iter().take(survivors) {
-            self.contents.keep(write, dice);
+            self.contents.keep(write, rng);
         }
         self.syncing = 0;
         self.syncs += 1;
@@ -93,9 +93,9 @@ impl World {
         disk.syncs += 1;
         let now = self.agenda.now();
         let (slow_until, extra) = disk.slow;
-        let most = self.climate.sync + if now < slow_until { extra } else { Duration::ZERO };
+        let most = self.parameters.sync + if now < slow_until { extra } else { Duration::ZERO };
         let throttle = if now < disk.throttled.0 { disk.throttled.1 } else { Duration::ZERO };
-        let done = now + throttle + self.dice.span(most / 8, most);
+        let done = now + throttle + self.rng.span(most / 8, most);
         self.agenda.schedule(done, Event::SyncDone { host, sync: disk.syncs });
     }
 
@@ -110,7 +110,7 @@ impl World {
         let mut last = WriteNumber::default();
         for write in disk.unsynced.drain(..std::mem::take(&mut disk.syncing)) {
             last = write.number;
-            disk.contents.keep(write, &self.dice);
+            disk.contents.keep(write, &self.rng);
         }
         self.feed(host, Input::Synced(last));
         self.begin_sync(host);

@@ -1,7 +1,7 @@
 //! The simulated machines: everything that a real node would get from its operating system.
 //!
 //! One thread takes events in order of time, and all chance comes from the seed, so a run replays
-//! exactly. The world does nothing bad by itself; a [story](crate::story) decides what fails when.
+//! exactly. The world does nothing bad by itself: a [scenario](crate::scenario) injects the faults.
 
 mod agenda;
 mod disk;
@@ -26,7 +26,7 @@ use shardline_transaction::{Node, PartitionId};
 pub use trap::Bait;
 
 use crate::Counts;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::workload::Workload;
 use agenda::Event;
 use process::Process;
@@ -49,7 +49,7 @@ impl fmt::Debug for HostId {
 
 /// How the machines behave when nothing is wrong. Spans are the longest that are drawn.
 #[derive(Clone, Copy, Debug)]
-pub struct Climate {
+pub struct Parameters {
     pub delay: Duration,
     pub sync: Duration,
     /// From an input to the turn that takes it.
@@ -80,8 +80,8 @@ pub struct Host {
 
 pub struct World {
     pub agenda: Rc<Agenda>,
-    pub dice: Dice,
-    pub climate: Climate,
+    pub rng: Rng,
+    pub parameters: Parameters,
     pub workload: Rc<Workload>,
     pub hosts: Vec<Host>,
     pub obstacles: Vec<Obstacle>,
@@ -98,11 +98,11 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(dice: Dice, climate: Climate, workload: Workload) -> World {
+    pub fn new(rng: Rng, parameters: Parameters, workload: Workload) -> World {
         World {
             agenda: workload.agenda.clone(),
-            dice,
-            climate,
+            rng,
+            parameters,
             workload: Rc::new(workload),
             hosts: Vec::new(),
             obstacles: Vec::new(),

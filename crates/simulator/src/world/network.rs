@@ -12,7 +12,7 @@ use shardline_transaction::replication::{Hello, Incarnation, Peer};
 use super::agenda::Event;
 use super::process::Input;
 use super::{HostId, World};
-use crate::dice::{micros, millis};
+use crate::rng::{micros, millis};
 
 const DIAL_TIMEOUT: Duration = millis(300);
 const RESEND_TIMEOUT: Duration = millis(200);
@@ -140,7 +140,7 @@ impl World {
 
     pub(super) fn close(&mut self, host: HostId, to: HostId, link: u64) {
         let (since, other) = (self.agenda.now(), self.hosts[to.0].id);
-        let hinted = self.dice.chance(self.climate.hints);
+        let hinted = self.rng.chance(self.parameters.hints);
         let process = self.process_mut(host);
         if let Some(current) = process.links.get_mut(&to).filter(|it| it.number == link) {
             current.state = LinkState::Closed { since };
@@ -152,13 +152,13 @@ impl World {
 
     fn launch(&mut self, from: HostId, to: HostId, link: u64, cargo: Cargo) {
         let now = self.agenda.now();
-        let mut arrival = now + self.dice.span(self.climate.delay / 4, self.climate.delay);
+        let mut arrival = now + self.rng.span(self.parameters.delay / 4, self.parameters.delay);
         for obstacle in self.obstacles.iter().filter(|it| it.is_between(from, to, now)) {
             match obstacle.effect {
-                Effect::Delays(most) => arrival += self.dice.span(most / 16, most),
+                Effect::Delays(most) => arrival += self.rng.span(most / 16, most),
                 Effect::Lags(lag) => arrival += lag,
                 Effect::Resends(share) => {
-                    let losses = (0..5).take_while(|_| self.dice.chance(share)).count();
+                    let losses = (0..5).take_while(|_| self.rng.chance(share)).count();
                     arrival += RESEND_TIMEOUT * ((1 << losses) - 1);
                 }
                 Effect::Loses(_) | Effect::Holds => {}
@@ -180,7 +180,7 @@ impl World {
             self.obstacles.iter().filter(|it| it.is_between(flight.from, flight.to, now))
         {
             match obstacle.effect {
-                Effect::Loses(share) if self.dice.chance(share) => return,
+                Effect::Loses(share) if self.rng.chance(share) => return,
                 Effect::Holds => {
                     return self.agenda.schedule(obstacle.until, Event::Arrival(flight));
                 }
@@ -193,7 +193,7 @@ impl World {
     fn deliver(&mut self, Flight { from, to, link, sent, cargo }: Flight) {
         // What a process sent just before it died may never have left its machine.
         let died = self.hosts[from.0].died;
-        let unsent = sent <= died && died < sent + micros(200) && self.dice.chance(0.5);
+        let unsent = sent <= died && died < sent + micros(200) && self.rng.chance(0.5);
         let host = &mut self.hosts[to.0];
         if !host.powered || unsent && !matches!(cargo, Cargo::Reset) {
             return;

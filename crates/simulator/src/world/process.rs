@@ -21,7 +21,7 @@ use shardline_transaction::{Node, Task};
 use super::agenda::Event;
 use super::network::Links;
 use super::{HostId, World};
-use crate::dice::{micros, millis};
+use crate::rng::{micros, millis};
 use crate::workload::{Interpreter, Session};
 
 const JOIN_INTERVAL: Duration = millis(200);
@@ -111,26 +111,26 @@ impl World {
         if host.process.is_some() || host.gone {
             return;
         }
-        let incarnation = Incarnation(self.dice.bits());
+        let incarnation = Incarnation(self.rng.bits());
         let _span = tracing::error_span!("node", "{id}").entered();
         tracing::info!("starts as {} in incarnation {incarnation}", host.id);
         let mut config = Config::new(host.profile.clone(), incarnation);
         config.seeds = seeds;
-        config.checkpoint_bytes = self.climate.checkpoint_bytes;
-        config.chunk_bytes = self.climate.chunk_bytes;
-        config.crowd = self.climate.crowd;
-        config.polls_per_turn = self.climate.polls_per_turn;
+        config.checkpoint_bytes = self.parameters.checkpoint_bytes;
+        config.chunk_bytes = self.parameters.chunk_bytes;
+        config.crowd = self.parameters.crowd;
+        config.polls_per_turn = self.parameters.polls_per_turn;
         (config.aggregation_threshold, config.aggregators) =
-            (self.climate.aggregation_threshold, 1);
+            (self.parameters.aggregation_threshold, 1);
         // Nodes need not agree on it, and this way small clusters have deputies too.
-        config.max_direct_reporters = self.dice.pick(&[1, config.max_direct_reporters]);
+        config.max_direct_reporters = self.rng.pick(&[1, config.max_direct_reporters]);
         let mut replay = Replay::default();
         for write in host.disk.contents.writes() {
             replay.replay(write).expect("a node can read its own log");
         }
-        let drift = self.climate.drift;
-        let rate = u64::from(self.dice.within(1000 - drift..=1000 + drift));
-        let clock = Clock { offset: self.dice.bits() >> self.dice.within(24..=63), rate };
+        let drift = self.parameters.drift;
+        let rate = u64::from(self.rng.within(1000 - drift..=1000 + drift));
+        let clock = Clock { offset: self.rng.bits() >> self.rng.within(24..=63), rate };
         let now = self.agenda.now();
         let engine = Rc::new(Interpreter(self.workload.clone()));
         let node = Node::new(config, replay, engine, clock.read(now));
@@ -169,7 +169,7 @@ impl World {
         let host = &mut self.hosts[id.0];
         let process = host.process.take().expect("it was running");
         self.counts.add_all(process.node.counts());
-        host.disk.crash(&self.dice);
+        host.disk.crash(&self.rng);
         host.died = self.agenda.now();
         host.powered = death == Death::Kill;
         self.workload.history.borrow_mut().abandon(id);
@@ -183,7 +183,7 @@ impl World {
     /// Runs a client on a host, for as long as its process lives.
     pub fn spawn(&mut self, host: HostId, client: impl FnOnce(Session) -> Task<()>) {
         let Some(process) = &mut self.hosts[host.0].process else { return };
-        let session = self.workload.session(host, process.node.client(), self.dice.fork());
+        let session = self.workload.session(host, process.node.client(), self.rng.fork());
         process.clients.push(client(session));
         process.clients_woken.wake_by_ref();
         self.prod(host);
@@ -216,7 +216,7 @@ impl World {
 
     /// Lets a process run soon. The delay lets inputs gather, as they do on a busy node.
     pub(super) fn prod(&mut self, host: HostId) {
-        let delay = self.dice.span(micros(2), self.climate.turn);
+        let delay = self.rng.span(micros(2), self.parameters.turn);
         self.turn_by(host, self.agenda.now() + delay);
     }
 
@@ -242,7 +242,7 @@ impl World {
         let mut owed = !process.inbox.is_empty() || process.deadline <= time;
         // A node that wakes from a pause may serve its clients before it reads that it was deposed.
         let waiting = process.inbox.len();
-        let taken = if self.dice.chance(0.9) { waiting } else { self.dice.below(waiting + 1) };
+        let taken = if self.rng.chance(0.9) { waiting } else { self.rng.below(waiting + 1) };
         for input in self.process_mut(host).inbox.drain(..taken).collect::<Vec<_>>() {
             self.take_input(host, time, input);
         }

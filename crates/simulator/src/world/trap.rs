@@ -1,5 +1,5 @@
 //! Aims faults. A protocol step lasts microseconds and a run lasts seconds, so a fault at a random
-//! time would hardly ever hit one. A trap wakes the story in the very turn in which a step is taken.
+//! time would hardly ever hit one. A trap wakes the scenario in the very turn in which a step is taken.
 
 use std::collections::BTreeMap;
 
@@ -59,7 +59,7 @@ impl World {
                 Bait::EpochStep => {
                     let changes_epoch =
                         |step: &&str| EPOCH_STEPS.iter().any(|it| step.starts_with(it));
-                    (steps.iter().any(changes_epoch) && self.dice.chance(0.4)).then_some(host)
+                    (steps.iter().any(changes_epoch) && self.rng.chance(0.4)).then_some(host)
                 }
                 Bait::Step(step) => steps.contains(&step).then_some(host),
                 Bait::Copy(primary, partition) => Some(host).filter(|&host| {
@@ -69,7 +69,7 @@ impl World {
                             Some(CopyState::Copying { .. })
                         )
                 }),
-                Bait::Write => (wrote && self.dice.chance(0.15)).then_some(host),
+                Bait::Write => (wrote && self.rng.chance(0.15)).then_some(host),
                 Bait::Move => (wrote && !self.moving().is_empty()).then_some(host),
                 Bait::CommitDuringMove if wrote => self.moving_coordinators().first().copied(),
                 Bait::CommitDuringMove => None,
@@ -95,7 +95,7 @@ impl World {
         let sightings = self.traps.sightings.entry(step).or_default();
         *sightings += 1;
         // Falls so fast that everyday steps soon stop springing traps at all.
-        self.dice.chance(4.0 / f64::from(*sightings + 4).powi(2))
+        self.rng.chance(4.0 / f64::from(*sightings + 4).powi(2))
     }
 
     fn moving(&self) -> Vec<PartitionId> {

@@ -1,9 +1,10 @@
-//! What happens in a run, told from start to end: found a cluster, put it through trouble, heal
+//! What happens in a run, from start to end: found a cluster, put it through trouble, heal
 //! everything, and demand that it recovers and that its history keeps the promises.
 //!
-//! A story is an async function that runs between the world's events. It never holds the world
+//! A scenario is an async function that runs between the world's events. It never holds the world
 //! across an await.
 
+mod directed;
 mod ending;
 mod faults;
 mod membership;
@@ -13,7 +14,6 @@ mod reports;
 mod scale;
 mod service;
 mod slowness;
-mod stings;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -35,7 +35,7 @@ use shardline_transaction::replication::{MemberState, Status};
 
 use crate::Violation::{self, Stuck};
 use crate::check::EntryId;
-use crate::dice::{Dice, millis, seconds};
+use crate::rng::{Rng, millis, seconds};
 use crate::workload::Workload;
 use crate::workload::program::Step;
 use crate::world::{Contents, Flag, HostId, Ledger, World};
@@ -45,10 +45,10 @@ const PATIENCE: Duration = seconds(60);
 /// Far more events for each host than any run needs, so that a node that spins is caught.
 const MAX_EVENTS: u64 = 2_000_000;
 
-pub struct Story {
+pub struct Scenario {
     world: RefCell<World>,
     workload: Rc<Workload>,
-    dice: Dice,
+    rng: Rng,
     /// Whether the cluster has been whole, on several machines, since it last lost a disk.
     /// Only then do the promises allow it to lose another.
     redundant: Cell<bool>,
@@ -61,11 +61,11 @@ pub struct Story {
     pub waits: RefCell<Vec<(String, Duration)>>,
 }
 
-impl Story {
-    pub fn new(world: World) -> Story {
-        Story {
+impl Scenario {
+    pub fn new(world: World) -> Scenario {
+        Scenario {
             workload: world.workload.clone(),
-            dice: world.dice.fork(),
+            rng: world.rng.fork(),
             world: world.into(),
             redundant: Cell::new(false),
             draining_to_one: Cell::new(false),
@@ -106,7 +106,7 @@ impl Story {
         }
     }
 
-    pub async fn tell(&self, plan: &Plan) -> Result<(), Violation> {
+    pub async fn run(&self, plan: &Plan) -> Result<(), Violation> {
         self.world().ledger = Some(Ledger::default());
         self.bootstrap(&plan.machines).await?;
         self.rush();
@@ -119,7 +119,7 @@ impl Story {
             }
         }
         if plan.theme == Theme::Churn {
-            self.stings().await?;
+            self.directed_tests().await?;
         } else if plan.theme == Theme::Storm && plan.machines.iter().all(|&machine| machine == 0) {
             self.mislead_newcomer().await?;
         }
@@ -174,7 +174,7 @@ impl Story {
         }
     }
 
-    /// Runs a transaction of the story's own. None if it has not ended in time.
+    /// Runs a transaction of the scenario's own. None if it has not ended in time.
     async fn transact(
         &self,
         gateway: HostId,
@@ -199,7 +199,7 @@ impl Story {
     }
 
     fn rush(&self) {
-        let transactions = self.dice.within(5..=30);
+        let transactions = self.rng.within(5..=30);
         self.world().rush(transactions);
     }
 
@@ -212,12 +212,12 @@ impl Story {
     }
 
     fn sleep_between(&self, least: Duration, most: Duration) -> impl Future<Output = ()> + use<> {
-        self.sleep(self.dice.span(least, most))
+        self.sleep(self.rng.span(least, most))
     }
 
     fn any_host(&self) -> HostId {
         let present = self.world().present();
-        self.dice.pick(&present)
+        self.rng.pick(&present)
     }
 
     fn count(&self, what: &'static str) {

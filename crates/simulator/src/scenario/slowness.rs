@@ -6,25 +6,25 @@ use std::time::Duration;
 use futures::future::join;
 
 use super::service::TARGET;
-use super::{PATIENCE, Story};
+use super::{PATIENCE, Scenario};
 use crate::Violation::{self, Stuck};
-use crate::dice::{millis, seconds};
+use crate::rng::{millis, seconds};
 use crate::world::{Effect, HostId};
 
 /// How long a slow machine may go on holding others up.
 const NOTICE: Duration = seconds(5);
 
-impl Story {
+impl Scenario {
     pub(super) async fn slow_machine(&self) -> Result<(), Violation> {
         let victim = self.any_host();
         let victims = self.world().machine_of(victim);
         // A block holds its locks for as long as its own gateway takes, wherever the partitions are.
-        let lossy = self.workload.repertoire.blocks == 0.0 && self.dice.chance(0.7);
-        let (since, span) = (self.now(), self.dice.span(seconds(8), seconds(30)));
+        let lossy = self.workload.repertoire.blocks == 0.0 && self.rng.chance(0.7);
+        let (since, span) = (self.now(), self.rng.span(seconds(8), seconds(30)));
         let trouble = if lossy { "LossyMachine" } else { "SlowMachine" };
         match lossy {
             true => self.make_lossy(&victims, span),
-            false => self.throttle(&victims, self.dice.span(millis(200), millis(600)), span),
+            false => self.throttle(&victims, self.rng.span(millis(200), millis(600)), span),
         }
         self.do_without(trouble, &victims, since, span).await
     }
@@ -33,8 +33,8 @@ impl Story {
     pub(super) async fn hindered_machine(&self) -> Result<(), Violation> {
         let victim = self.any_host();
         let victims = self.world().machine_of(victim);
-        let (since, span) = (self.now(), self.dice.span(seconds(8), seconds(15)));
-        match self.dice.below(3) {
+        let (since, span) = (self.now(), self.rng.span(seconds(8), seconds(15)));
+        match self.rng.below(3) {
             0 => {
                 self.make_lossy(&victims, span);
                 self.do_without("LossyMachine with blocks", &victims, since, span).await
@@ -46,8 +46,8 @@ impl Story {
             _ => {
                 let mut others = self.world().present();
                 others.retain(|host| !victims.contains(host));
-                let other = self.world().machine_of(self.dice.pick(&others));
-                let delay = Effect::Lags(self.dice.span(millis(25), millis(100)));
+                let other = self.world().machine_of(self.rng.pick(&others));
+                let delay = Effect::Lags(self.rng.span(millis(25), millis(100)));
                 self.obstruct_both_ways(&victims, &other, delay, since + span);
                 self.do_without("SlowLink", &[], since, span).await
             }
@@ -66,7 +66,7 @@ impl Story {
         let told_at = self.now() + millis(400);
         while self.now() < until {
             tell(if self.now() < told_at { 0.0 } else { 0.7 });
-            let pause = self.dice.span(millis(30), millis(60));
+            let pause = self.rng.span(millis(30), millis(60));
             hosts.iter().for_each(|&host| self.world().pause(host, pause));
             self.sleep(pause + millis(5)).await;
         }
@@ -94,13 +94,13 @@ impl Story {
     }
 
     pub(super) async fn slow_cluster(&self) -> Result<(), Violation> {
-        let (all, span) = (self.world().present(), self.dice.span(seconds(3), seconds(10)));
+        let (all, span) = (self.world().present(), self.rng.span(seconds(3), seconds(10)));
         let takeovers = self.takeovers();
         self.count("all slow together");
-        if self.dice.chance(0.7) {
-            self.throttle(&all, self.dice.span(millis(50), seconds(1)), span);
+        if self.rng.chance(0.7) {
+            self.throttle(&all, self.rng.span(millis(50), seconds(1)), span);
         } else {
-            let delay = Effect::Delays(self.dice.span(millis(50), millis(200)));
+            let delay = Effect::Delays(self.rng.span(millis(50), millis(200)));
             self.obstruct(&all, &all, delay, self.now() + span);
         }
         self.keep_busy(span + seconds(5)).await;

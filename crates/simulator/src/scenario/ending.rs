@@ -4,10 +4,10 @@ use shardline_transaction::PartitionId;
 use shardline_transaction::replication::MemberState;
 
 use super::faults::Fault;
-use super::{PATIENCE, Story};
+use super::{PATIENCE, Scenario};
 use crate::Violation::{self, Stuck, Wrong};
 use crate::check::{self, AUDIT, EntryId, Outcome};
-use crate::dice::{millis, seconds};
+use crate::rng::{millis, seconds};
 use crate::workload::program::{Step, Write};
 use crate::world::{Contents, HostId, World};
 
@@ -15,7 +15,7 @@ use crate::world::{Contents, HostId, World};
 const MAX_IDLE_PARTITION_BYTES: u64 = 4000;
 const MAX_IDLE_LOG_BYTES: usize = 200_000;
 
-impl Story {
+impl Scenario {
     /// With every fault over, demands a whole cluster that serves, and then checks the history.
     pub(super) async fn heal(&self) -> Result<(), Violation> {
         tracing::info!("the trouble is over");
@@ -63,10 +63,10 @@ impl Story {
     /// An audit reads only the primaries. Most endings go on to prove the other copies too.
     pub(super) async fn epilogue(&self) -> Result<(), Violation> {
         self.until_whole(PATIENCE).await?;
-        let ending = self.dice.below(10);
+        let ending = self.rng.below(10);
         match ending {
             0..=3 => {
-                let fault = self.dice.pick(&[Fault::EmptyDisk, Fault::OldDisk]);
+                let fault = self.rng.pick(&[Fault::EmptyDisk, Fault::OldDisk]);
                 let victim = self.any_host();
                 let victims = self.world().machine_of(victim);
                 self.spoil_disks(&victims, fault);
@@ -83,7 +83,7 @@ impl Story {
     async fn lose_both_copies(&self) -> Result<(), Violation> {
         let statuses = self.world().statuses();
         let copies: Vec<_> = statuses.iter().flat_map(|status| &status.copies).collect();
-        let partition = self.dice.pick(&copies).partition;
+        let partition = self.rng.pick(&copies).partition;
         let holders: Vec<HostId> = (statuses.iter())
             .filter(|status| status.copies.iter().any(|copy| copy.partition == partition))
             .map(|status| self.world().host_of(status.profile.id()))
@@ -93,7 +93,7 @@ impl Story {
         }
         tracing::info!("fault: {holders:?} lose every copy of partition {partition}");
         self.count("every copy lost");
-        if self.dice.chance(0.5) {
+        if self.rng.chance(0.5) {
             holders.iter().for_each(|&host| self.replace_disk(host, Contents::default()));
             holders.iter().for_each(|&host| self.world().start(host));
         } else {
@@ -129,7 +129,7 @@ impl Story {
         };
         self.wait_out(PATIENCE, leftovers).await?;
         let world = self.world();
-        let limit = MAX_IDLE_LOG_BYTES + 2 * world.climate.checkpoint_bytes as usize;
+        let limit = MAX_IDLE_LOG_BYTES + 2 * world.parameters.checkpoint_bytes as usize;
         let log_bytes = |host: HostId| world.hosts[host.0].disk.contents.bytes();
         match world.present().into_iter().find(|&host| log_bytes(host) > limit) {
             Some(host) => Err(Stuck(format!("{host} keeps {} bytes of log", log_bytes(host)))),

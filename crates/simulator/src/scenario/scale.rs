@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use super::ending::unfinished_business;
 use super::faults::Fault;
-use super::{PATIENCE, Story};
+use super::{PATIENCE, Scenario};
 use crate::Violation;
 use crate::check::Kind;
-use crate::dice::{Dice, micros, millis, seconds};
+use crate::rng::{Rng, micros, millis, seconds};
 use crate::workload::program::Step;
 use crate::workload::{Motif, Repertoire, Workload};
-use crate::world::{Climate, HostId, Traffic, World};
+use crate::world::{HostId, Parameters, Traffic, World};
 
 const PARTITIONS_PER_NODE: u32 = 16;
 
@@ -32,13 +32,13 @@ pub struct Phase {
 /// Founds a cluster of this size, lets it idle, loads it, kills a node, changes the catalog and adds
 /// a node, and then checks the history.
 pub fn scale(nodes: usize, seed: u64) -> Result<ScaleReport, Violation> {
-    let story = Story::of_large_cluster(nodes, seed);
-    story.play(story.at_scale(nodes))
+    let scenario = Scenario::of_large_cluster(nodes, seed);
+    scenario.play(scenario.at_scale(nodes))
 }
 
-impl Story {
-    pub(super) fn of_large_cluster(nodes: usize, seed: u64) -> Story {
-        let climate = Climate {
+impl Scenario {
+    pub(super) fn of_large_cluster(nodes: usize, seed: u64) -> Scenario {
+        let parameters = Parameters {
             delay: millis(1),
             sync: millis(1),
             turn: micros(100),
@@ -64,7 +64,7 @@ impl Story {
         };
         // The clients stay out of the first phases, and are woken by a rush.
         let workload = Workload::new(repertoire, 1, seconds(100_000), millis(1));
-        Story::new(World::new(Dice::new(seed), climate, workload))
+        Scenario::new(World::new(Rng::new(seed), parameters, workload))
     }
 
     async fn at_scale(&self, nodes: usize) -> Result<ScaleReport, Violation> {

@@ -5,10 +5,10 @@ use std::time::Duration;
 use shardline_transaction::Failure;
 
 use super::faults::Fault;
-use super::{PATIENCE, Plan, Story};
+use super::{PATIENCE, Plan, Scenario};
 use crate::Violation::{self, Stuck};
 use crate::check::{Entry, Kind, Outcome};
-use crate::dice::{micros, millis, seconds};
+use crate::rng::{micros, millis, seconds};
 use crate::world::HostId;
 
 /// No client of a surviving node waits longer than this for one fault, whatever the load.
@@ -16,7 +16,7 @@ const PROMISED_LIMIT: Duration = seconds(1);
 /// Nor longer than this for a kill or a move.
 pub(super) const TARGET: Duration = millis(500);
 
-impl Story {
+impl Scenario {
     pub(super) async fn calm(&self, plan: &Plan) -> Result<(), Violation> {
         self.warm_up().await;
         for _ in 0..plan.membership_changes {
@@ -51,9 +51,9 @@ impl Story {
                 EmptyDisk,
                 OldDisk,
             ];
-            let (fault, victim) = (self.dice.pick(&faults), self.any_host());
+            let (fault, victim) = (self.rng.pick(&faults), self.any_host());
             let victims = self.world().machine_of(victim);
-            self.inflict(fault, &victims, self.dice.span(millis(50), seconds(3))).await;
+            self.inflict(fault, &victims, self.rng.span(millis(50), seconds(3))).await;
             self.rush();
             self.until_whole(PATIENCE).await?;
             let limit = if fault == Kill { TARGET } else { PROMISED_LIMIT };
@@ -61,7 +61,7 @@ impl Story {
             self.check_service(&format!("{fault:?}"), since, &victims, limit)?;
             self.until_whole(PATIENCE).await?;
         }
-        match self.dice.below(8) {
+        match self.rng.below(8) {
             0 => self.slow_machine().await,
             1 => self.slow_cluster().await,
             2 => self.hindered_machine().await,

@@ -1,4 +1,4 @@
-//! Stings: chains of faults, each aimed at one step, too exact for a storm to come upon.
+//! Directed tests: chains of faults, each aimed at one step, too exact for a storm to come upon.
 //!
 //! Each stays within the promises: the cluster is whole beforehand, and one disk at most is lost.
 //! Each was written against a rule whose removal no storm exposed, and names that rule's mutant.
@@ -10,21 +10,21 @@ use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{CopyState, NodeId};
 use strum::VariantArray;
 
-use super::Story;
+use super::Scenario;
 use super::faults::Fault;
 use crate::Violation;
 use crate::check::EntryId;
-use crate::dice::{millis, seconds};
+use crate::rng::{millis, seconds};
 use crate::workload::program::{Step, Table, Write};
 use crate::world::{Bait, Death, Effect, HostId};
 
-/// How long a sting waits for a step, before it gives up.
+/// How long a directed test waits for a step, before it gives up.
 const WAIT: Duration = seconds(2);
-/// For faults that last until the sting ends them.
+/// For faults that last until the directed test ends them.
 const FOREVER: Duration = Duration::MAX;
 
 #[derive(Clone, Copy, Debug, strum::VariantArray)]
-enum Sting {
+enum DirectedTest {
     /// A move goes through while the disks of those who consent to it stall: `consent-synced`.
     ForgetfulWitnesses,
     /// The same while the proposer's own disk stalls: `note-first`.
@@ -57,15 +57,15 @@ struct Cast {
     arbiter: HostId,
 }
 
-impl Story {
-    pub(super) async fn stings(&self) -> Result<(), Violation> {
-        for _ in 0..self.dice.pick(&[0, 1, 2]) {
+impl Scenario {
+    pub(super) async fn directed_tests(&self) -> Result<(), Violation> {
+        for _ in 0..self.rng.pick(&[0, 1, 2]) {
             self.recover().await?;
             self.copy_disks();
-            let sting = self.dice.pick(Sting::VARIANTS);
-            tracing::info!("fault: {sting:?}");
-            if self.sting(sting).await.is_some() {
-                self.count("sting played out");
+            let test = self.rng.pick(DirectedTest::VARIANTS);
+            tracing::info!("fault: {test:?}");
+            if self.directed_test(test).await.is_some() {
+                self.count("directed test completed");
             }
             self.world().obstacles.clear();
             self.stall_all_but(&self.hosts_but(&[]));
@@ -104,7 +104,7 @@ impl Story {
         };
         for _ in 0..if self.workload.repertoire.slots > 1 { 40 } else { 0 } {
             // Whether a call prepares goes by its length.
-            let padded = [vec![Step::Claim(0, 1)], vec![Step::Pause; self.dice.below(4)]].concat();
+            let padded = [vec![Step::Claim(0, 1)], vec![Step::Pause; self.rng.below(4)]].concat();
             let first = vec![
                 Step::Visit(vec![(home, vec![Step::Claim(0, -1)])]),
                 at_hot(&padded),
@@ -118,35 +118,35 @@ impl Story {
     }
 
     /// None if a step that it waits for never comes.
-    async fn sting(&self, sting: Sting) -> Option<()> {
+    async fn directed_test(&self, test: DirectedTest) -> Option<()> {
         let partitions = self.workload.repertoire.partitions;
-        let partition = PartitionId(self.dice.within(0..=partitions - 1));
+        let partition = PartitionId(self.rng.within(0..=partitions - 1));
         let cast = self.cast(partition, self.any_host())?;
         self.rush();
-        match sting {
-            Sting::ForgetfulWitnesses => {
+        match test {
+            DirectedTest::ForgetfulWitnesses => {
                 let (Cast { primary, .. }, learner) = self.provoke_move(cast).await?;
                 self.forget_all_but(primary, learner).await;
             }
-            Sting::ForgetfulProposer => {
+            DirectedTest::ForgetfulProposer => {
                 let (Cast { backup, .. }, learner) = self.provoke_move(cast).await?;
                 self.forget_all_but(backup, learner).await;
             }
-            Sting::DistractedWitness => self.distract_witness(cast).await?,
-            Sting::SecondThoughts => self.second_thoughts(cast).await?,
-            Sting::OrphanedDecision => self.orphan_decision(partition).await?,
-            Sting::UnfinishedCopies => self.interrupt_copies(cast).await?,
-            Sting::OvertakenReunion => self.overtake_reunion(cast).await?,
-            Sting::LateProposal => self.delay_proposal(cast).await?,
-            Sting::LateRequest => self.delay_request(cast).await,
-            Sting::LongerLoser => self.outgrow_winner(cast).await?,
+            DirectedTest::DistractedWitness => self.distract_witness(cast).await?,
+            DirectedTest::SecondThoughts => self.second_thoughts(cast).await?,
+            DirectedTest::OrphanedDecision => self.orphan_decision(partition).await?,
+            DirectedTest::UnfinishedCopies => self.interrupt_copies(cast).await?,
+            DirectedTest::OvertakenReunion => self.overtake_reunion(cast).await?,
+            DirectedTest::LateProposal => self.delay_proposal(cast).await?,
+            DirectedTest::LateRequest => self.delay_request(cast).await,
+            DirectedTest::LongerLoser => self.outgrow_winner(cast).await?,
         }
         Some(())
     }
 
     /// Returns, with the learner, in the turn in which the balancer's move back is proposed.
     async fn provoke_move(&self, cast: Cast) -> Option<(Cast, HostId)> {
-        self.bounce(self.dice.pick(&[cast.primary, cast.backup])).await;
+        self.bounce(self.rng.pick(&[cast.primary, cast.backup])).await;
         let proposer = self.await_step("switchover_to_learner").await?;
         let cast = self.cast(cast.partition, proposer).filter(|cast| cast.primary == proposer)?;
         let learns = |&host: &HostId| {
@@ -276,7 +276,7 @@ impl Story {
 
     async fn spoil_in_blackout(&self, spoilt: HostId, late: HostId) {
         self.cut_all_power();
-        self.spoil_disks(&[spoilt], self.dice.pick(&[Fault::EmptyDisk, Fault::OldDisk]));
+        self.spoil_disks(&[spoilt], self.rng.pick(&[Fault::EmptyDisk, Fault::OldDisk]));
         self.stall_all_but(&self.hosts_but(&[]));
         self.hosts_but(&[late]).into_iter().for_each(|host| self.world().start(host));
         self.keep_busy(seconds(1)).await;
@@ -296,8 +296,8 @@ impl Story {
 
     /// Long enough for a node to sync and for its message to arrive.
     fn moment(&self) -> Duration {
-        let climate = self.world().climate;
-        2 * (climate.sync + climate.turn) + climate.delay
+        let parameters = self.world().parameters;
+        2 * (parameters.sync + parameters.turn) + parameters.delay
     }
 
     fn stall_all_but(&self, working: &[HostId]) {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use shardline_transaction::Node;
 
-use super::{Plan, Story, Theme};
-use crate::dice::{micros, millis, seconds};
+use super::{Plan, Scenario, Theme};
+use crate::rng::{micros, millis, seconds};
 use crate::world::{Bait, Contents, Death, Effect, HostId, Obstacle};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, strum::VariantArray)]
@@ -63,10 +63,10 @@ impl Fault {
     };
 }
 
-impl Story {
+impl Scenario {
     pub(super) async fn sabotage(&self, plan: &Plan) {
         for _ in 0..plan.rounds {
-            let fault = self.dice.pick(&plan.faults);
+            let fault = self.rng.pick(&plan.faults);
             if matches!(fault, Fault::EmptyDisk | Fault::OldDisk | Fault::Ambush)
                 && !self.redundant.get()
             {
@@ -75,11 +75,11 @@ impl Story {
             self.copy_disks();
             let victim = self.choose_victim(plan).await;
             let victims =
-                if self.dice.chance(0.7) { self.world().machine_of(victim) } else { vec![victim] };
+                if self.rng.chance(0.7) { self.world().machine_of(victim) } else { vec![victim] };
             // A few last until clients give up, old copies are dropped and the balancer moves on.
-            let span = match plan.theme == Theme::Storm && self.dice.chance(0.02) {
-                true => self.dice.span(seconds(11), seconds(40)),
-                false => self.dice.span(plan.fault_span / 50, plan.fault_span),
+            let span = match plan.theme == Theme::Storm && self.rng.chance(0.02) {
+                true => self.rng.span(seconds(11), seconds(40)),
+                false => self.rng.span(plan.fault_span / 50, plan.fault_span),
             };
             self.inflict(fault, &victims, span).await;
         }
@@ -87,7 +87,7 @@ impl Story {
 
     /// Waits for a bad moment, and says for whom it is worst.
     async fn choose_victim(&self, plan: &Plan) -> HostId {
-        if !self.dice.chance(plan.aimed) {
+        if !self.rng.chance(plan.aimed) {
             self.sleep_between(millis(1), plan.fault_span).await;
             self.rush();
             self.sleep_between(micros(100), millis(10)).await;
@@ -95,21 +95,21 @@ impl Story {
         }
         let mut bait = match plan.theme {
             Theme::Churn => {
-                self.dice.pick(&[Bait::EpochStep, Bait::EpochStep, Bait::EpochStep, Bait::Write])
+                self.rng.pick(&[Bait::EpochStep, Bait::EpochStep, Bait::EpochStep, Bait::Write])
             }
-            _ => self.dice.pick(&[Bait::RareStep, Bait::RareStep, Bait::EpochStep, Bait::Write]),
+            _ => self.rng.pick(&[Bait::RareStep, Bait::RareStep, Bait::EpochStep, Bait::Write]),
         };
-        if plan.membership_changes > 0 && self.dice.chance(0.3) {
+        if plan.membership_changes > 0 && self.rng.chance(0.3) {
             self.lie_in_wait(Bait::Move, plan.fault_span).await;
             bait = Bait::CommitDuringMove;
         }
         self.rush();
         let caught = self.lie_in_wait(bait, plan.fault_span).await;
-        if self.dice.chance(0.3) {
+        if self.rng.chance(0.3) {
             self.sleep_between(micros(20), millis(5)).await;
         }
         // Another node may be the other end of the step.
-        caught.filter(|_| self.dice.chance(0.7)).unwrap_or_else(|| self.any_host())
+        caught.filter(|_| self.rng.chance(0.7)).unwrap_or_else(|| self.any_host())
     }
 
     pub(super) async fn lie_in_wait(&self, bait: Bait, patience: Duration) -> Option<HostId> {
@@ -134,18 +134,18 @@ impl Story {
             }
             Fault::Pause => victims.iter().for_each(|&host| self.world().pause(host, span)),
             Fault::Isolate => self.obstruct_both_ways(victims, &others, self.cut(), until),
-            Fault::OneWayCut if self.dice.chance(0.5) => {
+            Fault::OneWayCut if self.rng.chance(0.5) => {
                 self.obstruct(victims, &others, self.cut(), until);
             }
             Fault::OneWayCut => self.obstruct(&others, victims, self.cut(), until),
             Fault::PartialCut => {
-                let one = self.dice.pick_any(&others);
-                others.retain(|&host| Some(host) == one || self.dice.chance(0.2));
+                let one = self.rng.pick_any(&others);
+                others.retain(|&host| Some(host) == one || self.rng.chance(0.2));
                 self.obstruct_both_ways(victims, &others, self.cut(), until);
             }
             Fault::Severed => {
-                let one = self.dice.pick_any(&others);
-                others.retain(|&host| Some(host) == one || self.dice.chance(0.3));
+                let one = self.rng.pick_any(&others);
+                others.retain(|&host| Some(host) == one || self.rng.chance(0.3));
                 self.obstruct_both_ways(victims, &others, self.cut(), until);
                 for (victim, other) in pairs(victims, &others) {
                     self.refuse(victim, other);
@@ -155,38 +155,38 @@ impl Story {
             Fault::Tangle => {
                 let all = self.world().present();
                 for (from, to) in
-                    pairs(&all, &all).filter(|(from, to)| from != to && self.dice.chance(0.3))
+                    pairs(&all, &all).filter(|(from, to)| from != to && self.rng.chance(0.3))
                 {
                     self.obstruct(
                         &[from],
                         &[to],
                         self.cut(),
-                        self.now() + self.dice.span(span / 8, span),
+                        self.now() + self.rng.span(span / 8, span),
                     );
-                    if self.dice.chance(0.5) {
+                    if self.rng.chance(0.5) {
                         self.refuse(from, to);
                     }
                 }
             }
             Fault::Split => {
                 let (near, far): (Vec<_>, Vec<_>) =
-                    others.iter().partition(|_| self.dice.chance(0.4));
+                    others.iter().partition(|_| self.rng.chance(0.4));
                 self.obstruct_both_ways(&[victims, &near].concat(), &far, self.cut(), until);
             }
             Fault::LossyNetwork | Fault::SlowNetwork => {
                 let effect = match fault {
-                    Fault::LossyNetwork => Effect::Loses(self.dice.pick(&[0.02, 0.1, 0.4])),
-                    _ => Effect::Delays(self.dice.span(millis(10), seconds(1))),
+                    Fault::LossyNetwork => Effect::Loses(self.rng.pick(&[0.02, 0.1, 0.4])),
+                    _ => Effect::Delays(self.rng.span(millis(10), seconds(1))),
                 };
                 let all = self.world().present();
-                let near = if self.dice.chance(0.5) { victims } else { &all };
+                let near = if self.rng.chance(0.5) { victims } else { &all };
                 self.obstruct_both_ways(near, &all, effect, until);
             }
             Fault::Resets | Fault::FalseHints => {
                 return self.harass(fault, victims, &others, span).await;
             }
             Fault::SlowDisk => {
-                let slow = (until, self.dice.span(millis(20), seconds(1)));
+                let slow = (until, self.rng.span(millis(20), seconds(1)));
                 victims.iter().for_each(|host| self.world().hosts[host.0].disk.slow = slow);
             }
             Fault::StalledDisk => {
@@ -196,7 +196,7 @@ impl Story {
                 }
             }
             Fault::ClockJump => {
-                let jump = self.dice.span(millis(100), seconds(100_000));
+                let jump = self.rng.span(millis(100), seconds(100_000));
                 return victims.iter().for_each(|&host| self.world().jump_clock(host, jump));
             }
         }
@@ -220,14 +220,14 @@ impl Story {
             .flatten()
             .filter(|host| others.contains(host))
             .collect();
-        let Some(partner) = self.dice.pick_any(&partners) else { return };
+        let Some(partner) = self.rng.pick_any(&partners) else { return };
         others.retain(|&host| host != partner);
         self.rush();
-        let alone = self.dice.span(millis(5), millis(200));
+        let alone = self.rng.span(millis(5), millis(200));
 
         let pair = async {
             self.sleep(alone).await;
-            self.spoil_disks(victims, self.dice.pick(&[Fault::EmptyDisk, Fault::OldDisk]));
+            self.spoil_disks(victims, self.rng.pick(&[Fault::EmptyDisk, Fault::OldDisk]));
             join(
                 self.outage(victims, Death::PowerLoss, millis(1)),
                 self.outage(&[partner], Death::PowerLoss, span + millis(500)),
@@ -239,9 +239,9 @@ impl Story {
 
     pub(super) async fn blackout(&self, span: Duration) {
         let hosts = self.world().present();
-        let spread = self.dice.span(millis(1), span.max(millis(2)));
+        let spread = self.rng.span(millis(1), span.max(millis(2)));
         let outages = hosts.chunks(1).map(|host| {
-            self.outage(host, Death::PowerLoss, span / 4 + self.dice.span(spread / 100, spread))
+            self.outage(host, Death::PowerLoss, span / 4 + self.rng.span(spread / 100, spread))
         });
         join_all(outages).await;
     }
@@ -261,8 +261,8 @@ impl Story {
         }
         for &host in victims {
             let old = self.old_disks.borrow().get(&host).and_then(|copies| {
-                let age = self.dice.pick(&[1, 3, copies.len()]).min(copies.len());
-                self.dice.pick_any(&copies[copies.len() - age..])
+                let age = self.rng.pick(&[1, 3, copies.len()]).min(copies.len());
+                self.rng.pick_any(&copies[copies.len() - age..])
             });
             let old = old.filter(|_| fault == Fault::OldDisk);
             let what = if old.is_some() { "disk replaced by an old copy" } else { "disk emptied" };
@@ -281,9 +281,9 @@ impl Story {
     /// Breaks connections again and again, or only says that they broke.
     async fn harass(&self, fault: Fault, victims: &[HostId], others: &[HostId], span: Duration) {
         for _ in 0..8 {
-            let ends = [victims, others].map(|side| self.dice.pick_any(side));
+            let ends = [victims, others].map(|side| self.rng.pick_any(side));
             let [Some(one), Some(other)] = ends else { return };
-            let (from, to) = if self.dice.chance(0.5) { (one, other) } else { (other, one) };
+            let (from, to) = if self.rng.chance(0.5) { (one, other) } else { (other, one) };
             match fault {
                 Fault::Resets => self.world().reset(from, to),
                 _ => self.world().mislead(from, to),
@@ -298,7 +298,7 @@ impl Story {
     }
 
     fn cut(&self) -> Effect {
-        self.dice.pick(&[Effect::Loses(1.0), Effect::Holds])
+        self.rng.pick(&[Effect::Loses(1.0), Effect::Holds])
     }
 
     pub(super) fn obstruct(&self, from: &[HostId], to: &[HostId], effect: Effect, until: Duration) {

@@ -8,9 +8,9 @@ use shardline_transaction::PartitionId;
 use shardline_transaction::replication::MemberState;
 
 use super::faults::Fault;
-use super::{PATIENCE, Story};
+use super::{PATIENCE, Scenario};
 use crate::Violation::{self, Stuck};
-use crate::dice::{millis, seconds};
+use crate::rng::{millis, seconds};
 use crate::workload::program::{Step, Table};
 use crate::world::HostId;
 
@@ -21,36 +21,36 @@ const LIMIT: Duration = seconds(1);
 
 /// Runs overlapping reports while a node returns, and while a cluster of this size is doubled.
 pub fn reports_during_moves(nodes: usize, seed: u64) -> Result<(), Violation> {
-    let story = Story::of_large_cluster(nodes, seed);
-    story.world().climate.sync = millis(8);
-    story.play(async {
-        story.bootstrap(&(0..nodes).collect::<Vec<_>>()).await?;
-        story.inflict(Fault::Kill, &[HostId(nodes - 1)], seconds(2)).await;
-        story.report_until_whole("a return").await?;
-        (0..nodes).for_each(|_| story.add_node());
-        story.report_until_whole("a doubling").await?;
-        story.heal().await
+    let scenario = Scenario::of_large_cluster(nodes, seed);
+    scenario.world().parameters.sync = millis(8);
+    scenario.play(async {
+        scenario.bootstrap(&(0..nodes).collect::<Vec<_>>()).await?;
+        scenario.inflict(Fault::Kill, &[HostId(nodes - 1)], seconds(2)).await;
+        scenario.report_until_whole("a return").await?;
+        (0..nodes).for_each(|_| scenario.add_node());
+        scenario.report_until_whole("a doubling").await?;
+        scenario.heal().await
     })
 }
 
 /// A report's runner is lost for good, and a node that it has left views on is then drained.
 pub fn report_orphaned(nodes: usize, seed: u64) -> Result<(), Violation> {
     // The more partitions a report spans, the less often its views ask after it.
-    let story = Story::of_large_cluster(8 * nodes, seed);
-    story.play(async {
-        story.bootstrap(&(0..nodes).collect::<Vec<_>>()).await?;
+    let scenario = Scenario::of_large_cluster(8 * nodes, seed);
+    scenario.play(async {
+        scenario.bootstrap(&(0..nodes).collect::<Vec<_>>()).await?;
         let home = PartitionId(1);
-        let primary = story.world().nodes().next().map(|node| node.placements()[home.index()]);
-        let runner = story.world().host_of(primary.expect("there is a node").primary);
-        story.transact(runner, home, vec![Step::Freeze, Step::Sleep(PATIENCE)], SCAN).await;
-        story.lose(&[runner]);
-        story.declare(runner, MemberState::Lost).await?;
+        let primary = scenario.world().nodes().next().map(|node| node.placements()[home.index()]);
+        let runner = scenario.world().host_of(primary.expect("there is a node").primary);
+        scenario.transact(runner, home, vec![Step::Freeze, Step::Sleep(PATIENCE)], SCAN).await;
+        scenario.lose(&[runner]);
+        scenario.declare(runner, MemberState::Lost).await?;
         let stranger = HostId((runner.0 + nodes / 2) % nodes);
-        story.reach_state(stranger, MemberState::Draining, PATIENCE).await
+        scenario.reach_state(stranger, MemberState::Draining, PATIENCE).await
     })
 }
 
-impl Story {
+impl Scenario {
     async fn report_until_whole(&self, trouble: &str) -> Result<(), Violation> {
         let (since, is_over) = (self.now(), Cell::new(false));
         let moves = async {
@@ -63,7 +63,7 @@ impl Story {
         let reporter = async |(gateway, first): (HostId, Step)| {
             while !is_over.get() {
                 self.sleep_between(millis(10), SCAN).await;
-                let home = PartitionId(self.dice.within(0..=partitions - 1));
+                let home = PartitionId(self.rng.within(0..=partitions - 1));
                 let steps = vec![first.clone(), Step::Sleep(SCAN), report.clone()];
                 self.transact(gateway, home, steps, PATIENCE).await?;
             }

@@ -4,16 +4,16 @@ use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-pub struct Dice(RefCell<fastrand::Rng>);
+pub struct Rng(RefCell<fastrand::Rng>);
 
-impl Dice {
-    pub fn new(seed: u64) -> Dice {
-        Dice(fastrand::Rng::with_seed(seed).into())
+impl Rng {
+    pub fn new(seed: u64) -> Rng {
+        Rng(fastrand::Rng::with_seed(seed).into())
     }
 
-    /// Dice for another part of the run, whose draws do not disturb these.
-    pub fn fork(&self) -> Dice {
-        Dice(self.0.borrow_mut().fork().into())
+    /// A generator for another part of the run, whose draws do not disturb these.
+    pub fn fork(&self) -> Rng {
+        Rng(self.0.borrow_mut().fork().into())
     }
 
     pub fn bits(&self) -> u64 {

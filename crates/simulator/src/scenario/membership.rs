@@ -3,14 +3,14 @@
 use shardline_transaction::replication::{MemberState, Refusal, Status};
 
 use super::plan::Theme;
-use super::{PATIENCE, Plan, Story};
+use super::{PATIENCE, Plan, Scenario};
 use crate::Violation::{self, Stuck};
-use crate::dice::{millis, seconds};
+use crate::rng::{millis, seconds};
 use crate::world::{Death, HostId, World};
 
 const MAX_HOSTS: usize = 9;
 
-impl Story {
+impl Scenario {
     /// Changes members while faults go on, so a change may not get done.
     pub(super) async fn change_members(&self, plan: &Plan) {
         for _ in 0..plan.membership_changes {
@@ -25,11 +25,11 @@ impl Story {
             let world = self.world();
             (world.present().len(), world.machines_without(&[host]))
         };
-        if present == 1 || present < MAX_HOSTS && self.dice.chance(0.4) {
+        if present == 1 || present < MAX_HOSTS && self.rng.chance(0.4) {
             self.add_node();
             return Ok(());
         }
-        if theme != Theme::Calm && machines_left > 1 && self.dice.chance(0.3) {
+        if theme != Theme::Calm && machines_left > 1 && self.rng.chance(0.3) {
             if self.redundant.replace(false) {
                 self.lose(&[host]);
                 self.declare(host, MemberState::Lost).await?;
@@ -44,7 +44,7 @@ impl Story {
         let mut world = self.world();
         let shared = world.hosts[shared.0].machine;
         let fresh = world.hosts.iter().map(|host| host.machine + 1).max().unwrap_or(0);
-        let host = world.add_host(if self.dice.chance(0.2) { shared } else { fresh });
+        let host = world.add_host(if self.rng.chance(0.2) { shared } else { fresh });
         tracing::info!("operator: adds {host}");
         world.counts.add("node added");
         world.start(host);
@@ -60,7 +60,7 @@ impl Story {
             self.old_disks.borrow_mut().clear();
         }
         let mut result = self.reach_state(host, MemberState::Draining, patience).await;
-        if result.is_ok() && self.dice.chance(0.6) {
+        if result.is_ok() && self.rng.chance(0.6) {
             result = self.reach_state(host, MemberState::Removed, patience).await;
             self.world().hosts[host.0].gone = result.is_ok();
             self.count(if result.is_ok() { "node removed" } else { "removal given up" });

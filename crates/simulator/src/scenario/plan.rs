@@ -1,0 +1,164 @@
+//! What one seed is about: its cluster, its workload and its faults.
+
+use std::time::Duration;
+
+use strum::VariantArray;
+
+use super::faults::Fault;
+use crate::rng::{Rng, micros, millis};
+use crate::workload::{Motif, Repertoire, Workload};
+use crate::world::{Parameters, World};
+
+/// Seeds from here on have the same scenarios as the others, but their clients do little else than
+/// add to a few rows and read them. An ordinary workload seldom has two such reads close together.
+pub const FIRST_HOT_SEED: u64 = 1_000_000_000;
+/// From here on they queue for a few rows instead, and so share commits; and many fail or give up.
+pub const FIRST_CROWDED_SEED: u64 = 2_000_000_000;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Theme {
+    /// Nodes come and go as planned, and nothing fails. No takeover may happen.
+    Calm,
+    /// A whole cluster suffers one fault at a time. Clients must see no more than a short delay.
+    OneFault,
+    /// Faults overlap. Only safety is demanded until they end.
+    Storm,
+    /// A storm of many short faults, aimed at the changes of epoch of one or two partitions.
+    Churn,
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    pub theme: Theme,
+    pub is_hot: bool,
+    /// The machine of each founding node.
+    pub machines: Vec<usize>,
+    pub faults: Vec<Fault>,
+    /// How many faults can be under way at once, and how many follow each other.
+    pub saboteurs: u32,
+    pub rounds: u32,
+    /// The share of faults that wait for a protocol step.
+    pub aimed: f64,
+    /// The longest that a fault lasts, or that passes between two.
+    pub fault_span: Duration,
+    pub membership_changes: u32,
+}
+
+impl Plan {
+    pub fn is_timed(&self) -> bool {
+        matches!(self.theme, Theme::Calm | Theme::OneFault)
+    }
+
+    pub fn draw(seed: u64) -> (Plan, World) {
+        let rng = Rng::new(seed);
+        let is_hot = (FIRST_HOT_SEED..FIRST_CROWDED_SEED).contains(&seed);
+        let is_crowded = seed >= FIRST_CROWDED_SEED;
+        let theme = match rng.below(10) {
+            0 => Theme::Calm,
+            1 | 2 => Theme::OneFault,
+            3..=6 => Theme::Storm,
+            _ => Theme::Churn,
+        };
+        let stormy = matches!(theme, Theme::Storm | Theme::Churn);
+        let churning = theme == Theme::Churn;
+        let count = match theme {
+            Theme::OneFault => rng.pick(&[3, 4, 4, 5, 6]),
+            Theme::Churn => rng.pick(&[3, 4, 4, 4, 5]),
+            Theme::Calm | Theme::Storm => rng.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6]),
+        };
+        let mut machines: Vec<usize> = (0..count).collect();
+        for _ in 0..if churning { 0 } else { rng.pick(&[0, 0, 0, 0, 1, 2]) } {
+            machines.push(rng.below(count));
+        }
+        let plan = Plan {
+            theme,
+            is_hot,
+            faults: if churning {
+                [rng.taste(&Fault::SHARP), Fault::SHARP.to_vec()].concat()
+            } else {
+                rng.taste(Fault::VARIANTS)
+            },
+            saboteurs: rng.pick(if churning { &[2, 3, 4] } else { &[1, 2, 2, 3] }),
+            rounds: rng.within(if churning { 8..=25 } else { 2..=8 }),
+            aimed: rng.pick(if churning { &[0.7, 0.9] } else { &[0.0, 0.5, 0.9] }),
+            fault_span: millis(rng.pick(if churning {
+                &[400, 1000, 2000]
+            } else {
+                &[100, 1000, 2000, 4000]
+            })),
+            membership_changes: match theme {
+                Theme::Calm => rng.within(2..=5),
+                Theme::OneFault => 0,
+                Theme::Storm | Theme::Churn => rng.pick(&[0, 0, 1, 2, 4]) + u32::from(count == 1),
+            },
+            machines,
+        };
+        let parameters = Parameters {
+            delay: micros(rng.pick(if stormy { &[100, 1000, 8000] } else { &[100, 1000] })),
+            sync: micros(rng.pick(if stormy { &[200, 2000, 20_000] } else { &[200, 2000] })),
+            turn: micros(rng.pick(&[10, 100, 500])),
+            drift: rng.pick(if stormy { &[0, 1, 300] } else { &[0, 1] }),
+            hints: rng.pick(if theme == Theme::Storm { &[0.0, 0.5, 1.0, 1.0] } else { &[1.0] }),
+            checkpoint_bytes: rng.pick(&[500, 4000, 4000, 30_000]),
+            chunk_bytes: rng.pick(&[40, 200, 200, 2000]),
+            crowd: rng.pick(&[1, 2, 30]),
+            aggregation_threshold: rng.pick(&[10, 14_000]),
+            // So few that much can happen between the waking of a task and its running.
+            polls_per_turn: if is_crowded && stormy { rng.pick(&[1, 3, 2048]) } else { 2048 },
+        };
+        let mut repertoire = Repertoire {
+            partitions: rng.pick(if churning { &[1, 2, 2] } else { &[1, 2, 2, 3, 3, 4, 6, 8] }),
+            slots: rng.pick(&[1, 2, 4, 8]),
+            motifs: rng.taste(Motif::VARIANTS),
+            length: rng.within(1..=3),
+            blocks: rng.pick(&[0.0, 0.1, 0.5]),
+            frozen: rng.pick(&[0.0, 0.03, 0.2]),
+            impatient: rng.pick(&[0.0, 0.0, 0.1]),
+            onlookers: rng.chance(0.5),
+            deferred: 0.4,
+            payments: 0.0,
+        };
+        let most_clients = if churning { 1 } else { (12 / plan.machines.len() as u32).clamp(1, 4) };
+        let mut clients = rng.within(1..=most_clients);
+        if is_hot {
+            (repertoire, clients) = (heat(repertoire, &rng), most_clients);
+        } else if is_crowded {
+            let clients_in_all = if stormy { 16 } else { 12 };
+            (repertoire, clients) =
+                (crowd(repertoire, &rng), clients_in_all / plan.machines.len() as u32);
+        }
+        let rest = millis(rng.pick(&[200, 600]) * u64::from(clients));
+        let think = millis(rng.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));
+        tracing::info!("{plan:?}\n{parameters:?}\n{repertoire:?}, {clients} clients a node");
+        (plan, World::new(rng, parameters, Workload::new(repertoire, clients, rest, think)))
+    }
+}
+
+fn heat(ordinary: Repertoire, rng: &Rng) -> Repertoire {
+    let mut motifs = [[Motif::Transfer; 4], [Motif::ReadOneBalance; 4]].concat();
+    motifs.extend(rng.pick_any(&ordinary.motifs).filter(|_| rng.chance(0.5)));
+    Repertoire {
+        partitions: rng.within(2..=4),
+        slots: rng.pick(&[1, 1, 2]),
+        motifs,
+        length: rng.pick(&[1, 1, 2]),
+        blocks: ordinary.blocks / 4.0,
+        frozen: ordinary.frozen / 4.0,
+        deferred: 0.9,
+        ..ordinary
+    }
+}
+
+fn crowd(ordinary: Repertoire, rng: &Rng) -> Repertoire {
+    Repertoire {
+        partitions: rng.pick(&[2, 2, 3]),
+        slots: rng.pick(&[1, 1, 2]),
+        length: 1,
+        blocks: ordinary.blocks / 4.0,
+        frozen: ordinary.frozen / 4.0,
+        impatient: rng.pick(&[0.0, 0.1, 0.3]),
+        deferred: rng.pick(&[0.8, 1.0]),
+        payments: 0.85,
+        ..ordinary
+    }
+}

@@ -110,6 +110,11 @@ impl Connection<'_> {
         if let Some(assigned) = reply.assigned.take() {
             self.change_settings().adopt(assigned);
         }
+        for cursor in reply.cursors.drain(..) {
+            // The function could not know that an earlier statement had left one of this name.
+            _ = self.cursors.close(&cursor.name);
+            self.cursors.add(cursor)?;
+        }
         if then == Then::Commit && reply.error.is_none() && self.transaction.block.is_some() {
             reply.error = self.commit_block().await.err();
         }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_sql::{Scopes, Sequences, Settings, Statement};
+use shardline_sql::{Cursors, Scopes, Sequences, Settings, Statement};
 use shardline_transaction::Age;
 use shardline_value::{SqlError, SqlState};
 
@@ -33,6 +33,7 @@ pub struct Connection<'a> {
     pub sequences: Sequences,
     pub statements: Statements,
     pub portals: Portals,
+    pub cursors: Cursors,
     pub batch: Batch,
     pub transaction: Transaction,
     /// The age of the last block, if it was aborted. The next inherits it, so cannot starve.
@@ -81,6 +82,7 @@ impl<'a> Connection<'a> {
             sequences: Sequences::default(),
             statements: Statements::default(),
             portals: Portals::default(),
+            cursors: Cursors::default(),
             batch: Batch::default(),
             transaction: Transaction::default(),
             inherited_age: None,
@@ -172,6 +174,9 @@ impl<'a> Connection<'a> {
                     self.batch.changes_schema |= query.is_ddl();
                 }
                 Statement::Copy(copy) => self.copy(copy).await?,
+                Statement::Cursor(command) => {
+                    Box::pin(self.cursor_command(command, None, Shape::SIMPLE)).await?
+                }
                 Statement::Control(control) => {
                     Box::pin(self.control(control, Shape::SIMPLE)).await?
                 }

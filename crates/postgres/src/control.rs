@@ -9,7 +9,8 @@ use shardline_value::{Cast, Coercion, Result, SqlError, SqlState, Type, Value};
 
 use crate::batch::Then;
 use crate::connection::{Connection, Handled};
-use crate::results::{Cursor, Ending, Remainder, Shape, Sink};
+use crate::extended::result_type_changed;
+use crate::results::{Ending, Pending, Remainder, Shape, Sink};
 use crate::wire::Status;
 
 impl Connection<'_> {
@@ -220,8 +221,7 @@ impl Connection<'_> {
         match (&shape.described, &columns) {
             (None, Some(columns)) => self.link.output.row_description(columns, &shape.formats),
             (described, _) if *described != columns => {
-                let message = "cached plan must not change result type";
-                return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
+                return Err(result_type_changed().into());
             }
             _ => {}
         }
@@ -235,10 +235,10 @@ impl Connection<'_> {
         if let Some(row) = self.frontend.engine.constant_row(&catalog, query, &context) {
             return Ok(row);
         }
-        let (prepared, cursor) = (self.prepare(query, &[]).await?, Cursor::default());
-        self.defer(Sink::Cursor(cursor.clone())).push_prepared(&prepared, Vec::new());
+        let (prepared, pending) = (self.prepare(query, &[]).await?, Pending::default());
+        self.defer(Sink::Pending(pending.clone())).push_prepared(&prepared, Vec::new());
         self.run_batch(Then::Continue).await?;
-        let row = cursor.take().and_then(|mut result| result.rows.next()).unwrap_or_default();
+        let row = pending.take().and_then(|mut result| result.rows.next()).unwrap_or_default();
         let types = prepared.columns().into_iter().flat_map(|all| all.iter().map(|it| it.ty));
         Ok(row.into_iter().zip(types).collect())
     }
@@ -252,6 +252,7 @@ impl Connection<'_> {
         self.sequences = Sequences::default();
         self.statements.remove_named();
         self.portals.clear();
+        self.cursors.take_all();
         Ok(())
     }
 }

@@ -8,14 +8,14 @@ use std::rc::Rc;
 
 use hashbrown::HashMap;
 use shardline_fiber::guard;
-use shardline_sql::{Column, Control, Prepared, Query, Statement, Tag};
+use shardline_sql::{Column, Control, CursorCommand, Prepared, Query, Statement, Tag};
 use shardline_transaction::Catalog;
 use shardline_value::{Context, Result, SqlError, SqlState, Type, Value, utf8};
 
 use crate::batch::Then;
 use crate::connection::{Connection, Handled};
 use crate::link::Watch;
-use crate::results::{Cursor, Shape, Sink};
+use crate::results::{Pending, Shape, Sink};
 use crate::wire::{Bind, Format, Formats, Signal, Target, violation};
 use crate::{Frontend, refusal};
 
@@ -23,10 +23,11 @@ use crate::{Frontend, refusal};
 const NAMES_MAX: usize = 50_000;
 
 /// A statement as Parse or PREPARE leaves it.
+#[derive(Clone)]
 pub struct Parsed {
     /// None if its text was empty.
     statement: Option<Statement>,
-    /// Present for a query.
+    /// Present for a query, and for the declaration of a cursor.
     pub prepared: Option<Prepared>,
     parameters: Vec<Type>,
     columns: Option<Rc<[Column]>>,
@@ -55,7 +56,7 @@ struct Portal {
 
 enum PortalState {
     Bound(Vec<Value>),
-    Fetching(Cursor),
+    Fetching(Pending),
     Finished,
 }
 
@@ -188,6 +189,15 @@ impl Connection<'_> {
                 parsed.columns = prepared.columns().cloned();
                 parsed.prepared = Some(prepared);
             }
+            Statement::Cursor(CursorCommand::Declare { query, .. }) => {
+                let prepared = self.prepare(query, &parsed.parameters).await?;
+                parsed.parameters = prepared.parameters().to_vec();
+                parsed.prepared = Some(prepared);
+            }
+            Statement::Cursor(command) => {
+                self.run_batch(Then::Continue).await?;
+                parsed.columns = self.fetched_columns(command);
+            }
             Statement::Control(Control::Show(name)) => {
                 parsed.columns = Some(self.show_columns(name));
             }
@@ -230,7 +240,12 @@ impl Connection<'_> {
     }
 
     pub fn bind(&mut self, bind: Bind) -> Result<()> {
-        let parsed = self.statements.get(bind.statement)?.clone();
+        let mut parsed = self.statements.get(bind.statement)?.clone();
+        // A prepared `FETCH` may by now mean another cursor of the same name.
+        if let Some(Statement::Cursor(command)) = &parsed.statement {
+            parsed =
+                Rc::new(Parsed { columns: self.fetched_columns(command), ..(*parsed).clone() });
+        }
         if let Some(statement) = &parsed.statement {
             self.transaction.allow(statement)?;
         }
@@ -267,6 +282,13 @@ impl Connection<'_> {
                 output.parameter_description(&parsed.parameters);
                 (parsed, &Formats::TEXT)
             }
+            Target::Portal(name)
+                if !name.is_empty()
+                    && let Ok(cursor) = self.cursors.get(name) =>
+            {
+                output.row_description(&cursor.columns, &Formats::TEXT);
+                return Ok(());
+            }
             Target::Portal(name) => {
                 let portal = self.portals.get(name)?;
                 (&portal.parsed, &portal.formats)
@@ -290,14 +312,14 @@ impl Connection<'_> {
 
         let state = replace(&mut portal.state, PortalState::Finished);
         let limit = match &state {
-            PortalState::Fetching(cursor) => Some((limit.unwrap_or(usize::MAX), cursor.clone())),
+            PortalState::Fetching(pending) => Some((limit.unwrap_or(usize::MAX), pending.clone())),
             PortalState::Bound(_) if parsed.columns.is_some() => {
-                limit.map(|limit| (limit, Cursor::default()))
+                limit.map(|limit| (limit, Pending::default()))
             }
             PortalState::Bound(_) | PortalState::Finished => None,
         };
-        if let Some((_, cursor)) = &limit {
-            portal.state = PortalState::Fetching(cursor.clone());
+        if let Some((_, pending)) = &limit {
+            portal.state = PortalState::Fetching(pending.clone());
         }
         let shape =
             Shape { described: parsed.columns.clone(), formats: portal.formats.clone(), limit };
@@ -305,12 +327,16 @@ impl Connection<'_> {
         match (state, statement) {
             (PortalState::Bound(values), Statement::Query(_)) => self.call(&parsed, values, shape),
             (PortalState::Bound(_), Statement::Copy(copy)) => self.copy(copy).await?,
+            (PortalState::Bound(values), Statement::Cursor(command)) => {
+                let bound = parsed.prepared.clone().map(|prepared| (prepared, values));
+                Box::pin(self.cursor_command(command, bound, shape)).await?;
+            }
             (PortalState::Bound(_), Statement::Control(control)) => {
                 Box::pin(self.control(control, shape)).await?;
             }
-            (PortalState::Fetching(cursor), _) => {
+            (PortalState::Fetching(pending), _) => {
                 self.run_batch(Then::Continue).await?;
-                let remainder = cursor.take().ok_or_else(|| cannot_run(name))?;
+                let remainder = pending.take().ok_or_else(|| cannot_run(name))?;
                 self.write_rows(shape, None, remainder).await?;
             }
             (PortalState::Finished, _) if parsed.columns.is_some() => {
@@ -354,6 +380,10 @@ pub fn decode(bytes: Option<&[u8]>, format: Format, ty: Type, cx: &Context) -> R
 fn declared_type(oid: u32) -> Result<Type> {
     let ty = if oid == 0 { Some(Type::UNKNOWN) } else { Type::from_oid(oid) };
     ty.ok_or_else(|| SqlError::unsupported(format!("a parameter of the type with OID {oid}")))
+}
+
+pub fn result_type_changed() -> SqlError {
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
 }
 
 fn cannot_run(portal: &str) -> SqlError {

@@ -18,6 +18,7 @@ mod cancel;
 mod connection;
 mod control;
 mod copy;
+mod cursors;
 mod extended;
 mod link;
 mod metrics;

@@ -18,7 +18,9 @@ pub enum Sink {
     /// The last piece of a COPY FROM, with the count of the rows in all its pieces.
     CopyIn(u64),
     /// Kept for the connection's own use.
-    Cursor(Cursor),
+    Pending(Pending),
+    /// The name of the cursor that gets the rows.
+    Declared(String),
     Nowhere,
 }
 
@@ -28,7 +30,7 @@ pub struct Shape {
     pub described: Option<Rc<[Column]>>,
     pub formats: Formats,
     /// The most rows to send at once, and where to leave the others.
-    pub limit: Option<(usize, Cursor)>,
+    pub limit: Option<(usize, Pending)>,
 }
 
 impl Shape {
@@ -36,7 +38,7 @@ impl Shape {
 }
 
 /// The rows that a client has yet to fetch. Empty until the statement has run.
-pub type Cursor = Rc<RefCell<Option<Remainder>>>;
+pub type Pending = Rc<RefCell<Option<Remainder>>>;
 
 pub struct Remainder {
     pub rows: vec::IntoIter<Vec<Value>>,
@@ -62,7 +64,11 @@ impl Connection<'_> {
                 self.copy_out(options.as_deref(), &columns, remainder.rows).await?;
             }
             Sink::CopyIn(count) => self.link.output.complete(Tag::Copy(count)),
-            Sink::Cursor(cursor) => *cursor.borrow_mut() = Some(remainder),
+            Sink::Pending(pending) => *pending.borrow_mut() = Some(remainder),
+            Sink::Declared(name) => {
+                self.cursors.get(&name)?.rows = remainder.rows.collect();
+                self.link.output.complete("DECLARE CURSOR");
+            }
             Sink::Nowhere => {}
         }
         Ok(())
@@ -98,8 +104,8 @@ impl Connection<'_> {
             Ending::Tag(tag) => output.complete(tag),
             Ending::Show => output.complete("SHOW"),
         }
-        if let Some((_, cursor)) = shape.limit {
-            *cursor.borrow_mut() = Some(remainder);
+        if let Some((_, pending)) = shape.limit {
+            *pending.borrow_mut() = Some(remainder);
         }
         Ok(())
     }

@@ -42,6 +42,7 @@ struct Savepoint {
     name: String,
     writes: shardline_transaction::Savepoint,
     settings: Scopes,
+    cursors: usize,
     modes: TransactionModes,
 }
 
@@ -121,6 +122,7 @@ impl Connection<'_> {
         self.transaction.committing = true;
         self.run_batch(Then::Commit).await?;
         let transaction = self.end();
+        self.cursors.commit();
         if let (true, Some((start, _))) = (transaction.has_run, transaction.start) {
             let mut metrics = self.frontend.metrics.borrow_mut();
             metrics.committed += 1;
@@ -131,6 +133,7 @@ impl Connection<'_> {
     }
 
     pub fn roll_back(&mut self) {
+        self.cursors.roll_back();
         if let Some(settings) = self.end().settings_before {
             self.settings.roll_back(&settings);
         }
@@ -168,6 +171,7 @@ impl Connection<'_> {
         let savepoint = Savepoint {
             name: name.to_owned(),
             writes: block.savepoint(),
+            cursors: self.cursors.savepoint(),
             settings: self.settings.clone(),
             modes,
         };
@@ -193,6 +197,7 @@ impl Connection<'_> {
         transaction.savepoints.truncate(number + 1);
         let savepoint = &transaction.savepoints[number];
         block.roll_back(&savepoint.writes);
+        self.cursors.roll_back_to(savepoint.cursors);
         self.settings.roll_back(&savepoint.settings);
         transaction.modes = Some(savepoint.modes);
         transaction.status = Status::InBlock;

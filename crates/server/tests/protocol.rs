@@ -75,3 +75,8 @@ fn settings() {
 fn copy() {
     run("copy");
 }
+
+#[test]
+fn cursors() {
+    run("cursors");
+}

@@ -29,12 +29,12 @@ mod system;
 
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use engine::SqlEngine;
-pub use parse::{Control, Copy, Modes, Query, Statement};
+pub use parse::{Control, Copy, CursorCommand, Modes, Query, Statement};
 pub use reply::{Column, Notice, Outcome, Reply, Severity, Tag};
 pub use script::{Prepared, Script};
 pub use session::{
-    Assigned, Assignment, Identity, Scopes, Sequences, Session, Settings, TransactionModes,
-    boolean, on_or_off,
+    Assigned, Assignment, Cursor, CursorOptions, Cursors, Direction, Identity, Scopes, Sequences,
+    Session, Settings, TransactionModes, boolean, on_or_off,
 };
 
 /// Builds an error from the name of its SQLSTATE and a format string.

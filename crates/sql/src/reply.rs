@@ -6,7 +6,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use shardline_value::{SqlError, Type, Value};
 
-use crate::{Assigned, Sequences};
+use crate::{Assigned, Cursor, Sequences};
 
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Reply {
@@ -19,6 +19,9 @@ pub struct Reply {
     /// What the session should remember from now on, if that has changed.
     pub sequences: Option<Sequences>,
     pub assigned: Option<Assigned>,
+    /// Those that functions have opened, if the transaction goes on.
+    #[serde(with = "shardline_value::one_by_one")]
+    pub cursors: Vec<Cursor>,
     /// Nothing was committed, because the results would hold up every node and link that carried
     /// them in one message. Run it as a block, whose results are made where they are wanted.
     pub is_too_big: bool,

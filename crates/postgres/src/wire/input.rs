@@ -52,6 +52,10 @@ pub struct Formats(SmallVec<[Format; 16]>);
 impl Formats {
     pub const TEXT: Formats = Formats(SmallVec::new_const());
 
+    pub fn binary() -> Formats {
+        Formats([Format::Binary].into_iter().collect())
+    }
+
     pub fn fits(&self, columns: usize) -> bool {
         self.0.len() <= 1 || self.0.len() == columns
     }

@@ -149,6 +149,11 @@ impl Session {
             Some(prepared) => prepared,
             None => match self.shared.engine.parse(&sql).map_err(rejected)?.remove(0) {
                 Statement::Control(control) => return self.control(control).await,
+                Statement::Cursor(_) => {
+                    return Err(rejected(shardline_value::SqlError::unsupported(
+                        "a cursor in a workload",
+                    )));
+                }
                 Statement::Copy(copy) => {
                     let prepared = self.prepare(&copy.query).await?;
                     let rows = decode(&data, prepared.parameters(), &context);

@@ -193,21 +193,28 @@ impl Binder<'_> {
     }
 
     fn explain(&mut self, explain: &ExplainStmt) -> Result<Rows> {
+        let (mut runs, mut is_timed) = (false, true);
         for option in explain.options() {
             match tree::option_name(option) {
-                "verbose" | "costs" => {}
+                // These ask for more of what the plan has none of.
+                "verbose" | "costs" | "buffers" | "settings" | "summary" => {}
                 "format" if tree::scalar_text(option.arg()).as_deref() == Some("text") => {}
-                "analyze" if !tree::option_is_on(option)? => {}
+                "analyze" => runs = tree::option_is_on(option)?,
+                "timing" => is_timed = tree::option_is_on(option)?,
                 other => refuse!("the EXPLAIN option {other}"),
             }
         }
         let Some(bound) = self.statement(explain.query())? else {
             refuse!("EXPLAIN of this statement")
         };
-        let lines = plan::explain(self.database, &self.optimize(bound.rows.plan)?);
-        let rows = lines.into_iter().map(|line| vec![Expr::constant(line)]).collect();
-        let columns = vec![Column { name: "QUERY PLAN".into(), ty: Type::TEXT }];
-        Ok(Rows { plan: Plan::leaf(Operator::Values(rows), 1), columns })
+        let (database, plan) = (self.database, self.optimize(bound.rows.plan)?);
+        let plan = if runs {
+            plan::analyzed(database, &mut self.slots, plan, is_timed)
+        } else {
+            let lines = plan::explain(database, &plan).into_iter();
+            Plan::leaf(Operator::Values(lines.map(|it| vec![Expr::constant(it.text)]).collect()), 1)
+        };
+        Ok(Rows { plan, columns: vec![Column { name: "QUERY PLAN".into(), ty: Type::TEXT }] })
     }
 
     fn copy_from(&mut self, copy: &CopyStmt) -> Result<Bound> {

@@ -18,6 +18,7 @@ mod foreign_key;
 mod gather;
 mod join;
 mod lazy;
+mod measure;
 mod memory;
 mod operators;
 mod order;
@@ -49,7 +50,7 @@ pub use write::Change;
 
 use crate::catalog::{Database, Oid, Relation, Schema};
 use crate::plan::Credit;
-use crate::{Assigned, Notice, Sequences, Severity, SqlEngine, TransactionModes, bail};
+use crate::{Assigned, Cursors, Notice, Sequences, Severity, SqlEngine, TransactionModes, bail};
 
 /// About how many rows a job handles between pauses.
 const ROWS_BETWEEN_PAUSES: usize = 1024;
@@ -100,6 +101,7 @@ pub fn partition_of(value: &Value, partition_count: u32) -> Option<PartitionId> 
 pub struct Run {
     pub txn: Txn,
     pub modes: TransactionModes,
+    pub cursors: RefCell<Cursors>,
     context: RefCell<Context>,
     assigned: RefCell<Assigned>,
     engine: SqlEngine,
@@ -133,12 +135,14 @@ pub struct Attempt<'a> {
     run: &'a Run,
     savepoint: Savepoint,
     assigned: Assigned,
+    cursors: usize,
     deferrals_left: u32,
 }
 
 impl Attempt<'_> {
     pub fn undo(self) -> Result<()> {
         self.run.txn.roll_back(&self.savepoint);
+        self.run.cursors.borrow_mut().roll_back_to(self.cursors);
         self.run.replace_settings(self.assigned.clone());
         self.run.reload_schema()
     }
@@ -229,6 +233,7 @@ impl Run {
         Attempt {
             run: self,
             savepoint: self.txn.savepoint(),
+            cursors: self.cursors.borrow().savepoint(),
             assigned: self.assigned.borrow().clone(),
             deferrals_left: self.deferrals_left.take(),
         }

@@ -64,6 +64,10 @@ impl Run {
             Operator::Command => Box::pin(self.command(frame, &inputs[0], sink)),
             Operator::With(slot) => Box::pin(self.with(frame, *slot, inputs, sink)),
             Operator::CommonTable(slot) => Box::pin(self.read_common_table(frame, *slot, sink)),
+            Operator::Measure(slot) => Box::pin(self.measure(frame, *slot, &inputs[0], sink)),
+            Operator::Report { lines, is_timed } => {
+                Box::pin(self.report(frame, lines, *is_timed, &inputs[0], sink))
+            }
             Operator::Gather(gather) => self.gather(frame, gather, &inputs[0], sink),
             Operator::Write(write) => match (&write.action, &inputs[0].operator) {
                 (Action::UpdateInPlace, Operator::Scan(scan)) => {

@@ -40,6 +40,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         deferrals_left: Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 }),
         schema_changes: Cell::default(),
         notices: RefCell::default(),
+        cursors: RefCell::default(),
         sequences: RefCell::default(),
         latest_write: Cell::default(),
         references: RefCell::default(),
@@ -181,6 +182,9 @@ impl Run {
             }
         }
         self.note_finality(true);
+        if !is_whole && reply.error.is_none() {
+            reply.cursors = self.cursors.borrow_mut().take_all();
+        }
         reply.sequences = Some(self.sequences.take()).filter(|now| now != sequences);
         if reply.error.is_none() && !Rc::ptr_eq(&settings, &self.settings()) {
             reply.assigned = Some(self.assigned.borrow().clone());

@@ -5,6 +5,7 @@
 
 mod control;
 mod copy;
+mod cursor;
 pub(crate) mod lexer;
 mod literals;
 mod name;
@@ -14,6 +15,7 @@ use std::rc::Rc;
 
 pub use control::{Control, Modes};
 pub use copy::Copy;
+pub use cursor::CursorCommand;
 use lexer::{Kind, Lexer};
 pub(crate) use literals::lift_literals;
 pub(crate) use name::QualifiedName;
@@ -28,6 +30,7 @@ pub enum Statement {
     /// Whatever the engine runs, DDL included.
     Query(Query),
     Copy(Copy),
+    Cursor(CursorCommand),
     /// Whatever concerns only the connection.
     Control(Control),
 }
@@ -93,6 +96,9 @@ pub(crate) fn classify(text: &str, types: &[Type]) -> Result<Statement> {
     let tree = Tree::parse(text)?;
     Ok(match tree.root() {
         Node::CopyStmt(copy) => Statement::Copy(Copy::new(copy, text)?),
+        node if let Some(command) = CursorCommand::recognize(node, text)? => {
+            Statement::Cursor(command)
+        }
         node => match Control::recognize(node, text)? {
             Some(control) => Statement::Control(control),
             None => Statement::Query(Query::new(text, types)),

@@ -116,6 +116,8 @@ fn place(database: &Database, mut top: Plan) -> Result<Placed> {
         | Operator::With(_)
         | Operator::CommonTable(_)
         | Operator::Append
+        | Operator::Measure(_)
+        | Operator::Report { .. }
         | Operator::Intersect { .. }
         | Operator::Except { .. }
         | Operator::Let(_)

@@ -1,12 +1,38 @@
 //! `EXPLAIN`: a plan in words, with the shards that it visits and the locks that it takes.
 
+use serde::{Deserialize, Serialize};
 use shardline_transaction::Mode;
 
-use super::{Action, Expr, Intent, Op, Operator, Plan, Reach, Route, Scan, Stage, Write};
+use super::{
+    Action, Expr, Intent, Op, Operator, Plan, Reach, Route, Scan, Slot, Slots, Stage, Write,
+};
 use crate::catalog::{Database, Oid};
 use crate::system;
 
-pub fn explain(database: &Database, plan: &Plan) -> Vec<String> {
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Line {
+    pub text: String,
+    /// Where its operator is measured, if it is.
+    pub slot: Option<Slot>,
+}
+
+/// A plan that runs an optimized one and reports on it. What runs on the partitions is measured
+/// as a whole, at its `Gather`.
+pub fn analyzed(database: &Database, slots: &mut Slots, mut plan: Plan, is_timed: bool) -> Plan {
+    fn measure(slots: &mut Slots, plan: &mut Plan) {
+        let runs_inputs = match &plan.operator {
+            Operator::Write(write) => write.action != Action::UpdateInPlace,
+            other => !matches!(other, Operator::Gather(_)),
+        };
+        plan.inputs.iter_mut().filter(|_| runs_inputs).for_each(|input| measure(slots, input));
+        *plan = std::mem::replace(plan, Plan::row(vec![])).then(Operator::Measure(slots.take()));
+    }
+    measure(slots, &mut plan);
+    let lines = explain(database, &plan);
+    Plan { width: 1, ..plan.then(Operator::Report { lines, is_timed }) }
+}
+
+pub fn explain(database: &Database, plan: &Plan) -> Vec<Line> {
     let mut explainer = Explainer { database, lines: Vec::new(), shown: Vec::new() };
     explainer.plan(plan, 0);
     explainer.lines
@@ -14,7 +40,7 @@ pub fn explain(database: &Database, plan: &Plan) -> Vec<String> {
 
 struct Explainer<'a> {
     database: &'a Database,
-    lines: Vec<String>,
+    lines: Vec<Line>,
     /// Each function's statements are shown only at its first call.
     shown: Vec<Oid>,
 }
@@ -22,10 +48,16 @@ struct Explainer<'a> {
 impl Explainer<'_> {
     fn line(&mut self, depth: usize, text: &str) {
         let arrow = if depth == 0 { "" } else { "-> " };
-        self.lines.push(format!("{}{arrow}{text}", "  ".repeat(depth)));
+        self.lines.push(Line { text: format!("{}{arrow}{text}", "  ".repeat(depth)), slot: None });
     }
 
     fn plan(&mut self, plan: &Plan, depth: usize) {
+        if let Operator::Measure(slot) = plan.operator {
+            let line = self.lines.len();
+            self.plan(&plan.inputs[0], depth);
+            self.lines[line].slot = Some(slot);
+            return;
+        }
         let text = self.describe(plan);
         self.line(depth, &text);
         match &plan.operator {
@@ -96,6 +128,7 @@ impl Explainer<'_> {
                 (false, false) => "Sort",
             },
             Operator::Values(_) => "Values",
+            Operator::Measure(_) | Operator::Report { .. } => "Analyze",
             Operator::Window(_) => "Window",
             Operator::Command => "Snapshot",
             Operator::With(_) => "Evaluate on Demand",

@@ -30,7 +30,7 @@ mod write;
 use std::cmp::Ordering;
 
 pub use escrow::{Escrow, Limit, Step, Sum};
-pub use explain::explain;
+pub use explain::{Line, analyzed, explain};
 pub use expr::*;
 pub use footprint::{Footprint, Reach, Stake};
 pub use gather::{Credit, Gather, Piece, Route};
@@ -90,6 +90,13 @@ pub enum Operator {
     /// Runs its second input, and its first as far as the `CommonTable`s with this slot read it.
     With(Slot),
     CommonTable(Slot),
+    /// Passes its input's rows on, and keeps their count and their time in the slot.
+    Measure(Slot),
+    /// Drops its input's rows, and yields the lines of `EXPLAIN ANALYZE`.
+    Report {
+        lines: Vec<Line>,
+        is_timed: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -380,6 +387,8 @@ macro_rules! list_exprs {
                 | Operator::Command
  | Operator::With(_)
  | Operator::CommonTable(_)
+                | Operator::Measure(_)
+                | Operator::Report { .. }
                 | Operator::Intersect { .. }
                 | Operator::Except { .. }
                 | Operator::Recurse { .. } => vec![],
@@ -395,6 +404,10 @@ impl Operator {
 
 /// Takes the plan of a whole statement.
 pub fn optimize(database: &Database, slots: &mut Slots, mut plan: Plan) -> Result<Plan> {
+    // What it reports on has been optimized already.
+    if matches!(plan.operator, Operator::Report { .. }) {
+        return Ok(plan);
+    }
     simplify::simplify(database, &mut plan);
     let needs_command = command::order_effects(database, &mut plan);
     let plan = optimize_query(database, slots, plan)?;

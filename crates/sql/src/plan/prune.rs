@@ -50,6 +50,8 @@ pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
         Operator::Values(_)
         | Operator::CommonTable(_)
         | Operator::System(_)
+        | Operator::Measure(_)
+        | Operator::Report { .. }
         | Operator::Aggregate(_)
         | Operator::Window(_)
         | Operator::Intersect { .. }

@@ -1,5 +1,7 @@
 //! Plans a program's fragments against a schema, and works out its footprint.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use pg_raw_parse::Node;
@@ -31,7 +33,13 @@ pub struct Function {
     /// One for each of the program's fragments.
     pub(super) units: Vec<Result<Unit>>,
     pub(super) opening_reads: Vec<FragmentId>,
+    pub(super) received: Received,
+    /// The version that [`Function::receiving`] made last, since the next call is likely to need it.
+    successor: RefCell<Option<Rc<Function>>>,
 }
+
+/// The columns that have come to each fragment whose purpose is to receive rows.
+type Received = BTreeMap<usize, Rc<[Column]>>;
 
 /// A planned fragment.
 pub(super) struct Unit {
@@ -46,6 +54,34 @@ pub(super) struct Unit {
 
 impl Function {
     pub fn compile(database: &Database, routine: &Routine) -> Result<Function> {
+        Function::compile_for(database, routine, Received::new())
+    }
+
+    pub(super) fn compiled_again(&self, database: &Database) -> Result<Function> {
+        Function::compile_for(database, &self.routine, self.received.clone())
+    }
+
+    /// The version of the function in which a fragment receives these columns.
+    pub(super) fn receiving(
+        &self,
+        database: &Database,
+        fragment: FragmentId,
+        columns: &Rc<[Column]>,
+    ) -> Result<Rc<Function>> {
+        let mut received = self.received.clone();
+        received.insert(fragment.0, columns.clone());
+        if let Some(known) = self.successor.borrow().as_ref().filter(|it| it.received == received) {
+            return Ok(known.clone());
+        }
+        let version = Rc::new(Function::compile_for(database, &self.routine, received)?);
+        // A chain of versions would grow for as long as the columns kept changing.
+        if !self.received.contains_key(&fragment.0) {
+            self.successor.replace(Some(version.clone()));
+        }
+        Ok(version)
+    }
+
+    fn compile_for(database: &Database, routine: &Routine, received: Received) -> Result<Function> {
         let program = parser::parse(routine)?;
         let mut variables: Vec<Variable> = Vec::new();
         for (position, declaration) in program.declarations.iter().enumerate() {
@@ -66,8 +102,11 @@ impl Function {
         let is_fixed =
             variables.iter().map(|v| matches!(v.shape, Shape::Record(Some(_)))).collect();
         let mut compiler = Compiler { database, routine, program: &program, variables, is_fixed };
-        let mut units: Vec<_> =
-            program.fragments.iter().map(|fragment| compiler.unit(fragment)).collect();
+        let units = program.fragments.iter().enumerate().map(|(at, it)| match &it.purpose {
+            Purpose::Receive(targets) => compiler.receiver(it, targets, received.get(&at)),
+            _ => compiler.unit(it),
+        });
+        let mut units: Vec<_> = units.collect();
         let is_known = known_slots(routine, &program, &units);
         let footprint = compiler.footprint(&mut units, &is_known);
         let opening_reads = opening_reads(&program, &units, is_known);
@@ -82,6 +121,8 @@ impl Function {
             initial_values,
             units,
             opening_reads,
+            received,
+            successor: RefCell::default(),
         })
     }
 
@@ -220,7 +261,7 @@ impl<'a> Compiler<'a> {
                 let targets = targets.collect::<Result<Vec<_>>>()?;
                 stores = self.stores(&mut binder, &targets, &rows)?;
             }
-            (Purpose::Values | Purpose::Effect, _) => {}
+            (Purpose::Values | Purpose::Receive(_) | Purpose::Effect, _) => {}
         }
         Ok(Unit {
             plan: Some(binder.optimize(rows.plan)?),
@@ -229,6 +270,25 @@ impl<'a> Compiler<'a> {
             stores,
             needs: binder.needs,
         })
+    }
+
+    fn receiver(
+        &mut self,
+        fragment: &Fragment,
+        targets: &[Target],
+        columns: Option<&Rc<[Column]>>,
+    ) -> Result<Unit> {
+        let Some(columns) = columns else {
+            for Target { slot, .. } in targets.iter().filter(|target| target.field.is_none()) {
+                if self.variables[slot.0].is_record() && !self.is_fixed[slot.0] {
+                    self.variables[slot.0].shape = Shape::Record(None);
+                }
+            }
+            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "no rows have come yet");
+        };
+        let rows = Rows { plan: Plan::row(Vec::new()), columns: columns.to_vec() };
+        let stores = self.stores(&mut self.binder(fragment), targets, &rows)?;
+        Ok(Unit { plan: None, columns: rows.columns, tag: "".into(), stores, needs: Vec::new() })
     }
 
     /// The expression of a fragment that gives a record, or a function's row, its value.
@@ -368,6 +428,7 @@ pub(super) fn stores(
                 });
                 record(fields, values.collect::<Result<_>>()?)
             }
+            (Shape::Record(None), Some(name)) => variable.field(name)?.expr,
             (Shape::Record(_), _) => refuse!("putting this into the record \"{}\"", variable.name),
         };
         Ok((*slot, value))

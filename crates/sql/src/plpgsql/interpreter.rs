@@ -4,14 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use shardline_transaction::Call;
-use shardline_value::{Result, SqlError, Type, Value};
+use shardline_value::{Result, SqlError, Value};
 use smallvec::SmallVec;
 
 use super::ahead::Ahead;
-use super::compile::{self, Function, Unit};
+use super::compile::{Function, Unit};
 use super::program::*;
 use super::raise::error_items;
-use crate::bind::Binder;
 use crate::catalog::{Language, Returns};
 use crate::execute::{Boxed, Buffer, Flow, Frame, ITEM_STEPS, Row, Run, Stop, breathe};
 use crate::plan::{Expr, Plan, Slot};
@@ -22,14 +21,14 @@ const ROWS_A_STATEMENT: usize = 8;
 
 pub(super) struct Interpreter<'a> {
     pub run: &'a Run,
-    frame: &'a Frame<'a>,
-    program: &'a Program,
-    /// Compiled again if the call changes the schema.
-    function: RefCell<Rc<Function>>,
+    pub frame: &'a Frame<'a>,
+    pub program: &'a Program,
+    /// Compiled again if the call changes the schema, or gives a record other fields.
+    pub function: RefCell<Rc<Function>>,
     line: Cell<usize>,
     ahead: Ahead,
     /// The rows of a function that returns a set.
-    results: RefCell<Buffer>,
+    pub results: RefCell<Buffer>,
     /// The errors that are being handled, the innermost last.
     handling: RefCell<Vec<SqlError>>,
 }
@@ -148,6 +147,8 @@ impl Interpreter<'_> {
             }
             Kind::ReturnNext(value) => Box::pin(self.return_next(*value)).await?,
             Kind::ReturnQuery(query) => Box::pin(self.return_query(*query)).await?,
+            Kind::ReturnDynamic(source) => Box::pin(self.return_dynamic(source)).await?,
+            Kind::Cursor(variable, action) => Box::pin(self.use_cursor(*variable, action)).await?,
             Kind::Raise(raise) => Box::pin(self.raise(raise)).await?,
             Kind::RaiseAgain => {
                 let message =
@@ -174,16 +175,20 @@ impl Interpreter<'_> {
     }
 
     /// The function as compiled for the schema of this moment.
-    fn current(&self) -> Result<Rc<Function>> {
+    pub(super) fn current(&self) -> Result<Rc<Function>> {
         if self.run.has_outdated(self.frame) {
-            let again = Function::compile(&self.run.database(), &self.function.borrow().routine)?;
+            let again = self.function.borrow().compiled_again(&self.run.database())?;
             self.function.replace(Rc::new(again));
         }
         Ok(self.function.borrow().clone())
     }
 
     /// A fragment that is about to run.
-    fn unit<'f>(&self, function: &'f Function, fragment: FragmentId) -> Result<&'f Unit> {
+    pub(super) fn unit<'f>(
+        &self,
+        function: &'f Function,
+        fragment: FragmentId,
+    ) -> Result<&'f Unit> {
         let unit = function.units[fragment.0].as_ref().map_err(Clone::clone)?;
         if function.routine.is_stable && function.footprint.writes {
             check_reads_only(unit.plan.as_ref())?;
@@ -192,7 +197,7 @@ impl Interpreter<'_> {
         Ok(unit)
     }
 
-    fn planned<'f>(
+    pub(super) fn planned<'f>(
         &self,
         function: &'f Function,
         fragment: FragmentId,
@@ -261,7 +266,7 @@ impl Interpreter<'_> {
         Ok((first, count))
     }
 
-    fn store(&self, stores: &[(Slot, Expr)], row: &[Value]) -> Result<()> {
+    pub(super) fn store(&self, stores: &[(Slot, Expr)], row: &[Value]) -> Result<()> {
         for (slot, value) in stores {
             let (value, declaration) =
                 (self.frame.eval(value, row)?, &self.program.declarations[slot.0]);
@@ -277,7 +282,7 @@ impl Interpreter<'_> {
         Ok(())
     }
 
-    fn count(&self, rows: u64) {
+    pub(super) fn count(&self, rows: u64) {
         if let Some((found, row_count)) = self.program.counters {
             self.frame.set(found, (rows > 0).into());
             self.frame.set(row_count, Value::Int(rows as i64));
@@ -347,11 +352,19 @@ impl Interpreter<'_> {
         body: &'a [Statement],
     ) -> Flow<Next<'a>> {
         let function = self.current()?;
-        let (mut portal, mut range) = (None, (0, 0, 0));
+        let (mut portal, mut received, mut range) = (None, None, (0, 0, 0));
         match iteration {
             Iteration::Rows(query) | Iteration::Elements(query) => {
                 let (unit, plan) = self.planned(&function, *query)?;
                 portal = Some((self.run.open_portal(self.frame, plan).await?, unit));
+            }
+            Iteration::Dynamic { source, into } => {
+                let (columns, rows) = self.rows(source).await?;
+                let stores = self.stores(*into, &columns)?;
+                if rows.is_empty() {
+                    self.store(&stores, &vec![Value::Null; columns.len()])?;
+                }
+                received = Some((rows.into_iter(), stores));
             }
             Iteration::Range { from, to, step, is_reversed, .. } => {
                 range = self.range([*from, *to, *step], *is_reversed).await?;
@@ -380,6 +393,11 @@ impl Interpreter<'_> {
                     };
                     self.store(&unit.stores, &row)?;
                 }
+                Iteration::Dynamic { .. } => {
+                    let Some((rows, stores)) = &mut received else { break Next::Onward };
+                    let Some(row) = rows.next() else { break Next::Onward };
+                    self.store(stores, &row)?;
+                }
                 _ => break Next::Onward,
             }
             rounds += 1;
@@ -393,10 +411,8 @@ impl Interpreter<'_> {
                 elsewhere => break elsewhere,
             }
         };
-        if let (
-            Iteration::Range { .. } | Iteration::Rows(_) | Iteration::Elements(_),
-            Some((found, _)),
-        ) = (iteration, self.program.counters)
+        if let Some((found, _)) = self.program.counters
+            && !matches!(iteration, Iteration::Forever | Iteration::While(_))
         {
             self.frame.set(found, (rounds > 0).into());
         }
@@ -446,47 +462,6 @@ impl Interpreter<'_> {
         Ok(())
     }
 
-    async fn execute(&self, execute: &Execute) -> Flow<()> {
-        let (function, text) = (self.current()?, self.value(execute.text).await?);
-        let Some(text) = text.as_str() else {
-            bail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null")
-        };
-        let (mut types, mut values) = (Vec::<Type>::new(), Vec::new());
-        if let Some(arguments) = execute.arguments {
-            types.extend(
-                self.planned(&function, arguments)?.0.columns.iter().map(|column| column.ty),
-            );
-            values = self.row(arguments).await?;
-        }
-        let mut last = None;
-        for statement in crate::parse::split(text) {
-            let planned = self.run.database().plan_text(statement, &types)?;
-            if function.routine.is_stable {
-                check_reads_only(planned.plan.as_ref())?;
-            }
-            last = Some((self.run.execute(&planned, values.clone()).await?, planned));
-        }
-        let Some((outcome, planned)) = last else { return Ok(()) };
-        if let Some((_, row_count)) = self.program.counters {
-            self.frame.set(row_count, Value::Int(outcome.tag.count() as i64));
-        }
-        if execute.targets.is_empty() {
-            return Ok(());
-        }
-        let Some(columns) = &planned.columns else {
-            bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data")
-        };
-        if execute.is_strict {
-            check_count(outcome.rows.len() as u64, true)?;
-        }
-        let database = self.run.database();
-        let mut binder = Binder::new(&database, Vec::new());
-        let stores = compile::stores(&mut binder, &function.variables, &execute.targets, columns)?;
-        let row =
-            outcome.rows.into_iter().next().unwrap_or_else(|| vec![Value::Null; columns.len()]);
-        Ok(self.store(&stores, &row)?)
-    }
-
     /// Adds this call to an error's account of where it happened.
     fn locate(&self, mut error: SqlError) -> SqlError {
         let routine = &self.function.borrow().routine;
@@ -503,7 +478,7 @@ impl Interpreter<'_> {
     }
 }
 
-fn check_count(rows: u64, needs_one: bool) -> Result<()> {
+pub(super) fn check_count(rows: u64, needs_one: bool) -> Result<()> {
     match rows {
         0 if needs_one => bail!(NO_DATA_FOUND, "query returned no rows"),
         0 | 1 => Ok(()),
@@ -512,7 +487,7 @@ fn check_count(rows: u64, needs_one: bool) -> Result<()> {
 }
 
 /// A statement without a plan changes the schema.
-fn check_reads_only(plan: Option<&Plan>) -> Result<()> {
+pub(super) fn check_reads_only(plan: Option<&Plan>) -> Result<()> {
     if plan.is_none_or(Plan::writes_or_locks) {
         bail!(FEATURE_NOT_SUPPORTED, "a write is not allowed in a non-volatile function");
     }

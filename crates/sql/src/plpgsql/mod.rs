@@ -7,12 +7,14 @@
 
 mod ahead;
 mod compile;
-mod cursor;
+mod cursors;
+mod dynamic;
 mod interpreter;
 mod parser;
 mod program;
 mod raise;
 mod statements;
+mod tokens;
 
 pub use compile::Function;
 pub use interpreter::invoke;

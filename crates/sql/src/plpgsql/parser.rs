@@ -3,8 +3,9 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_value::{Result, SqlState, Type};
 
-use super::cursor::Cursor;
+use super::cursors::BoundCursor;
 use super::program::*;
+use super::tokens::Tokens;
 use crate::bind::Precedence;
 use crate::catalog::{Language, Parameter, Returns, Routine};
 use crate::execute::ITEM_STEPS;
@@ -17,7 +18,7 @@ use crate::{bail, error, parse, refuse};
 pub const ROW_COUNT: &str = "row count";
 
 pub struct Parser<'a> {
-    pub cursor: Cursor<'a>,
+    pub tokens: Tokens<'a>,
     pub routine: &'a Routine,
     pub program: Program,
     /// The variables in view, in the order of their slots.
@@ -27,6 +28,7 @@ pub struct Parser<'a> {
     /// The blocks and loops around this point: each one's label, and whether it is a loop.
     pub enclosing: Vec<(Option<String>, bool)>,
     pub handlers_open: usize,
+    pub bound_cursors: Vec<BoundCursor>,
 }
 
 pub fn parse(routine: &Routine) -> Result<Program> {
@@ -40,10 +42,18 @@ pub fn parse(routine: &Routine) -> Result<Program> {
         needs_coordinator: false,
         is_dynamic: false,
     };
-    let cursor = Cursor::new(&routine.body);
-    let (scope, by_name, enclosing) = Default::default();
-    let mut parser =
-        Parser { cursor, routine, program, scope, by_name, enclosing, handlers_open: 0 };
+    let tokens = Tokens::new(&routine.body);
+    let (scope, by_name, enclosing, bound_cursors) = Default::default();
+    let mut parser = Parser {
+        tokens,
+        routine,
+        program,
+        scope,
+        by_name,
+        enclosing,
+        bound_cursors,
+        handlers_open: 0,
+    };
     parser.declare_parameters();
     match routine.language {
         Language::Sql => parser.plain_sql()?,
@@ -94,24 +104,24 @@ impl Parser<'_> {
     }
 
     fn plpgsql(&mut self) -> Result<()> {
-        if self.cursor.takes("#") {
-            self.cursor.expect("variable_conflict")?;
-            self.program.precedence = match self.cursor.name()?.as_str() {
+        if self.tokens.takes("#") {
+            self.tokens.expect("variable_conflict")?;
+            self.program.precedence = match self.tokens.name()?.as_str() {
                 "use_column" => Precedence::Column,
                 "use_variable" => Precedence::Variable,
                 _ => Precedence::Neither,
             };
         }
-        if self.cursor.mentions(&["found", "row_count"]) {
+        if self.tokens.mentions(&["found", "row_count"]) {
             let found = self.declare("found", Declared::As(Type::BOOL));
             self.program.counters =
                 Some((found, self.declare(ROW_COUNT, Declared::As(Type::INT8))));
         }
-        let (line, label) = (self.cursor.line(), self.label()?);
+        let (line, label) = (self.tokens.line(), self.label()?);
         let block = self.block(label)?;
-        self.cursor.takes(";");
-        if !self.cursor.is_done() {
-            return Err(self.cursor.error());
+        self.tokens.takes(";");
+        if !self.tokens.is_done() {
+            return Err(self.tokens.error());
         }
         // The outermost block seldom needs to be one.
         match block.label.is_none() && block.handlers.is_empty() {
@@ -138,6 +148,18 @@ impl Parser<'_> {
     fn named(&self, name: &str) -> impl DoubleEndedIterator<Item = Slot> + use<'_> {
         let namesakes = self.by_name.get(name).into_iter().flatten().copied();
         namesakes.filter(|slot| self.scope.binary_search(slot).is_ok())
+    }
+
+    pub fn declare_written(&mut self, name: &str, ty: &str) -> Slot {
+        self.declare(name, Declared::Written(ty.into(), self.mentioned_in(ty)))
+    }
+
+    /// Parses something whose variables are out of view afterwards.
+    pub fn scoped<T>(&mut self, parse: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let visible = self.scope.len();
+        let parsed = parse(self)?;
+        self.scope.truncate(visible);
+        Ok(parsed)
     }
 
     pub fn find(&self, label: Option<&str>, name: &str) -> Option<Slot> {
@@ -173,7 +195,7 @@ impl Parser<'_> {
     }
 
     pub fn expression(&mut self, ends: &[&str], ty: Type) -> Result<FragmentId> {
-        let text = self.cursor.until(ends)?;
+        let text = self.tokens.until(ends)?;
         self.select(text, Purpose::Value(ty))
     }
 
@@ -188,11 +210,11 @@ impl Parser<'_> {
     }
 
     pub fn label(&mut self) -> Result<Option<String>> {
-        if !self.cursor.takes("<<") {
+        if !self.tokens.takes("<<") {
             return Ok(None);
         }
-        let label = self.cursor.name()?;
-        self.cursor.expect(">>")?;
+        let label = self.tokens.name()?;
+        self.tokens.expect(">>")?;
         Ok(Some(label))
     }
 
@@ -203,12 +225,10 @@ impl Parser<'_> {
         is_loop: bool,
         parse: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        let visible = self.scope.len();
         self.enclosing.push((label.clone(), is_loop));
-        let parsed = parse(self)?;
+        let parsed = self.scoped(parse)?;
         self.enclosing.pop();
-        self.scope.truncate(visible);
-        if self.cursor.peek(0).name().is_some() && Some(self.cursor.name()?) != *label {
+        if self.tokens.peek(0).name().is_some() && Some(self.tokens.name()?) != *label {
             bail!(SYNTAX_ERROR, "end label differs from block's label");
         }
         Ok(parsed)
@@ -217,20 +237,20 @@ impl Parser<'_> {
     pub fn block(&mut self, label: Option<String>) -> Result<Block> {
         self.enclosed(&label.clone(), false, |parser| {
             let mut preamble = Vec::new();
-            let has_declarations = parser.cursor.sees(&["declare"]);
-            while has_declarations && !parser.cursor.sees(&["begin"]) {
-                if !parser.cursor.takes("declare") {
-                    let line = parser.cursor.line();
+            let has_declarations = parser.tokens.sees(&["declare"]);
+            while has_declarations && !parser.tokens.sees(&["begin"]) {
+                if !parser.tokens.takes("declare") {
+                    let line = parser.tokens.line();
                     preamble.extend(parser.declaration()?.map(|kind| Statement { line, kind }));
                 }
             }
-            let line = parser.cursor.line();
-            parser.cursor.expect("begin")?;
+            let line = parser.tokens.line();
+            parser.tokens.expect("begin")?;
             let body = parser.statements(&["exception", "end"])?;
             let first_error_item = Slot(parser.program.declarations.len());
             let handlers =
-                if parser.cursor.takes("exception") { parser.handlers()? } else { Vec::new() };
-            parser.cursor.expect("end")?;
+                if parser.tokens.takes("exception") { parser.handlers()? } else { Vec::new() };
+            parser.tokens.expect("end")?;
             // The handlers do not cover the declarations.
             let mut block = Block { label: None, body, handlers, first_error_item };
             match block.handlers.is_empty() {
@@ -242,24 +262,24 @@ impl Parser<'_> {
     }
 
     fn declaration(&mut self) -> Result<Option<Kind>> {
-        let name = self.cursor.name()?;
-        if self.cursor.takes("alias") {
+        let name = self.tokens.name()?;
+        if self.tokens.takes("alias") {
             return self.alias(name).map(|()| None);
         }
-        if self.cursor.sees(&["cursor", "scroll", "refcursor"]) {
-            refuse!("{} in a declaration", self.cursor.peek(0).text.to_uppercase());
+        if self.tokens.sees(&["cursor", "scroll", "no"]) {
+            return self.cursor_declaration(&name).map(Some);
         }
-        let is_constant = self.cursor.takes("constant");
-        let ty = self.cursor.until(&["not", "default", ":=", "="])?;
-        let not_null = self.cursor.takes("not");
+        let is_constant = self.tokens.takes("constant");
+        let ty = self.tokens.until(&["not", "default", ":=", "="])?;
+        let not_null = self.tokens.takes("not");
         if not_null {
-            self.cursor.expect("null")?;
+            self.tokens.expect("null")?;
         }
         let slot = Slot(self.program.declarations.len());
-        let kind = match self.cursor.sees(&["default", ":=", "="]) {
+        let kind = match self.tokens.sees(&["default", ":=", "="]) {
             true => {
-                self.cursor.advance();
-                let value = self.cursor.until(&[])?;
+                self.tokens.advance();
+                let value = self.tokens.until(&[])?;
                 self.assignment(Target { slot, field: None }, value)?
             }
             false if not_null => bail!(
@@ -268,8 +288,8 @@ impl Parser<'_> {
             ),
             false => Kind::Reset(slot),
         };
-        self.cursor.expect(";")?;
-        self.declare(&name, Declared::Written(ty.into(), self.mentioned_in(ty)));
+        self.tokens.expect(";")?;
+        self.declare_written(&name, ty);
         let declaration = &mut self.program.declarations[slot.0];
         (declaration.is_constant, declaration.not_null) = (is_constant, not_null);
         // A frame starts out reset, so only a block that may be entered again needs it done.
@@ -279,9 +299,9 @@ impl Parser<'_> {
 
     /// Gives a name to a parameter that has only a number.
     fn alias(&mut self, name: String) -> Result<()> {
-        self.cursor.expect("for")?;
+        self.tokens.expect("for")?;
         let number =
-            self.cursor.advance().text.strip_prefix('$').and_then(|n| n.parse::<usize>().ok());
+            self.tokens.advance().text.strip_prefix('$').and_then(|n| n.parse::<usize>().ok());
         let inputs = self.routine.parameters.iter().take_while(|parameter| parameter.is_input);
         match number.filter(|number| (1..=inputs.count()).contains(number)) {
             Some(number) if self.program.declarations[number - 1].name.is_empty() => {
@@ -290,16 +310,16 @@ impl Parser<'_> {
             }
             _ => refuse!("ALIAS for anything but a parameter without a name"),
         }
-        self.cursor.expect(";")
+        self.tokens.expect(";")
     }
 
     pub fn statements(&mut self, ends: &[&str]) -> Result<Vec<Statement>> {
         shardline_fiber::step(ITEM_STEPS);
         let mut statements = Vec::new();
-        while !self.cursor.sees(ends) {
-            let line = self.cursor.line();
+        while !self.tokens.sees(ends) {
+            let line = self.tokens.line();
             statements.extend(self.statement()?.into_iter().map(|kind| Statement { line, kind }));
-            self.cursor.expect(";")?;
+            self.tokens.expect(";")?;
         }
         Ok(statements)
     }
@@ -310,16 +330,16 @@ impl Parser<'_> {
         }
         let mut handlers = Vec::new();
         self.handlers_open += 1;
-        while self.cursor.takes("when") {
+        while self.tokens.takes("when") {
             let mut conditions = Vec::new();
-            while conditions.is_empty() || self.cursor.takes("or") {
-                conditions.push(if self.cursor.takes("others") {
+            while conditions.is_empty() || self.tokens.takes("or") {
+                conditions.push(if self.tokens.takes("others") {
                     None
                 } else {
                     Some(self.condition()?)
                 });
             }
-            self.cursor.expect("then")?;
+            self.tokens.expect("then")?;
             handlers.push(Handler { conditions, body: self.statements(&["when", "end"])? });
         }
         self.handlers_open -= 1;
@@ -328,11 +348,11 @@ impl Parser<'_> {
 
     /// An error's name, or `SQLSTATE` and its code.
     pub fn condition(&mut self) -> Result<SqlState> {
-        if self.cursor.takes("sqlstate") {
-            let code = self.cursor.advance().plain_string().and_then(|code| SqlState::parse(&code));
+        if self.tokens.takes("sqlstate") {
+            let code = self.tokens.advance().plain_string().and_then(|code| SqlState::parse(&code));
             return code.ok_or_else(|| error!(SYNTAX_ERROR, "invalid SQLSTATE code"));
         }
-        let name = self.cursor.name()?;
+        let name = self.tokens.name()?;
         let code = SqlState::from_condition(&name);
         code.ok_or_else(|| error!(UNDEFINED_OBJECT, "unrecognized exception condition \"{name}\""))
     }

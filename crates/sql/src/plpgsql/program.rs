@@ -2,9 +2,9 @@
 
 use shardline_value::{SqlState, Type};
 
-use crate::Severity;
 use crate::bind::Precedence;
 use crate::plan::Slot;
+use crate::{Direction, Severity};
 
 pub struct Program {
     /// One for each slot. The arguments come first.
@@ -18,7 +18,7 @@ pub struct Program {
     pub counters: Option<(Slot, Slot)>,
     /// Whether it does something that only the coordinator can, such as raising a notice.
     pub needs_coordinator: bool,
-    /// Whether it runs SQL that it makes up as it goes.
+    /// Whether it uses cursors, or runs SQL that it makes up as it goes.
     pub is_dynamic: bool,
 }
 
@@ -58,6 +58,8 @@ pub enum Purpose {
     Values,
     /// Rows to put into variables.
     Store(Vec<Target>),
+    /// It has no SQL, and stands for rows whose columns are known only when they come.
+    Receive(Vec<Target>),
     /// Rows of the function's result.
     Result,
     Effect,
@@ -98,6 +100,7 @@ pub enum Kind {
     ReturnFirst(FragmentId),
     ReturnNext(Option<FragmentId>),
     ReturnQuery(FragmentId),
+    ReturnDynamic(Source),
     Raise(Box<Raise>),
     /// Raises the error that is being handled again.
     RaiseAgain,
@@ -110,6 +113,31 @@ pub enum Kind {
         is_strict: bool,
     },
     Execute(Box<Execute>),
+    /// The variable holds the cursor's name.
+    Cursor(Slot, Box<CursorAction>),
+}
+
+pub enum Source {
+    Query(FragmentId),
+    /// Expressions for the text of a statement and for its parameters.
+    Text {
+        text: FragmentId,
+        arguments: Option<FragmentId>,
+    },
+}
+
+pub enum CursorAction {
+    Open {
+        source: Source,
+        is_forward_only: bool,
+    },
+    /// Without `into`, it is `MOVE`.
+    Fetch {
+        direction: Direction,
+        count: FragmentId,
+        into: Option<FragmentId>,
+    },
+    Close,
 }
 
 pub struct Block {
@@ -151,6 +179,10 @@ pub enum Iteration {
     Rows(FragmentId),
     /// A query for the elements of an array. Unlike `Rows`, none leaves the targets as they were.
     Elements(FragmentId),
+    Dynamic {
+        source: Source,
+        into: FragmentId,
+    },
 }
 
 pub struct Raise {
@@ -164,8 +196,7 @@ pub struct Raise {
 }
 
 pub struct Execute {
-    pub text: FragmentId,
-    pub arguments: Option<FragmentId>,
-    pub targets: Vec<Target>,
+    pub source: Source,
+    pub into: Option<FragmentId>,
     pub is_strict: bool,
 }

@@ -17,17 +17,17 @@ impl Parser<'_> {
         let label = self.label()?;
         if self.sees_assignment() {
             let target = self.target()?;
-            self.cursor.advance();
-            let value = self.cursor.until(&[])?;
+            self.tokens.advance();
+            let value = self.tokens.until(&[])?;
             return Ok(vec![self.assignment(target, value)?]);
         }
-        if self.cursor.peek(1).is("[") {
+        if self.tokens.peek(1).is("[") {
             refuse!("assigning to an element of an array");
         }
-        let word = self.cursor.advance();
+        let word = self.tokens.advance();
         let kind = match word.text.to_ascii_lowercase().as_str() {
             "declare" | "begin" => {
-                self.cursor.at -= 1;
+                self.tokens.at -= 1;
                 Kind::Block(self.block(label)?)
             }
             keyword @ ("loop" | "while" | "for" | "foreach") => {
@@ -43,13 +43,15 @@ impl Parser<'_> {
             "execute" => self.execute()?,
             "null" => return Ok(Vec::new()),
             "perform" => {
-                let list = self.cursor.text_until(&[]);
+                let list = self.tokens.text_until(&[]);
                 Kind::Perform(self.select(list, Purpose::Effect)?)
             }
-            "open" | "fetch" | "move" | "close" => refuse!("a cursor in a function"),
+            "open" => return self.open(),
+            verb @ ("fetch" | "move") => self.fetch(verb == "move")?,
+            "close" => self.close()?,
             "commit" | "rollback" => refuse!("ending the transaction inside a procedure"),
             _ => {
-                self.cursor.at -= 1;
+                self.tokens.at -= 1;
                 self.sql()?
             }
         };
@@ -57,16 +59,16 @@ impl Parser<'_> {
     }
 
     fn sees_assignment(&self) -> bool {
-        let dots = (0..).take_while(|dot| self.cursor.peek(2 * dot + 1).is(".")).count();
-        self.cursor.peek(2 * dots + 1).is_any(&[":=", "="])
+        let dots = (0..).take_while(|dot| self.tokens.peek(2 * dot + 1).is(".")).count();
+        self.tokens.peek(2 * dots + 1).is_any(&[":=", "="])
     }
 
-    fn target(&mut self) -> Result<Target> {
-        if self.cursor.peek(0).kind == lexer::Kind::Parameter {
+    pub(super) fn target(&mut self) -> Result<Target> {
+        if self.tokens.peek(0).kind == lexer::Kind::Parameter {
             refuse!("assigning to a parameter by its number");
         }
-        let first = self.cursor.name()?;
-        let second = self.cursor.takes(".").then(|| self.cursor.name()).transpose()?;
+        let first = self.tokens.name()?;
+        let second = self.tokens.takes(".").then(|| self.tokens.name()).transpose()?;
         let labelled = second.as_ref().and_then(|name| self.find(Some(&first), name));
         let target = match (labelled, self.find(None, &first)) {
             (Some(slot), _) => Target { slot, field: None },
@@ -79,71 +81,71 @@ impl Parser<'_> {
         Ok(target)
     }
 
-    fn targets(&mut self) -> Result<Vec<Target>> {
+    pub(super) fn targets(&mut self) -> Result<Vec<Target>> {
         let mut targets = vec![self.target()?];
-        while self.cursor.takes(",") {
+        while self.tokens.takes(",") {
             targets.push(self.target()?);
         }
         Ok(targets)
     }
 
     fn sql(&mut self) -> Result<Kind> {
-        let mut sql = self.cursor.until(&["into"])?.to_string();
+        let mut sql = self.tokens.until(&["into"])?.to_string();
         while Lexer::new(&sql).last().is_some_and(|last| last.is("insert"))
-            && self.cursor.takes("into")
+            && self.tokens.takes("into")
         {
-            sql = format!("{sql} INTO {}", self.cursor.until(&["into"])?);
+            sql = format!("{sql} INTO {}", self.tokens.until(&["into"])?);
         }
-        if !self.cursor.takes("into") {
+        if !self.tokens.takes("into") {
             return Ok(Kind::Run(self.fragment(&sql, Purpose::Effect)?));
         }
-        let is_strict = self.cursor.takes("strict");
+        let is_strict = self.tokens.takes("strict");
         let purpose = Purpose::Store(self.targets()?);
-        let sql = format!("{sql} {}", self.cursor.text_until(&[]));
+        let sql = format!("{sql} {}", self.tokens.text_until(&[]));
         Ok(Kind::Select { query: self.fragment(&sql, purpose)?, is_strict })
     }
 
     fn conditional(&mut self) -> Result<Kind> {
         let mut branches = Vec::new();
-        while branches.is_empty() || self.cursor.takes("elsif") || self.cursor.takes("elseif") {
+        while branches.is_empty() || self.tokens.takes("elsif") || self.tokens.takes("elseif") {
             let condition = self.expression(&["then"], Type::BOOL)?;
-            self.cursor.expect("then")?;
+            self.tokens.expect("then")?;
             branches.push((condition, self.statements(&["elsif", "elseif", "else", "end"])?));
         }
         let otherwise =
-            if self.cursor.takes("else") { self.statements(&["end"])? } else { Vec::new() };
-        self.cursor.expect("end")?;
-        self.cursor.expect("if")?;
+            if self.tokens.takes("else") { self.statements(&["end"])? } else { Vec::new() };
+        self.tokens.expect("end")?;
+        self.tokens.expect("if")?;
         Ok(Kind::If { branches, otherwise })
     }
 
     fn case(&mut self) -> Result<Vec<Kind>> {
-        let (visible, line) = (self.scope.len(), self.cursor.line());
-        let subject = self.cursor.text_until(&["when"]);
+        let (visible, line) = (self.scope.len(), self.tokens.line());
+        let subject = self.tokens.text_until(&["when"]);
         let mut kinds = Vec::new();
         if !subject.is_empty() {
             let slot = self.declare(CASE_SUBJECT, Declared::Inferred);
             kinds.push(self.assignment(Target { slot, field: None }, subject)?);
         }
         let mut branches = Vec::new();
-        while self.cursor.takes("when") {
-            let test = match (self.cursor.until(&["then"])?, subject) {
+        while self.tokens.takes("when") {
+            let test = match (self.tokens.until(&["then"])?, subject) {
                 (test, "") => test.to_string(),
                 (values, _) => format!("{} IN ({values})", quote_name(CASE_SUBJECT)),
             };
             let condition = self.select(&test, Purpose::Value(Type::BOOL))?;
-            self.cursor.expect("then")?;
+            self.tokens.expect("then")?;
             branches.push((condition, self.statements(&["when", "else", "end"])?));
         }
-        let otherwise = match self.cursor.takes("else") {
+        let otherwise = match self.tokens.takes("else") {
             true => self.statements(&["end"])?,
             false => vec![Statement {
                 line,
                 kind: failure(SqlState::CASE_NOT_FOUND, "case not found", vec![]),
             }],
         };
-        self.cursor.expect("end")?;
-        self.cursor.expect("case")?;
+        self.tokens.expect("end")?;
+        self.tokens.expect("case")?;
         self.scope.truncate(visible);
         kinds.push(Kind::If { branches, otherwise });
         Ok(kinds)
@@ -155,15 +157,18 @@ impl Parser<'_> {
             let iteration = match keyword {
                 "loop" => Iteration::Forever,
                 "while" => Iteration::While(parser.expression(&["loop"], Type::BOOL)?),
+                "for" if let Some(bound) = parser.sees_bound_cursor(2) => {
+                    parser.cursor_loop(&bound, &mut kinds)?
+                }
                 "for" => parser.for_header()?,
                 _ => parser.foreach_header(&mut kinds)?,
             };
             if keyword != "loop" {
-                parser.cursor.expect("loop")?;
+                parser.tokens.expect("loop")?;
             }
             let body = parser.statements(&["end"])?;
-            parser.cursor.expect("end")?;
-            parser.cursor.expect("loop")?;
+            parser.tokens.expect("end")?;
+            parser.tokens.expect("loop")?;
             kinds.push(Kind::Loop { label, iteration, body });
             Ok(kinds)
         })
@@ -171,13 +176,13 @@ impl Parser<'_> {
 
     /// Adds what must be done before the loop to `kinds`.
     fn foreach_header(&mut self, kinds: &mut Vec<Kind>) -> Result<Iteration> {
-        let (line, purpose) = (self.cursor.line(), Purpose::Store(self.targets()?));
-        if self.cursor.sees(&["slice"]) {
+        let (line, purpose) = (self.tokens.line(), Purpose::Store(self.targets()?));
+        if self.tokens.sees(&["slice"]) {
             refuse!("FOREACH with SLICE");
         }
-        self.cursor.expect("in")?;
-        self.cursor.expect("array")?;
-        let array = self.cursor.until(&["loop"])?;
+        self.tokens.expect("in")?;
+        self.tokens.expect("array")?;
+        let array = self.tokens.until(&["loop"])?;
         let (slot, name) =
             (self.declare(FOREACH_ARRAY, Declared::Inferred), quote_name(FOREACH_ARRAY));
         kinds.push(self.assignment(Target { slot, field: None }, array)?);
@@ -190,34 +195,35 @@ impl Parser<'_> {
     }
 
     fn for_header(&mut self) -> Result<Iteration> {
-        let start = self.cursor.at;
-        self.cursor.text_until(&["..", "loop"]);
-        let is_range = self.cursor.sees(&[".."]);
-        self.cursor.at = start;
+        let start = self.tokens.at;
+        self.tokens.text_until(&["..", "loop"]);
+        let is_range = self.tokens.sees(&[".."]);
+        self.tokens.at = start;
         if !is_range {
-            let purpose = Purpose::Store(self.targets()?);
-            self.cursor.expect("in")?;
-            if self.cursor.sees(&["execute"]) {
-                refuse!("FOR over EXECUTE");
+            let targets = self.targets()?;
+            self.tokens.expect("in")?;
+            if self.tokens.takes("execute") {
+                let source = self.dynamic_source(&["loop"])?;
+                return Ok(Iteration::Dynamic { source, into: self.receiver(targets)? });
             }
-            let query = self.cursor.until(&["loop"])?;
-            return Ok(Iteration::Rows(self.fragment(query, purpose)?));
+            let query = self.tokens.until(&["loop"])?;
+            return Ok(Iteration::Rows(self.fragment(query, Purpose::Store(targets))?));
         }
-        let name = self.cursor.name()?;
-        self.cursor.expect("in")?;
-        let is_reversed = self.cursor.takes("reverse");
+        let name = self.tokens.name()?;
+        self.tokens.expect("in")?;
+        let is_reversed = self.tokens.takes("reverse");
         let from = self.expression(&[".."], Type::INT4)?;
-        self.cursor.expect("..")?;
+        self.tokens.expect("..")?;
         let to = self.expression(&["by", "loop"], Type::INT4)?;
-        let step = if self.cursor.takes("by") { self.cursor.until(&["loop"])? } else { "1" };
+        let step = if self.tokens.takes("by") { self.tokens.until(&["loop"])? } else { "1" };
         let step = self.select(step, Purpose::Value(Type::INT4))?;
         let counter = self.declare(&name, Declared::As(Type::INT4));
         Ok(Iteration::Range { counter, from, to, step, is_reversed })
     }
 
     fn exit(&mut self, continues: bool) -> Result<Kind> {
-        let line = self.cursor.line();
-        let label = if self.cursor.sees(&["when", ";"]) { None } else { Some(self.cursor.name()?) };
+        let line = self.tokens.line();
+        let label = if self.tokens.sees(&["when", ";"]) { None } else { Some(self.tokens.name()?) };
         let is_meant = |(own, is_loop): &(Option<String>, bool)| match label {
             Some(_) => *own == label && (*is_loop || !continues),
             None => *is_loop,
@@ -230,7 +236,7 @@ impl Parser<'_> {
             );
         }
         let kind = Kind::Exit { label, continues };
-        if !self.cursor.takes("when") {
+        if !self.tokens.takes("when") {
             return Ok(kind);
         }
         let condition = self.expression(&[], Type::BOOL)?;
@@ -242,22 +248,22 @@ impl Parser<'_> {
 
     fn return_statement(&mut self) -> Result<Kind> {
         let returns_set = self.routine.returns_set;
-        if self.cursor.sees(&["next", "query"]) && !returns_set {
-            let word = self.cursor.peek(0).text.to_uppercase();
+        if self.tokens.sees(&["next", "query"]) && !returns_set {
+            let word = self.tokens.peek(0).text.to_uppercase();
             bail!(DATATYPE_MISMATCH, "cannot use RETURN {word} in a non-SETOF function");
         }
-        if self.cursor.takes("query") {
-            if self.cursor.sees(&["execute"]) {
-                refuse!("RETURN QUERY EXECUTE");
+        if self.tokens.takes("query") {
+            if self.tokens.takes("execute") {
+                return self.dynamic_source(&[]).map(Kind::ReturnDynamic);
             }
-            let query = self.cursor.until(&[])?;
+            let query = self.tokens.until(&[])?;
             return Ok(Kind::ReturnQuery(self.fragment(query, Purpose::Result)?));
         }
-        let is_next = self.cursor.takes("next");
+        let is_next = self.tokens.takes("next");
         let needs_value = self.program.outputs.is_empty()
             && self.routine.returns != Returns::Nothing
             && is_next == returns_set;
-        let value = match (self.cursor.text_until(&[]), needs_value) {
+        let value = match (self.tokens.text_until(&[]), needs_value) {
             ("", false) => None,
             ("", true) => bail!(SYNTAX_ERROR, "missing expression at or near \";\""),
             (_, false) => {
@@ -269,34 +275,34 @@ impl Parser<'_> {
     }
 
     fn raise(&mut self) -> Result<Kind> {
-        if self.cursor.sees(&[";"]) {
+        if self.tokens.sees(&[";"]) {
             return Ok(Kind::RaiseAgain);
         }
         let levels =
             [Severity::Debug, Severity::Log, Severity::Info, Severity::Notice, Severity::Warning];
-        let severity = levels.into_iter().find(|level| self.cursor.takes(level.as_str()));
-        self.cursor.takes("exception");
+        let severity = levels.into_iter().find(|level| self.tokens.takes(level.as_str()));
+        self.tokens.takes("exception");
         self.program.needs_coordinator |= severity.is_some();
         let mut raise =
             Raise { severity, code: None, pieces: vec![], arguments: None, options: vec![] };
-        if self.cursor.peek(0).kind == lexer::Kind::String {
-            raise.pieces = super::raise::split_format(self.cursor.advance().text)?;
+        if self.tokens.peek(0).kind == lexer::Kind::String {
+            raise.pieces = super::raise::split_format(self.tokens.advance().text)?;
             let mut arguments = Vec::new();
-            while self.cursor.takes(",") {
-                arguments.push(self.cursor.until(&[",", "using"])?);
+            while self.tokens.takes(",") {
+                arguments.push(self.tokens.until(&[",", "using"])?);
             }
             if arguments.len() + 1 != raise.pieces.len() {
                 let amount = if arguments.len() < raise.pieces.len() { "few" } else { "many" };
                 bail!(SYNTAX_ERROR, "too {amount} parameters specified for RAISE");
             }
             raise.arguments = Some(self.select(&arguments.join(", "), Purpose::Values)?);
-        } else if !self.cursor.sees(&["using"]) {
+        } else if !self.tokens.sees(&["using"]) {
             raise.code = Some(self.condition()?);
         }
-        while self.cursor.takes(if raise.options.is_empty() { "using" } else { "," }) {
-            let name = self.cursor.name()?;
-            if !self.cursor.takes(":=") {
-                self.cursor.expect("=")?;
+        while self.tokens.takes(if raise.options.is_empty() { "using" } else { "," }) {
+            let name = self.tokens.name()?;
+            if !self.tokens.takes(":=") {
+                self.tokens.expect("=")?;
             }
             raise.options.push((name, self.expression(&[","], Type::TEXT)?));
         }
@@ -304,10 +310,10 @@ impl Parser<'_> {
     }
 
     fn assert(&mut self) -> Result<Kind> {
-        let line = self.cursor.line();
+        let line = self.tokens.line();
         let condition = self.expression(&[","], Type::BOOL)?;
         let mut options = Vec::new();
-        if self.cursor.takes(",") {
+        if self.tokens.takes(",") {
             options.push(("message".into(), self.expression(&[], Type::TEXT)?));
         }
         let kind = failure(SqlState::ASSERT_FAILURE, "assertion failed", options);
@@ -318,8 +324,8 @@ impl Parser<'_> {
     }
 
     fn diagnostics(&mut self) -> Result<Vec<Kind>> {
-        let is_stacked = !self.cursor.takes("current") && self.cursor.takes("stacked");
-        self.cursor.expect("diagnostics")?;
+        let is_stacked = !self.tokens.takes("current") && self.tokens.takes("stacked");
+        self.tokens.expect("diagnostics")?;
         if is_stacked && self.handlers_open == 0 {
             bail!(
                 SYNTAX_ERROR,
@@ -327,12 +333,12 @@ impl Parser<'_> {
             );
         }
         let mut assignments = Vec::new();
-        while assignments.is_empty() || self.cursor.takes(",") {
+        while assignments.is_empty() || self.tokens.takes(",") {
             let target = self.target()?;
-            if !self.cursor.takes(":=") {
-                self.cursor.expect("=")?;
+            if !self.tokens.takes(":=") {
+                self.tokens.expect("=")?;
             }
-            let item = self.cursor.name()?;
+            let item = self.tokens.name()?;
             let items = if is_stacked { &ERROR_ITEMS[..] } else { &[("row_count", ROW_COUNT)] };
             let Some((_, variable)) = items.iter().find(|(name, _)| *name == item) else {
                 refuse!("the diagnostics item {item}")
@@ -345,18 +351,15 @@ impl Parser<'_> {
     fn execute(&mut self) -> Result<Kind> {
         self.program.is_dynamic = true;
         let text = self.expression(&["into", "using"], Type::TEXT)?;
-        let mut execute = Execute { text, arguments: None, targets: Vec::new(), is_strict: false };
-        loop {
-            if self.cursor.takes("into") {
-                execute.is_strict = self.cursor.takes("strict");
-                execute.targets = self.targets()?;
-            } else if self.cursor.takes("using") {
-                let list = self.cursor.until(&["into"])?;
-                execute.arguments = Some(self.select(list, Purpose::Values)?);
-            } else {
-                return Ok(Kind::Execute(Box::new(execute)));
-            }
+        let (mut arguments, mut into, mut is_strict) = (self.using(&["into"])?, None, false);
+        if self.tokens.takes("into") {
+            is_strict = self.tokens.takes("strict");
+            let targets = self.targets()?;
+            arguments = arguments.map_or_else(|| self.using(&[]), |given| Ok(Some(given)))?;
+            into = Some(self.receiver(targets)?);
         }
+        let source = Source::Text { text, arguments };
+        Ok(Kind::Execute(Box::new(Execute { source, into, is_strict })))
     }
 }
 

@@ -1,10 +1,12 @@
 //! What lasts from one statement of a connection to the next, as far as statements can see it.
 
+mod cursors;
 mod parameters;
 mod settings;
 
 use std::rc::Rc;
 
+pub use cursors::{Cursor, CursorOptions, Cursors, Direction};
 pub(crate) use parameters::parameters;
 pub use parameters::{boolean, on_or_off};
 use serde::{Deserialize, Serialize};

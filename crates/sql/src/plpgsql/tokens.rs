@@ -5,7 +5,7 @@ use shardline_value::{Result, SqlError};
 use crate::error;
 use crate::parse::lexer::{Kind, Lexer, Token};
 
-pub struct Cursor<'a> {
+pub struct Tokens<'a> {
     text: &'a str,
     tokens: Vec<Token<'a>>,
     pub at: usize,
@@ -13,9 +13,9 @@ pub struct Cursor<'a> {
     counted: (usize, usize),
 }
 
-impl<'a> Cursor<'a> {
-    pub fn new(text: &'a str) -> Cursor<'a> {
-        Cursor { text, tokens: Lexer::new(text).collect(), at: 0, counted: (0, 1) }
+impl<'a> Tokens<'a> {
+    pub fn new(text: &'a str) -> Tokens<'a> {
+        Tokens { text, tokens: Lexer::new(text).collect(), at: 0, counted: (0, 1) }
     }
 
     /// Past the end there are only empty tokens.

@@ -1,0 +1,75 @@
+//! Cursors, as a client declares and reads them.
+
+use std::rc::Rc;
+
+use shardline_sql::{Column, Cursor, CursorCommand, Direction, Prepared, Tag};
+use shardline_value::Value;
+
+use crate::batch::Then;
+use crate::connection::{Connection, Handled};
+use crate::extended::{check_room, result_type_changed};
+use crate::results::{Ending, Remainder, Shape, Sink};
+use crate::wire::Formats;
+
+impl Connection<'_> {
+    /// `bound` is a declaration's query with its parameters, if it came by the extended protocol.
+    pub async fn cursor_command(
+        &mut self,
+        command: &CursorCommand,
+        bound: Option<(Prepared, Vec<Value>)>,
+        shape: Shape,
+    ) -> Handled {
+        // The statements before it may open cursors, or fail.
+        self.run_batch(Then::Continue).await?;
+        match command {
+            CursorCommand::Declare { name, options, query } => {
+                if !options.is_held && !self.transaction.has_several {
+                    self.transaction.require_block("DECLARE CURSOR")?;
+                }
+                check_room(self.cursors.count(), "cursors")?;
+                let (prepared, values) = match bound {
+                    Some(bound) => bound,
+                    None => (self.prepare(query, &[]).await?, Vec::new()),
+                };
+                let columns = prepared.columns().cloned().unwrap_or_default();
+                self.cursors.add(Cursor::new(name, columns, *options))?;
+                self.defer(Sink::Declared(name.clone())).push_prepared(&prepared, values);
+            }
+            CursorCommand::Fetch { name, direction, count, is_move: true } => {
+                let moved = self.cursors.get(name)?.fetch(*direction, *count)?.count();
+                self.link.output.complete(format_args!("MOVE {moved}"));
+            }
+            CursorCommand::Fetch { name, direction, count, is_move: false } => {
+                self.fetch(name, *direction, *count, shape).await?;
+            }
+            CursorCommand::Close(Some(name)) => {
+                self.cursors.close(name)?;
+                self.link.output.complete("CLOSE CURSOR");
+            }
+            CursorCommand::Close(None) => {
+                self.cursors.take_all();
+                self.link.output.complete("CLOSE CURSOR ALL");
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch(&mut self, name: &str, to: Direction, count: i64, mut shape: Shape) -> Handled {
+        let cursor = self.cursors.get(name)?;
+        let columns = cursor.columns.clone();
+        match &shape.described {
+            Some(described) if *described != columns => return Err(result_type_changed().into()),
+            None if cursor.options.is_binary => shape.formats = Formats::binary(),
+            _ => {}
+        }
+        let rows: Vec<_> = cursor.fetch(to, count)?.cloned().collect();
+        let ending = Ending::Tag(Tag::Other(format!("FETCH {}", rows.len())));
+        self.write_rows(shape, Some(columns), Remainder { rows: rows.into_iter(), ending }).await
+    }
+
+    /// The columns that a command returns, if it is a `FETCH` from a cursor that is open.
+    pub fn fetched_columns(&mut self, command: &CursorCommand) -> Option<Rc<[Column]>> {
+        let CursorCommand::Fetch { name, is_move: false, .. } = command else { return None };
+        Some(self.cursors.get(name).ok()?.columns.clone())
+    }
+}

@@ -1,0 +1,166 @@
+//! Runs `EXECUTE` and cursors, whose columns are known only as they run.
+//!
+//! Statements are planned for the fields that a record has. So when such rows go into a record, the
+//! function is compiled again for their columns, and the call goes on with that version.
+
+use std::borrow::Cow;
+use std::rc::Rc;
+
+use shardline_value::{Result, Type, Value};
+
+use super::compile::{self, Function};
+use super::interpreter::{Interpreter, check_count, check_reads_only};
+use super::program::*;
+use crate::bind::{Binder, Typed};
+use crate::execute::Flow;
+use crate::plan::{Expr, Slot};
+use crate::{Column, Cursor, CursorOptions, Outcome, bail, error};
+
+impl Interpreter<'_> {
+    /// The outcome of the last statement, with its columns.
+    async fn outcome(&self, source: &Source) -> Flow<Option<Outcome>> {
+        let (text, arguments) = match source {
+            Source::Text { text, arguments } => (self.value(*text).await?, arguments),
+            Source::Query(query) => {
+                let function = self.current()?;
+                let (unit, plan) = self.planned(&function, *query)?;
+                let rows = self.run.collect(self.frame, plan).await?.into_rows().collect();
+                let (tag, columns) = (unit.tag.clone(), Some(unit.columns[..].into()));
+                return Ok(Some(Outcome { tag, columns, rows, notices: Vec::new() }));
+            }
+        };
+        let Some(text) = text.as_str() else {
+            bail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null")
+        };
+        let (mut types, mut values) = (Vec::<Type>::new(), Vec::new());
+        if let Some(arguments) = *arguments {
+            let function = self.current()?;
+            types.extend(self.planned(&function, arguments)?.0.columns.iter().map(|it| it.ty));
+            values = self.row(arguments).await?;
+        }
+        let mut last = None;
+        for statement in crate::parse::split(text) {
+            let planned = self.run.database().plan_text(statement, &types)?;
+            if self.function.borrow().routine.is_stable {
+                check_reads_only(planned.plan.as_ref())?;
+            }
+            let outcome = self.run.execute(&planned, values.clone()).await?;
+            last = Some(Outcome { columns: planned.columns.clone(), ..outcome });
+        }
+        Ok(last)
+    }
+
+    pub(super) async fn rows(&self, source: &Source) -> Flow<(Rc<[Column]>, Vec<Vec<Value>>)> {
+        match self.outcome(source).await? {
+            Some(Outcome { columns: Some(columns), rows, .. }) => Ok((columns, rows)),
+            _ => bail!(INVALID_CURSOR_DEFINITION, "cannot open a statement without rows as cursor"),
+        }
+    }
+
+    /// How rows of these columns go into the targets of a [`Purpose::Receive`].
+    pub(super) fn stores(
+        &self,
+        into: FragmentId,
+        columns: &Rc<[Column]>,
+    ) -> Result<Vec<(Slot, Expr)>> {
+        let (mut function, database) = (self.current()?, self.run.database());
+        let Purpose::Receive(targets) = &self.program.fragments[into.0].purpose else {
+            unreachable!("the parser makes a receiver for these rows")
+        };
+        if !targets.iter().any(|target| function.variables[target.slot.0].is_record()) {
+            let mut binder = Binder::new(&database, Vec::new());
+            return compile::stores(&mut binder, &function.variables, targets, columns);
+        }
+        if function.received.get(&into.0) != Some(columns) {
+            function = Function::receiving(&function, &database, into, columns)?;
+            self.function.replace(function.clone());
+        }
+        Ok(self.unit(&function, into)?.stores.clone())
+    }
+
+    fn store_first(
+        &self,
+        into: FragmentId,
+        columns: &Rc<[Column]>,
+        row: Option<&Vec<Value>>,
+    ) -> Result<()> {
+        let row = row.map_or_else(|| Cow::Owned(vec![Value::Null; columns.len()]), Cow::Borrowed);
+        self.store(&self.stores(into, columns)?, &row)
+    }
+
+    pub(super) async fn execute(&self, execute: &Execute) -> Flow<()> {
+        let Some(outcome) = self.outcome(&execute.source).await? else { return Ok(()) };
+        if let Some((_, row_count)) = self.program.counters {
+            self.frame.set(row_count, Value::Int(outcome.tag.count() as i64));
+        }
+        let Some(into) = execute.into else { return Ok(()) };
+        let Some(columns) = &outcome.columns else {
+            bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data")
+        };
+        if execute.is_strict {
+            check_count(outcome.rows.len() as u64, true)?;
+        }
+        Ok(self.store_first(into, columns, outcome.rows.first())?)
+    }
+
+    pub(super) async fn return_dynamic(&self, source: &Source) -> Flow<()> {
+        let (columns, rows) = self.rows(source).await?;
+        let (wanted, database) = (self.current()?.routine.columns(), self.run.database());
+        if columns.len() != wanted.len() {
+            bail!(DATATYPE_MISMATCH, "structure of query does not match function result type");
+        }
+        let mut binder = Binder::new(&database, Vec::new());
+        let values = columns.iter().zip(wanted).enumerate().map(|(position, (given, wanted))| {
+            binder.convert(Typed::new(Expr::Column(position), given.ty), wanted.ty)
+        });
+        let values = values.collect::<Result<Vec<_>>>()?;
+        for row in &rows {
+            let row = self.run.evaluate_all(self.frame, &values, row).await?;
+            self.results.borrow_mut().push(row);
+        }
+        self.count(rows.len() as u64);
+        Ok(())
+    }
+
+    pub(super) async fn use_cursor(&self, variable: Slot, action: &CursorAction) -> Flow<()> {
+        if matches!(action, CursorAction::Open { .. }) && self.frame.get(variable).is_null() {
+            // The job does not know the session's other cursors, so it cannot count on from them.
+            let number = self.run.context().random() >> 16;
+            self.frame.set(variable, format!("<unnamed portal {number}>").into());
+        }
+        let name = self.frame.get(variable);
+        let Some(name) = name.as_str() else {
+            let variable = &self.program.declarations[variable.0].name;
+            bail!(NULL_VALUE_NOT_ALLOWED, "cursor variable \"{variable}\" is null")
+        };
+        let cursors = &self.run.cursors;
+        match action {
+            CursorAction::Open { source, is_forward_only } => {
+                let (columns, rows) = self.rows(source).await?;
+                let options =
+                    CursorOptions { is_forward_only: *is_forward_only, ..Default::default() };
+                let mut cursor = Cursor::new(name, columns, options);
+                cursor.rows = rows;
+                let in_use = |_| error!(DUPLICATE_CURSOR, "cursor \"{name}\" already in use");
+                cursors.borrow_mut().add(cursor).map_err(in_use)?;
+            }
+            CursorAction::Fetch { direction, count, into } => {
+                let Some(count) = self.value(*count).await?.as_int() else {
+                    bail!(NULL_VALUE_NOT_ALLOWED, "relative or absolute cursor position is null")
+                };
+                let mut cursors = cursors.borrow_mut();
+                let hint =
+                    "A function sees only the cursors that functions opened in the same statement.";
+                let cursor = cursors.get(name).map_err(|error| error.with_hint(hint))?;
+                let columns = cursor.columns.clone();
+                let mut rows = cursor.fetch(*direction, count)?.peekable();
+                if let Some(into) = into {
+                    self.store_first(*into, &columns, rows.peek().copied())?;
+                }
+                self.count(rows.count() as u64);
+            }
+            CursorAction::Close => cursors.borrow_mut().close(name)?,
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,140 @@
+//! Cursors. A cursor's query runs to its end when the cursor is opened, so a cursor is only rows
+//! and a position: it holds no lock or snapshot of its own, and `WITH HOLD` costs nothing.
+//!
+//! A connection keeps its cursors, and a job those that its functions open. The ones that a job
+//! leaves open go to the connection with its reply.
+
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+use shardline_value::{Result, SqlError, Value};
+
+use crate::{Column, bail, error};
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Cursor {
+    pub name: String,
+    pub columns: Rc<[Column]>,
+    #[serde(with = "shardline_value::one_by_one")]
+    pub rows: Vec<Vec<Value>>,
+    pub options: CursorOptions,
+    /// 0 is before the first row, and one more than the number of rows is after the last.
+    position: i64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct CursorOptions {
+    pub is_forward_only: bool,
+    pub is_held: bool,
+    pub is_binary: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Direction {
+    /// Every row on the way, or the current one for a count of 0.
+    Forward,
+    Backward,
+    /// One row, counted from the start, or from the end if negative.
+    Absolute,
+    Relative,
+}
+
+impl Cursor {
+    pub fn new(name: &str, columns: Rc<[Column]>, options: CursorOptions) -> Cursor {
+        Cursor { name: name.into(), columns, rows: Vec::new(), options, position: 0 }
+    }
+
+    /// Moves, and gives the rows that `FETCH` returns.
+    pub fn fetch(
+        &mut self,
+        direction: Direction,
+        count: i64,
+    ) -> Result<impl Iterator<Item = &Vec<Value>>> {
+        let (from, end) = (self.position, self.rows.len() as i64 + 1);
+        let target = match direction {
+            Direction::Forward | Direction::Relative => from.saturating_add(count),
+            Direction::Backward => from.saturating_sub(count),
+            Direction::Absolute if count < 0 => end + count,
+            Direction::Absolute => count,
+        };
+        let is_on_row = (1..end).contains(&from);
+        let looks_back = matches!(direction, Direction::Absolute) && count < 0;
+        if self.options.is_forward_only
+            && (target < from || looks_back || target == from && is_on_row)
+        {
+            return Err(error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
+                .with_hint("Declare it with SCROLL option to enable backward scan."));
+        }
+        let to = target.clamp(0, end);
+        self.position = to;
+        let step = (to - from).signum();
+        let passed = match direction {
+            Direction::Forward | Direction::Backward if count != 0 => (to - from).abs(),
+            _ => 1,
+        };
+        let numbers = (0..passed).rev().map(move |before| to - before * step);
+        let rows = &self.rows;
+        Ok(numbers.filter_map(move |number| rows.get(usize::try_from(number - 1).ok()?)))
+    }
+}
+
+#[derive(Default)]
+pub struct Cursors {
+    /// Each with the number of those that were opened before it.
+    open: Vec<(usize, Cursor)>,
+    opened: usize,
+    /// The value of `opened` at the last commit.
+    committed: usize,
+}
+
+impl Cursors {
+    pub fn add(&mut self, cursor: Cursor) -> Result<()> {
+        if self.get(&cursor.name).is_ok() {
+            bail!(DUPLICATE_CURSOR, "cursor \"{}\" already exists", cursor.name);
+        }
+        self.open.push((self.opened, cursor));
+        self.opened += 1;
+        Ok(())
+    }
+
+    pub fn get(&mut self, name: &str) -> Result<&mut Cursor> {
+        shardline_fiber::step(self.open.len());
+        let found = self.open.iter_mut().rfind(|(_, cursor)| cursor.name == name);
+        found.map(|(_, cursor)| cursor).ok_or_else(|| no_such_cursor(name))
+    }
+
+    pub fn close(&mut self, name: &str) -> Result<()> {
+        let closed = self.open.extract_if(.., |(_, cursor)| cursor.name == name).next();
+        closed.map(drop).ok_or_else(|| no_such_cursor(name))
+    }
+
+    pub fn take_all(&mut self) -> Vec<Cursor> {
+        self.open.drain(..).map(|(_, cursor)| cursor).collect()
+    }
+
+    pub fn count(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn savepoint(&self) -> usize {
+        self.opened
+    }
+
+    /// Closes those that were opened since. The others keep their positions, as in PostgreSQL.
+    pub fn roll_back_to(&mut self, savepoint: usize) {
+        self.open.retain(|(number, _)| *number < savepoint);
+    }
+
+    pub fn roll_back(&mut self) {
+        self.roll_back_to(self.committed);
+    }
+
+    pub fn commit(&mut self) {
+        self.open.retain(|(_, cursor)| cursor.options.is_held);
+        self.committed = self.opened;
+    }
+}
+
+fn no_such_cursor(name: &str) -> SqlError {
+    error!(INVALID_CURSOR_NAME, "cursor \"{name}\" does not exist")
+}

@@ -30,6 +30,9 @@ pub struct Manifest {
     pub tables: Vec<Table>,
     /// SQL to run afterwards: foreign keys, sequences' positions, privileges.
     pub after: Vec<String>,
+    /// The cluster's other databases. Each has a backup of its own, in a directory within this one.
+    #[serde(default)]
+    pub databases: Vec<String>,
 }
 
 #[derive(Debug, Default, Deserialize, Serialize)]
@@ -61,6 +64,10 @@ impl fmt::Display for Manifest {
 /// Files are numbered, since a table's name may hold any character.
 fn rows_file(table: usize) -> String {
     format!("table-{table}.copy")
+}
+
+pub fn database_dir(dir: &Path, database: usize) -> PathBuf {
+    dir.join(format!("database-{database}"))
 }
 
 /// A backup that is being written.
@@ -121,6 +128,8 @@ impl Draft {
 pub struct Archive {
     dir: PathBuf,
     pub manifest: Manifest,
+    /// One for each of the manifest's `databases`.
+    pub others: Vec<Archive>,
 }
 
 impl Archive {
@@ -128,7 +137,8 @@ impl Archive {
         let manifest = check(dir).with_context(|| {
             format!("{} is not a whole backup, so nothing was changed", dir.display())
         })?;
-        Ok(Archive { dir: dir.to_owned(), manifest })
+        let others = (0..manifest.databases.len()).map(|it| Archive::open(&database_dir(dir, it)));
+        Ok(Archive { dir: dir.to_owned(), others: others.collect::<Result<_>>()?, manifest })
     }
 
     pub fn rows(&self, table: usize) -> Result<impl BufRead + use<>> {

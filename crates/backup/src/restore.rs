@@ -33,6 +33,10 @@ pub async fn restore(cluster: &Cluster, archive: &Archive) -> Result<()> {
 
 async fn fill(cluster: &Cluster, archive: &Archive, server: &mut RetryingConnection) -> Result<()> {
     let manifest = &archive.manifest;
+    for (name, other) in manifest.databases.iter().zip(&archive.others) {
+        let restored = Box::pin(restore(&cluster.with_database(name), other)).await;
+        restored.with_context(|| format!("could not restore the database {name}"))?;
+    }
     let progress = crate::progress("restoring", manifest.bytes());
     let loader_count = (2 * cluster.node_count()).clamp(8, 64);
     let connecting = (0..loader_count).map(|node| RetryingConnection::connect(cluster, node));

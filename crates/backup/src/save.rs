@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::TryStreamExt;
 use shardline_client::{Cluster, Connection, Failure};
 
-use crate::archive::{Draft, Manifest, Table};
+use crate::archive::{Draft, Manifest, Table, database_dir};
 
 const TRIES: usize = 5;
 const PAUSE: std::time::Duration = std::time::Duration::from_secs(1);
@@ -21,7 +21,7 @@ pub async fn save(cluster: &Cluster, dir: &Path) -> Result<Manifest> {
     loop {
         attempt += 1;
         let connection = cluster.connect(attempt - 1).await?;
-        let saving = try_to_save(&connection, Draft::create(dir)?);
+        let saving = try_to_save(cluster, &connection, dir, Draft::create(dir)?);
         let failure = match cluster.while_alive(connection.address(), saving).await {
             Ok(Ok(manifest)) => return Ok(manifest),
             Ok(Err(error)) => error.downcast::<tokio_postgres::Error>().map(Failure::from),
@@ -37,7 +37,12 @@ pub async fn save(cluster: &Cluster, dir: &Path) -> Result<Manifest> {
     }
 }
 
-async fn try_to_save(connection: &Connection, mut draft: Draft) -> Result<Manifest> {
+async fn try_to_save(
+    cluster: &Cluster,
+    connection: &Connection,
+    dir: &Path,
+    mut draft: Draft,
+) -> Result<Manifest> {
     connection.batch_execute("BEGIN READ ONLY DEFERRABLE").await?;
     let taken_at = connection.query_one("SELECT now()::text", &[]).await?.try_get(0)?;
     let mut manifest = Manifest::new(taken_at);
@@ -47,6 +52,7 @@ async fn try_to_save(connection: &Connection, mut draft: Draft) -> Result<Manife
         let sql: String = row.try_get("sql")?;
         match row.try_get("step")? {
             "before" => manifest.before.push(sql),
+            "database" => manifest.databases.push(sql),
             "after" => manifest.after.push(sql),
             "ask" => manifest.after.push(connection.query_one(&sql, &[]).await?.try_get(0)?),
             _ => {
@@ -80,6 +86,10 @@ async fn try_to_save(connection: &Connection, mut draft: Draft) -> Result<Manife
     }
     // What was read is final only once the transaction has committed.
     connection.batch_execute("COMMIT").await?;
+    // No transaction spans two databases, so each may be saved as of its own instant.
+    for (index, name) in manifest.databases.iter().enumerate() {
+        Box::pin(save(&cluster.with_database(name), &database_dir(dir, index))).await?;
+    }
     draft.finish(&manifest).context("could not finish the backup")?;
     Ok(manifest)
 }

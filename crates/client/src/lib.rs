@@ -102,6 +102,13 @@ impl Cluster {
         Ok(Self { addresses: addresses.collect(), login, tls: MakeRustlsConnect::new(tls) })
     }
 
+    /// The same nodes and login, for another database.
+    pub fn with_database(&self, name: &str) -> Self {
+        let mut cluster = self.clone();
+        cluster.login.dbname(name);
+        cluster
+    }
+
     pub fn node_count(&self) -> usize {
         self.addresses.len()
     }

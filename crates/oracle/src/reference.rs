@@ -74,8 +74,13 @@ impl Reference {
 
 /// Where a row lives changes no answer, so here Shardline's placement functions do nothing.
 const FRESH_SCHEMA: &str = "
-    DROP SCHEMA public CASCADE;
+    DO $$ DECLARE own name; BEGIN
+        FOR own IN SELECT nspname FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema)' LOOP
+            EXECUTE format('DROP SCHEMA %I CASCADE', own);
+        END LOOP;
+    END $$;
     CREATE SCHEMA public;
+    GRANT USAGE ON SCHEMA public TO PUBLIC;
     CREATE FUNCTION create_distributed_table(text, text) RETURNS void LANGUAGE plpgsql AS 'BEGIN END';
     CREATE FUNCTION create_reference_table(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN END';";
 

@@ -232,7 +232,9 @@ impl Connection<'_> {
     /// The one row of a query. Constants need no step, so their transaction can still go whole.
     async fn evaluate(&mut self, query: &Query) -> Handled<Vec<(Value, Type)>> {
         let (catalog, context) = (self.frontend.client.catalog(), self.context());
-        if let Some(row) = self.frontend.engine.constant_row(&catalog, query, &context) {
+        if let Some(row) =
+            self.frontend.engine.constant_row(&catalog, &self.settings.current, query, &context)
+        {
             return Ok(row);
         }
         let (prepared, pending) = (self.prepare(query, &[]).await?, Pending::default());

@@ -219,13 +219,13 @@ impl Connection<'_> {
         if matches!(self.link.socket.next_tag(), Some(b'B' | b'S'))
             && let Some(catalog) = self.transaction.catalog().or_else(|| client.settled_catalog())
         {
-            match self.timed(|| engine.prepare(&catalog, query, declared)) {
+            match self.timed(|| engine.prepare(&catalog, &self.settings.current, query, declared)) {
                 Err(error) if error.code != SqlState::QUERY_CANCELED => {}
                 result => return Ok(result?),
             }
         }
         let catalog = self.current_catalog().await?;
-        Ok(self.timed(|| engine.prepare(&catalog, query, declared))?)
+        Ok(self.timed(|| engine.prepare(&catalog, &self.settings.current, query, declared))?)
     }
 
     /// The catalog with every committed change, and with the transaction's own.

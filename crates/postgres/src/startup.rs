@@ -52,16 +52,11 @@ impl Startup<'_> {
         self.check_room()?;
 
         let (catalog, entry) = self.authenticate(&role).await?;
-        if let Some(name) = database.filter(|name| name != DATABASE) {
-            let message = format!("database \"{name}\" does not exist");
-            let hint = format!("A cluster has one database, \"{DATABASE}\".");
-            return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, message)
-                .with_hint(hint)
-                .into());
-        }
         let mut settings = Settings::new(Identity::new(&role, &entry));
+        let database = database.as_deref().unwrap_or(DATABASE);
+        let shared = self.frontend.engine.enter(&catalog, &mut settings, database)?;
         settings.state_fact("max_connections", &self.frontend.options.max_connections.to_string());
-        let all = entry.settings.iter().chain(&parameters);
+        let all = shared.iter().chain(&entry.settings).chain(&parameters);
         let (roles, others): (Vec<_>, Vec<_>) = all.partition(|it| Assignment::names_role(&it.0));
         others.into_iter().try_for_each(|(name, value)| settings.set_at_login(name, value))?;
         let mut scopes = Scopes::new(Rc::new(settings));

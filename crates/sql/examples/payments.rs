@@ -70,7 +70,10 @@ fn main() {
 /// Microseconds for each run of a statement that takes a rider and a request.
 fn time(node: &TestNode, text: &str, first_request: i64) -> f64 {
     let query = &node.queries(text).unwrap()[0];
-    let prepared = node.engine.prepare(&node.node.client().catalog(), query, &[]).unwrap();
+    let prepared = node
+        .engine
+        .prepare(&node.node.client().catalog(), &Default::default(), query, &[])
+        .unwrap();
     let start = Instant::now();
     for batch in 0..ROUNDS / BATCH {
         let requests = (batch * BATCH..(batch + 1) * BATCH).map(|round| {

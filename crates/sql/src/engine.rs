@@ -9,8 +9,9 @@ use shardline_store::Space;
 use shardline_transaction::{Catalog, CatalogVersion, Engine, Halt, PartitionId, Task, Txn};
 use shardline_value::{Context, Result, SqlError, Type, Value, row};
 
+use crate::access::{DATABASE_ID, Privilege};
 use crate::cache::Cache;
-use crate::catalog::{Database, Schema, Stamp};
+use crate::catalog::{Database, Oid, Schema, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks};
 use crate::plan::Expr;
 use crate::plan::Stake;
@@ -65,9 +66,16 @@ impl SqlEngine {
     }
 
     /// Finds the types of a statement's columns, and of the parameters that are not `declared`.
-    pub fn prepare(&self, catalog: &Catalog, query: &Query, declared: &[Type]) -> Result<Prepared> {
-        let planned =
-            guard(|| self.database(catalog)?.plan_with_inference(query.text(), declared))??;
+    pub fn prepare(
+        &self,
+        catalog: &Catalog,
+        settings: &Settings,
+        query: &Query,
+        declared: &[Type],
+    ) -> Result<Prepared> {
+        let planned = guard(|| {
+            self.database_for(catalog, settings)?.plan_with_inference(query.text(), declared)
+        })??;
         let query = Query::new(query.text(), &planned.parameters);
         let (columns, shape) = (planned.columns.clone(), planned.shape);
         let (copied_columns, parameters): (_, Vec<_>) = match &planned.copied {
@@ -94,7 +102,7 @@ impl SqlEngine {
         partition_count: u32,
         script: &Script,
     ) -> Option<PartitionId> {
-        let database = self.database(catalog).ok()?;
+        let database = self.database_for(catalog, &script.session.settings).ok()?;
         let context = &RefCell::new(script.session.context.clone());
         let mut best: Option<(Stake, PartitionId)> = None;
         for entry in &script.entries {
@@ -116,11 +124,13 @@ impl SqlEngine {
     pub fn constant_row(
         &self,
         catalog: &Catalog,
+        settings: &Settings,
         query: &Query,
         context: &Context,
     ) -> Option<Vec<(Value, Type)>> {
         guard(|| {
-            let planned = self.database(catalog).ok()?.plan(&query.source.key).ok()?;
+            let planned =
+                self.database_for(catalog, settings).ok()?.plan(&query.source.key).ok()?;
             let exprs =
                 planned.plan.as_ref()?.as_row().filter(|row| !row.iter().any(Expr::waits))?;
             let context = RefCell::new(context.clone());
@@ -139,11 +149,25 @@ impl SqlEngine {
         name: &str,
         value: Option<&str>,
     ) -> Result<Assignment> {
-        settings.assignment(&self.database(catalog)?.schema.access, name, value)
+        settings.assignment(&self.database(catalog, DATABASE_ID)?.schema.access, name, value)
+    }
+
+    /// Puts a session that is logging in into a database, and gives that one's own settings.
+    pub fn enter(
+        &self,
+        catalog: &Catalog,
+        settings: &mut Settings,
+        database: &str,
+    ) -> Result<Vec<(String, String)>> {
+        let first = self.database(catalog, DATABASE_ID)?;
+        let (schema, id) = (&first.schema, first.schema.access.database_named(database)?);
+        first.rights(settings.user().id).require(schema, &[(id, Privilege::Connect)])?;
+        settings.enter(id);
+        Ok(schema.access.database_settings.get(&id).cloned().unwrap_or_default())
     }
 
     pub fn role(&self, catalog: &Catalog, name: &str) -> Result<Option<Role>> {
-        Ok(self.database(catalog)?.schema.access.roles.get(name).cloned())
+        Ok(self.database(catalog, DATABASE_ID)?.schema.access.roles.get(name).cloned())
     }
 
     /// The table or index that a locked key belongs to, and the key as a condition: `id = 7`.
@@ -153,31 +177,47 @@ impl SqlEngine {
         space: Space,
         key: &[u8],
     ) -> Option<(String, String)> {
-        self.database(catalog).ok()?.schema.describe_key(space, key)
+        let first = self.database(catalog, DATABASE_ID).ok()?;
+        let mut all = first.schema.access.databases.values();
+        all.find_map(|&id| self.database(catalog, id).ok()?.schema.describe_key(space, key))
     }
 
-    pub(crate) fn database(&self, catalog: &Catalog) -> Result<Rc<Database>> {
+    fn database_for(&self, catalog: &Catalog, settings: &Settings) -> Result<Rc<Database>> {
+        Ok(self
+            .database(catalog, settings.database)?
+            .seen_by(settings.role().id, settings.search_path.as_ref()))
+    }
+
+    pub(crate) fn database(&self, catalog: &Catalog, id: Oid) -> Result<Rc<Database>> {
         let stamp = match self.0.latest.get() {
             Some((version, stamp)) if version == catalog.version => stamp,
             _ => Schema::stamp_in(catalog),
         };
         self.0.latest.set(Some((catalog.version, stamp)));
-        if let Some(database) = self.known_database(stamp) {
+        if let Some(database) = self.known_database(stamp, id) {
             return Ok(database);
         }
-        let database = Rc::new(Database::new(stamp, Schema::load(catalog)?));
+        let database = Rc::new(Database::new(stamp, Schema::load(catalog, id)?));
         // Another job may have loaded the same while this one was set aside.
-        if let Some(database) = self.known_database(stamp) {
+        if let Some(database) = self.known_database(stamp, id) {
             return Ok(database);
         }
         let mut databases = self.0.databases.borrow_mut();
-        databases.truncate(SCHEMAS_KEPT - 1);
+        let mut versions = Vec::from_iter(databases.iter().map(|database| database.stamp));
+        versions.dedup();
+        versions.truncate(SCHEMAS_KEPT - 1);
+        databases.retain(|database| database.stamp == stamp || versions.contains(&database.stamp));
         databases.insert(0, database.clone());
         Ok(database)
     }
 
-    fn known_database(&self, stamp: Stamp) -> Option<Rc<Database>> {
-        self.0.databases.borrow().iter().find(|database| database.stamp == stamp).cloned()
+    fn known_database(&self, stamp: Stamp, id: Oid) -> Option<Rc<Database>> {
+        self.0
+            .databases
+            .borrow()
+            .iter()
+            .find(|database| database.stamp == stamp && database.schema.database == id)
+            .cloned()
     }
 
     pub(crate) fn settings(&self, bytes: &[u8]) -> Result<Rc<Settings>> {

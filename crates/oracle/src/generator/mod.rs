@@ -5,6 +5,7 @@
 //! that, so that any difference is a bug. Values come from small sets, so that keys collide, joins
 //! match and constraints fail.
 
+mod dependents;
 mod expression;
 mod query;
 mod schema;
@@ -84,6 +85,7 @@ impl Generator {
             }
         }
         self.check_tables();
+        self.change_under_dependents();
         self.in_block = true;
         self.clean_up();
     }
@@ -130,6 +132,7 @@ impl Generator {
         {
             self.emit(sql).cleans_up = true;
         }
+        dependents::CLEAN_UP.into_iter().for_each(|sql| self.emit(sql).cleans_up = true);
     }
 
     fn emit(&mut self, sql: impl Into<String>) -> &mut Statement {

@@ -185,11 +185,16 @@ impl Session {
 
     async fn prepare(&self, query: &Query) -> Result<Prepared, Failure> {
         let Shared { client, engine, .. } = &*self.shared;
-        if let Ok(prepared) = engine.prepare(&client.catalog(), query, &[]) {
+        if let Ok(prepared) = engine.prepare(&client.catalog(), &Default::default(), query, &[]) {
             return Ok(prepared);
         }
         engine
-            .prepare(&*client.fresh_catalog().await.map_err(failed)?, query, &[])
+            .prepare(
+                &*client.fresh_catalog().await.map_err(failed)?,
+                &Default::default(),
+                query,
+                &[],
+            )
             .map_err(rejected)
     }
 

@@ -60,3 +60,29 @@ BEGIN
     rest := n - half;
 END $body$;
 CREATE PROCEDURE bump(INOUT n int) LANGUAGE plpgsql AS 'BEGIN n := n + 1; END';
+
+-- Definitions whose text no longer says what they mean.
+CREATE ROLE tenant CREATEDB;
+CREATE SCHEMA "Odd one" AUTHORIZATION tenant;
+GRANT USAGE ON SCHEMA "Odd one" TO PUBLIC;
+ALTER DEFAULT PRIVILEGES FOR ROLE tenant IN SCHEMA "Odd one" GRANT SELECT ON TABLES TO PUBLIC;
+SET ROLE tenant;
+SET search_path = "Odd one";
+SET TIME ZONE 'Asia/Tokyo';
+CREATE TABLE moved (id serial PRIMARY KEY, old int CHECK (old > 0), at timestamptz DEFAULT '2020-01-01');
+CREATE INDEX ON moved ((old + 1) DESC) INCLUDE (at) WHERE moved.old > 1;
+CREATE FUNCTION pick(numeric) RETURNS text RETURN 'numeric';
+SET check_function_bodies = off;
+CREATE FUNCTION all_moved() RETURNS SETOF moved LANGUAGE sql AS 'SELECT * FROM "Odd one".renamed';
+CREATE VIEW frozen AS SELECT *, pick(old) FROM moved NATURAL JOIN (SELECT 1 AS id, 2 AS added) s;
+CREATE VIEW through AS SELECT f.old FROM all_moved() WITH ORDINALITY f;
+CREATE VIEW whole AS TABLE moved;
+INSERT INTO moved (old) VALUES (5);
+CREATE FUNCTION pick(int) RETURNS text RETURN 'int';
+ALTER TABLE moved RENAME old TO new;
+ALTER TABLE moved ADD old int DEFAULT 0, ADD added int DEFAULT 0;
+ALTER TABLE moved RENAME TO renamed;
+COMMENT ON CONSTRAINT moved_old_check ON renamed IS 'kept';
+REVOKE DELETE ON renamed FROM tenant;
+RESET ALL;
+RESET ROLE;

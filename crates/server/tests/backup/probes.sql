@@ -29,3 +29,7 @@ SELECT indexdef FROM pg_indexes ORDER BY 1
 INSERT INTO parts VALUES (50, 50, NULL), (51, 2, 50), (52, 2, 50), (53, 4, 50) RETURNING id
 /* fails */ INSERT INTO parts VALUES (54, 6, 50)
 SELECT id FROM parts WHERE maker = 50 AND whole IS NULL
+SELECT * FROM "Odd one".frozen, "Odd one".through, "Odd one".whole
+SET ROLE tenant; INSERT INTO "Odd one".renamed DEFAULT VALUES RETURNING *
+/* fails */ SET ROLE tenant; DELETE FROM "Odd one".renamed
+/* fails */ INSERT INTO "Odd one".renamed (new) VALUES (0)

@@ -1,21 +1,27 @@
 //! Roles, and what each may do. They are part of the schema, so a change is a transaction like any
 //! other, and holds on every node from the moment that it commits.
 //!
-//! Only superusers may change the schema, so every object is theirs. Hence a view, a column's default
-//! and a `SECURITY DEFINER` function all act with a superuser's rights. Anyone else needs a grant.
+//! A view, a foreign key's action and a `SECURITY DEFINER` function act with their owner's rights.
 
+mod owner;
 mod verifier;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use owner::{DefaultGrant, GrantKind};
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError};
 pub use verifier::Verifier;
 
-use crate::catalog::{Oid, Schema};
+use crate::catalog::{FIRST_PUBLIC, Oid, Schema};
 use crate::{bail, error};
 
+/// The database that every cluster starts with.
 pub const DATABASE: &str = "shardline";
+pub const DATABASE_ID: Oid = Oid(1);
+/// `postgres`, which tools connect to in order to make another database, and its `public`.
+pub const MAINTENANCE_DATABASE_ID: Oid = Oid(5);
+pub const MAINTENANCE_PUBLIC: Oid = Oid(2201);
 /// The role that every cluster starts with. It cannot be dropped or demoted.
 pub const SUPERUSER: &str = "shardline";
 pub const SUPERUSER_ID: Oid = Oid(10);
@@ -25,7 +31,13 @@ pub const PUBLIC: &str = "public";
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Access {
     pub roles: BTreeMap<String, Role>,
+    pub databases: BTreeMap<String, Oid>,
+    /// What each database's sessions start with.
+    pub database_settings: BTreeMap<Oid, Vec<(String, String)>>,
     pub grants: BTreeSet<Grant>,
+    /// The role that owns each object, unless that is the built-in superuser.
+    pub owners: BTreeMap<Oid, Oid>,
+    pub default_grants: BTreeSet<DefaultGrant>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -33,6 +45,7 @@ pub struct Role {
     pub id: Oid,
     pub superuser: bool,
     pub can_login: bool,
+    pub creates_databases: bool,
     pub verifier: Option<Verifier>,
     /// It may take on these roles.
     pub member_of: BTreeSet<String>,
@@ -58,6 +71,11 @@ pub enum Privilege {
     Truncate,
     Usage,
     Execute,
+    References,
+    Trigger,
+    Create,
+    Connect,
+    Temporary,
     /// Needed but never granted: any of `UPDATE`, `DELETE` and `TRUNCATE`.
     AnyChange,
     /// The same, or `INSERT`.
@@ -76,7 +94,26 @@ pub enum Rights {
 impl Default for Access {
     fn default() -> Access {
         let superuser = Role { superuser: true, can_login: true, ..Role::new(SUPERUSER_ID) };
-        Access { roles: [(SUPERUSER.into(), superuser)].into(), grants: BTreeSet::new() }
+        let grants = [
+            (DATABASE_ID, Privilege::Connect),
+            (FIRST_PUBLIC, Privilege::Usage),
+            (MAINTENANCE_DATABASE_ID, Privilege::Connect),
+            (MAINTENANCE_PUBLIC, Privilege::Usage),
+        ];
+        Access {
+            roles: [(SUPERUSER.into(), superuser)].into(),
+            databases: [
+                (DATABASE.into(), DATABASE_ID),
+                ("postgres".into(), MAINTENANCE_DATABASE_ID),
+            ]
+            .into(),
+            database_settings: BTreeMap::new(),
+            grants: grants
+                .map(|(object, privilege)| Grant { object, privilege, role: PUBLIC.into() })
+                .into(),
+            owners: BTreeMap::new(),
+            default_grants: BTreeSet::new(),
+        }
     }
 }
 
@@ -86,6 +123,7 @@ impl Role {
             id,
             superuser: false,
             can_login: false,
+            creates_databases: false,
             verifier: None,
             member_of: BTreeSet::new(),
             inherits: true,
@@ -103,6 +141,11 @@ impl Privilege {
 impl Access {
     pub fn role(&self, id: Oid) -> Option<(&str, &Role)> {
         self.roles.iter().find(|(_, role)| role.id == id).map(|(name, role)| (&name[..], role))
+    }
+
+    pub fn database_named(&self, name: &str) -> Result<Oid> {
+        let missing = || error!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist");
+        self.databases.get(name).copied().ok_or_else(missing)
     }
 
     pub fn is_superuser(&self, id: Oid) -> bool {
@@ -152,11 +195,6 @@ impl Access {
         }
         groups
     }
-
-    /// As in PostgreSQL, anyone may call a new routine until that is revoked.
-    pub fn open_routine(&mut self, object: Oid) {
-        self.grants.insert(Grant { object, privilege: Privilege::Execute, role: PUBLIC.into() });
-    }
 }
 
 impl Rights {
@@ -174,14 +212,8 @@ impl Rights {
 
     pub fn require(&self, schema: &Schema, needs: &[Need]) -> Result<()> {
         let Some((object, _)) = needs.iter().find(|&&need| !self.has(need)) else { return Ok(()) };
-        let (kind, name) = match schema.routines.get(object) {
-            Some(routine) if routine.is_procedure => ("procedure", Some(&routine.name[..])),
-            Some(routine) => ("function", Some(&routine.name[..])),
-            None if schema.views.contains_key(object) => ("view", schema.relation_name(*object)),
-            None if schema.tables.contains_key(object) => ("table", schema.relation_name(*object)),
-            None => ("sequence", schema.relation_name(*object)),
-        };
-        bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {}", name.unwrap_or_default())
+        let (kind, name) = schema.kind_and_name(*object);
+        bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}")
     }
 }
 

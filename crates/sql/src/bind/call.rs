@@ -12,7 +12,7 @@ use super::scope::Level;
 use super::select::sort_key;
 use super::window::is_window_function;
 use super::{Binder, Rows, Typed};
-use crate::catalog::{Binding, Oid, PG_CATALOG, Returns, Routine, SYSTEM_NAMESPACES};
+use crate::catalog::{Binding, Oid, Returns, Routine, SYSTEM_NAMESPACES};
 use crate::parse::tree;
 use crate::plan::{AggregateCall, Expr, Generator, Op, Plan};
 use crate::system::Builtin;
@@ -324,7 +324,7 @@ impl<'a> Binder<'a> {
             Some(Some(Binding::Routine(id))) => schema.routines.get(id).into_iter().collect(),
             Some(_) => Vec::new(),
             None => {
-                schema.namespace_named(written.namespace.unwrap_or(PG_CATALOG))?;
+                schema.check_namespace(written)?;
                 schema.routines_named(written)
             }
         };

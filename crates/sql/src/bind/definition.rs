@@ -135,6 +135,10 @@ impl<'a> Binder<'a> {
         }
     }
 
+    pub(super) fn is_defining(&self) -> bool {
+        matches!(self.naming, Naming::Recording(_))
+    }
+
     fn layout(&self, relation: Oid) -> Option<&'a Layout> {
         let Naming::Replaying(definition) = self.naming else { return None };
         definition.layouts.get(&relation)

@@ -277,7 +277,7 @@ impl Binder<'_> {
                 return Ok(Typed::new(user, Type::NAME));
             }
             SVFOP_CURRENT_CATALOG => {
-                return Ok(Typed::new(Expr::constant("shardline"), Type::NAME));
+                return self.scalar_function("current_database", Vec::new());
             }
             SVFOP_CURRENT_SCHEMA => return self.scalar_function("current_schema", Vec::new()),
             _ => refuse!("the type time"),

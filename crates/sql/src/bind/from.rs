@@ -109,10 +109,12 @@ impl Binder<'_> {
         let found = match self.recall(relation.location) {
             Some(Some(Binding::Relation(id))) => Some(*id),
             Some(_) => None,
-            None => schema.find_relation(written).filter(|&id| {
-                system::find_table(written.namespace, name).is_none()
-                    || schema.namespace_of(id).is_some_and(|it| schema.precedes_built_ins(it))
-            }),
+            None => {
+                schema.check_usage(written).map(|()| schema.find_relation(written))?.filter(|&id| {
+                    system::find_table(written.namespace, name).is_none()
+                        || schema.namespace_of(id).is_some_and(|it| schema.precedes_built_ins(it))
+                })
+            }
         };
         let Some(id) = found else {
             let on_path = || {
@@ -132,7 +134,13 @@ impl Binder<'_> {
         self.reads.push(id);
         self.needs.push((id, Privilege::Select));
         let source = if let Some(view) = schema.views.get(&id) {
-            let rows = self.apart(&view.query, |binder, root| binder.query(root, &[]))?;
+            let (rows, needs) = self.apart(&view.query, |binder, root| {
+                Ok((binder.query(root, &[])?, std::mem::take(&mut binder.needs)))
+            })?;
+            // A plan lasts only as long as the grants do, so the owner's can be checked now.
+            if !self.is_defining() {
+                self.database.rights(schema.access.owner_of(id)).require(schema, &needs)?;
+            }
             Source::new(Rows { columns: view.columns.clone(), ..rows }, Some(name))
         } else if schema.sequences.contains_key(&id) {
             refuse!("reading a sequence as a table");

@@ -62,6 +62,7 @@ impl<'a> Binder<'a> {
 
     pub(super) fn written_table(&self, relation: Option<&RangeVar>) -> Result<&'a Table> {
         let name = tree::relation_name(relation)?;
+        self.database.schema.check_usage(name)?;
         if self.database.schema.find_view(name).is_some() {
             refuse!("writing through a view");
         }

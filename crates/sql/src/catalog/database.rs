@@ -1,6 +1,7 @@
 //! One version of the schema, with all that a node has worked out from it.
 //!
 //! Nothing in it is ever invalidated. A change of schema makes a new `Database`, which starts empty.
+//! Sessions to which names mean something else each get a copy, with plans of its own.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -9,7 +10,7 @@ use rustc_hash::FxHashMap;
 use shardline_fiber::{self as fiber, FiberId};
 use shardline_value::{Result, SqlError, Type};
 
-use super::{Oid, Relation, Schema, Stamp};
+use super::{Oid, Relation, Schema, Scope, Stamp};
 use crate::access::Rights;
 use crate::bind::{self, Planned};
 use crate::cache::Cache;
@@ -21,13 +22,22 @@ use crate::{bail, job, parse};
 /// are compiled when they are called.
 const DEEPEST_COMPILATION: usize = 100;
 
+type Compilation = (Option<FiberId>, Oid);
+
+/// Each has a copy of the schema, so there may not be one for every tenant of an application.
+const MOST_SCOPES: usize = 256;
+
 pub struct Database {
     pub stamp: Stamp,
     pub schema: Schema,
-    relations: RefCell<FxHashMap<Oid, Rc<Relation>>>,
+    scope: Scope,
+    is_same_for_all_roles: bool,
+    other_scopes: RefCell<FxHashMap<Scope, Rc<Database>>>,
+    /// Shared by all scopes, as is `compiling`.
+    relations: Rc<RefCell<FxHashMap<Oid, Rc<Relation>>>>,
     functions: RefCell<FxHashMap<Oid, Rc<Function>>>,
     /// Who is compiling what. One that has been set aside is nothing to the others.
-    compiling: RefCell<Vec<(Option<FiberId>, Oid)>>,
+    compiling: Rc<RefCell<Vec<Compilation>>>,
     statements: Cache<Rc<Planned>>,
     pieces: Cache<Rc<Piece>>,
     rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
@@ -36,12 +46,65 @@ pub struct Database {
 impl Database {
     pub fn new(stamp: Stamp, schema: Schema) -> Database {
         let (relations, functions, compiling, statements, pieces, rights) = Default::default();
-        Database { stamp, schema, relations, functions, compiling, statements, pieces, rights }
+        let (scope, other_scopes) = Default::default();
+        let is_same_for_all_roles = schema.is_same_for_all_roles();
+        Database {
+            stamp,
+            schema,
+            scope,
+            is_same_for_all_roles,
+            other_scopes,
+            relations,
+            functions,
+            compiling,
+            statements,
+            pieces,
+            rights,
+        }
+    }
+
+    /// As it looks to a role with a search path.
+    #[inline]
+    pub fn seen_by(self: &Rc<Self>, role: Oid, search_path: Option<&Rc<str>>) -> Rc<Database> {
+        if self.is_same_for_all_roles && search_path.is_none() && self.scope.search_path.is_none() {
+            return self.clone();
+        }
+        self.in_other_scope(Scope { role, search_path: search_path.cloned() })
+            .unwrap_or_else(|| self.clone())
+    }
+
+    /// `None` if that is its own scope.
+    fn in_other_scope(&self, mut scope: Scope) -> Option<Rc<Database>> {
+        if self.is_same_for_all_roles {
+            scope.role = self.scope.role;
+        }
+        if scope == self.scope {
+            return None;
+        } else if let Some(known) = self.other_scopes.borrow().get(&scope) {
+            return Some(known.clone());
+        }
+        let database = Rc::new(Database {
+            scope: scope.clone(),
+            relations: self.relations.clone(),
+            compiling: self.compiling.clone(),
+            ..Database::new(self.stamp, self.schema.clone().in_scope(&scope))
+        });
+        let mut others = self.other_scopes.borrow_mut();
+        if others.len() >= MOST_SCOPES {
+            let evicted = others.keys().next().cloned();
+            others.retain(|scope, _| Some(scope) != evicted.as_ref());
+        }
+        Some(others.entry(scope).or_insert(database).clone())
     }
 
     /// For trying definitions against a schema that has not been saved.
     pub fn draft(schema: &Schema) -> Database {
         Database::new(Stamp::default(), schema.clone())
+    }
+
+    /// The same, for compiling functions as the session that `like` is for would.
+    pub fn draft_for(schema: &Schema, like: &Database) -> Database {
+        Database { scope: like.scope.clone(), ..Database::draft(schema) }
     }
 
     /// Plans the statement that a job names.
@@ -87,6 +150,19 @@ impl Database {
             return Ok(function.clone());
         }
         let definition = self.schema.routines.get(&routine).ok_or_else(|| unknown(routine))?;
+        // Its body sees what its own `SET search_path` and `SECURITY DEFINER` make it see.
+        let mut scope = self.scope.clone();
+        if let Some((_, path)) = definition.settings.iter().find(|(name, _)| name == "search_path")
+        {
+            scope.search_path = Some(path.as_str().into());
+        }
+        if definition.is_definer {
+            scope.role = self.schema.owner_of(routine);
+        }
+        if let Some(database) = self.in_other_scope(scope) {
+            let function = database.function(routine)?;
+            return Ok(self.functions.borrow_mut().entry(routine).or_insert(function).clone());
+        }
         let mine = (fiber::current(), routine);
         let chain = self.compiling.borrow().iter().filter(|(whose, _)| *whose == mine.0).count();
         if chain >= DEEPEST_COMPILATION || self.compiling.borrow().contains(&mine) {

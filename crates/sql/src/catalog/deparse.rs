@@ -205,9 +205,15 @@ impl Printer<'_> {
                     start += 2;
                 }
                 let (from, to) = (self.tokens[start].start, self.tokens[end].start);
-                if let Some(parameter) = parameter.filter(|_| !self.is(start, "variadic")) {
+                let cast = parameter.map(|it| format!(" AS {})", self.type_name(it.ty)));
+                let is_cast = |cast: &String| {
+                    self.is(start, "cast")
+                        && self.closing(start + 1) + 1 == end
+                        && self.definition.source[from..to].ends_with(cast)
+                };
+                if let Some(cast) = cast.filter(|it| !is_cast(it) && !self.is(start, "variadic")) {
                     self.edits.push((from..from, "CAST(".into()));
-                    self.edits.push((to..to, format!(" AS {})", self.type_name(parameter.ty))));
+                    self.edits.push((to..to, cast));
                 }
                 start = end + 1;
             }

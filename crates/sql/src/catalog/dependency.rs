@@ -164,19 +164,39 @@ impl Schema {
                 };
                 ("column", format!("{name} of {}", self.describe(Object::Whole(id))?))
             }
-            _ if self.tables.contains_key(&id) => ("table", self.show(id)),
-            _ if self.views.contains_key(&id) => ("view", self.show(id)),
-            _ if self.sequences.contains_key(&id) => ("sequence", self.show(id)),
-            _ if self.routines.contains_key(&id) => ("function", self.routines[&id].describe()),
-            _ if !self.namespace_name(id).is_empty() => ("schema", self.namespace_name(id).into()),
-            _ => match self.constraint(id) {
-                Some((table, name)) => {
+            Object::Whole(_) => match (self.constraint(id), self.kind_and_name(id)) {
+                (Some((table, name)), _) => {
                     ("constraint", format!("{name} on table {}", self.show(table.id)))
                 }
-                None => self.index(id).map(|_| ("index", self.show(id)))?,
+                (_, ("", _)) => return None,
+                _ if self.routines.contains_key(&id) => ("function", self.routines[&id].describe()),
+                (_, (kind, _)) if self.namespace_of(id).is_some() => (kind, self.show(id)),
+                (_, (kind, name)) => (kind, name.into()),
             },
         };
         Some(format!("{kind} {name}"))
+    }
+
+    /// Both are empty if there is no such object.
+    pub fn kind_and_name(&self, id: Oid) -> (&'static str, &str) {
+        let relation = |kind| (kind, self.relation_name(id).unwrap_or_default());
+        let database = self.access.databases.iter().find(|(_, own)| **own == id);
+        match (self.routines.get(&id), database) {
+            (Some(routine), _) if routine.is_procedure => ("procedure", &routine.name),
+            (Some(routine), _) => ("function", &routine.name),
+            (_, Some((name, _))) => ("database", name),
+            _ if self.tables.contains_key(&id) => relation("table"),
+            _ if self.views.contains_key(&id) => relation("view"),
+            _ if self.sequences.contains_key(&id) => relation("sequence"),
+            _ if self.index(id).is_some() => relation("index"),
+            _ if !self.namespace_name(id).is_empty() => ("schema", self.namespace_name(id)),
+            _ => ("", ""),
+        }
+    }
+
+    /// Whether an object is this database, or in it.
+    pub fn contains(&self, id: Oid) -> bool {
+        id == self.database || !["", "database"].contains(&self.kind_and_name(id).0)
     }
 
     fn constraint(&self, id: Oid) -> Option<(&Table, &str)> {

@@ -4,6 +4,7 @@
 //! Beside the schema lies its stamp, a hash of its content. Plans are cached by that, because the
 //! catalog's own version also changes with every write to a reference table.
 
+mod cluster;
 mod database;
 mod definition;
 mod deparse;
@@ -11,10 +12,12 @@ mod dependency;
 mod namespace;
 mod relation;
 mod routine;
+mod scope;
 mod table;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
+use std::rc::Rc;
 
 pub use database::Database;
 pub use definition::*;
@@ -22,13 +25,15 @@ pub use dependency::{Dependency, Object};
 pub use namespace::*;
 pub use relation::Relation;
 pub use routine::{Language, Parameter, Returns, Routine};
+pub use scope::{DEFAULT_SEARCH_PATH, Scope};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use shardline_store::{Batch, Space};
 use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
 use shardline_value::{Context, Result, Type, key};
 pub use table::*;
 
-use crate::access::{Access, Grant};
+use crate::access::Access;
 use crate::{Column, job};
 
 const SCHEMA_SPACE: Space = FIRST_ENGINE_SPACE;
@@ -39,7 +44,9 @@ const STAMP_KEY: &[u8] = b"stamp";
 const FIRST_OID: u32 = 16384;
 
 /// Names an object of the schema through all its changes.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+#[derive(
+    Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize,
+)]
 pub struct Oid(pub u32);
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -50,6 +57,11 @@ pub struct Schema {
     /// How names are looked up. It is the session's, and is not saved.
     #[serde(skip)]
     pub path: SearchPath,
+    /// The namespaces that the session's role may not look into.
+    #[serde(skip)]
+    barred: Vec<Oid>,
+    /// Which of the cluster's databases this is.
+    pub database: Oid,
     pub namespaces: Namespaces,
     pub tables: BTreeMap<Oid, Table>,
     pub views: BTreeMap<Oid, View>,
@@ -58,6 +70,8 @@ pub struct Schema {
     /// On an object, or on one of a relation's columns.
     pub comments: BTreeMap<(Oid, Option<usize>), String>,
     pub access: Access,
+    /// The other databases.
+    others: BTreeMap<Oid, Rc<ByteBuf>>,
     oids_used: u32,
     spaces_used: u32,
 }
@@ -100,8 +114,10 @@ impl Schema {
         Stamp(bytes.map_or(0, u64::from_le_bytes))
     }
 
-    pub fn load(catalog: &Catalog) -> Result<Schema> {
-        catalog.rows.get(SCHEMA_SPACE, SCHEMA_KEY).map_or(Ok(Schema::default()), job::decode)
+    pub fn load(catalog: &Catalog, database: Oid) -> Result<Schema> {
+        let bytes = catalog.rows.get(SCHEMA_SPACE, SCHEMA_KEY);
+        let schema = bytes.map_or_else(|| Ok(Schema::initial()), job::decode)?;
+        Ok(schema.in_database(database)?.in_scope(&Scope::default()))
     }
 
     pub fn save(&self, changes: &mut Batch) {
@@ -153,16 +169,6 @@ impl Schema {
             Some(format!("{name} = {}", value.to_text(&Context::default())))
         });
         Some((name.clone(), parts.collect::<Vec<_>>().join(", ")))
-    }
-
-    pub fn forget_grants_on_dropped(&mut self) {
-        let Schema { tables, views, sequences, routines, access, .. } = self;
-        access.grants.retain(|Grant { object, .. }| {
-            tables.contains_key(object)
-                || views.contains_key(object)
-                || sequences.contains_key(object)
-                || routines.contains_key(object)
-        });
     }
 
     /// With the table that it belongs to.

@@ -15,6 +15,9 @@ pub const PG_CATALOG: &str = "pg_catalog";
 pub const SYSTEM_NAMESPACES: [(Oid, &str); 2] =
     [(Oid(11), PG_CATALOG), (Oid(13000), "information_schema")];
 
+/// The `public` that a cluster starts with.
+pub const FIRST_PUBLIC: Oid = Oid(2200);
+
 /// The namespaces that users may create in, by name.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Namespaces(pub BTreeMap<String, Oid>);
@@ -25,7 +28,7 @@ pub struct SearchPath(pub Vec<String>);
 
 impl Default for Namespaces {
     fn default() -> Namespaces {
-        Namespaces([("public".into(), Oid(2200))].into())
+        Namespaces([("public".into(), FIRST_PUBLIC)].into())
     }
 }
 
@@ -54,6 +57,21 @@ impl Schema {
     pub fn namespace_named(&self, name: &str) -> Result<Oid> {
         self.find_namespace(name)
             .ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))
+    }
+
+    /// Fails if a name is qualified by a namespace that is missing, or that may not be looked into.
+    pub fn check_namespace(&self, name: QualifiedName) -> Result<()> {
+        match name.namespace {
+            Some(namespace) if self.barred.contains(&self.namespace_named(namespace)?) => {
+                bail!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {namespace}")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The same for a query, to which a missing namespace is only a missing relation.
+    pub fn check_usage(&self, name: QualifiedName) -> Result<()> {
+        if self.searched(name).is_empty() { Ok(()) } else { self.check_namespace(name) }
     }
 
     pub fn namespace_name(&self, id: Oid) -> &str {
@@ -100,7 +118,7 @@ impl Schema {
 
     pub fn relation_named<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Result<Oid> {
         let name = name.into();
-        name.namespace.map(|namespace| self.namespace_named(namespace)).transpose()?;
+        self.check_namespace(name)?;
         self.find_relation(name).ok_or_else(|| no_such_relation(name))
     }
 

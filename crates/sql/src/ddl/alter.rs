@@ -29,7 +29,7 @@ impl Editor<'_> {
         };
         self.run.check_writable(tag)?;
         let id = match self.schema.relation_named(tree::relation_name(alter.relation())?) {
-            Ok(id) => id,
+            Ok(id) => self.owned(id)?,
             Err(error) => return Ok(self.object(error, alter.missing_ok).map(|()| tag)?),
         };
         // The tree does not say where each command starts, but the commas between them do.
@@ -52,7 +52,9 @@ impl Editor<'_> {
     }
 
     async fn alter(&mut self, id: Oid, command: &AlterTableCmd, start: i32) -> Flow<()> {
-        if self.schema.views.contains_key(&id) {
+        if let Some(owner) = command.newowner() {
+            return Ok(self.change_owner(id, self.role_id(Node::RoleSpec(owner))?)?);
+        } else if self.schema.views.contains_key(&id) {
             refuse!("this form of ALTER VIEW");
         }
         let (table, name) = (self.schema.table(id)?, command.name().unwrap_or_default());

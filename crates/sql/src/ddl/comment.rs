@@ -15,12 +15,14 @@ impl Editor<'_> {
             (OBJECT_COLUMN, [_]) => bail!(SYNTAX_ERROR, "column name must be qualified"),
             (OBJECT_COLUMN, [relation @ .., column]) => {
                 let relation = self.schema.relation_named(QualifiedName::new(relation)?)?;
-                (relation, Some(self.column_of(relation, column)?))
+                (self.owned(relation)?, Some(self.column_of(relation, column)?))
             }
             (OBJECT_TABCONSTRAINT, [table @ .., name]) => {
-                (self.schema.table_named(QualifiedName::new(table)?)?.constraint_named(name)?, None)
+                let table = self.schema.table_named(QualifiedName::new(table)?)?;
+                self.owned(table.id)?;
+                (table.constraint_named(name)?, None)
             }
-            (other, _) => (self.find(self.kind(other)?, statement.object())?, None),
+            (other, _) => (self.owned(self.find(self.kind(other)?, statement.object())?)?, None),
         };
         match statement.comment().filter(|text| !text.is_empty()) {
             Some(text) => self.schema.comments.insert(subject, text.into()),

@@ -7,6 +7,7 @@ use shardline_value::{Cast, Coercion, Result, Type};
 use super::Editor;
 use super::rename::check_no_constraint;
 use super::table::Placed;
+use crate::access::Privilege;
 use crate::catalog::{Check, ForeignKey, Index, IndexKind, Oid, Reaction, Table};
 
 use crate::parse::tree;
@@ -138,6 +139,7 @@ impl Editor<'_> {
         }
         let child = &self.schema.tables[&table];
         let parent = self.schema.table_named(tree::relation_name(constraint.pktable())?)?;
+        self.require_privilege(parent.id, Privilege::References)?;
         let name =
             constraint.conname().map_or_else(|| self.name_for(child, &columns, "fkey"), Into::into);
         let parent_columns = match (

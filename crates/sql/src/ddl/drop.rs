@@ -7,6 +7,7 @@ use shardline_value::Result;
 
 use super::Editor;
 use super::constraint::Consequence;
+use crate::access::Privilege;
 use crate::catalog::{Distribution, IndexKind, Object, Oid, SYSTEM_NAMESPACES};
 use crate::parse::tree;
 use crate::{Severity, bail, error};
@@ -16,11 +17,16 @@ impl Editor<'_> {
         let (kind, mut targets) = (self.kind(statement.remove_type)?, Vec::new());
         for object in statement.objects() {
             match self.find(kind, object) {
-                Ok(id) => targets.push(self.check_independent(id).map(|()| Object::Whole(id))?),
-                Err(error) => {
-                    let is_missing = error.message.ends_with("does not exist");
-                    self.object(error, statement.missing_ok && is_missing)?;
+                Ok(id) => {
+                    // The owner of a namespace may drop anything in it.
+                    let namespace = self.schema.namespace_of(id);
+                    if namespace.is_none_or(|namespace| self.owned(namespace).is_err()) {
+                        self.owned(id)?;
+                    }
+                    self.check_independent(id)?;
+                    targets.push(Object::Whole(id));
                 }
+                Err(error) => self.object(error, statement.missing_ok)?,
             }
         }
         self.drop_all(&targets, statement.behavior == DropBehavior::DROP_CASCADE)?;
@@ -108,6 +114,7 @@ impl Editor<'_> {
                 }
             }
             Object::Whole(id) => {
+                schema.access.forget(id);
                 schema.namespaces.0.retain(|_, own| *own != id);
                 schema.views.remove(&id);
                 schema.sequences.remove(&id);
@@ -167,6 +174,16 @@ impl Editor<'_> {
             tables.push(child.id);
         }
         for table in tables {
+            self.require_privilege(table, Privilege::Truncate)?;
+            if statement.restart_seqs
+                && self
+                    .schema
+                    .sequences
+                    .values()
+                    .any(|it| it.owner.is_some_and(|(own, _)| own == table))
+            {
+                self.owned(table)?;
+            }
             self.dropped.extend(self.schema.tables[&table].spaces());
             self.lay_out(table);
             let owned = self

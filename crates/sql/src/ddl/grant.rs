@@ -1,40 +1,29 @@
 //! `GRANT` and `REVOKE`.
 
 use pg_raw_parse::Node;
-use pg_raw_parse::nodes::{GrantRoleStmt, GrantStmt};
+use pg_raw_parse::nodes::{AlterDefaultPrivilegesStmt, GrantRoleStmt, GrantStmt};
 use pg_raw_parse::raw::{GrantTargetType, ObjectType, RoleSpecType};
 use shardline_value::Result;
 
 use super::Editor;
-use crate::access::Privilege::{self, *};
-use crate::access::{Grant, PUBLIC};
+use super::object::words;
+use crate::access::{DefaultGrant, Grant, GrantKind, PUBLIC, Privilege, SUPERUSER};
 use crate::catalog::Oid;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
-use crate::{bail, refuse};
+use crate::{Severity, bail, error, refuse};
 
 impl Editor<'_> {
     pub(super) fn grant(&mut self, statement: &GrantStmt) -> Result<&'static str> {
-        use ObjectType::*;
-        if statement.grant_option {
-            refuse!("GRANT OPTION");
-        }
-        let roles = statement.grantees().iter().map(|role| match role.roletype {
-            RoleSpecType::ROLESPEC_PUBLIC => Ok(PUBLIC.to_owned()),
-            _ => self.role_named(Node::RoleSpec(role)),
-        });
-        let roles = roles.collect::<Result<Vec<_>>>()?;
-        let (kind, possible): (_, &[_]) = match statement.objtype {
-            OBJECT_TABLE => ("table", &[Select, Insert, Update, Delete, Truncate]),
-            OBJECT_SEQUENCE => ("sequence", &[Usage, Select, Update]),
-            OBJECT_FUNCTION => ("function", &[Execute]),
-            OBJECT_PROCEDURE => ("procedure", &[Execute]),
-            OBJECT_ROUTINE => ("routine", &[Execute]),
-            OBJECT_SCHEMA | OBJECT_DATABASE => return grant_on_container(statement),
-            _ => refuse!("a privilege on this kind of object"),
-        };
-        let privileges = privileges(statement, kind, possible)?;
-        for object in self.granted_objects(statement, kind)? {
+        let (noun, _) = kind_of(statement)?;
+        let roles = self.grantees(statement)?;
+        for object in self.granted_objects(statement, noun)? {
+            let kind = self.schema.grant_kind(object);
+            let privileges = privileges(statement, noun, kind)?;
+            if self.owned(object).is_err() {
+                self.decline_grant(object, kind, statement.is_grant)?;
+                continue;
+            }
             for (&privilege, role) in
                 privileges.iter().flat_map(|p| roles.iter().map(move |r| (p, r)))
             {
@@ -45,7 +34,80 @@ impl Editor<'_> {
                 };
             }
         }
-        Ok(tag(statement.is_grant))
+        Ok(if statement.is_grant { "GRANT" } else { "REVOKE" })
+    }
+
+    /// As in PostgreSQL, one who may use an object but not grant on it gets only a warning.
+    fn decline_grant(&self, object: Oid, kind: GrantKind, is_grant: bool) -> Result<()> {
+        let attempts = kind.privileges().iter().map(|&it| self.require_privilege(object, it));
+        attempts.reduce(Result::or).unwrap_or(Ok(()))?;
+        let name = self.schema.kind_and_name(object).1;
+        self.run.notify(
+            Severity::Warning,
+            match is_grant {
+                true => error!(PRIVILEGE_NOT_GRANTED, "no privileges were granted for \"{name}\""),
+                false => {
+                    error!(PRIVILEGE_NOT_REVOKED, "no privileges could be revoked for \"{name}\"")
+                }
+            },
+        )
+    }
+
+    fn grantees(&self, statement: &GrantStmt) -> Result<Vec<String>> {
+        if statement.grant_option {
+            refuse!("GRANT OPTION");
+        }
+        let roles = statement.grantees().iter().map(|role| match role.roletype {
+            RoleSpecType::ROLESPEC_PUBLIC => Ok(PUBLIC.to_owned()),
+            _ => self.role_named(Node::RoleSpec(role)),
+        });
+        roles.collect()
+    }
+
+    pub(super) fn alter_default_privileges(
+        &mut self,
+        alter: &AlterDefaultPrivilegesStmt,
+    ) -> Result<()> {
+        let Some(action) = alter.action() else { bail!(SYNTAX_ERROR, "expected GRANT or REVOKE") };
+        let (mut creators, mut places) = (vec![self.caller], vec![self.schema.database]);
+        for option in alter.options() {
+            if tree::option_name(option) == "schemas" {
+                let names = words(option.arg()).into_iter();
+                places =
+                    names.map(|name| self.schema.namespace_named(name)).collect::<Result<_>>()?;
+            } else {
+                let roles = tree::members(option.arg()).into_iter();
+                creators = roles.map(|role| self.role_id(role)).collect::<Result<_>>()?;
+            }
+        }
+        let ((noun, kind), roles) = (kind_of(action)?, self.grantees(action)?);
+        let privileges = privileges(action, noun, kind)?;
+        for (&creator, &within) in creators.iter().flat_map(|c| places.iter().map(move |p| (c, p)))
+        {
+            self.require_membership(creator)?;
+            for (&privilege, role) in
+                privileges.iter().flat_map(|p| roles.iter().map(move |r| (p, r)))
+            {
+                let is_creator = *role != SUPERUSER
+                    && self.schema.access.roles.get(role).is_some_and(|it| it.id == creator);
+                let is_usual = within == self.schema.database
+                    && (is_creator
+                        || role == PUBLIC && kind.public_privileges().contains(&privilege));
+                let default = DefaultGrant {
+                    creator,
+                    within,
+                    kind,
+                    privilege,
+                    role: role.clone(),
+                    is_granted: !is_usual,
+                };
+                match action.is_grant == is_usual {
+                    true => self.schema.access.default_grants.remove(&default),
+                    false => self.schema.access.default_grants.insert(default),
+                };
+            }
+        }
+        Ok(())
     }
 
     fn granted_objects(&self, statement: &GrantStmt, kind: &str) -> Result<Vec<Oid>> {
@@ -65,10 +127,25 @@ impl Editor<'_> {
             all.retain(|&id| schema.namespace_of(id).is_some_and(|it| namespaces.contains(&it)));
             return Ok(all);
         }
-        if matches!(kind, "table" | "sequence") {
+        if matches!(kind, "schema" | "database") {
+            let names = Lexer::new(self.object_list(kind)).filter_map(|token| token.name());
+            let find = |name: String| {
+                if kind == "schema" {
+                    schema.namespace_named(&name)
+                } else {
+                    schema.access.database_named(&name)
+                }
+            };
+            return names.map(find).collect();
+        } else if matches!(kind, "table" | "sequence") {
             let relations = statement.objects().iter().map(|relation| {
                 let name = tree::relation_name(Some(relation))?;
-                schema.relation_named(name)
+                let id = schema.relation_named(name)?;
+                match kind {
+                    "sequence" => schema.sequence(id).map(|_| id),
+                    _ if schema.index(id).is_some() => schema.is_not("a table", id),
+                    _ => Ok(id),
+                }
             });
             return relations.collect();
         }
@@ -111,37 +188,34 @@ impl Editor<'_> {
     }
 }
 
-fn privileges(statement: &GrantStmt, kind: &str, possible: &[Privilege]) -> Result<Vec<Privilege>> {
+fn kind_of(statement: &GrantStmt) -> Result<(&'static str, GrantKind)> {
+    use ObjectType::*;
+    Ok(match statement.objtype {
+        OBJECT_TABLE => ("table", GrantKind::Table),
+        OBJECT_SEQUENCE => ("sequence", GrantKind::Sequence),
+        OBJECT_FUNCTION => ("function", GrantKind::Routine),
+        OBJECT_PROCEDURE => ("procedure", GrantKind::Routine),
+        OBJECT_ROUTINE => ("routine", GrantKind::Routine),
+        OBJECT_SCHEMA => ("schema", GrantKind::Namespace),
+        OBJECT_DATABASE => ("database", GrantKind::Database),
+        _ => refuse!("a privilege on this kind of object"),
+    })
+}
+
+fn privileges(statement: &GrantStmt, noun: &str, kind: GrantKind) -> Result<Vec<Privilege>> {
     if statement.privileges().is_empty() {
-        return Ok(possible.to_vec());
+        return Ok(kind.privileges().to_vec());
     }
-    let mut privileges = Vec::new();
-    for named in statement.privileges() {
+    let privileges = statement.privileges().iter().map(|named| {
         if !named.cols().is_empty() {
             refuse!("a privilege on a column");
         }
         let name = named.priv_name().unwrap_or_default().to_ascii_uppercase();
-        match possible.iter().find(|privilege| privilege.name() == name) {
-            Some(&privilege) => privileges.push(privilege),
-            // These are of use only to those who can make tables, and they need no grants.
-            None if kind == "table" && ["REFERENCES", "TRIGGER"].contains(&&name[..]) => {}
-            None => bail!(INVALID_GRANT_OPERATION, "invalid privilege type {name} for {kind}"),
-        }
-    }
-    Ok(privileges)
-}
-
-/// Everyone may connect and use the schema, and only superusers may create. A statement that says
-/// just that is accepted, since setup scripts are full of them.
-fn grant_on_container(statement: &GrantStmt) -> Result<&'static str> {
-    let agrees = |name| matches!(name, Some("usage" | "connect")) == statement.is_grant;
-    let privileges = statement.privileges();
-    if privileges.is_empty() || !privileges.iter().all(|privilege| agrees(privilege.priv_name())) {
-        refuse!("changing the privileges on a schema or a database");
-    }
-    Ok(tag(statement.is_grant))
-}
-
-fn tag(is_grant: bool) -> &'static str {
-    if is_grant { "GRANT" } else { "REVOKE" }
+        let name = if name == "TEMP" { "TEMPORARY" } else { &name };
+        let found = kind.privileges().iter().find(|privilege| privilege.name() == name);
+        found.copied().ok_or_else(|| {
+            error!(INVALID_GRANT_OPERATION, "invalid privilege type {name} for {noun}")
+        })
+    });
+    privileges.collect()
 }

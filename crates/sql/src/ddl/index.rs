@@ -20,7 +20,8 @@ use crate::{bail, bind, refuse};
 impl Editor<'_> {
     pub(super) fn create_index(&mut self, create: &IndexStmt) -> Result<()> {
         let table = self.schema.table_named(tree::relation_name(create.relation())?)?;
-        let (id, namespace, width) = (table.id, table.namespace, table.columns.len());
+        self.creatable(self.schema.namespace_name(table.namespace))?;
+        let (id, namespace, width) = (self.owned(table.id)?, table.namespace, table.columns.len());
         let method = create.access_method().unwrap_or_default();
         if !matches!(method, "btree" | "hash") || create.nulls_not_distinct {
             refuse!("this kind of index");

@@ -7,11 +7,13 @@
 mod alter;
 mod comment;
 mod constraint;
+mod database;
 mod drop;
 mod grant;
 mod index;
 mod namespace;
 mod object;
+mod owner;
 mod rename;
 mod retype;
 mod rewrite;
@@ -25,13 +27,12 @@ mod view;
 use std::collections::BTreeMap;
 
 use pg_raw_parse::Node;
-use pg_raw_parse::raw::DropBehavior;
+
 pub use rewrite::distribute;
 pub use sequence::set_sequence;
 use shardline_store::Space;
 use shardline_value::{Result, SqlError, SqlState};
 
-use crate::access::Privilege;
 use crate::bind::{Binder, Typed};
 use crate::catalog::{Database, Definition, Oid, Presence, Returns, Schema, Table};
 use crate::execute::{Boxed, Flow, Run};
@@ -52,7 +53,10 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
         }
         let caller = run.current_role();
         let _elevation = is_open_to_caller(run, tree.root()).then(|| run.elevate());
-        let mut editor = Editor { caller, ..Editor::new(run, text)? };
+        if !owner::checks_own_rights(tree.root()) {
+            run.require_superuser("change the schema")?;
+        }
+        let mut editor = Editor { caller, ..Editor::new(run, text) };
         let tag = match tree.root() {
             Node::VacuumStmt(vacuum) => {
                 // There are no dead rows to reclaim and no statistics to gather.
@@ -69,6 +73,17 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
             Node::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
             Node::CreateSchemaStmt(create) => {
                 editor.create_namespace(create).map(|()| "CREATE SCHEMA")?
+            }
+            Node::AlterOwnerStmt(alter) => editor.alter_owner(alter)?,
+            Node::ReassignOwnedStmt(it) => editor.reassign_owned(it).map(|()| "REASSIGN OWNED")?,
+            Node::DropOwnedStmt(drop) => editor.drop_owned(drop).map(|()| "DROP OWNED")?,
+            Node::AlterDefaultPrivilegesStmt(alter) => {
+                editor.alter_default_privileges(alter).map(|()| "ALTER DEFAULT PRIVILEGES")?
+            }
+            Node::CreatedbStmt(it) => editor.create_database(it).map(|()| "CREATE DATABASE")?,
+            Node::DropdbStmt(drop) => editor.drop_database(drop).map(|()| "DROP DATABASE")?,
+            Node::AlterDatabaseSetStmt(it) => {
+                editor.set_for_database(it).map(|()| "ALTER DATABASE")?
             }
             Node::ViewStmt(create) => editor.create_view(create).map(|()| "CREATE VIEW")?,
             Node::CreateSeqStmt(create) => {
@@ -96,19 +111,11 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
     })
 }
 
-/// The few changes that need no superuser.
+/// The few changes to roles that need no superuser.
 fn is_open_to_caller(run: &Run, statement: Node) -> bool {
     match statement {
         Node::AlterRoleStmt(alter) => role::sets_own_password(run, alter),
         Node::AlterRoleSetStmt(alter) => role::is_caller(run, alter.role()),
-        Node::TruncateStmt(truncate) if truncate.behavior != DropBehavior::DROP_CASCADE => {
-            truncate.relations().iter().all(|relation| {
-                let Node::RangeVar(relation) = relation else { return false };
-                let name = tree::relation_name(Some(relation)).ok();
-                let table = name.and_then(|name| run.database().schema.find_relation(name));
-                table.is_some_and(|table| run.require(&[(table, Privilege::Truncate)]).is_ok())
-            })
-        }
         _ => false,
     }
 }
@@ -130,10 +137,9 @@ struct Editor<'a> {
 }
 
 impl<'a> Editor<'a> {
-    fn new(run: &'a Run, text: &'a str) -> Result<Editor<'a>> {
-        run.require_superuser("change the schema")?;
+    fn new(run: &'a Run, text: &'a str) -> Editor<'a> {
         let (dropped, pending, retyped_keys) = Default::default();
-        Ok(Editor {
+        Editor {
             run,
             text,
             caller: run.current_role(),
@@ -141,7 +147,7 @@ impl<'a> Editor<'a> {
             dropped,
             pending,
             retyped_keys,
-        })
+        }
     }
 
     async fn install(&mut self) -> Flow<()> {
@@ -149,7 +155,6 @@ impl<'a> Editor<'a> {
             return Ok(());
         }
         self.follow_row_types()?;
-        self.schema.forget_grants_on_dropped();
 
         self.run.change_schema(&self.schema, &std::mem::take(&mut self.dropped)).await
     }
@@ -189,10 +194,13 @@ impl<'a> Editor<'a> {
 
     /// Raises an error, or only mentions it if `IF EXISTS` or `IF NOT EXISTS` excuses it.
     fn object(&self, error: SqlError, is_excused: bool) -> Result<()> {
-        if !is_excused {
+        let is_duplicate = error.message.ends_with("already exists");
+        let is_missing = ["does not exist", "is not an identity column"]
+            .iter()
+            .any(|end| error.message.ends_with(end));
+        if !is_excused || !(is_duplicate || is_missing) {
             return Err(error);
         }
-        let is_duplicate = error.message.ends_with("already exists");
         let code = if is_duplicate { error.code } else { SqlState::SUCCESSFUL_COMPLETION };
         self.run
             .notify(Severity::Notice, SqlError::new(code, format!("{}, skipping", error.message)))

@@ -5,6 +5,7 @@ use pg_raw_parse::nodes::CreateSchemaStmt;
 use shardline_value::Result;
 
 use super::Editor;
+use crate::access::Privilege;
 use crate::catalog::{Oid, SYSTEM_NAMESPACES};
 use crate::parse::QualifiedName;
 use crate::{bail, error, refuse};
@@ -17,15 +18,20 @@ impl Editor<'_> {
         let owner = create.authrole().map(|role| self.role_named(Node::RoleSpec(role)));
         let owner = owner.transpose()?;
         let name = create.schemaname().or(owner.as_deref()).unwrap_or_default();
+        let owner = owner.as_ref().map_or(self.caller, |name| self.schema.access.roles[name].id);
+        self.require_privilege(self.schema.database, Privilege::Create)?;
+        self.require_membership(owner)?;
         if self.is_free_namespace(name, create.if_not_exists)? {
             let id = self.schema.new_oid();
             self.schema.namespaces.0.insert(name.into(), id);
+            self.adopt(id, owner);
         }
         Ok(())
     }
 
     pub(super) fn rename_namespace(&mut self, id: Oid, name: &str) -> Result<()> {
-        self.creatable(self.schema.namespace_name(id))?;
+        check_not_system(self.schema.namespace_name(id))?;
+        self.require_privilege(self.schema.database, Privilege::Create)?;
         self.is_free_namespace(name, false)?;
         self.schema.namespaces.0.retain(|_, own| *own != id);
         self.schema.namespaces.0.insert(name.into(), id);
@@ -55,9 +61,15 @@ impl Editor<'_> {
 
     /// A namespace in which the caller may create.
     pub(super) fn creatable(&self, name: &str) -> Result<Oid> {
-        if SYSTEM_NAMESPACES.iter().any(|&(_, system)| system == name) {
-            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {name}");
-        }
-        self.schema.namespace_named(name)
+        check_not_system(name)?;
+        let id = self.schema.namespace_named(name)?;
+        self.require_privilege(id, Privilege::Create).map(|()| id)
     }
+}
+
+fn check_not_system(name: &str) -> Result<()> {
+    if SYSTEM_NAMESPACES.iter().any(|&(_, system)| system == name) {
+        bail!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {name}");
+    }
+    Ok(())
 }

@@ -35,6 +35,7 @@ static KINDS: &[ObjectKind] = kinds! {
     OBJECT_PROCEDURE "procedure" "PROCEDURE",
     OBJECT_ROUTINE "routine" "ROUTINE",
     OBJECT_SCHEMA "schema" "SCHEMA",
+    OBJECT_DATABASE "database" "DATABASE",
 };
 
 impl Editor<'_> {
@@ -48,12 +49,17 @@ impl Editor<'_> {
     pub(super) fn find(&self, kind: &ObjectKind, object: Node) -> Result<Oid> {
         match object {
             Node::ObjectWithArgs(routine) => self.find_routine(kind.noun, routine),
+            Node::String(name) if kind.ty == OBJECT_DATABASE => {
+                self.schema.access.database_named(name.sval().unwrap_or_default())
+            }
             Node::String(name) => self.schema.namespace_named(name.sval().unwrap_or_default()),
             parts => {
                 let name = QualifiedName::new(&words(parts))?;
                 let id = self.schema.relation_named(name).map_err(|error| {
                     let code = match (error.code, kind.ty) {
-                        (SqlState::INVALID_SCHEMA_NAME, _) => return error,
+                        (SqlState::INVALID_SCHEMA_NAME | SqlState::INSUFFICIENT_PRIVILEGE, _) => {
+                            return error;
+                        }
                         (_, OBJECT_INDEX) => SqlState::UNDEFINED_OBJECT,
                         (code, _) => code,
                     };

@@ -20,7 +20,10 @@ impl Editor<'_> {
             other => other,
         })?;
         let found = match kind.ty {
-            OBJECT_SCHEMA => self.schema.namespace_named(part),
+            OBJECT_DATABASE => {
+                self.schema.access.database_named(part).and_then(|id| self.owned(id))
+            }
+            OBJECT_SCHEMA => self.schema.namespace_named(part).and_then(|id| self.owned(id)),
             _ => self.find_to_alter(kind, rename.relation(), rename.object()),
         };
         match (found, rename.rename_type) {
@@ -28,6 +31,7 @@ impl Editor<'_> {
             (Ok(id), OBJECT_COLUMN) => self.rename_column(id, part, new)?,
             (Ok(id), OBJECT_TABCONSTRAINT) => self.rename_constraint(id, part, new)?,
             (Ok(id), OBJECT_SCHEMA) => self.rename_namespace(id, new)?,
+            (Ok(id), OBJECT_DATABASE) => self.rename_database(id, new)?,
             (Ok(id), _) => self.relocate(id, None, Some(new))?,
         }
         Ok(kind.alter)
@@ -64,9 +68,9 @@ impl Editor<'_> {
         object: pg_raw_parse::Node,
     ) -> Result<Oid> {
         if relation.is_none() {
-            return self.find(kind, object);
+            return self.owned(self.find(kind, object)?);
         }
-        let id = self.schema.relation_named(tree::relation_name(relation)?)?;
+        let id = self.owned(self.schema.relation_named(tree::relation_name(relation)?)?)?;
         // PostgreSQL lets these two name any relation.
         if matches!(kind.ty, OBJECT_TABLE | OBJECT_INDEX) { Ok(id) } else { self.of_kind(kind, id) }
     }
@@ -75,6 +79,7 @@ impl Editor<'_> {
     fn relocate(&mut self, id: Oid, namespace: Option<Oid>, name: Option<&str>) -> Result<()> {
         let schema = &self.schema;
         let namespace = namespace.or(schema.namespace_of(id)).expect("it was found by its name");
+        self.creatable(schema.namespace_name(namespace))?;
         if let Some(routine) = schema.routines.get(&id) {
             let name = name.unwrap_or(&routine.name).to_owned();
             if self.routine_in(namespace, &name, &routine.signature()).is_some() {

@@ -18,8 +18,8 @@ const PARTITIONS_AT_ONCE: usize = 32;
 
 /// Distributes a table by a column, or with none makes it a reference table.
 pub async fn distribute(run: &Run, table: Oid, column: Option<&str>) -> Flow<()> {
-    let mut editor = Editor::new(run, "")?;
-    let table = editor.schema.table(table)?;
+    let mut editor = Editor::new(run, "");
+    let table = editor.schema.table(editor.owned(table)?)?;
     let column = column.map(|column| table.column_named(column)).transpose()?;
     let (id, moves) = (table.id, table.distribution_column() != column);
     editor.table(id).distribution = column.map_or(Distribution::Reference, Distribution::By);

@@ -58,6 +58,7 @@ impl Editor<'_> {
                 let password = tree::scalar_text(option.arg()).filter(|text| !text.is_empty());
                 self.role(name).verifier = password.map(|text| self.verifier(&text)).transpose()?;
             }
+            "createdb" => self.role(name).creates_databases = tree::option_is_on(option)?,
             "inherit" => self.role(name).inherits = tree::option_is_on(option)?,
             "addroleto" => {
                 for group in tree::members(option.arg()) {
@@ -67,8 +68,7 @@ impl Editor<'_> {
             // These say what is so anyway.
             "connectionlimit" if tree::scalar_text(option.arg()).as_deref() == Some("-1") => {}
             "validUntil" if tree::scalar_text(option.arg()).as_deref() == Some("infinity") => {}
-            "createdb" | "createrole" | "isreplication" | "bypassrls"
-                if !tree::option_is_on(option)? => {}
+            "createrole" | "isreplication" | "bypassrls" if !tree::option_is_on(option)? => {}
             other => refuse!("the role option {other}"),
         }
         Ok(())
@@ -102,12 +102,12 @@ impl Editor<'_> {
             bail!(OBJECT_IN_USE, "role \"{name}\" cannot be dropped");
         }
         let access = &mut self.schema.access;
-        if access.grants.iter().any(|grant| grant.role == name) {
+        if access.is_depended_on(name) {
             return Err(error!(
                 DEPENDENT_OBJECTS_STILL_EXIST,
                 "role \"{name}\" cannot be dropped because some objects depend on it"
             )
-            .with_hint("Revoke its privileges first."));
+            .with_hint("Use REASSIGN OWNED and DROP OWNED first."));
         }
         access.roles.remove(name);
         access.roles.values_mut().for_each(|role| _ = role.member_of.remove(name));

@@ -101,7 +101,7 @@ impl Editor<'_> {
 
         let same = self.routine_in(namespace, name, &routine.signature());
         match same {
-            None => self.schema.access.open_routine(routine.id),
+            None => {}
             Some(_) if !create.replace => {
                 bail!(
                     DUPLICATE_FUNCTION,
@@ -117,16 +117,25 @@ impl Editor<'_> {
             {
                 bail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function")
             }
-            Some(old) => routine.id = check_replaceable(old, &routine).map(|()| old.id)?,
+            Some(old) => routine.id = check_replaceable(old, &routine).and(self.owned(old.id))?,
         }
-        self.schema.routines.insert(routine.id, routine.clone());
+        if self.schema.routines.insert(routine.id, routine.clone()).is_none() {
+            self.adopt(routine.id, self.caller);
+        }
+        let tag = if create.is_procedure { "CREATE PROCEDURE" } else { "CREATE FUNCTION" };
+        if self.run.settings().get("check_function_bodies") == "off" {
+            return Ok(tag);
+        }
         // PL/pgSQL may name tables that are yet to come. But what is not supported never will be,
         // so it is refused now and not in the middle of a payment.
-        match Database::draft(&self.schema).function(routine.id)?.errors().find(|error| {
-            routine.language == Language::Sql || error.code == SqlState::FEATURE_NOT_SUPPORTED
-        }) {
+        match Database::draft_for(&self.schema, &self.run.database())
+            .function(routine.id)?
+            .errors()
+            .find(|error| {
+                routine.language == Language::Sql || error.code == SqlState::FEATURE_NOT_SUPPORTED
+            }) {
             Some(error) => Err(error.clone()),
-            None => Ok(if create.is_procedure { "CREATE PROCEDURE" } else { "CREATE FUNCTION" }),
+            None => Ok(tag),
         }
     }
 
@@ -167,7 +176,7 @@ impl Editor<'_> {
 
     pub(super) fn alter_routine(&mut self, alter: &AlterFunctionStmt) -> Result<&'static str> {
         let Some(wanted) = alter.func() else { bail!(SYNTAX_ERROR, "a function is missing") };
-        let id = self.find_routine("routine", wanted)?;
+        let id = self.owned(self.find_routine("routine", wanted)?)?;
         let routine = self.schema.routines.get_mut(&id).expect("the routine was just found");
         alter.actions().iter().try_for_each(|option| configure(self.run, routine, option))?;
         Ok(if routine.is_procedure { "ALTER PROCEDURE" } else { "ALTER FUNCTION" })
@@ -245,7 +254,7 @@ impl Editor<'_> {
 
     pub(super) fn find_routine(&self, kind: &str, wanted: &ObjectWithArgs) -> Result<Oid> {
         let name = tree::qualified(wanted.objname())?;
-        name.namespace.map(|namespace| self.schema.namespace_named(namespace)).transpose()?;
+        self.schema.check_namespace(name)?;
         let types = wanted.objargs().iter().map(|node| match node {
             Node::TypeName(name) => self.scalar_type(Some(name)),
             _ => Err(error!(SYNTAX_ERROR, "a type is missing")),

@@ -30,7 +30,7 @@ impl Sequence {
 
 /// `setval`. The next number is the one after `value` if that `is_used`, else `value` itself.
 pub async fn set_sequence(run: &Run, id: Oid, value: i64, is_used: bool) -> Flow<()> {
-    let mut editor = Editor::new(run, "")?;
+    let mut editor = Editor::new(run, "");
     let sequence = editor.schema.sequences.get_mut(&id).expect("the caller has found it");
     let Sequence { ref name, min, max, increment, .. } = *sequence;
     if !(min..=max).contains(&value) {
@@ -84,12 +84,16 @@ impl Editor<'_> {
         self.configure(&mut sequence, options, true)?;
         sequence.restart(self.run, sequence.start.into());
         self.schema.sequences.insert(id, sequence);
+        self.adopt(id, owner.map_or(self.caller, |(table, _)| self.schema.owner_of(table)));
         Ok(id)
     }
 
     pub(super) async fn alter_sequence(&mut self, alter: &AlterSeqStmt) -> Flow<()> {
         match self.schema.relation_named(tree::relation_name(alter.sequence())?) {
-            Ok(id) => self.reconfigure(id, &Vec::from_iter(tree::options(alter.options()))).await,
+            Ok(id) => {
+                self.reconfigure(self.owned(id)?, &Vec::from_iter(tree::options(alter.options())))
+                    .await
+            }
             Err(error) => Ok(self.object(error, alter.missing_ok)?),
         }
     }
@@ -215,7 +219,14 @@ impl Editor<'_> {
             return Ok(None);
         }
         let table = self.schema.table_named(QualifiedName::new(table)?)?;
-        if table.namespace != sequence.namespace {
+        let is_known = self.schema.sequences.contains_key(&sequence.id);
+        let owner = if is_known { self.schema.owner_of(sequence.id) } else { self.caller };
+        if owner != self.schema.owner_of(table.id) {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "sequence must have same owner as table it is linked to"
+            );
+        } else if table.namespace != sequence.namespace {
             bail!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "sequence must be in same schema as table it is linked to"

@@ -104,6 +104,7 @@ impl Editor<'_> {
             foreign_keys,
         };
         self.schema.tables.insert(id, table);
+        self.adopt(id, self.caller);
         id
     }
 

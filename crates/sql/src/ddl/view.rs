@@ -58,7 +58,7 @@ impl Editor<'_> {
         let id = match self.schema.relation_in(namespace, name).filter(|_| create.replace) {
             None => self.is_free(namespace, name, false).map(|_| self.schema.new_oid())?,
             Some(id) => match self.schema.views.get(&id) {
-                Some(old) if columns.starts_with(&old.columns) => id,
+                Some(old) if columns.starts_with(&old.columns) => self.owned(id)?,
                 Some(_) => bail!(
                     INVALID_TABLE_DEFINITION,
                     "cannot drop, rename or change the type of a view's columns"
@@ -67,7 +67,9 @@ impl Editor<'_> {
             },
         };
         let view = View { id, name: name.into(), namespace, columns, query, query_names };
-        self.schema.views.insert(id, view);
+        if self.schema.views.insert(id, view).is_none() {
+            self.adopt(id, self.caller);
+        }
         Ok(())
     }
 }

@@ -157,9 +157,10 @@ impl Run {
             .database
             .borrow()
             .plan_text(&action.statement(&self.database().schema, child, key), &types)?;
+        let owner = self.database.borrow().schema.access.owner_of(child.id);
         let Some(plan) = &planned.plan else { return Ok(false) };
         let plan = if plan.operator == Operator::Command { &plan.inputs[0] } else { plan };
-        let (_owner, _snapshot) = (self.elevate(), self.take_snapshot()?);
+        let (_owner, _snapshot) = (self.act_as(owner), self.take_snapshot()?);
         let is_count_needed = matches!(action, Action::Find);
         Ok(self.perform(&self.frame(values), plan, is_count_needed).await? > 0)
     }

@@ -256,8 +256,9 @@ impl Run {
         is_result_needed: bool,
     ) -> Flow<Value> {
         self.require(&[(routine, Privilege::Execute)])?;
-        let function = self.database.borrow().function(routine)?;
-        let _elevation = function.routine.is_definer.then(|| self.elevate());
+        let function = self.database().function(routine)?;
+        let owner = || self.database.borrow().schema.access.owner_of(routine);
+        let _acting = function.routine.is_definer.then(|| self.act_as(owner()));
         if function.routine.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }

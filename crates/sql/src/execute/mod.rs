@@ -111,7 +111,10 @@ pub struct Run {
     is_coordinator: bool,
     /// The role whose rights it has, while that is not the session's.
     acting: Cell<Option<Oid>>,
+    /// Not for looking up names: see [`Run::database`].
     database: RefCell<Rc<Database>>,
+    /// How often `SET` has changed what names mean.
+    pub scope_changes: Cell<u32>,
     schema_changes: Cell<u32>,
     notices: RefCell<Vec<Notice>>,
     sequences: RefCell<Sequences>,
@@ -155,8 +158,11 @@ impl Drop for Attempt<'_> {
 }
 
 impl Run {
+    /// As the current role sees it, by the current search path.
+    #[inline]
     pub fn database(&self) -> Rc<Database> {
-        self.database.borrow().clone()
+        let (role, assigned) = (self.current_role(), self.assigned.borrow());
+        self.database.borrow().seen_by(role, assigned.current.search_path.as_ref())
     }
 
     pub fn frame(&self, variables: Vec<Value>) -> Frame<'_> {
@@ -195,7 +201,7 @@ impl Run {
     }
 
     fn reload_schema(&self) -> Result<()> {
-        let database = self.engine.database(&self.txn.catalog())?;
+        let database = self.engine.database(&self.txn.catalog(), self.settings().database)?;
         if database.stamp != self.database.replace(database.clone()).stamp {
             self.schema_changes.update(|count| count + 1);
         }

@@ -29,6 +29,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     let is_coordinator = matches!(job, Job::Script { .. });
     let current = engine.settings(header.settings).map_err(fail)?;
     txn.set_command(header.command);
+    let database = engine.database(&txn.catalog(), current.database).map_err(fail)?;
     let run = Run {
         here: txn.here(),
         modes: header.modes,
@@ -36,9 +37,10 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         assigned: RefCell::new(Assigned { current, lasting: Vec::new() }),
         acting: Cell::new(header.acting),
         partition_count: txn.partition_count(),
-        database: RefCell::new(engine.database(&txn.catalog()).map_err(fail)?),
+        database: RefCell::new(database),
         deferrals_left: Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 }),
         schema_changes: Cell::default(),
+        scope_changes: Cell::default(),
         notices: RefCell::default(),
         cursors: RefCell::default(),
         sequences: RefCell::default(),
@@ -198,7 +200,7 @@ impl Run {
     /// if it took locks. It reads a frozen view instead, and this returns the spaces to freeze. One
     /// that reads a single row may not need its lock either.
     fn plan_reads(&self, steps: &[Step]) -> Option<Vec<Space>> {
-        let database = self.database.borrow();
+        let database = self.database();
         let plans = steps.iter().map(|step| match step {
             Step::Statement { key, .. } => database.plan(key).ok().filter(|p| !p.footprint.writes),
             Step::Freeze => None,
@@ -234,7 +236,7 @@ impl Run {
         values: Vec<Value>,
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
-        let planned = self.database.borrow().plan(key)?;
+        let planned = self.database().plan(key)?;
         if shape.is_some_and(|shape| shape != planned.shape) {
             bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
         }

@@ -14,6 +14,7 @@ pub struct Overridden<'a> {
     run: &'a Run,
     clauses: &'a [(String, String)],
     before: Assigned,
+    scope_changes: u32,
 }
 
 impl Drop for Overridden<'_> {
@@ -30,6 +31,7 @@ impl Drop for Overridden<'_> {
             && assigned.current.bytes() == self.before.current.bytes()
         {
             assigned.current = self.before.current.clone();
+            self.run.scope_changes.set(self.scope_changes);
         }
         self.run.replace_settings(assigned);
     }
@@ -59,6 +61,9 @@ impl Run {
         let mut assigned = self.assigned.borrow().clone();
         Rc::make_mut(&mut assigned.current).apply(&assignment);
         assigned.current.check_size()?;
+        if ["search_path", "role", "session_authorization", "all"].contains(&assignment.name()) {
+            self.scope_changes.update(|count| count + 1);
+        }
         if !is_local {
             assigned.lasting.retain(|earlier| earlier.name() != assignment.name());
             assigned.lasting.push(assignment);
@@ -75,7 +80,12 @@ impl Run {
         if clauses.is_empty() {
             return Ok(None);
         }
-        let overridden = Overridden { run: self, clauses, before: self.assigned.borrow().clone() };
+        let overridden = Overridden {
+            run: self,
+            clauses,
+            before: self.assigned.borrow().clone(),
+            scope_changes: self.scope_changes.get(),
+        };
         clauses.iter().try_for_each(|(name, value)| self.set(name, Some(value), true))?;
         Ok(Some(Box::new(overridden)))
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use pg_raw_parse::Node;
-use shardline_value::{Result, SqlError, Type, Value};
+use shardline_value::{Cast, Coercion, Result, SqlError, Type, Value};
 
 use super::ahead::opening_reads;
 use super::parser;
@@ -245,6 +245,9 @@ impl<'a> Compiler<'a> {
             (Purpose::Result, _) => {
                 let types: Vec<Type> =
                     self.routine.columns().iter().map(|column| column.ty).collect();
+                if self.routine.language == Language::Sql {
+                    check_assignable(self.routine, &rows.columns, &types)?;
+                }
                 rows = converted(&mut binder, rows, &types)?;
             }
             (Purpose::Store(_), _) if !bound.returns_rows => {
@@ -373,6 +376,20 @@ impl<'a> Compiler<'a> {
         }
         footprint
     }
+}
+
+/// Unlike PL/pgSQL, a function in SQL does not convert its result by way of text.
+fn check_assignable(routine: &Routine, columns: &[Column], types: &[Type]) -> Result<()> {
+    let fits =
+        |(column, &ty): (&Column, _)| Cast::find(column.ty, ty, Coercion::Assignment).is_some();
+    if columns.len() != types.len() || !columns.iter().zip(types).all(fits) {
+        bail!(
+            INVALID_FUNCTION_DEFINITION,
+            "return type mismatch in function {}",
+            routine.describe()
+        );
+    }
+    Ok(())
 }
 
 fn converted(binder: &mut Binder, rows: Rows, types: &[Type]) -> Result<Rows> {

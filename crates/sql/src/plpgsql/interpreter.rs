@@ -25,6 +25,8 @@ pub(super) struct Interpreter<'a> {
     pub program: &'a Program,
     /// Compiled again if the call changes the schema, or gives a record other fields.
     pub function: RefCell<Rc<Function>>,
+    /// The count that `function` was compiled at.
+    scope_changes: Cell<u32>,
     line: Cell<usize>,
     ahead: Ahead,
     /// The rows of a function that returns a set.
@@ -52,6 +54,7 @@ pub async fn invoke(run: &Run, function: Rc<Function>, frame: &Frame<'_>) -> Flo
         program: &function.program,
         function: RefCell::new(function.clone()),
         line: Cell::new(0),
+        scope_changes: run.scope_changes.clone(),
         ahead: Ahead::default(),
         results: RefCell::new(Buffer::default()),
         handling: RefCell::default(),
@@ -176,7 +179,8 @@ impl Interpreter<'_> {
 
     /// The function as compiled for the schema of this moment.
     pub(super) fn current(&self) -> Result<Rc<Function>> {
-        if self.run.has_outdated(self.frame) {
+        let scope = self.run.scope_changes.get();
+        if self.run.has_outdated(self.frame) | (self.scope_changes.replace(scope) != scope) {
             let again = self.function.borrow().compiled_again(&self.run.database())?;
             self.function.replace(Rc::new(again));
         }

@@ -76,7 +76,7 @@ pub const MEANINGFUL: &[Parameter] = &[
     ),
     quiet("quote_all_identifiers", "off", Kind::Limited(only_off)),
     quiet("role", "none", Kind::Any),
-    quiet("search_path", "\"$user\", public", Kind::Any),
+    quiet("search_path", crate::catalog::DEFAULT_SEARCH_PATH, Kind::Any),
     reported("server_encoding", "UTF8", Kind::Fixed),
     reported("server_version", SERVER_VERSION, Kind::Fixed),
     reported("session_authorization", "", Kind::Any),

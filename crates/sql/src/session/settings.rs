@@ -13,8 +13,8 @@ use shardline_value::{Result, SqlState, TimeZone};
 
 use super::parameters::{self, MEANINGFUL, MESSAGE_LEVELS, on_or_off, unrecognized};
 use super::{Assigned, TransactionModes};
-use crate::access::{Access, Role, SUPERUSER, SUPERUSER_ID, no_such_role};
-use crate::catalog::Oid;
+use crate::access::{Access, DATABASE_ID, Role, SUPERUSER, SUPERUSER_ID, no_such_role};
+use crate::catalog::{DEFAULT_SEARCH_PATH, Oid};
 use crate::{bail, job, refuse};
 
 /// They travel with every job, to every partition that it visits.
@@ -30,6 +30,7 @@ pub struct Identity {
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Settings {
+    pub(crate) database: Oid,
     login: Identity,
     /// From `SET SESSION AUTHORIZATION`.
     user: Option<Identity>,
@@ -48,6 +49,8 @@ pub struct Settings {
 #[derive(Clone, Debug)]
 pub struct Parsed {
     pub time_zone: TimeZone,
+    /// `None` if it has its default.
+    pub(crate) search_path: Option<Rc<str>>,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
@@ -127,7 +130,11 @@ impl std::ops::Deref for Settings {
 impl Settings {
     pub fn new(login: Identity) -> Settings {
         let (user, role, at_login, values, parsed, bytes) = Default::default();
-        Settings { login, user, role, at_login, values, parsed, bytes }
+        Settings { database: DATABASE_ID, login, user, role, at_login, values, parsed, bytes }
+    }
+
+    pub(crate) fn enter(&mut self, database: Oid) {
+        (self.database, self.bytes) = (database, OnceCell::new());
     }
 
     /// Sets the value that `RESET` goes back to.
@@ -273,6 +280,9 @@ impl Settings {
         };
         Parsed {
             time_zone: TimeZone::parse(self.get("timezone")).unwrap_or_default(),
+            search_path: Some(self.get("search_path"))
+                .filter(|&it| it != DEFAULT_SEARCH_PATH)
+                .map(Rc::from),
             statement_timeout: timeout("statement_timeout"),
             lock_timeout: timeout("lock_timeout"),
             idle_in_transaction_timeout: timeout("idle_in_transaction_session_timeout"),

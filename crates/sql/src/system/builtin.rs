@@ -126,7 +126,7 @@ impl Builtin {
                 let value = arguments[1].as_int().unwrap_or_default();
                 let sequence = sequence()?.id;
                 run.require_on_sequence(sequence, &[Privilege::Update])?;
-                let _elevation = run.elevate();
+
                 ddl::set_sequence(run, sequence, value, flag(2).unwrap_or(true)).await?;
                 value.into()
             }

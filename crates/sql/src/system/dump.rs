@@ -5,18 +5,21 @@
 //! - `before`: a statement to run while the tables are empty;
 //! - `rows`: the name of a table, with the number of partitions to read it by, if it has any;
 //! - `after`: a statement to run once the rows are in;
+//! - `database`: the name of another database, which has a dump of its own;
 //! - `ask`: a query for such a statement, since only a sequence's counter knows where it stands.
 //!
 //! Each object is made after those that it depends on. Defaults and the quoted bodies of functions
 //! may name anything, so they are added last.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardline_value::{quote_identifier as name, quote_literal as literal};
 
 use super::definition::{self, Constraint, constraints};
 use super::table::{Record, record};
-use crate::access::{PUBLIC, Role, SUPERUSER};
+use crate::access::{
+    DATABASE_ID, GrantKind, MAINTENANCE_DATABASE_ID, PUBLIC, Role, SUPERUSER, SUPERUSER_ID,
+};
 use crate::catalog::{
     Attribute, Dependency, Distribution, Identity, IndexKind, Language, Object, Oid, Routine,
     Schema, SearchPath, Sequence, Table,
@@ -47,6 +50,18 @@ pub fn rows(run: &Run) -> Vec<Record> {
             format!("SELECT shardline_dump_sequence({})", literal(&schema.show(sequence.id)));
         rows.push(row("ask", query));
     }
+    if schema.database != DATABASE_ID {
+        return rows;
+    }
+    // The first database speaks for all that the cluster's databases share.
+    for (database, id) in &schema.access.databases {
+        rows.extend((*id != DATABASE_ID).then(|| row("database", database.clone())));
+        let settings =
+            schema.access.database_settings.get(id).into_iter().flat_map(|it| set_clauses(it));
+        rows.extend(
+            settings.map(|set| row("after", format!("ALTER DATABASE {}{set}", name(database)))),
+        );
+    }
     // Last of all, since until then the restore logs in with the new cluster's own password.
     rows.push(row("after", role("ALTER", SUPERUSER, &schema.access.roles[SUPERUSER])));
     rows
@@ -64,7 +79,8 @@ pub async fn sequence_position(run: &Run, sequence: &Sequence) -> Flow<String> {
 }
 
 fn before(schema: &Schema) -> Vec<String> {
-    let mut sql = Vec::new();
+    // A body is bound by the search path of whoever calls it.
+    let mut sql = vec!["SET LOCAL check_function_bodies = off".to_owned()];
     if schema.find_namespace("public").is_none() {
         sql.push("DROP SCHEMA public".into());
     }
@@ -80,7 +96,17 @@ fn before(schema: &Schema) -> Vec<String> {
     // Sorted, because a restore gives the subjects other numbers.
     let comments = schema.comments.iter().map(|(&subject, text)| comment(schema, subject, text));
     sql.extend(comments.collect::<BTreeSet<_>>());
-    roles(schema, &mut sql);
+    if schema.database == DATABASE_ID {
+        roles(schema, &mut sql);
+        if schema.access.databases.get("postgres") != Some(&MAINTENANCE_DATABASE_ID) {
+            sql.push("DROP DATABASE postgres".into());
+        }
+        let is_added = |(database, id): &(&String, &Oid)| {
+            **id != DATABASE_ID && (*database != "postgres" || **id != MAINTENANCE_DATABASE_ID)
+        };
+        let added = schema.access.databases.iter().filter(is_added);
+        sql.extend(added.map(|(database, _)| format!("CREATE DATABASE {}", name(database))));
+    }
     grants(schema, &mut sql);
     sql
 }
@@ -140,6 +166,7 @@ fn role(verb: &str, role_name: &str, role: &Role) -> String {
     let options = [
         (role.superuser, " SUPERUSER"),
         (role.can_login, " LOGIN"),
+        (role.creates_databases, " CREATEDB"),
         (!role.inherits, " NOINHERIT"),
     ];
     sql.extend(options.into_iter().filter_map(|(is_on, word)| is_on.then_some(word)));
@@ -171,19 +198,55 @@ fn set_clauses(settings: &[(String, String)]) -> impl Iterator<Item = String> {
     })
 }
 
+/// Each object's owner, then its privileges from nothing.
 fn grants(schema: &Schema, sql: &mut Vec<String>) {
-    for namespace in schema.namespaces.0.keys() {
-        sql.push(format!("REVOKE ALL ON ALL ROUTINES IN SCHEMA {} FROM PUBLIC", name(namespace)));
+    let access = &schema.access;
+    let role_name = |role| name(access.role(role).map_or("", |(name, _)| name));
+    let grantee =
+        |role: &str| if role == PUBLIC { "PUBLIC".into() } else { name(role).into_owned() };
+    let objects = (schema.namespaces.0.values().chain(schema.tables.keys()))
+        .chain(schema.views.keys().chain(schema.sequences.keys()).chain(schema.routines.keys()));
+    // Sorted by name, because a restore gives the objects other numbers.
+    let objects: BTreeMap<_, _> = objects.map(|&id| (subject(schema, id), id)).collect();
+    let databases = access.databases.values().filter(|_| schema.database == DATABASE_ID);
+    let objects = databases.map(|&id| (subject(schema, id), id)).chain(objects);
+    let mut privileges = Vec::new();
+    for (object, id) in objects {
+        let (owner, is_part) =
+            (schema.owner_of(id), schema.sequences.get(&id).is_some_and(|it| it.owner.is_some()));
+        if !is_part && (owner != SUPERUSER_ID || schema.find_namespace("public") == Some(id)) {
+            sql.push(format!("ALTER {object} OWNER TO {}", role_name(owner)));
+        }
+        let object = object.strip_prefix("VIEW ").unwrap_or(&object);
+        privileges.push(format!("REVOKE ALL ON {object} FROM PUBLIC, {}", role_name(owner)));
+        let grants = access.grants.iter().filter(|grant| grant.object == id);
+        privileges.extend(grants.map(|it| {
+            format!("GRANT {} ON {object} TO {}", it.privilege.name(), grantee(&it.role))
+        }));
     }
-    for grant in &schema.access.grants {
-        let object = subject(schema, grant.object).replacen(
-            "VIEW ",
-            "TABLE ",
-            usize::from(schema.views.contains_key(&grant.object)),
-        );
-        let role = if grant.role == PUBLIC { "PUBLIC".into() } else { name(&grant.role) };
-        sql.push(format!("GRANT {} ON {object} TO {role}", grant.privilege.name()));
-    }
+    sql.extend(privileges);
+    let defaults = access.default_grants.iter().filter(|default| schema.contains(default.within));
+    let defaults = defaults.map(|default| {
+        let place = match schema.namespace_name(default.within) {
+            "" => String::new(),
+            namespace => format!(" IN SCHEMA {}", name(namespace)),
+        };
+        let kinds = match default.kind {
+            GrantKind::Table => "TABLES",
+            GrantKind::Sequence => "SEQUENCES",
+            GrantKind::Routine => "ROUTINES",
+            GrantKind::Type => "TYPES",
+            GrantKind::Namespace | GrantKind::Database => "SCHEMAS",
+        };
+        let (verb, to) = if default.is_granted { ("GRANT", "TO") } else { ("REVOKE", "FROM") };
+        format!(
+            "ALTER DEFAULT PRIVILEGES FOR ROLE {}{place} {verb} {} ON {kinds} {to} {}",
+            role_name(default.creator),
+            default.privilege.name(),
+            grantee(&default.role)
+        )
+    });
+    sql.extend(defaults.collect::<BTreeSet<_>>());
 }
 
 /// An object with its kind, as `COMMENT` and `GRANT` name it.
@@ -195,14 +258,12 @@ fn subject(schema: &Schema, id: Oid) -> String {
         let types: Vec<_> = routine.signature().iter().map(ToString::to_string).collect();
         return format!("ROUTINE {}({})", schema.show(id), types.join(", "));
     }
-    let kind = match () {
-        _ if schema.tables.contains_key(&id) => "TABLE",
-        _ if schema.views.contains_key(&id) => "VIEW",
-        _ if schema.sequences.contains_key(&id) => "SEQUENCE",
-        _ if schema.index(id).is_some() => "INDEX",
-        _ => return format!("SCHEMA {}", name(schema.namespace_name(id))),
-    };
-    format!("{kind} {}", schema.show(id))
+    match schema.kind_and_name(id) {
+        (kind, _) if schema.namespace_of(id).is_some() => {
+            format!("{} {}", kind.to_uppercase(), schema.show(id))
+        }
+        (kind, own) => format!("{} {}", kind.to_uppercase(), name(own)),
+    }
 }
 
 fn list<'a>(names: impl IntoIterator<Item = &'a str>) -> String {

@@ -5,7 +5,7 @@ use shardline_value::{PostgresRoutine, Result, Type, Value};
 use super::TABLES;
 use super::definition::{self, constraints};
 use super::pg_catalog::NAMESPACES;
-use crate::access::{DATABASE, Privilege, no_such_role};
+use crate::access::{Privilege, no_such_role};
 use crate::bind::Binder;
 use crate::catalog::{Database, Oid, Routine, Schema};
 use crate::parse::QualifiedName;
@@ -45,7 +45,7 @@ macro_rules! lookups {
 pub static LOOKUPS: &[Lookup] = lookups! {
     call;
     version() -> TEXT = concat!("PostgreSQL 15.0 (Shardline ", env!("CARGO_PKG_VERSION"), ")");
-    current_database() -> NAME = DATABASE;
+    current_database() -> NAME = call.schema().database_name();
     current_schema() -> NAME = call.schema().current_namespace().map(|id| call.schema().namespace_name(id));
     pg_encoding_to_char(INT4) -> NAME = "UTF8";
     pg_is_in_recovery() | pg_relation_is_publishable(OID) -> BOOL = false;

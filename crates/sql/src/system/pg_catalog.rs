@@ -6,7 +6,7 @@ use shardline_value::Type;
 
 use super::definition::{self, Constraint, constraints};
 use super::table::{Record, SystemTable, record};
-use crate::access::{DATABASE, SUPERUSER_ID};
+use crate::access::SUPERUSER_ID;
 use crate::catalog::{
     Attribute, Identity, IndexKind, Language, Oid, Reaction, Returns, Schema, Table,
 };
@@ -34,7 +34,11 @@ pub fn tables() -> Vec<SystemTable> {
             "oid oid 1, datname name, datdba oid 10, encoding int4 6, datlocprovider char c,
              datistemplate bool, datallowconn bool true, datconnlimit int4 -1, datcollate text C,
              datctype text C.UTF-8, daticulocale text, datacl _text",
-            |_| vec![record! { datname: DATABASE }],
+            |run| {
+                let access = &run.database().schema.access;
+                let databases = access.databases.iter();
+                databases.map(|(name, &id)| record! { oid: id, datname: name, datdba: access.owner_of(id) }).collect()
+            },
         ),
         SystemTable::new("pg_am", "oid oid, amname name, amtype char", |_| {
             let methods = [(HEAP, "heap", "t"), (BTREE, "btree", "i")];

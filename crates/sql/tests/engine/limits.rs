@@ -109,7 +109,10 @@ fn a_prepared_statement_is_refused_once_its_columns_have_changed() {
     let node = TestNode::start(4);
     assert_eq!(code_of(&node, "CREATE TABLE t (id int PRIMARY KEY)"), None);
     let query = &node.queries("SELECT * FROM t").unwrap()[0];
-    let prepared = node.engine.prepare(&node.node.client().catalog(), query, &[]).unwrap();
+    let prepared = node
+        .engine
+        .prepare(&node.node.client().catalog(), &Default::default(), query, &[])
+        .unwrap();
     let run_after = |change| {
         assert_eq!(code_of(&node, change), None);
         let mut script = node.new_script();

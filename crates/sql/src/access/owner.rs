@@ -1,0 +1,146 @@
+//! Owners, and the privileges that a new object starts with.
+//!
+//! As in PostgreSQL, an owner's privileges are ordinary grants, which it can revoke from itself.
+//! What it cannot lose is the right to change the object. The built-in superuser needs no grants,
+//! and owns whatever has no other owner.
+
+use serde::{Deserialize, Serialize};
+
+use super::Privilege::{self, *};
+use super::{Access, Grant, PUBLIC, SUPERUSER_ID};
+use crate::catalog::{Oid, Schema};
+
+/// The kinds of object that have different privileges.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum GrantKind {
+    Table,
+    Sequence,
+    Routine,
+    Type,
+    Namespace,
+    Database,
+}
+
+/// From `ALTER DEFAULT PRIVILEGES`: a grant, or the lack of a usual one, for objects yet to be made.
+#[derive(Clone, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct DefaultGrant {
+    pub creator: Oid,
+    /// A namespace, or a whole database.
+    pub within: Oid,
+    pub kind: GrantKind,
+    pub privilege: Privilege,
+    pub role: String,
+    pub is_granted: bool,
+}
+
+impl GrantKind {
+    pub fn privileges(self) -> &'static [Privilege] {
+        match self {
+            GrantKind::Table => &[Insert, Select, Update, Delete, Truncate, References, Trigger],
+            GrantKind::Sequence => &[Select, Update, Usage],
+            GrantKind::Routine => &[Execute],
+            GrantKind::Type => &[Usage],
+            GrantKind::Namespace => &[Usage, Create],
+            GrantKind::Database => &[Create, Temporary, Connect],
+        }
+    }
+
+    /// What every role may do with a new object. Making a temporary table changes the schema, so
+    /// unlike in PostgreSQL that is not among them.
+    pub fn public_privileges(self) -> &'static [Privilege] {
+        match self {
+            GrantKind::Routine | GrantKind::Type => self.privileges(),
+            GrantKind::Database => &[Connect],
+            GrantKind::Table | GrantKind::Sequence | GrantKind::Namespace => &[],
+        }
+    }
+}
+
+impl Access {
+    pub fn owner_of(&self, object: Oid) -> Oid {
+        self.owners.get(&object).copied().unwrap_or(SUPERUSER_ID)
+    }
+
+    /// Whether one role has all the privileges of another, without taking it on.
+    pub fn has_rights_of(&self, role: Oid, other: Oid) -> bool {
+        let Some((name, role)) = self.role(role) else { return false };
+        role.superuser || self.role(other).is_some_and(|it| self.inherited_by(name).contains(it.0))
+    }
+
+    /// `places` are the object's database, and its namespace if it has one.
+    pub fn add_object(&mut self, object: Oid, kind: GrantKind, places: &[Oid], owner: Oid) {
+        self.transfer(object, kind, owner);
+        let grant = |privilege, role: &str| Grant { object, privilege, role: role.into() };
+        self.grants.extend(kind.public_privileges().iter().map(|&it| grant(it, PUBLIC)));
+        for &within in places {
+            for default in &self.default_grants {
+                if (default.creator, default.within, default.kind) == (owner, within, kind) {
+                    match default.is_granted {
+                        true => self.grants.insert(grant(default.privilege, &default.role)),
+                        false => self.grants.remove(&grant(default.privilege, &default.role)),
+                    };
+                }
+            }
+        }
+    }
+
+    /// The new owner gets the old one's privileges.
+    pub fn transfer(&mut self, object: Oid, kind: GrantKind, owner: Oid) {
+        let name = |role| self.role(role).map(|(name, _)| name.to_owned());
+        let old = self.owners.get(&object).copied().and_then(name);
+        let new = name(owner).filter(|_| owner != SUPERUSER_ID);
+        for &privilege in kind.privileges() {
+            let grant = |role: &String| Grant { object, privilege, role: role.clone() };
+            if old.as_ref().is_none_or(|old| self.grants.remove(&grant(old))) {
+                self.grants.extend(new.as_ref().map(grant));
+            }
+        }
+        match new {
+            Some(_) => self.owners.insert(object, owner),
+            None => self.owners.remove(&object),
+        };
+    }
+
+    pub fn forget(&mut self, object: Oid) {
+        self.owners.remove(&object);
+        self.grants.retain(|grant| grant.object != object);
+        self.default_grants.retain(|default| default.within != object);
+    }
+
+    /// Takes away all that a role has been granted on some objects, or would be within them.
+    pub fn revoke_all(&mut self, role: Oid, is_meant: impl Fn(Oid) -> bool) {
+        let name = self.role(role).map_or("", |(name, _)| name).to_owned();
+        let owns = |object| self.owners.get(&object) == Some(&role);
+        self.grants.retain(|it| it.role != name || !is_meant(it.object) || owns(it.object));
+        self.default_grants
+            .retain(|it| (it.role != name && it.creator != role) || !is_meant(it.within));
+    }
+
+    pub fn is_depended_on(&self, name: &str) -> bool {
+        let role = self.roles[name].id;
+        self.grants.iter().any(|grant| grant.role == name)
+            || self.owners.values().any(|&owner| owner == role)
+            || self.default_grants.iter().any(|it| it.role == name || it.creator == role)
+    }
+}
+
+impl Schema {
+    /// An index is its table's owner's.
+    pub fn owner_of(&self, object: Oid) -> Oid {
+        let direct = self.access.owners.get(&object).copied();
+        direct
+            .or_else(|| Some(self.access.owner_of(self.index(object)?.0.id)))
+            .unwrap_or(SUPERUSER_ID)
+    }
+
+    pub fn grant_kind(&self, object: Oid) -> GrantKind {
+        match self.kind_and_name(object).0 {
+            "table" | "view" => GrantKind::Table,
+            "sequence" => GrantKind::Sequence,
+            "function" | "procedure" => GrantKind::Routine,
+            "schema" => GrantKind::Namespace,
+            "database" => GrantKind::Database,
+            _ => GrantKind::Type,
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! `CREATE`, `ALTER` and `DROP DATABASE`. Unlike in PostgreSQL, each is part of its transaction.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::{AlterDatabaseSetStmt, CreatedbStmt, DropdbStmt};
+use shardline_value::Result;
+
+use super::Editor;
+use crate::access::{DATABASE_ID, Grant, GrantKind, PUBLIC, Privilege, no_such_role};
+use crate::catalog::{Oid, Table};
+use crate::parse::tree;
+use crate::{bail, refuse};
+
+impl Editor<'_> {
+    pub(super) fn create_database(&mut self, create: &CreatedbStmt) -> Result<()> {
+        let (name, mut owner) = (create.dbname().unwrap_or_default(), self.caller);
+        self.check_database_name(name)?;
+        for option in create.options() {
+            let Some(value) = tree::scalar_text(option.arg()) else { continue };
+            match (tree::option_name(option), &*value.to_ascii_lowercase().replace('-', "")) {
+                ("owner", _) => {
+                    owner =
+                        self.schema.access.roles.get(&value).ok_or_else(|| no_such_role(&value))?.id
+                }
+                // These say what is so anyway.
+                ("template", "template0" | "template1")
+                | ("encoding", "utf8" | "unicode" | "6")
+                | ("locale" | "lc_collate" | "lc_ctype", "c" | "posix" | "c.utf8")
+                | ("locale_provider", "libc")
+                | ("tablespace", "pg_default")
+                | ("allow_connections", "true" | "on")
+                | ("is_template", "false" | "off")
+                | ("strategy", _) => {}
+                ("connection_limit", _) if value == "-1" => {}
+                (option, _) => refuse!("a database with {option} {value}"),
+            }
+        }
+        self.require_membership(owner)?;
+        let (id, public) = (self.schema.new_oid(), self.schema.new_oid());
+        self.schema.add_database(id, public);
+        let access = &mut self.schema.access;
+        access.databases.insert(name.into(), id);
+        access.add_object(id, GrantKind::Database, &[], owner);
+        access.add_object(public, GrantKind::Namespace, &[], owner);
+        access.grants.insert(Grant {
+            object: public,
+            privilege: Privilege::Usage,
+            role: PUBLIC.into(),
+        });
+        Ok(())
+    }
+
+    pub(super) fn require_creator_of_databases(&self) -> Result<()> {
+        let role = self.schema.access.role(self.caller);
+        if !role.is_some_and(|(_, role)| role.superuser || role.creates_databases) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to create database");
+        }
+        Ok(())
+    }
+
+    fn check_database_name(&self, name: &str) -> Result<()> {
+        self.require_creator_of_databases()?;
+        if self.schema.access.databases.contains_key(name) {
+            bail!(DUPLICATE_DATABASE, "database \"{name}\" already exists");
+        }
+        Ok(())
+    }
+
+    fn check_disposable(&self, id: Oid, verb: &str) -> Result<()> {
+        if id == self.schema.database {
+            bail!(OBJECT_IN_USE, "cannot {verb} the currently open database");
+        } else if id == DATABASE_ID {
+            bail!(WRONG_OBJECT_TYPE, "cannot {verb} the database that the cluster's tools use");
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_database(&mut self, drop: &DropdbStmt) -> Result<()> {
+        let id = match self.schema.access.database_named(drop.dbname().unwrap_or_default()) {
+            Ok(id) => self.owned(id)?,
+            Err(error) => return self.object(error, drop.missing_ok),
+        };
+        self.check_disposable(id, "drop")?;
+        let doomed = self.schema.clone().in_database(id)?;
+        self.dropped.extend(doomed.tables.values().flat_map(Table::spaces));
+        self.schema.remove_database(id);
+        let access = &mut self.schema.access;
+        let objects = (access.grants.iter().map(|grant| grant.object))
+            .chain(access.owners.keys().copied())
+            .chain(access.default_grants.iter().map(|default| default.within));
+        for object in objects.filter(|&object| doomed.contains(object)).collect::<Vec<_>>() {
+            access.forget(object);
+        }
+        access.databases.retain(|_, own| *own != id);
+        access.database_settings.remove(&id);
+        Ok(())
+    }
+
+    pub(super) fn rename_database(&mut self, id: Oid, name: &str) -> Result<()> {
+        self.check_database_name(name)?;
+        self.check_disposable(id, "rename")?;
+        self.schema.access.databases.retain(|_, own| *own != id);
+        self.schema.access.databases.insert(name.into(), id);
+        Ok(())
+    }
+
+    pub(super) fn set_for_database(&mut self, alter: &AlterDatabaseSetStmt) -> Result<()> {
+        let id =
+            self.owned(self.schema.access.database_named(alter.dbname().unwrap_or_default())?)?;
+        let clause = alter.setstmt().map_or(Node::None, Node::VariableSetStmt);
+        let settings = self.schema.access.database_settings.entry(id).or_default();
+        super::setting::edit_stored(self.run, settings, clause)
+    }
+}

@@ -6,6 +6,7 @@
 //! match and constraints fail.
 
 mod dependents;
+mod effects;
 mod expression;
 mod query;
 mod schema;
@@ -56,6 +57,8 @@ impl Generator {
             statements: Vec::new(),
         };
         generator.run();
+        generator.in_block = false;
+        generator.effects();
         generator.statements
     }
 

@@ -60,8 +60,6 @@ pub struct Binder<'a> {
     /// The queries being bound, the innermost last.
     levels: Vec<Level>,
     common_tables: Vec<CommonTable>,
-    /// The slots of those that call volatile functions.
-    volatile_tables: Vec<plan::Slot>,
     depth: usize,
     /// The tables and views that have been named.
     pub reads: Vec<Oid>,
@@ -121,7 +119,6 @@ impl<'a> Binder<'a> {
             precedence: Precedence::Neither,
             levels: Vec::new(),
             common_tables: Vec::new(),
-            volatile_tables: Vec::new(),
             depth: 0,
             reads: Vec::new(),
             needs: Vec::new(),

@@ -105,36 +105,19 @@ impl Binder<'_> {
         if is_correlated { expr } else { self.hoist(expr) }
     }
 
-    /// Has `expr` evaluated once for all of a query's rows: before the query, or else when a row first
-    /// needs it, if it is conditional or has effects. In `WHERE` it may be what names the rows.
+    /// Has `expr` evaluated once for all of a query's rows: before the query, or else, if it is
+    /// conditional, when a row first needs it.
     fn hoist(&mut self, expr: Expr) -> Expr {
         if !self.level().has_rows {
             return expr;
         }
-        let has_effects =
-            matches!(&expr, Expr::Apply(Op::Subquery(it), _) if self.has_effects(&it.plan));
-        let slot = self.slots.take();
-        let level = self.level();
-        if level.is_conditional || has_effects && level.clause != Some("WHERE") {
+        let (slot, level) = (self.slots.take(), self.level());
+        if level.is_conditional {
             level.hoisted.push((slot, Expr::NULL));
             return Expr::Apply(Op::Once(slot), vec![expr]);
         }
         level.hoisted.push((slot, expr));
         Expr::Variable(slot)
-    }
-
-    /// Whether a query calls a volatile function, or reads a query of `WITH` that does.
-    pub(super) fn has_effects(&self, plan: &Plan) -> bool {
-        let (routines, mut found) = (&self.database.schema.routines, false);
-        plan.visit_exprs(&mut |expr| match expr {
-            Expr::Apply(Op::Routine(id), _) => found |= !routines[id].is_stable,
-            Expr::Apply(Op::Builtin(builtin), _) => found |= builtin.writes(),
-            _ => {}
-        });
-        plan.visit_plans(&mut |plan| {
-            found |= matches!(plan.operator, Operator::CommonTable(it) if self.volatile_tables.contains(&it));
-        });
-        found
     }
 
     /// Hoists a call in `WHERE` that gives the same answer for every row, so that it can name a key.

@@ -155,9 +155,6 @@ impl Binder<'_> {
             && table.ctematerialized != CTEMaterialize::CTEMaterializeAlways;
         let query = (!is_copied).then(|| {
             let slot = self.slots.take();
-            if !writes && self.has_effects(&rows.plan) {
-                self.volatile_tables.push(slot);
-            }
             let reader = Plan::leaf(Operator::CommonTable(slot), rows.plan.width);
             (slot, std::mem::replace(&mut rows.plan, reader))
         });

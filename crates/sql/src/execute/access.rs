@@ -300,9 +300,9 @@ impl Run {
                     Answer::rows(visible.rows.tree(space).range(&key, Some(to)).map(|(_, row)| row))
                 }
                 Verb::Read(_) => verb.answer(visible.rows.get(space, &key)),
-                Verb::ChangedBy => self
-                    .reference_changed_by(rows.tree(space), space, &key)
-                    .map_or(Answer::Done, Answer::ChangedBy),
+                Verb::ChangedBy => {
+                    self.reference_changed_by(space, &key).map_or(Answer::Done, Answer::ChangedBy)
+                }
                 verb => verb.answer(rows.get(space, &key)),
             };
             let earlier = changes.as_bytes().len();

@@ -137,6 +137,7 @@ pub struct Run {
 pub struct Attempt<'a> {
     run: &'a Run,
     savepoint: Savepoint,
+    reference_changes: Vec<usize>,
     assigned: Assigned,
     cursors: usize,
     deferrals_left: u32,
@@ -146,6 +147,7 @@ impl Attempt<'_> {
     pub fn undo(self) -> Result<()> {
         self.run.txn.roll_back(&self.savepoint);
         self.run.cursors.borrow_mut().roll_back_to(self.cursors);
+        self.run.forget_reference_changes(&self.reference_changes);
         self.run.replace_settings(self.assigned.clone());
         self.run.reload_schema()
     }
@@ -240,6 +242,7 @@ impl Run {
             run: self,
             savepoint: self.txn.savepoint(),
             cursors: self.cursors.borrow().savepoint(),
+            reference_changes: self.count_reference_changes(),
             assigned: self.assigned.borrow().clone(),
             deferrals_left: self.deferrals_left.take(),
         }

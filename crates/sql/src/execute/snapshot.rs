@@ -12,8 +12,9 @@
 
 use std::rc::Rc;
 
-use rustc_hash::FxHashSet;
-use shardline_store::{Space, Tree};
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+use shardline_store::Space;
 use shardline_transaction::{Catalog, CommandId, Row, Txn};
 use shardline_value::Result;
 
@@ -34,8 +35,8 @@ pub struct Snapshot<'a> {
 pub(super) struct References {
     command: CommandId,
     catalog: Rc<Catalog>,
-    /// The keys that the command has changed itself.
-    changed: FxHashSet<(Space, Vec<u8>)>,
+    /// The keys that have changed since, in order, each with the first command to change it.
+    changed: IndexMap<(Space, Vec<u8>), CommandId, FxBuildHasher>,
 }
 
 /// Lets the job see all writes for as long as it lives.
@@ -69,7 +70,7 @@ impl Run {
             return Ok(None);
         }
         let (outer, command) = (self.txn.command(), self.txn.new_command()?);
-        let (catalog, changed) = (self.txn.catalog(), FxHashSet::default());
+        let (catalog, changed) = (self.txn.catalog(), IndexMap::default());
         self.references.borrow_mut().push(References { command, catalog, changed });
         self.txn.set_command(command);
         Ok(Some(Snapshot { run: self, command, outer }))
@@ -139,23 +140,23 @@ impl Run {
     }
 
     pub(super) fn note_reference_change(&self, space: Space, key: &[u8]) {
-        self.with_references(|open| open.changed.insert((space, key.to_vec())));
+        for open in self.references.borrow_mut().iter_mut() {
+            open.changed.entry((space, key.to_vec())).or_insert(self.txn.command());
+        }
     }
 
-    /// Which command has changed a row of a reference table since the snapshot, if any has.
-    pub(super) fn reference_changed_by(
-        &self,
-        latest: &Tree,
-        space: Space,
-        key: &[u8],
-    ) -> Option<CommandId> {
-        self.with_references(|open| {
-            if open.changed.contains(&(space, key.to_vec())) {
-                return Some(open.command);
-            }
-            (open.catalog.rows.get(space, key) != latest.get(key))
-                .then(|| open.command.without_snapshot())
-        })?
+    pub(super) fn reference_changed_by(&self, space: Space, key: &[u8]) -> Option<CommandId> {
+        self.with_references(|open| open.changed.get(&(space, key.to_vec())).copied())?
+    }
+
+    /// How many keys each open snapshot has noted, for [`Run::forget_reference_changes`].
+    pub(super) fn count_reference_changes(&self) -> Vec<usize> {
+        self.references.borrow().iter().map(|open| open.changed.len()).collect()
+    }
+
+    pub(super) fn forget_reference_changes(&self, kept: &[usize]) {
+        let mut open = self.references.borrow_mut();
+        open.iter_mut().zip(kept).for_each(|(open, &count)| open.changed.truncate(count));
     }
 
     /// For each row, the command that has changed it since the snapshot, if any has.

@@ -119,6 +119,9 @@ pub fn order_effects(database: &Database, plan: &mut Plan) -> bool {
             }
             run_first(plan, slot);
         }
+        if let (Operator::Let(variables), [body]) = (&mut plan.operator, &mut plan.inputs[..]) {
+            variables.iter_mut().for_each(|(slot, value)| put_off(database, *slot, value, body));
+        }
     });
     statement.needs_command()
 }
@@ -134,4 +137,34 @@ fn run_first(plan: &mut Plan, slot: Slot) {
     let subquery = Subquery { kind: SubqueryKind::Rows, slots: Vec::new(), plan: query };
     *plan = body
         .with_variables(vec![(slot, Expr::Apply(Op::Subquery(Box::new(subquery)), Vec::new()))]);
+}
+
+/// Has a subquery with effects run only when a row needs it, unless it may be what names the rows.
+fn put_off(database: &Database, slot: Slot, value: &mut Expr, body: &mut Plan) {
+    let Expr::Apply(Op::Subquery(subquery), _) = value else { return };
+    let effects = Effects::of(database, &subquery.plan);
+    if !effects.written.is_empty()
+        || !effects.calls_have_effects && effects.common_tables.is_empty()
+    {
+        return;
+    }
+    let (variable, mut is_condition) = (Expr::Variable(slot), false);
+    body.visit_plans(&mut |plan| {
+        let mut exprs = plan.operator.exprs().into_iter();
+        is_condition |= matches!(plan.operator, Operator::Filter(_) | Operator::Join(_))
+            && exprs.any(|expr| expr.contains(&|part| *part == variable));
+    });
+    if is_condition {
+        return;
+    }
+    let once = Expr::Apply(Op::Once(slot), vec![std::mem::replace(value, Expr::NULL)]);
+    body.visit_plans_mut(&mut |plan| {
+        for expr in plan.operator.exprs_mut() {
+            expr.visit_mut(&mut |part| {
+                if *part == variable {
+                    *part = once.clone();
+                }
+            });
+        }
+    });
 }

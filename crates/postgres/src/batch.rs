@@ -23,6 +23,7 @@ use crate::wire::{Mark, Output, Status};
 /// A transaction that is bigger than this runs in several steps.
 const STATEMENTS_MAX: usize = 4096;
 const BYTES_MAX: usize = 4 << 20;
+const RETRIES_MAX: u32 = 3;
 
 #[derive(Default)]
 pub struct Batch {
@@ -89,6 +90,7 @@ impl Connection<'_> {
     fn session(&mut self) -> Session {
         Session {
             context: self.context(),
+            pid: self.backend.pid,
             modes: self.modes(),
             sequences: self.sequences.clone(),
             settings: self.settings.current.clone(),
@@ -103,7 +105,22 @@ impl Connection<'_> {
             self.statements.keep_changes();
             return if then == Then::Commit { Ok(self.commit_block().await?) } else { Ok(()) };
         };
-        let mut reply = self.run_script(&script, then).await.unwrap_or_else(Reply::from);
+        let (is_whole, mut tries) = (then == Then::Commit && !self.transaction.has_run, 0);
+        let mut reply = loop {
+            let mut reply = self.run_script(&script, then).await.unwrap_or_else(Reply::from);
+            if then == Then::Commit && reply.error.is_none() && self.transaction.block.is_some() {
+                reply.error = self.commit_block().await.err();
+                // A whole transaction is retried by the server, even if it had to run as a block.
+                let code = reply.error.as_ref().map(|error| error.code);
+                if is_whole && code == Some(SqlState::SERIALIZATION_FAILURE) && tries < RETRIES_MAX
+                {
+                    (self.transaction.has_run, tries) = (false, tries + 1);
+                    continue;
+                }
+            }
+            break reply;
+        };
+        self.backend.end_step();
         if let Some(sequences) = reply.sequences.take() {
             self.sequences = sequences;
         }
@@ -114,9 +131,6 @@ impl Connection<'_> {
             // The function could not know that an earlier statement had left one of this name.
             _ = self.cursors.close(&cursor.name);
             self.cursors.add(cursor)?;
-        }
-        if then == Then::Commit && reply.error.is_none() && self.transaction.block.is_some() {
-            reply.error = self.commit_block().await.err();
         }
         // Without a COMMIT to fail, the last statement must: a client may take its tag for proof.
         if reply.error.is_some() && self.transaction.status == Status::Idle {
@@ -129,7 +143,7 @@ impl Connection<'_> {
         let frontend = self.frontend;
         // The statements cannot be timed apart, so they share what they would have had together.
         let limit = self.settings.current.statement_timeout.map(|each| each * script.len() as u32);
-        let mut watch = Watch::new(self.link, &self.listener, limit);
+        let mut watch = Watch::new(self.link, &self.backend, limit);
 
         // A block that holds locks never waits here, since others may be waiting for it.
         let first = !self.transaction.has_run;
@@ -151,7 +165,8 @@ impl Connection<'_> {
         }
         self.transaction.has_run = true;
 
-        if is_whole {
+        // The advisory locks of a session are checked by its own node, as it commits.
+        if is_whole && !self.backend.holds_locks() {
             self.transaction.block = None;
             let mut request =
                 client.submit(home.unwrap_or_else(|| client.nearby()), script.encode());
@@ -168,10 +183,12 @@ impl Connection<'_> {
                 }
             };
             let reply = read_reply(result)?;
-            if !reply.is_too_big {
+            if !reply.needs_gateway {
                 return Ok(reply);
             }
         }
+        // It may wait for an advisory lock, which says nothing about its home.
+        slots[0] = None;
         let job = if is_whole { script.encode_as_only_step() } else { script.encode() };
         let block = self.transaction.open_block(client, &mut self.inherited_age);
         let result = watch.over(Box::pin(block.step(job))).await;
@@ -179,15 +196,6 @@ impl Connection<'_> {
             self.inherited_age = self.transaction.block.take().map(|block| block.age());
         }
         read_reply(result.map_err(refusal::interrupted)?)
-    }
-
-    async fn commit_block(&mut self) -> Result<(), SqlError> {
-        let Some(block) = self.transaction.block.take() else { return Ok(()) };
-        let age = block.age();
-        Box::pin(block.commit()).await.map_err(|failure| {
-            self.inherited_age = Some(age);
-            refusal::failed(failure)
-        })
     }
 
     /// Slips each statement's answer into the output, and stops at the one that failed.

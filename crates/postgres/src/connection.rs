@@ -1,18 +1,21 @@
 //! The loop that serves a client once it has logged in.
 
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
-use shardline_sql::{Cursors, Scopes, Sequences, Settings, Statement};
+use shardline_sql::{Cursors, Registration, Scopes, Sequences, Settings, State, Statement};
 use shardline_transaction::Age;
 use shardline_value::{SqlError, SqlState};
 
 use crate::Frontend;
 use crate::alarm::Alarm;
 use crate::batch::{Batch, Then};
-use crate::cancel::Listener;
 use crate::extended::{Portals, Statements};
-use crate::link::{Link, within};
+use crate::link::{Link, unless_terminated, within};
 use crate::results::{Shape, Sink};
 use crate::transaction::Transaction;
 use crate::wire::{Closed, Frame, Message, Signal, Status};
@@ -23,8 +26,8 @@ const OUTPUT_HELD_MAX: usize = 64 << 10;
 pub struct Connection<'a> {
     pub frontend: &'a Frontend,
     pub link: &'a mut Link,
-    pub listener: Listener<'a>,
     pub alarm: &'a Alarm,
+    pub backend: Registration,
     pub settings: Scopes,
     /// The settings at login, which DISCARD ALL goes back to.
     pub initial_settings: Rc<Settings>,
@@ -70,12 +73,13 @@ impl<'a> Connection<'a> {
         link: &'a mut Link,
         alarm: &'a Alarm,
         settings: Rc<Settings>,
+        peer: SocketAddr,
     ) -> Connection<'a> {
         Connection {
             frontend,
             link,
             alarm,
-            listener: frontend.connections.listen(),
+            backend: frontend.sessions.register(&settings, peer),
             settings: Scopes::new(settings.clone()),
             initial_settings: settings.clone(),
             reported_settings: settings,
@@ -92,11 +96,11 @@ impl<'a> Connection<'a> {
     }
 
     pub async fn serve(mut self) -> Closed {
-        self.alarm.listen(self.listener.probe());
+        self.alarm.listen(self.backend.interruption_check());
         for (name, value) in self.settings.current.news(None) {
             self.link.output.parameter_status(name, value);
         }
-        self.link.output.backend_key(self.listener.key.process, self.listener.key.secret);
+        self.link.output.backend_key(self.backend.pid, self.backend.secret);
         self.link.output.ready(Status::Idle);
         loop {
             if let Err(closed) = self.serve_message().await {
@@ -110,6 +114,7 @@ impl<'a> Connection<'a> {
     }
 
     async fn serve_message(&mut self) -> Result<(), Closed> {
+        self.backend.termination().map_or(Ok(()), Err)?;
         let Some(frame) = self.link.socket.take_frame()? else { return self.await_client().await };
         if self.skipping && !matches!(frame.tag, b'S' | b'X') {
             return Ok(());
@@ -134,7 +139,8 @@ impl<'a> Connection<'a> {
         }
         self.receive().await?;
         if self.batch.is_empty() {
-            self.listener.clear();
+            // It came while there was nothing to cancel.
+            self.backend.take_cancel();
         }
         Ok(())
     }
@@ -159,6 +165,7 @@ impl<'a> Connection<'a> {
     }
 
     async fn query(&mut self, text: &str) -> Handled {
+        self.backend.report_query(text);
         self.forget_unnamed();
         let statements = self.timed(|| self.frontend.engine.parse_simple(text))?;
         if statements.is_empty() {
@@ -190,7 +197,7 @@ impl<'a> Connection<'a> {
         let result = self.alarm.during(self.settings.current.statement_timeout, call);
         result.inspect_err(|error| {
             if error.code == SqlState::QUERY_CANCELED {
-                self.listener.clear()
+                self.backend.take_cancel();
             }
         })
     }
@@ -225,6 +232,9 @@ impl<'a> Connection<'a> {
         match stop {
             Stop::Closed(closed) => Err(closed),
             Stop::Error(error) => {
+                if error.code != SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
+                    self.backend.termination().map_or(Ok(()), Err)?;
+                }
                 self.link.output.error(&error);
                 self.fail(&error);
                 self.skipping = true;
@@ -241,13 +251,55 @@ impl<'a> Connection<'a> {
                 self.link.output.parameter_status(name, value);
             }
             self.reported_settings = self.settings.current.clone();
+            self.backend.report_settings(&self.reported_settings);
         }
+        self.backend.report_idle(match self.transaction.status {
+            Status::Idle => State::Idle,
+            Status::InBlock => State::IdleInTransaction,
+            Status::Failed => State::IdleInFailedTransaction,
+        });
+        self.write_notifications();
         self.link.output.ready(self.transaction.status);
     }
 
-    /// Waits for more bytes from the client.
+    /// As in PostgreSQL, they are sent only between transactions.
+    fn takes_notifications(&self) -> bool {
+        !self.transaction.is_open() && !self.transaction.has_statements
+    }
+
+    fn write_notifications(&mut self) {
+        while self.takes_notifications()
+            && let Some(notification) = self.backend.next_notification()
+        {
+            self.link.output.notification(&notification);
+        }
+    }
+
+    /// Waits for more bytes from the client, and meanwhile sends it its notifications.
+    async fn fill(&mut self) -> Result<(), Closed> {
+        loop {
+            let (backend, takes_notifications) = (&self.backend, self.takes_notifications());
+            let filled = {
+                let mut fill = pin!(unless_terminated(backend, self.link.socket.fill()));
+                poll_fn(|cx| match fill.as_mut().poll(cx) {
+                    Poll::Pending if takes_notifications && backend.has_notifications() => {
+                        Poll::Ready(None)
+                    }
+                    poll => poll.map(Some),
+                })
+                .await
+            };
+            if let Some(filled) = filled {
+                return filled?;
+            }
+            self.write_notifications();
+            self.flush().await?;
+        }
+    }
+
+    /// The same, for no longer than the session may be idle.
     pub async fn receive(&mut self) -> Result<(), Closed> {
-        within(self.idle_timeout(), self.link.socket.fill()).await.unwrap_or_else(|| {
+        within(self.idle_timeout(), self.fill()).await.unwrap_or_else(|| {
             let (code, setting) = match self.transaction.is_open() {
                 true => (SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "idle-in-transaction"),
                 false => (SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
@@ -259,13 +311,21 @@ impl<'a> Connection<'a> {
 
     pub async fn flush(&mut self) -> Result<(), Closed> {
         self.flush_wanted = false;
-        self.link.flush(self.idle_timeout()).await
+        self.send().await
+    }
+
+    /// A client that does not take its output cannot be told why it is closed.
+    async fn send(&mut self) -> Result<(), Closed> {
+        let idle_timeout = self.idle_timeout();
+        unless_terminated(&self.backend, self.link.flush(idle_timeout))
+            .await
+            .unwrap_or(Err(Closed::Gone))
     }
 
     /// Sends the output if there is much of it, and then gives the node's other work a turn.
     pub async fn spill(&mut self) -> Result<(), Closed> {
         if self.link.output.bytes().len() >= OUTPUT_HELD_MAX {
-            self.link.flush(self.idle_timeout()).await?;
+            self.send().await?;
             tokio::task::yield_now().await;
         }
         Ok(())

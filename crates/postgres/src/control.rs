@@ -78,6 +78,13 @@ impl Connection<'_> {
                 "DEALLOCATE ALL"
             }
             Control::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
+            // Plans belong to nodes, and are never out of date.
+            Control::DiscardPlans => "DISCARD PLANS",
+            Control::DiscardSequences => {
+                self.sequences = Sequences::default();
+                "DISCARD SEQUENCES"
+            }
+            Control::DiscardTemp => "DISCARD TEMP",
         };
         self.link.output.complete(tag);
         Ok(())
@@ -252,6 +259,7 @@ impl Connection<'_> {
         }
         self.settings = Scopes::new(self.initial_settings.clone());
         self.sequences = Sequences::default();
+        self.backend.discard();
         self.statements.remove_named();
         self.portals.clear();
         self.cursors.take_all();

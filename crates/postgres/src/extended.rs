@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use hashbrown::HashMap;
 use shardline_fiber::guard;
-use shardline_sql::{Column, Control, CursorCommand, Prepared, Query, Statement, Tag};
+use shardline_sql::{Backend, Column, Control, CursorCommand, Prepared, Query, Statement, Tag};
 use shardline_transaction::Catalog;
 use shardline_value::{Context, Result, SqlError, SqlState, Type, Value, utf8};
 
@@ -27,6 +27,8 @@ const NAMES_MAX: usize = 50_000;
 pub struct Parsed {
     /// None if its text was empty.
     statement: Option<Statement>,
+    /// As the client sent it.
+    text: String,
     /// Present for a query, and for the declaration of a cursor.
     pub prepared: Option<Prepared>,
     parameters: Vec<Type>,
@@ -167,7 +169,8 @@ impl Connection<'_> {
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
         }
         let declared = type_oids.iter().map(|&oid| declared_type(oid)).collect::<Result<_>>()?;
-        let parsed = self.analyze(statement, declared).await?;
+        let text = text[..text.floor_char_boundary(Backend::LONGEST_QUERY)].into();
+        let parsed = Parsed { text, ..self.analyze(statement, declared).await? };
         self.statements.add(name, parsed)?;
         self.link.output.signal(Signal::ParseComplete);
         Ok(())
@@ -179,7 +182,13 @@ impl Connection<'_> {
         statement: Option<Statement>,
         declared: Vec<Type>,
     ) -> Handled<Parsed> {
-        let mut parsed = Parsed { statement, prepared: None, parameters: declared, columns: None };
+        let mut parsed = Parsed {
+            statement,
+            text: String::new(),
+            prepared: None,
+            parameters: declared,
+            columns: None,
+        };
         let Some(statement) = &parsed.statement else { return Ok(parsed) };
         self.transaction.allow(statement)?;
         match statement {
@@ -235,7 +244,7 @@ impl Connection<'_> {
         }
         let limit = self.settings.current.statement_timeout;
         let fresh = Box::pin(self.frontend.client.fresh_catalog());
-        let fresh = Watch::new(self.link, &self.listener, limit).over(fresh).await;
+        let fresh = Watch::new(self.link, &self.backend, limit).over(fresh).await;
         fresh.map_err(refusal::interrupted)?.map_err(refusal::failed)
     }
 
@@ -308,6 +317,7 @@ impl Connection<'_> {
             self.link.output.signal(Signal::EmptyQuery);
             return Ok(());
         };
+        self.backend.report_query(&parsed.text);
         self.transaction.allow(statement)?;
 
         let state = replace(&mut portal.state, PortalState::Finished);

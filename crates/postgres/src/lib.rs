@@ -14,7 +14,7 @@
 mod admission;
 mod alarm;
 mod batch;
-mod cancel;
+mod commit;
 mod connection;
 mod control;
 mod copy;
@@ -38,9 +38,10 @@ use alarm::Alarm;
 use connection::Connection;
 use link::Link;
 pub use metrics::{Histogram, Metrics};
-use shardline_sql::SqlEngine;
+use shardline_sql::{Sessions, SqlEngine};
 use shardline_transaction::Client;
 use tokio::net::TcpStream;
+use tokio::task::spawn_local;
 use wire::Closed;
 
 /// How many of its clients' transactions a node works on at once. The rest wait their turn.
@@ -69,7 +70,7 @@ pub struct Frontend {
     options: Options,
     admission: Admission,
     partition_queues: PartitionQueues,
-    connections: cancel::Registry,
+    sessions: Rc<Sessions>,
     metrics: RefCell<Metrics>,
     /// Makes up the salts that are shown for roles that do not exist.
     decoy_secret: [u8; 32],
@@ -78,12 +79,12 @@ pub struct Frontend {
 impl Frontend {
     pub fn new(client: Client, engine: SqlEngine, options: Options) -> Frontend {
         Frontend {
+            sessions: Sessions::start(&engine, client.clone(), |task| _ = spawn_local(task)),
             client,
             engine,
             admission: Admission::new(RUNNING_MAX),
             partition_queues: PartitionQueues::default(),
             options,
-            connections: cancel::Registry::default(),
             metrics: RefCell::default(),
             decoy_secret: rand::random(),
         }
@@ -91,7 +92,7 @@ impl Frontend {
 
     pub fn metrics(&self) -> Metrics {
         Metrics {
-            connections: self.connections.count() as u64,
+            connections: self.sessions.count() as u64,
             running: self.admission.running(),
             waiting: self.admission.waiting(),
             ..self.metrics.borrow().clone()
@@ -115,7 +116,7 @@ async fn converse(stream: TcpStream, frontend: Rc<Frontend>, alarm: Rc<Alarm>) {
     let Ok(peer) = stream.set_nodelay(true).and_then(|()| stream.peer_addr()) else { return };
     let mut link = Link::new(stream);
     let closed = match Box::pin(startup::log_in(&frontend, &mut link, peer)).await {
-        Ok(settings) => Connection::new(&frontend, &mut link, &alarm, settings).serve().await,
+        Ok(settings) => Connection::new(&frontend, &mut link, &alarm, settings, peer).serve().await,
         Err(closed) => closed,
     };
     if let Closed::Fatal(error) = closed {

@@ -5,11 +5,11 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use shardline_sql::Backend;
 use shardline_value::SqlError;
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep, timeout};
 
-use crate::cancel::Listener;
 use crate::wire::{Closed, Output, Socket};
 
 /// A client may send its last statement and hang up. Only one that runs on is stopped.
@@ -47,6 +47,19 @@ pub async fn within<T>(limit: Option<Duration>, future: impl Future<Output = T>)
     }
 }
 
+/// Awaits a future, or drops it if the session is terminated first.
+pub async fn unless_terminated<T>(
+    backend: &Backend,
+    future: impl Future<Output = T>,
+) -> Result<T, SqlError> {
+    let mut future = pin!(future);
+    poll_fn(|cx| match future.as_mut().poll(cx) {
+        Poll::Ready(output) => Poll::Ready(Ok(output)),
+        Poll::Pending => backend.poll_termination(cx).map(Err),
+    })
+    .await
+}
+
 /// Why a statement is stopped before its end.
 #[derive(Clone, Copy)]
 pub enum Interruption {
@@ -58,15 +71,15 @@ pub enum Interruption {
 /// Looks out for interruptions while statements run.
 pub struct Watch<'a> {
     socket: &'a mut Socket,
-    listener: &'a Listener<'a>,
+    backend: &'a Backend,
     deadline: Option<Pin<Box<Sleep>>>,
     grace: Option<Pin<Box<Sleep>>>,
 }
 
 impl<'a> Watch<'a> {
-    pub fn new(link: &'a mut Link, listener: &'a Listener<'a>, limit: Option<Duration>) -> Self {
+    pub fn new(link: &'a mut Link, backend: &'a Backend, limit: Option<Duration>) -> Self {
         let deadline = limit.map(|limit| Box::pin(sleep(limit)));
-        Watch { socket: &mut link.socket, listener, deadline, grace: None }
+        Watch { socket: &mut link.socket, backend, deadline, grace: None }
     }
 
     /// Awaits a future, or drops it at an interruption.
@@ -80,7 +93,7 @@ impl<'a> Watch<'a> {
     }
 
     fn poll_interruption(&mut self, cx: &mut Context<'_>) -> Poll<Interruption> {
-        if self.listener.poll_canceled(cx).is_ready() {
+        if self.backend.poll_termination(cx).is_ready() || self.backend.take_cancel() {
             return Poll::Ready(Interruption::Canceled);
         }
         if self.deadline.as_mut().is_some_and(|deadline| deadline.as_mut().poll(cx).is_ready()) {

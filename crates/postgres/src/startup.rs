@@ -10,14 +10,16 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use ring::hmac;
-use shardline_sql::{Assignment, DATABASE, Identity, Role, SUPERUSER, Scopes, Settings, Verifier};
+use shardline_sql::{
+    Assignment, DATABASE, Identity, MOST_SESSIONS, Role, SUPERUSER, Scopes, Settings, Verifier,
+};
 use shardline_transaction::Catalog;
 use shardline_value::{SqlError, SqlState, utf8};
 
 use crate::link::{Link, within};
 use crate::scram::{Challenge, MECHANISM};
 use crate::wire::{Authentication, Closed, Fields, violation};
-use crate::{Frontend, cancel, refusal};
+use crate::{Frontend, refusal};
 
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
 
@@ -81,8 +83,7 @@ impl Startup<'_> {
                 }
                 (TLS_REQUEST | GSS_REQUEST, _) => self.link.socket.send(b"N").await?,
                 (CANCEL_REQUEST, _) => {
-                    let key = cancel::Key { process: fields.u32()?, secret: fields.u32()? };
-                    self.frontend.connections.cancel(key);
+                    self.frontend.sessions.cancel(fields.u32()?, fields.u32()?).await;
                     return Err(Closed::Gone);
                 }
                 _ => return Ok(packet),
@@ -123,7 +124,9 @@ impl Startup<'_> {
                 SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this node is not in a cluster");
             return Err(error.with_hint("Start it with --join, or run \"shardline cluster init\"."));
         }
-        if self.frontend.connections.count() >= self.frontend.options.max_connections {
+        if self.frontend.sessions.count()
+            >= self.frontend.options.max_connections.min(MOST_SESSIONS)
+        {
             let message = "sorry, too many clients already";
             return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message));
         }

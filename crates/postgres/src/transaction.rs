@@ -41,6 +41,7 @@ pub struct Transaction {
 struct Savepoint {
     name: String,
     writes: shardline_transaction::Savepoint,
+    effects: usize,
     settings: Scopes,
     cursors: usize,
     modes: TransactionModes,
@@ -141,6 +142,7 @@ impl Connection<'_> {
 
     fn end(&mut self) -> Transaction {
         self.portals.clear();
+        self.backend.end_transaction();
         take(&mut self.transaction)
     }
 
@@ -161,6 +163,9 @@ impl Connection<'_> {
             // Nothing can revive it, so others need not wait for the client's ROLLBACK.
             transaction.block = None;
         }
+        if transaction.block.is_none() {
+            self.backend.end_transaction();
+        }
     }
 
     pub fn savepoint(&mut self, name: &str) -> Result<()> {
@@ -172,6 +177,7 @@ impl Connection<'_> {
             name: name.to_owned(),
             writes: block.savepoint(),
             cursors: self.cursors.savepoint(),
+            effects: self.backend.savepoint(),
             settings: self.settings.clone(),
             modes,
         };
@@ -198,6 +204,7 @@ impl Connection<'_> {
         let savepoint = &transaction.savepoints[number];
         block.roll_back(&savepoint.writes);
         self.cursors.roll_back_to(savepoint.cursors);
+        self.backend.roll_back(savepoint.effects);
         self.settings.roll_back(&savepoint.settings);
         transaction.modes = Some(savepoint.modes);
         transaction.status = Status::InBlock;

@@ -26,7 +26,7 @@ fn the_console_shows_commits_and_then_a_failover() {
     eventually("commits show on the node that took them", || {
         client.batch_execute("UPDATE seats SET sold = sold + 1 WHERE n = 7").unwrap();
         let view = view();
-        view["nodes"][1]["commits"] != 0.0 && view["backed_up"] == view["partition_count"]
+        view["nodes"][1]["commits"] != 0.0 && view["replicated"] == view["partition_count"]
     });
 
     cluster.kill(3);

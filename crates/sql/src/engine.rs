@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use shardline_fiber::{self as fiber, Interrupt, guard, guard_future};
 use shardline_store::Space;
@@ -16,7 +16,9 @@ use crate::execute::{self, Frame, SequenceBlocks};
 use crate::plan::Expr;
 use crate::plan::Stake;
 use crate::script::Entry;
-use crate::{Assignment, Prepared, Query, Reply, Role, Script, Settings, Statement, job, parse};
+use crate::{
+    Assignment, Prepared, Query, Reply, Role, Script, Sessions, Settings, Statement, job, parse,
+};
 
 /// How many schemas keep their plans. Several are in use only around a change.
 const SCHEMAS_KEPT: usize = 4;
@@ -34,6 +36,7 @@ struct Caches {
     latest: Cell<Option<(CatalogVersion, Stamp)>>,
     sequence_blocks: SequenceBlocks,
     settings: Cache<Rc<Settings>>,
+    sessions: RefCell<Weak<Sessions>>,
 }
 
 impl SqlEngine {
@@ -224,6 +227,15 @@ impl SqlEngine {
         self.0.settings.get_or_make(bytes, || job::decode(bytes).map(Rc::new))
     }
 
+    pub(crate) fn serve_sessions(&self, sessions: &Rc<Sessions>) {
+        self.0.sessions.replace(Rc::downgrade(sessions));
+    }
+
+    /// `None` on a node that takes no connections.
+    pub(crate) fn sessions(&self) -> Option<Rc<Sessions>> {
+        self.0.sessions.borrow().upgrade()
+    }
+
     pub(crate) fn sequence_blocks(&self) -> &SequenceBlocks {
         &self.0.sequence_blocks
     }
@@ -247,6 +259,11 @@ impl Engine for SqlEngine {
             });
             aborted.map_or(result, |abort| Err(abort.into()))
         })
+    }
+
+    fn respond(&self, request: &[u8]) -> Vec<u8> {
+        let request = self.sessions().zip(job::decode(request).ok());
+        request.map(|(sessions, request)| sessions.respond(request)).unwrap_or_default()
     }
 
     fn counter(&self, row: &[u8], column: u16) -> Option<i128> {

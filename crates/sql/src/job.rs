@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use crate::catalog::Oid;
 use crate::execute::Access;
+use crate::session::Operation;
 use crate::{Sequences, TransactionModes};
 
 /// What every job needs of the session that it runs in.
@@ -37,6 +38,7 @@ pub enum Job<'a> {
         #[serde(borrow)]
         steps: SmallVec<[Step<'a>; 1]>,
         sequences: Cow<'a, Sequences>,
+        pid: u32,
         /// Whether it is a whole transaction, though it runs as a block.
         is_only_step: bool,
     },
@@ -55,6 +57,8 @@ pub enum Job<'a> {
         #[serde(with = "shardline_value::one_by_one")]
         accesses: Vec<Access>,
     },
+    /// Work on the rows of advisory locks and notifications.
+    Session(Box<Operation>),
 }
 
 #[derive(Deserialize, Serialize)]

@@ -33,8 +33,9 @@ pub use parse::{Control, Copy, CursorCommand, Modes, Query, Statement};
 pub use reply::{Column, Notice, Outcome, Reply, Severity, Tag};
 pub use script::{Prepared, Script};
 pub use session::{
-    Assigned, Assignment, Cursor, CursorOptions, Cursors, Direction, Identity, Scopes, Sequences,
-    Session, Settings, TransactionModes, boolean, on_or_off,
+    Assigned, Assignment, Backend, Commit, Cursor, CursorOptions, Cursors, Direction, Identity,
+    MOST_SESSIONS, Notification, Registration, Scopes, Sequences, Session, Sessions, Settings,
+    State, TransactionModes, boolean, on_or_off,
 };
 
 /// Builds an error from the name of its SQLSTATE and a format string.

@@ -22,9 +22,9 @@ pub struct Reply {
     /// Those that functions have opened, if the transaction goes on.
     #[serde(with = "shardline_value::one_by_one")]
     pub cursors: Vec<Cursor>,
-    /// Nothing was committed, because the results would hold up every node and link that carried
-    /// them in one message. Run it as a block, whose results are made where they are wanted.
-    pub is_too_big: bool,
+    /// Nothing was committed, and it must be run on the client's node. It needs the session, or its
+    /// results would hold up every node and link that carried them in one message.
+    pub needs_gateway: bool,
 }
 
 impl Reply {

@@ -90,13 +90,13 @@ impl Script {
         self.encode_job(false)
     }
 
-    /// For a whole transaction that must run as a block; see [`crate::Reply::is_too_big`].
+    /// For a whole transaction that must run as a block; see [`crate::Reply::needs_gateway`].
     pub fn encode_as_only_step(&self) -> Vec<u8> {
         self.encode_job(true)
     }
 
     fn encode_job(&self, is_only_step: bool) -> Vec<u8> {
-        let Session { context, modes, sequences, settings } = &self.session;
+        let Session { context, pid, modes, sequences, settings } = &self.session;
         let mut steps = SmallVec::new();
         for entry in &self.entries {
             steps.push(match entry {
@@ -116,6 +116,6 @@ impl Script {
             is_assumed: false,
         };
         let sequences = Cow::Borrowed(sequences);
-        job::encode(&(header, Job::Script { steps, sequences, is_only_step }))
+        job::encode(&(header, Job::Script { steps, sequences, pid: *pid, is_only_step }))
     }
 }

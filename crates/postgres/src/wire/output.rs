@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::Write;
 
 use bytes::BufMut;
-use shardline_sql::Column;
+use shardline_sql::{Column, Notification};
 use shardline_value::{Context, SqlError, Type, Value};
 
 use super::{Format, Formats};
@@ -112,6 +112,14 @@ impl Output {
         self.message(b'S', |body| {
             string(body, name);
             string(body, value);
+        });
+    }
+
+    pub fn notification(&mut self, notification: &Notification) {
+        self.message(b'A', |body| {
+            body.put_u32(notification.pid);
+            string(body, &notification.channel);
+            string(body, &notification.payload);
         });
     }
 

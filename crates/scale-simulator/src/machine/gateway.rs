@@ -233,7 +233,7 @@ impl Session {
             }
         };
         let whole = reply(result)?;
-        if !whole.is_too_big {
+        if !whole.needs_gateway {
             return rows(whole);
         }
         let mut block = client.begin(None);

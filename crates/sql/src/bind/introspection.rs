@@ -5,7 +5,8 @@ use shardline_value::{Coercion, NoOverload, Result, Type};
 
 use super::subquery::subquery;
 use super::{Binder, Typed};
-use crate::plan::{Expr, Generator, Plan, SubqueryKind};
+use crate::plan::{Expr, Generator, Op, Plan, SubqueryKind};
+use crate::system::{Builtin, SessionFunction};
 
 /// What `_pg_expandarray` gives in place of a record: an array of these fields.
 pub const EXPANDED_FIELDS: [&str; 2] = ["x", "n"];
@@ -26,6 +27,10 @@ impl Binder<'_> {
                 let arrays = captures.iter().map(|(slot, _)| Expr::Variable(*slot)).collect();
                 let pairs = Plan::row(vec![]).expand(Generator::Elements, arrays, 2);
                 Typed::new(subquery(SubqueryKind::Rows, pairs, captures), EXPANDED)
+            }
+            ("pg_listening_channels", []) => {
+                let channels = Op::Builtin(Builtin::Session(SessionFunction::Channels));
+                Typed::new(Expr::Apply(channels, Vec::new()), Type::TEXT)
             }
             // No table is a partition of another, in PostgreSQL's sense.
             ("pg_partition_ancestors", [_]) => Typed::new(Expr::NULL, Type::REGCLASS),

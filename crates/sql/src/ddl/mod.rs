@@ -20,7 +20,7 @@ mod rewrite;
 mod role;
 mod routine;
 mod sequence;
-mod setting;
+mod session;
 mod table;
 mod view;
 
@@ -48,8 +48,11 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
         let tree = Tree::parse(text)?;
         match tree.root() {
             Node::DoStmt(block) => return routine::run_block(run, block).await,
-            Node::VariableSetStmt(set) => return Ok(setting::run(run, set)?),
-            _ => {}
+            node => {
+                if let Some(tag) = session::run(run, node)? {
+                    return Ok(tag.into());
+                }
+            }
         }
         let caller = run.current_role();
         let _elevation = is_open_to_caller(run, tree.root()).then(|| run.elevate());

@@ -47,7 +47,7 @@ impl Editor<'_> {
         };
         let (run, name) = (self.run, self.role_named(Node::RoleSpec(role))?);
         let clause = alter.setstmt().map_or(Node::None, Node::VariableSetStmt);
-        super::setting::edit_stored(run, &mut self.role(&name).settings, clause)
+        super::session::edit_stored(run, &mut self.role(&name).settings, clause)
     }
 
     fn configure_role(&mut self, name: &str, option: &DefElem) -> Result<()> {

@@ -315,6 +315,7 @@ impl Run {
             return Err(SqlError::internal("work that was sent to one partition needs another"));
         }
         self.note_finality(false);
+        self.backend.iter().for_each(|backend| backend.note_rows_locked());
         Ok(self.txn.call(partition, self.encode(job, false)))
     }
 
@@ -399,7 +400,7 @@ fn check_scatter(bytes: usize, partitions: usize) -> Result<()> {
     Ok(())
 }
 
-fn stop(halt: Halt) -> Stop {
+pub fn stop(halt: Halt) -> Stop {
     match halt {
         Halt::Abort(abort) => Stop::Abort(abort),
         Halt::Error(bytes) => {

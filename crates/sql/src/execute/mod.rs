@@ -26,7 +26,7 @@ mod rights;
 mod scan;
 mod sequence;
 mod serve;
-mod settings;
+mod session;
 mod snapshot;
 mod update;
 mod upsert;
@@ -40,6 +40,7 @@ use std::rc::Rc;
 
 pub use access::Access;
 pub use eval::Frame;
+pub use gather::stop;
 pub use memory::{Buffer, Bulk, ITEM_STEPS};
 pub use sequence::SequenceBlocks;
 pub use serve::run_job;
@@ -50,7 +51,9 @@ pub use write::Change;
 
 use crate::catalog::{Database, Oid, Relation, Schema};
 use crate::plan::Credit;
-use crate::{Assigned, Cursors, Notice, Sequences, Severity, SqlEngine, TransactionModes, bail};
+use crate::{
+    Assigned, Backend, Cursors, Notice, Sequences, Severity, SqlEngine, TransactionModes, bail,
+};
 
 /// About how many rows a job handles between pauses.
 const ROWS_BETWEEN_PAUSES: usize = 1024;
@@ -102,6 +105,10 @@ pub struct Run {
     pub txn: Txn,
     pub modes: TransactionModes,
     pub cursors: RefCell<Cursors>,
+    pub pid: u32,
+    /// Present in a script that runs on its session's node.
+    backend: Option<Rc<Backend>>,
+    needs_gateway: Cell<bool>,
     context: RefCell<Context>,
     assigned: RefCell<Assigned>,
     engine: SqlEngine,
@@ -140,6 +147,7 @@ pub struct Attempt<'a> {
     reference_changes: Vec<usize>,
     assigned: Assigned,
     cursors: usize,
+    effects: usize,
     deferrals_left: u32,
 }
 
@@ -148,6 +156,7 @@ impl Attempt<'_> {
         self.run.txn.roll_back(&self.savepoint);
         self.run.cursors.borrow_mut().roll_back_to(self.cursors);
         self.run.forget_reference_changes(&self.reference_changes);
+        self.run.backend.iter().for_each(|backend| backend.undo_effects(self.effects));
         self.run.replace_settings(self.assigned.clone());
         self.run.reload_schema()
     }
@@ -244,6 +253,7 @@ impl Run {
             cursors: self.cursors.borrow().savepoint(),
             reference_changes: self.count_reference_changes(),
             assigned: self.assigned.borrow().clone(),
+            effects: self.backend.as_ref().map_or(0, |backend| backend.savepoint()),
             deferrals_left: self.deferrals_left.take(),
         }
     }

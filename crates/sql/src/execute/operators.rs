@@ -21,7 +21,7 @@ impl Run {
             Operator::Values(rows) => Box::pin(self.values(frame, rows, sink)),
             Operator::Scan(scan) => self.scan(frame, scan, sink),
             Operator::System(table) => {
-                Box::pin(async { self.emit(&system::TABLES[*table].rows(self)?, sink).await })
+                Box::pin(async { self.emit(&system::TABLES[*table].rows(self).await?, sink).await })
             }
             Operator::Expand(generator, arguments) => {
                 Box::pin(self.expand(frame, plan, *generator, arguments, sink))

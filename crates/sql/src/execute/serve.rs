@@ -15,7 +15,7 @@ use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::Planned;
 use crate::catalog::Table;
 use crate::job::{self, Header, Job, Step};
-use crate::{Assigned, Outcome, Reply, Sequences, SqlEngine, Tag, bail, ddl};
+use crate::{Assigned, Outcome, Reply, Sequences, SqlEngine, Tag, bail, ddl, error};
 
 /// A loop that waits for a write to find nothing would never end if all its writes were assumed to
 /// find something. After this many, work is waited for again.
@@ -30,7 +30,11 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     let current = engine.settings(header.settings).map_err(fail)?;
     txn.set_command(header.command);
     let database = engine.database(&txn.catalog(), current.database).map_err(fail)?;
+    let pid = if let Job::Script { pid, .. } = job { pid } else { 0 };
     let run = Run {
+        pid,
+        backend: txn.here().is_none().then(|| engine.sessions()?.find(pid)).flatten(),
+        needs_gateway: Cell::default(),
         here: txn.here(),
         modes: header.modes,
         context: RefCell::new(header.context.into_owned()),
@@ -56,9 +60,20 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     };
     let is_piece = matches!(job, Job::Piece { .. });
     let answer = match job {
-        Job::Script { steps, sequences, is_only_step } => {
-            return run.script(steps, &sequences, is_only_step).await;
+        Job::Script { steps, sequences, is_only_step, .. } => {
+            if run.backend.as_ref().is_some_and(|backend| !backend.restart_step()) {
+                let message = "could not run the statement again, since it has released a lock";
+                return Err(fail(error!(SERIALIZATION_FAILURE, "{message}")));
+            }
+            let reply = run.script(steps, &sequences, is_only_step).await;
+            if let (Err(Halt::Abort(_)), Some(backend)) = (&reply, &run.backend) {
+                // It may now wait for the winner of a conflict, who may want these locks.
+                backend.undo_effects(0);
+                backend.restart_step();
+            }
+            return reply;
         }
+        Job::Session(operation) => Box::pin(operation.run(&run.txn)).await,
         Job::Piece { piece, values, must_find_one } => {
             run.piece(piece, values, must_find_one).await
         }
@@ -169,8 +184,8 @@ impl Run {
                 Step::Freeze => Box::pin(self.freeze_everything()).await,
             };
             match outcome {
-                Err(Stop::Error(_)) if size.is_exceeded() => {
-                    let reply = Reply { is_too_big: true, ..Reply::default() };
+                Ok(_) | Err(Stop::Error(_)) if size.is_exceeded() || self.needs_gateway.get() => {
+                    let reply = Reply { needs_gateway: true, ..Reply::default() };
                     return Err(Halt::Error(job::encode(&reply)));
                 }
                 Ok(outcome) => {
@@ -239,6 +254,12 @@ impl Run {
         let planned = self.database().plan(key)?;
         if shape.is_some_and(|shape| shape != planned.shape) {
             bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        }
+        if let Some(backend) = &self.backend
+            && planned.footprint.writes
+            && !self.modes.read_only
+        {
+            backend.note_write();
         }
         let mut outcome = self.execute_within(&planned, values, size).await?;
         outcome.columns = planned.columns.clone().filter(|_| shape.is_none());

@@ -52,6 +52,9 @@ pub enum Control {
     /// `None` for `ALL`.
     Deallocate(Option<String>),
     DiscardAll,
+    DiscardPlans,
+    DiscardSequences,
+    DiscardTemp,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -83,9 +86,12 @@ impl Control {
             Node::DeallocateStmt(statement) => {
                 Control::Deallocate(statement.name().map(Into::into))
             }
-            Node::DiscardStmt(discard) if discard.target == DiscardMode::DISCARD_ALL => {
-                Control::DiscardAll
-            }
+            Node::DiscardStmt(discard) => match discard.target {
+                DiscardMode::DISCARD_ALL => Control::DiscardAll,
+                DiscardMode::DISCARD_PLANS => Control::DiscardPlans,
+                DiscardMode::DISCARD_SEQUENCES => Control::DiscardSequences,
+                _ => Control::DiscardTemp,
+            },
             _ => return Ok(None),
         }))
     }

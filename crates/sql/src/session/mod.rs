@@ -1,14 +1,30 @@
 //! What lasts from one statement of a connection to the next, as far as statements can see it.
+//!
+//! A session's settings and sequences are values, which travel with its jobs. The rest stays on its
+//! node, in a [`Backend`]: what it is doing, its advisory locks and its channels. A whole transaction
+//! that turns out to need those is run again on that node.
 
+mod advisory;
+mod backend;
 mod cursors;
+mod lease;
+mod notify;
 mod parameters;
+mod registry;
+mod rows;
 mod settings;
 
 use std::rc::Rc;
 
+pub(crate) use advisory::{Lock, LockKey};
+pub(crate) use backend::Activity;
+pub use backend::{Backend, State};
 pub use cursors::{Cursor, CursorOptions, Cursors, Direction};
+pub use notify::{Commit, Notification};
 pub(crate) use parameters::parameters;
 pub use parameters::{boolean, on_or_off};
+pub use registry::{MOST_SESSIONS, Registration, Sessions};
+pub(crate) use rows::Operation;
 use serde::{Deserialize, Serialize};
 pub use settings::{Assignment, Identity, Scopes, Settings};
 use shardline_value::Context;
@@ -20,6 +36,7 @@ use crate::catalog::Oid;
 pub struct Session {
     /// Each script needs a random seed of its own.
     pub context: Context,
+    pub pid: u32,
     pub modes: TransactionModes,
     pub sequences: Sequences,
     pub settings: Rc<Settings>,

@@ -53,6 +53,7 @@ pub struct Parsed {
     pub(crate) search_path: Option<Rc<str>>,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
+    pub deadlock_timeout: Duration,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub idle_session_timeout: Option<Duration>,
     pub default_modes: TransactionModes,
@@ -123,7 +124,7 @@ impl std::ops::Deref for Settings {
 
     #[inline]
     fn deref(&self) -> &Parsed {
-        self.parsed.get_or_init(|| self.parse())
+        cached(&self.parsed, || self.parse())
     }
 }
 
@@ -235,7 +236,7 @@ impl Settings {
     }
 
     pub(crate) fn bytes(&self) -> &[u8] {
-        self.bytes.get_or_init(|| job::encode(self))
+        cached(&self.bytes, || job::encode(self)).as_slice()
     }
 
     /// The usual spelling of a parameter's name, and its value.
@@ -285,6 +286,7 @@ impl Settings {
                 .map(Rc::from),
             statement_timeout: timeout("statement_timeout"),
             lock_timeout: timeout("lock_timeout"),
+            deadlock_timeout: timeout("deadlock_timeout").unwrap_or_default(),
             idle_in_transaction_timeout: timeout("idle_in_transaction_session_timeout"),
             idle_session_timeout: timeout("idle_session_timeout"),
             default_modes: TransactionModes {
@@ -316,6 +318,15 @@ impl Settings {
             .map(|parameter| (parameter.name, self.get(parameter.name)))
             .filter(move |&(name, value)| known.is_none_or(|known| known.get(name) != value))
     }
+}
+
+/// Makes the value outside the cell, since another job may do the same while this one has yielded.
+#[inline]
+fn cached<T>(cell: &OnceCell<T>, make: impl FnOnce() -> T) -> &T {
+    cell.get().unwrap_or_else(|| {
+        let value = make();
+        cell.get_or_init(|| value)
+    })
 }
 
 fn check_size(bytes: usize) -> Result<()> {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use shardline_value::{Type, Value};
 
 use super::lookup::{Call, LOOKUPS, Lookup};
+use super::session;
 use crate::access::Privilege;
 use crate::catalog::Oid;
 use crate::ddl;
@@ -16,6 +17,7 @@ use crate::parse::QualifiedName;
 pub enum Builtin {
     /// One of `LOOKUPS`.
     Lookup(usize),
+    Session(session::Function),
     CurrentUser,
     SessionUser,
     CurrentSetting,
@@ -72,7 +74,7 @@ impl Builtin {
             Signature { name, builtin: Builtin::Lookup(position), arguments, result }
         });
         let all = SIGNATURES.iter().copied().chain(lookups);
-        all.filter(|signature| signature.name == name).collect()
+        all.filter(|signature| signature.name == name).chain(session::signatures(name)).collect()
     }
 
     /// Whether it changes something, or sees what the same statement has changed.
@@ -80,6 +82,7 @@ impl Builtin {
         !matches!(
             self,
             Builtin::Lookup(_)
+                | Builtin::Session(session::Function::Pid)
                 | Builtin::CurrentUser
                 | Builtin::SessionUser
                 | Builtin::CurrentSetting
@@ -90,10 +93,10 @@ impl Builtin {
 
     pub async fn call(self, run: &Run, arguments: &[Value]) -> Flow<Value> {
         // A lookup needs only its first argument, as `format_type(oid, NULL)` shows.
-        let needed = if matches!(self, Builtin::Lookup(_) | Builtin::SetConfig) {
-            1
-        } else {
-            arguments.len()
+        let needed = match self {
+            Builtin::Lookup(_) | Builtin::SetConfig => 1,
+            Builtin::Session(session::Function::Notify) => 0,
+            _ => arguments.len(),
         };
         if arguments.iter().take(needed).any(Value::is_null) {
             return Ok(Value::Null);
@@ -109,6 +112,7 @@ impl Builtin {
                 let role = database.schema.access.role(run.current_role()).map_or("", |it| it.0);
                 (LOOKUPS[position].body)(&Call { database, role, arguments })?
             }
+            Builtin::Session(function) => Box::pin(function.call(run, arguments)).await?,
             Builtin::CurrentUser => run.role_name(run.current_role())?.into(),
             Builtin::SessionUser => run.role_name(run.settings().user().id)?.into(),
             Builtin::CurrentSetting => match run.settings().show(text(0), run.modes) {
@@ -148,8 +152,7 @@ impl Builtin {
             Builtin::Sleep => {
                 if let Value::Float(seconds @ 0.0..) = arguments[0] {
                     run.txn.verify_assumptions().await?;
-                    run.txn
-                        .sleep(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
+                    run.sleep(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
                         .await?;
                 }
                 "".into()

@@ -14,6 +14,7 @@ mod table;
 use std::sync::LazyLock;
 
 pub use builtin::Builtin;
+pub use session::Function as SessionFunction;
 use table::SystemTable;
 
 pub static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {

@@ -1,17 +1,259 @@
-//! The views of sessions.
+//! The views and functions of sessions, which reach every node of the cluster.
 
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use shardline_value::{Result, Type, Value};
+
+use super::Builtin;
+use super::builtin::Signature;
 use super::table::{Record, SystemTable, record};
-use crate::execute::Run;
-use crate::session::parameters;
+use crate::access::DATABASE;
+use crate::catalog::Oid;
+use crate::execute::{Flow, Run};
+use crate::session::{Activity, Lock, LockKey, State, parameters};
+use crate::{Severity, bail, error};
+
+const DATABASE_ID: Oid = Oid(1);
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Function {
+    Pid,
+    Signal {
+        terminates: bool,
+    },
+    Lock {
+        is_shared: bool,
+        is_for_transaction: bool,
+        may_wait: bool,
+    },
+    Unlock {
+        is_shared: bool,
+    },
+    UnlockAll,
+    Notify,
+    /// The session's, as an array.
+    Channels,
+    ClearSnapshot,
+}
+
+pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
+    const NONE: &[&[Type]] = &[&[]];
+    const KEY: &[&[Type]] = &[&[Type::INT8], &[Type::INT4, Type::INT4]];
+    let lock = |is_for_transaction, may_wait| {
+        let is_shared = name.ends_with("_shared");
+        let result = if may_wait { Type::VOID } else { Type::BOOL };
+        (Function::Lock { is_shared, is_for_transaction, may_wait }, KEY, result)
+    };
+    let (function, overloads, result): (_, &[&[Type]], _) = match name {
+        "pg_backend_pid" => (Function::Pid, NONE, Type::INT4),
+        "pg_cancel_backend" => {
+            (Function::Signal { terminates: false }, &[&[Type::INT4]], Type::BOOL)
+        }
+        "pg_terminate_backend" => (
+            Function::Signal { terminates: true },
+            &[&[Type::INT4], &[Type::INT4, Type::INT8]],
+            Type::BOOL,
+        ),
+        "pg_advisory_lock" | "pg_advisory_lock_shared" => lock(false, true),
+        "pg_try_advisory_lock" | "pg_try_advisory_lock_shared" => lock(false, false),
+        "pg_advisory_xact_lock" | "pg_advisory_xact_lock_shared" => lock(true, true),
+        "pg_try_advisory_xact_lock" | "pg_try_advisory_xact_lock_shared" => lock(true, false),
+        "pg_advisory_unlock" => (Function::Unlock { is_shared: false }, KEY, Type::BOOL),
+        "pg_advisory_unlock_shared" => (Function::Unlock { is_shared: true }, KEY, Type::BOOL),
+        "pg_advisory_unlock_all" => (Function::UnlockAll, NONE, Type::VOID),
+        "pg_notify" => (Function::Notify, &[&[Type::TEXT, Type::TEXT]], Type::VOID),
+        "pg_stat_clear_snapshot" => (Function::ClearSnapshot, NONE, Type::VOID),
+        _ => (Function::Pid, &[], Type::VOID),
+    };
+    let builtin = Builtin::Session(function);
+    overloads.iter().map(move |arguments| Signature { name: "", builtin, arguments, result })
+}
+
+impl Function {
+    pub async fn call(self, run: &Run, arguments: &[Value]) -> Flow<Value> {
+        let int = |position: usize| arguments.get(position).and_then(Value::as_int);
+        let text = |position: usize| arguments[position].as_str().unwrap_or_default();
+        let first = int(0).unwrap_or_default();
+        let key = match int(1) {
+            Some(second) => LockKey { number: first << 32 | second & 0xFFFF_FFFF, is_pair: true },
+            None => LockKey { number: first, is_pair: false },
+        };
+        match self {
+            Function::Pid => return Ok(Value::Int(run.pid.into())),
+            Function::Signal { terminates } => {
+                return Ok(signal(run, first, terminates, int(1).unwrap_or(0)).await?.into());
+            }
+            Function::Lock { is_shared, is_for_transaction, may_wait } => {
+                let (backend, lock) = (run.backend()?, Lock { key, is_shared });
+                let has_it =
+                    backend.lock(lock, is_for_transaction, may_wait, &run.settings()).await?;
+                if !may_wait {
+                    return Ok(has_it.into());
+                }
+            }
+            Function::Unlock { is_shared } => {
+                let lock = Lock { key, is_shared };
+                let had_it = run.backend()?.unlock(lock);
+                if !had_it {
+                    warn(run, format!("you don't own a lock of type {}", mode_of(lock)))?;
+                }
+                return Ok(had_it.into());
+            }
+            Function::UnlockAll => run.backend()?.unlock_all(),
+            Function::Notify => run.backend()?.notify(text(0), text(1))?,
+            Function::Channels => {
+                return Ok(Value::Array(
+                    run.backend()?.channels().into_iter().map(Value::from).collect(),
+                ));
+            }
+            Function::ClearSnapshot => {}
+        }
+        Ok("".into())
+    }
+}
+
+fn warn(run: &Run, message: String) -> Result<()> {
+    run.notify(Severity::Warning, error!(WARNING, "{message}"))
+}
+
+fn mode_of(lock: Lock) -> &'static str {
+    if lock.is_shared { "ShareLock" } else { "ExclusiveLock" }
+}
+
+/// Whether the caller may see what a role's sessions do.
+fn has_privileges_of(run: &Run, role: Oid) -> bool {
+    let access = &run.database().schema.access;
+    let names = access.role(run.current_role()).zip(access.role(role));
+    access.is_superuser(run.current_role())
+        || names.is_some_and(|((own, _), (other, _))| access.inherited_by(own).contains(other))
+}
+
+/// With a timeout in milliseconds, it waits for the session to end.
+async fn signal(run: &Run, pid: i64, terminates: bool, timeout: i64) -> Flow<bool> {
+    // Away from its session's node a job may be run twice.
+    run.backend()?;
+    let Ok(timeout) = u64::try_from(timeout).map(Duration::from_millis) else {
+        bail!(NUMERIC_VALUE_OUT_OF_RANGE, "\"timeout\" must not be negative")
+    };
+    let (sessions, start) = (run.sessions()?, Instant::now());
+    let refused = |message| Ok(warn(run, message).map(|()| false)?);
+    let (found, silent) = sessions.list(Some(pid as u32)).await;
+    let (node, target) = match &found[..] {
+        [only] => only,
+        [] if silent == 0 => {
+            return refused(format!("PID {pid} is not a PostgreSQL backend process"));
+        }
+        [] => return refused(format!("the node of PID {pid} did not answer")),
+        _ => return refused(format!("sessions on several nodes have PID {pid}")),
+    };
+    let (verb, done) =
+        if terminates { ("terminate", "terminated") } else { ("cancel", "canceled") };
+    let what = if terminates { "process" } else { "query" };
+    let access = &run.database().schema.access;
+    if access.is_superuser(target.role) && !access.is_superuser(run.current_role()) {
+        bail!(INSUFFICIENT_PRIVILEGE, "must be a superuser to {verb} superuser {what}");
+    } else if !has_privileges_of(run, target.role) {
+        bail!(INSUFFICIENT_PRIVILEGE, "must be a member of the role whose {what} is being {done}");
+    }
+    if !sessions.signal(*node, target.pid, terminates).await {
+        return refused(format!("the node of PID {pid} did not answer"));
+    }
+    while !timeout.is_zero()
+        && !matches!(sessions.list(Some(target.pid)).await, (all, 0) if all.is_empty())
+    {
+        if start.elapsed() >= timeout {
+            let millis = timeout.as_millis();
+            return refused(format!(
+                "backend with PID {pid} did not terminate within {millis} milliseconds"
+            ));
+        }
+        run.sleep(Duration::from_millis(10)).await?;
+    }
+    Ok(true)
+}
 
 pub fn tables() -> Vec<SystemTable> {
-    vec![SystemTable::new(
-        "pg_settings",
-        "name text, setting text, unit text, category text, short_desc text, extra_desc text,
-         context text, vartype text, source text, min_val text, max_val text, enumvals _text,
-         boot_val text, reset_val text, sourcefile text, sourceline int4 null, pending_restart bool",
-        settings,
-    )]
+    vec![
+        SystemTable::new(
+            "pg_settings",
+            "name text, setting text, unit text, category text, short_desc text, extra_desc text,
+             context text, vartype text, source text, min_val text, max_val text, enumvals _text,
+             boot_val text, reset_val text, sourcefile text, sourceline int4 null,
+             pending_restart bool",
+            settings,
+        ),
+        SystemTable::remote(
+            "pg_stat_activity",
+            "datid oid, datname name, pid int4, leader_pid int4 null, usesysid oid, usename name,
+             application_name text, client_addr text, client_hostname text, client_port int4 null,
+             backend_start timestamptz, xact_start timestamptz, query_start timestamptz,
+             state_change timestamptz, wait_event_type text, wait_event text, state text,
+             backend_xid oid null, backend_xmin oid null, query_id int8 null, query text,
+             backend_type text",
+            |run| {
+                Box::pin(async {
+                    Ok(list(run).await?.iter().map(|it| activity(run, it)).collect())
+                })
+            },
+        ),
+        SystemTable::remote(
+            "pg_locks",
+            "locktype text advisory, database oid, relation oid null, page int4 null,
+             tuple int2 null, virtualxid text, transactionid oid null, classid oid, objid oid,
+             objsubid int2, virtualtransaction text, pid int4, mode text, granted bool,
+             fastpath bool, waitstart timestamptz",
+            |run| Box::pin(async { Ok(list(run).await?.iter().flat_map(locks).collect()) }),
+        ),
+    ]
+}
+
+async fn list(run: &Run) -> Result<Vec<Activity>> {
+    let (all, silent) = run.sessions()?.list(None).await;
+    if silent > 0 {
+        warn(run, format!("the sessions of {silent} node(s) that did not answer are left out"))?;
+    }
+    Ok(all.into_iter().map(|(_, activity)| activity).collect())
+}
+
+fn activity(run: &Run, it: &Activity) -> Record {
+    let mut record = record! {
+        datid: DATABASE_ID, datname: DATABASE, pid: it.pid, usesysid: it.role,
+        usename: run.role_name(it.role).ok(), application_name: it.application,
+        query: "<insufficient privilege>",
+    };
+    let (state, wait) = match it.state {
+        State::Idle => ("idle", Some(("Client", "ClientRead"))),
+        State::IdleInTransaction => ("idle in transaction", Some(("Client", "ClientRead"))),
+        State::IdleInFailedTransaction => {
+            ("idle in transaction (aborted)", Some(("Client", "ClientRead")))
+        }
+        State::Active => ("active", None),
+        State::Sleeping => ("active", Some(("Timeout", "PgSleep"))),
+        State::WaitingForLock => ("active", Some(("Lock", "advisory"))),
+    };
+    let ((wait_type, wait_event), time) = (wait.unzip(), Value::TimestampTz);
+    if has_privileges_of(run, it.role) {
+        record.extend(record! {
+            client_addr: it.client.ip().to_canonical().to_string(),
+            client_port: u32::from(it.client.port()), backend_start: time(it.backend_start),
+            xact_start: it.transaction_start.map(time), query_start: it.query_start.map(time),
+            state_change: time(it.state_change), wait_event_type: wait_type, wait_event: wait_event,
+            state: state, query: it.query, backend_type: "client backend",
+        });
+    }
+    record
+}
+
+fn locks(session: &Activity) -> impl Iterator<Item = Record> {
+    session.locks.iter().map(|&(lock, is_granted)| {
+        let LockKey { number, is_pair } = lock.key;
+        record! {
+            database: DATABASE_ID, classid: (number >> 32) as u32, objid: number as u32,
+            objsubid: 1 + u32::from(is_pair), virtualtransaction: format!("{}/0", session.pid),
+            pid: session.pid, mode: mode_of(lock), granted: is_granted,
+        }
+    })
 }
 
 fn settings(run: &Run) -> Vec<Record> {

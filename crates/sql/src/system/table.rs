@@ -3,10 +3,10 @@
 //! PostgreSQL's catalog has many columns for features that this engine lacks. Clients ask for them
 //! all the same, so a row names only the columns that matter, and the rest take their defaults.
 
-use shardline_value::{Context, Interval, Result, Type, Value};
+use shardline_value::{Context, Interval, Type, Value};
 
 use crate::catalog::Oid;
-use crate::execute::Run;
+use crate::execute::{Boxed, Flow, Run};
 
 pub struct SystemTable {
     pub schema: &'static str,
@@ -18,10 +18,12 @@ pub struct SystemTable {
     is_restricted: bool,
     defaults: Vec<Value>,
     source: Source,
+    remote_source: Option<RemoteSource>,
 }
 
 pub type Record = Vec<(&'static str, Value)>;
 type Source = fn(&Run) -> Vec<Record>;
+type RemoteSource = for<'a> fn(&'a Run) -> Boxed<'a, Vec<Record>>;
 
 impl SystemTable {
     /// `columns` is a list of `name type` or `name type default`. Without a default, a boolean is
@@ -30,12 +32,26 @@ impl SystemTable {
         let (schema, name) = name.split_once('.').unwrap_or(("pg_catalog", name));
         let (columns, defaults) = columns.split(',').map(column).unzip();
         let (is_per_partition, is_restricted) = (false, false);
-        SystemTable { schema, name, columns, is_per_partition, is_restricted, defaults, source }
+        SystemTable {
+            schema,
+            name,
+            columns,
+            is_per_partition,
+            is_restricted,
+            defaults,
+            source,
+            remote_source: None,
+        }
     }
 
     /// One for something that cannot exist here.
     pub fn empty(name: &'static str, columns: &'static str) -> SystemTable {
         SystemTable::new(name, columns, |_| Vec::new())
+    }
+
+    /// One whose rows must be asked of other nodes.
+    pub fn remote(name: &'static str, columns: &'static str, source: RemoteSource) -> SystemTable {
+        SystemTable { remote_source: Some(source), ..SystemTable::empty(name, columns) }
     }
 
     pub fn per_partition(self) -> SystemTable {
@@ -46,11 +62,15 @@ impl SystemTable {
         SystemTable { is_restricted: true, ..self }
     }
 
-    pub fn rows(&self, run: &Run) -> Result<Vec<Vec<Value>>> {
+    pub async fn rows(&self, run: &Run) -> Flow<Vec<Vec<Value>>> {
         if self.is_restricted {
             run.require_superuser(&format!("read {}", self.name))?;
         }
-        let rows = (self.source)(run).into_iter().map(|record| {
+        let records = match self.remote_source {
+            Some(source) => source(run).await?,
+            None => (self.source)(run),
+        };
+        let rows = records.into_iter().map(|record| {
             let mut row = self.defaults.clone();
             for (name, value) in record {
                 let position = self.columns.iter().position(|(column, _)| *column == name);
@@ -102,6 +122,7 @@ macro_rules! cells {
 }
 
 cells! {
+    Value => |it| it.clone();
     bool, i64 => |it| *it;
     i16, i32, u32, u64, usize => |it| *it as i64;
     str, String => |it| AsRef::<str>::as_ref(it);

@@ -60,7 +60,7 @@ fn rates_and_percentiles_are_of_the_whole_cluster_since_the_last_round() {
     assert!(watch.see(round(10, 1, ["a", "b"], "")).history.is_empty());
     let view = watch.see(round(12, 1, ["a", "b"], ""));
     assert_eq!((view.history[0].commits, view.history[0].p99_ms), (300.0, Some(50.0)));
-    assert_eq!((view.serving, view.backed_up), (1, 1));
+    assert_eq!((view.serving, view.replicated), (1, 1));
     assert!(view.events.is_empty());
 }
 
@@ -81,4 +81,20 @@ fn a_failover_and_a_move_are_told_apart() {
             "1 partition moved from b to a"
         ]
     );
+}
+
+#[test]
+fn the_banner_counts_as_not_serving_what_the_map_draws_so() {
+    let counts = |change: fn(&mut Round)| {
+        let mut round = round(1, 1, ["a", "b"], "a");
+        change(&mut round);
+        let view = Watch::default().see(round);
+        (view.serving, view.stalled)
+    };
+    assert_eq!(counts(|_| ()), (0, 1));
+    assert_eq!(counts(|round| round.nodes[1].1 = None), (0, 1));
+    let change_hands = |round: &mut Round| {
+        round.nodes[1].1.as_mut().unwrap().copies[0].state = CopyState::Changing;
+    };
+    assert_eq!(counts(change_hands), (0, 0));
 }

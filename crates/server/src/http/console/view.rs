@@ -51,7 +51,9 @@ pub struct View {
     refresh_ms: u64,
     partition_count: u32,
     pub serving: usize,
-    pub backed_up: usize,
+    /// Those that the map shows as not serving. The rest are changing hands.
+    pub stalled: usize,
+    pub replicated: usize,
     pub nodes: Vec<Node>,
     pub history: VecDeque<Sample>,
     hot_rows: Vec<HotRow>,
@@ -93,6 +95,8 @@ pub struct Watch {
     last_at: u64,
     /// Each node's latest counts, even if it has been silent since.
     all_stats: BTreeMap<NodeId, NodeStats>,
+    /// Where each partition was last drawn.
+    primaries: BTreeMap<PartitionId, NodeId>,
     changes: events::Changes,
     history: VecDeque<Sample>,
     events: VecDeque<Event>,
@@ -113,8 +117,20 @@ impl Watch {
         let mut nodes: Vec<_> = round.nodes.iter().zip(commits).map(Node::new).collect();
         let places: BTreeMap<_, _> =
             round.nodes.iter().enumerate().map(|(place, (m, _))| (m.profile.id(), place)).collect();
-        let (mut servers, mut backed_up) = (BTreeMap::new(), 0);
-        for (partition, (holder, copy)) in round.leading_copies() {
+        let (mut servers, mut replicated) = (BTreeMap::new(), 0);
+        let copies = round.leading_copies();
+        // A partition of which no copy has answered must be on the map too.
+        let silent = round.nodes.iter().position(|(_, stats)| stats.is_none()).unwrap_or(0);
+        for partition in
+            (0..round.partition_count).map(PartitionId).filter(|it| !copies.contains_key(it))
+        {
+            let place = self.primaries.get(&partition).and_then(|primary| places.get(primary));
+            if let Some(node) = nodes.get_mut(*place.unwrap_or(&silent)) {
+                node.partitions.push(Partition { state: "stalled", load: 0 });
+            }
+        }
+        for (partition, (holder, copy)) in copies {
+            self.primaries.insert(partition, copy.placement.primary);
             let state = match copy.state {
                 CopyState::Primary => "serving",
                 CopyState::Copying { .. } => "copying",
@@ -128,7 +144,7 @@ impl Watch {
                     kept.partition == partition && kept.state == CopyState::Backup
                 };
                 let stats = backup.and_then(|place| round.nodes[place].1.as_ref());
-                backed_up +=
+                replicated +=
                     usize::from(stats.is_some_and(|stats| stats.copies.iter().any(is_whole)));
             }
             let backup_name = backup.map(|place| nodes[place].name.clone());
@@ -158,7 +174,12 @@ impl Watch {
             refresh_ms: round.refresh_ms,
             partition_count: round.partition_count,
             serving: servers.len(),
-            backed_up,
+            stalled: nodes
+                .iter()
+                .flat_map(|it| &it.partitions)
+                .filter(|it| it.state == "stalled")
+                .count(),
+            replicated,
             nodes,
             history: self.history.clone(),
             hot_rows,

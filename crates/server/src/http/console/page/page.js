@@ -25,14 +25,15 @@ function health(text, tone) {
 }
 
 function draw(view) {
-  const { nodes, partition_count: all, serving, backed_up } = view;
+  const { nodes, partition_count: all, serving, stalled, replicated } = view;
   const down = nodes.filter((node) => node.state === "down").length;
   if (!all) health("Not in a cluster yet", "warm");
-  else if (serving < all) health(`${whole(all - serving)} of ${whole(all)} partitions are not serving`, "bad");
-  else if (nodes.length === 1) health("One node alone: no backup", "warm");
-  else if (backed_up < all) health("Serving, but some partitions lack a whole backup", "warm");
+  else if (stalled) health(`${whole(stalled)} of ${whole(all)} partitions are not serving`, "bad");
+  else if (serving < all) health(`${whole(all - serving)} of ${whole(all)} partitions are changing hands`, "warm");
+  else if (nodes.length === 1) health("One node alone: no replicas", "warm");
+  else if (replicated < all) health("Serving, but some partitions lack a whole replica", "warm");
   else if (down) health(`Serving, with ${down} of ${whole(nodes.length)} nodes down`, "warm");
-  else health("All partitions are serving and backed up", "calm");
+  else health("All partitions are serving, with two copies each", "calm");
   byId("source").textContent = `seen from ${view.source} at ${clock(view.at)}`;
 
   const last = view.history.at(-1);
@@ -40,7 +41,7 @@ function draw(view) {
   figure("p99", last?.p99_ms ? brief(last.p99_ms) : "–", "ms");
   figure("refusals", last ? whole(last.refusals) : "–");
   figure("nodes", whole(nodes.length - down), `of ${whole(nodes.length)}`, down ? "warm" : "");
-  figure("partitions", whole(backed_up), `of ${whole(all)}`, backed_up < all ? "warm" : "");
+  figure("partitions", whole(replicated), `of ${whole(all)}`, replicated < all ? "warm" : "");
   figure("bytes", ...size(nodes.reduce((sum, node) => sum + node.bytes, 0)));
 
   drawPlot(byId("throughput"), view, [["refusals", "bad"], ["commits", "calm"]]);

@@ -1,13 +1,14 @@
-//! Settings as a job reads and changes them. The connection takes the changes over from the reply.
+//! A job's session. The connection takes changes of its settings over from the reply.
 
 use std::cell::Ref;
 use std::rc::Rc;
+use std::time::Duration;
 
 use shardline_value::{Context, Result};
 
-use super::Run;
-use crate::bail;
-use crate::session::{Assigned, Assignment, Settings};
+use super::{Flow, Run};
+use crate::session::{Assigned, Assignment, Settings, State};
+use crate::{Backend, Sessions, bail, refuse};
 
 /// Holds a function's `SET` clauses in force for as long as it lives.
 pub struct Overridden<'a> {
@@ -38,6 +39,28 @@ impl Drop for Overridden<'_> {
 }
 
 impl Run {
+    /// Away from the session's node this ends the script, which is then run there.
+    pub fn backend(&self) -> Result<&Backend> {
+        let Some(backend) = &self.backend else {
+            self.needs_gateway.set(self.here.is_some());
+            refuse!("using a session away from its node");
+        };
+        Ok(backend)
+    }
+
+    pub fn sessions(&self) -> Result<Rc<Sessions>> {
+        let Some(sessions) = self.engine.sessions() else { refuse!("a node without sessions") };
+        Ok(sessions)
+    }
+
+    pub async fn sleep(&self, span: Duration) -> Flow<()> {
+        let _sleeping = self.backend.as_ref().map(|backend| {
+            backend.release_unused();
+            backend.report_wait(State::Sleeping)
+        });
+        Ok(self.txn.sleep(span).await?)
+    }
+
     pub fn context(&self) -> Ref<'_, Context> {
         self.context.borrow()
     }

@@ -1,4 +1,5 @@
-//! `SET` where the connection does not see it: in a function's body, or kept with a function or a role.
+//! Statements about the session that the connection does not carry out itself: those of `LISTEN` and
+//! `NOTIFY`, and a `SET` that is in a function's body, or is kept with a function or a role.
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::VariableSetStmt;
@@ -6,16 +7,35 @@ use pg_raw_parse::raw::VariableSetKind;
 use shardline_value::Result;
 
 use crate::execute::Run;
-use crate::{Assignment, Control, Tag, bail, refuse};
+use crate::{Assignment, Control, bail, refuse};
 
-pub fn run(run: &Run, statement: &VariableSetStmt) -> Result<Tag> {
+/// `None` for any other statement.
+pub fn run(run: &Run, statement: Node) -> Result<Option<&'static str>> {
+    Ok(Some(match statement {
+        Node::VariableSetStmt(statement) => set(run, statement).map(|()| "SET")?,
+        Node::ListenStmt(listen) => {
+            run.backend()?.change_channel(listen.conditionname(), true).map(|()| "LISTEN")?
+        }
+        Node::UnlistenStmt(unlisten) => {
+            run.backend()?.change_channel(unlisten.conditionname(), false).map(|()| "UNLISTEN")?
+        }
+        Node::NotifyStmt(notify) => {
+            let [channel, payload] =
+                [notify.conditionname(), notify.payload()].map(Option::unwrap_or_default);
+            run.backend()?.notify(channel, payload).map(|()| "NOTIFY")?
+        }
+        _ => return Ok(None),
+    }))
+}
+
+fn set(run: &Run, statement: &VariableSetStmt) -> Result<()> {
     match Control::of_set(statement)? {
         Control::Set { name, value, local } => run.set(&name, value.as_deref(), local)?,
         Control::Reset(Some(name)) => run.set(&name, None, false)?,
         Control::Reset(None) => run.assign_setting(Assignment::ResetAll, false)?,
         _ => refuse!("SET TRANSACTION in a function"),
     }
-    Ok("SET".into())
+    Ok(())
 }
 
 pub fn edit_stored(run: &Run, stored: &mut Vec<(String, String)>, clause: Node) -> Result<()> {

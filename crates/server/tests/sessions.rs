@@ -1,0 +1,217 @@
+//! Sessions see, stop, exclude and signal each other across nodes, and through failures.
+
+mod harness;
+
+use std::thread::{scope, spawn};
+use std::time::Duration;
+
+use harness::{Cluster, eventually};
+use postgres::fallible_iterator::FallibleIterator;
+use postgres::{Client, Error, NoTls, SimpleQueryMessage};
+
+fn start(nodes: u16) -> Cluster {
+    Cluster::start_with(nodes, &["--partitions", "8"])
+}
+
+fn log_in(cluster: &Cluster, role: &str) -> Client {
+    let config = format!("host=127.0.0.1 port={} user={role} password=pw", cluster.sql_port(1));
+    Client::connect(&config, NoTls).unwrap()
+}
+
+fn code(error: Error) -> String {
+    error.code().map_or("closed".into(), |code| code.code().into())
+}
+
+/// The rows as psql would print them, or the SQLSTATE.
+fn ask(client: &mut Client, sql: &str) -> String {
+    let row = |message| match message {
+        SimpleQueryMessage::Row(row) => {
+            Some(Vec::from_iter((0..row.len()).map(|it| row.get(it).unwrap_or_default())).join("|"))
+        }
+        _ => None,
+    };
+    let rows = |all: Vec<_>| Vec::from_iter(all.into_iter().filter_map(row)).join("\n");
+    client.simple_query(sql).map_or_else(code, rows)
+}
+
+/// Runs a statement on another thread, and returns once the cluster shows it waiting for `event`.
+fn wait_in(
+    mut client: Client,
+    sql: &'static str,
+    event: &str,
+    observer: &mut Client,
+) -> impl FnOnce() -> (Client, String) + use<> {
+    let pid = ask(&mut client, "SELECT pg_backend_pid()");
+    let thread = spawn(move || {
+        let answer = ask(&mut client, sql);
+        (client, answer)
+    });
+    let queued = format!("SELECT count(*) FROM pg_locks WHERE pid = {pid} AND NOT granted");
+    let state = format!("SELECT wait_event FROM pg_stat_activity WHERE pid = {pid}");
+    eventually("it waits", || {
+        ask(observer, &state) == event && (event != "advisory" || ask(observer, &queued) == "1")
+    });
+    || thread.join().unwrap()
+}
+
+fn received(client: &mut Client, count: usize) -> Vec<String> {
+    let mut notifications = client.notifications();
+    let some = notifications.timeout_iter(Duration::from_secs(60)).take(count);
+    some.map(|it| Ok(format!("{}:{}", it.channel(), it.payload()))).collect().unwrap()
+}
+
+#[test]
+fn sessions_are_seen_and_stopped_from_other_nodes_by_those_who_may() {
+    let cluster = start(3);
+    let mut admin = cluster.connect(0);
+    ask(
+        &mut admin,
+        "CREATE USER a PASSWORD 'pw'; CREATE USER b PASSWORD 'pw'; CREATE TABLE t (k int)",
+    );
+    let (mut a, mut b) = (log_in(&cluster, "a"), log_in(&cluster, "b"));
+    let pid = ask(&mut a, "SET application_name = 'till'; BEGIN; SELECT pg_backend_pid()");
+    let row = format!(
+        "SELECT usename, application_name, state, left(query, 13) FROM pg_stat_activity WHERE pid = {pid}"
+    );
+    assert_eq!(ask(&mut admin, &row), "a|till|idle in transaction|SET applicati");
+    assert_eq!(ask(&mut b, &row), "a|till||<insufficient");
+    assert_eq!(ask(&mut b, &format!("SELECT pg_cancel_backend({pid})")), "42501");
+    let own = ask(&mut admin, "SELECT pg_backend_pid()");
+    assert_eq!(ask(&mut b, &format!("SELECT pg_terminate_backend({own})")), "42501");
+    assert_eq!(ask(&mut b, "SELECT pg_terminate_backend(7)"), "f");
+
+    let sleeper = wait_in(a, "SELECT pg_sleep(600)", "PgSleep", &mut admin);
+    assert_eq!(ask(&mut log_in(&cluster, "a"), &format!("SELECT pg_cancel_backend({pid})")), "t");
+    let (mut a, answer) = sleeper();
+    assert_eq!(answer, "57014");
+
+    ask(&mut a, "ROLLBACK; BEGIN; SELECT 1");
+    assert_eq!(ask(&mut admin, &format!("SELECT pg_terminate_backend({pid}, 60000)")), "t");
+    assert_eq!(ask(&mut admin, &format!("ALTER ROLE a NOLOGIN; {row}")), "");
+    assert!(a.simple_query("COMMIT").is_err() && a.is_closed());
+    assert_eq!(
+        ask(&mut b, "SELECT pg_terminate_backend(pg_backend_pid()), pg_sleep(600)"),
+        "57P01"
+    );
+}
+
+#[test]
+fn advisory_locks_exclude_across_nodes() {
+    let cluster = start(3);
+    let [mut a, mut b, mut c] = [0, 1, 2].map(|node| cluster.connect(node));
+    ask(
+        &mut a,
+        "BEGIN; SELECT pg_advisory_lock(1), pg_advisory_lock(1), pg_advisory_xact_lock(0, 1)",
+    );
+    let tries = "SELECT pg_try_advisory_xact_lock(1), pg_try_advisory_xact_lock_shared(0, 1)";
+    assert_eq!(ask(&mut b, tries), "f|f");
+    let locks = "SELECT classid, objid, objsubid, mode, granted FROM pg_locks ORDER BY objsubid";
+    assert_eq!(ask(&mut c, locks), "0|1|1|ExclusiveLock|t\n0|1|2|ExclusiveLock|t");
+    assert_eq!(ask(&mut a, "ROLLBACK; SELECT pg_advisory_unlock(1), pg_advisory_unlock(2)"), "t|f");
+    assert_eq!(ask(&mut b, tries), "f|t");
+    assert_eq!(ask(&mut b, "SET LOCAL lock_timeout = 20; SELECT pg_advisory_lock(1)"), "55P03");
+
+    let waiter = wait_in(b, "SELECT pg_advisory_lock_shared(1)", "advisory", &mut c);
+    ask(&mut a, "DISCARD ALL");
+    let (mut b, _) = waiter();
+    assert_eq!(
+        ask(&mut c, "SELECT pg_try_advisory_lock(1), pg_try_advisory_lock_shared(1)"),
+        "f|t"
+    );
+
+    ask(&mut a, "BEGIN; SAVEPOINT s; SELECT pg_advisory_xact_lock(5); ROLLBACK TO s");
+    assert_eq!(ask(&mut b, "SELECT pg_try_advisory_lock(5)"), "t");
+    ask(&mut a, "COMMIT; SELECT pg_advisory_lock(6); SET deadlock_timeout = 10");
+    ask(&mut b, "SET deadlock_timeout = 10");
+    let cycle = |mut client: Client, key| {
+        let answer = ask(&mut client, &format!("SELECT pg_advisory_lock({key})"));
+        drop(client);
+        answer
+    };
+    let mut answers =
+        [spawn(move || cycle(a, 5)), spawn(move || cycle(b, 6))].map(|it| it.join().unwrap());
+    answers.sort();
+    assert_eq!(answers, ["", "40P01"]);
+}
+
+#[test]
+fn an_advisory_lock_serializes_work_that_no_transaction_covers() {
+    let cluster = start(3);
+    ask(
+        &mut cluster.connect(0),
+        "CREATE TABLE n (k int PRIMARY KEY, v int); INSERT INTO n VALUES (1, 0)",
+    );
+    scope(|threads| {
+        for mut client in (0..6).map(|it| cluster.connect(it % 3)) {
+            threads.spawn(move || {
+                for _ in 0..20 {
+                    let old = ask(&mut client, "SELECT pg_advisory_lock(9); SELECT v FROM n");
+                    assert_eq!(ask(&mut client, &format!("UPDATE n SET v = {old} + 1")), "");
+                    assert_eq!(ask(&mut client, "SELECT pg_advisory_unlock(9)"), "t");
+                }
+            });
+        }
+    });
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT v FROM n"), "120");
+}
+
+#[test]
+fn a_wait_for_an_advisory_lock_gives_way_to_a_holder_that_needs_its_rows() {
+    let cluster = start(1);
+    let [mut a, mut b, mut c] = [0; 3].map(|node| cluster.connect(node));
+    ask(&mut a, "CREATE TABLE n (k int PRIMARY KEY, v int); INSERT INTO n VALUES (1, 0)");
+    ask(&mut a, "BEGIN; SELECT pg_advisory_xact_lock(1)");
+    ask(&mut b, "BEGIN; SET deadlock_timeout = 100; SELECT v FROM n WHERE k = 1");
+    let waiter = wait_in(b, "SELECT pg_advisory_xact_lock(1)", "advisory", &mut c);
+    let answers = [ask(&mut a, "UPDATE n SET v = 1 WHERE k = 1"), waiter().1];
+    assert!(answers.contains(&"".into()) && answers.contains(&"40001".into()), "{answers:?}");
+}
+
+#[test]
+fn locks_and_channels_outlive_a_failover_and_not_their_own_node() {
+    let cluster = start(4);
+    let primary = "SELECT right(primary_node, 1) FROM shardline_partitions WHERE partition = 0";
+    let victim: u16 = ask(&mut cluster.connect(0), primary).parse().unwrap();
+    let [mut doomed, mut holder, mut other] =
+        [0, 1, 2].map(|it| cluster.connect((victim + it) % 4));
+    ask(&mut doomed, "LISTEN news; SELECT pg_advisory_lock(0)");
+    ask(
+        &mut holder,
+        "LISTEN news; BEGIN; SELECT pg_advisory_xact_lock(k) FROM generate_series(1, 20) k; COMMIT",
+    );
+    ask(&mut holder, "SELECT pg_advisory_lock(k) FROM generate_series(1, 20) k");
+    cluster.kill(victim);
+    let free = "SELECT k FROM generate_series(0, 20) k WHERE pg_try_advisory_lock(k)";
+    assert_eq!(ask(&mut other, free), "0");
+    assert_eq!(ask(&mut other, "NOTIFY news, 'after'"), "");
+    assert_eq!(received(&mut holder, 1), ["news:after"]);
+}
+
+#[test]
+fn notifications_arrive_once_in_order_and_only_on_commit() {
+    let cluster = start(3);
+    let [mut listener, mut sender, mut both] = [0, 1, 2].map(|node| cluster.connect(node));
+    ask(
+        &mut listener,
+        "LISTEN a; LISTEN b; UNLISTEN b; BEGIN; LISTEN c; COMMIT; BEGIN; LISTEN d; ROLLBACK",
+    );
+    assert_eq!(ask(&mut listener, "SELECT * FROM pg_listening_channels()"), "a\nc");
+    for sql in [
+        "NOTIFY a, 'failed'; SELECT 1 / 0",
+        "BEGIN; NOTIFY a, 'rolled back'; ROLLBACK",
+        "DO $$ BEGIN NOTIFY a, 'caught'; RAISE 'no'; EXCEPTION WHEN OTHERS THEN NOTIFY a, '1'; END $$",
+        "BEGIN; NOTIFY c, '2'; NOTIFY b; NOTIFY d; SAVEPOINT s; NOTIFY a, 'undone'; ROLLBACK TO s",
+        "SELECT pg_notify('a', '3'); NOTIFY c, '2'; COMMIT",
+        "BEGIN READ ONLY DEFERRABLE; SELECT pg_notify('a', NULL); COMMIT",
+    ] {
+        ask(&mut sender, sql);
+    }
+    assert_eq!(received(&mut listener, 4), ["a:1", "c:2", "a:3", "a:"]);
+
+    ask(&mut both, "LISTEN a; NOTIFY a, 'own'");
+    assert_eq!(both.notifications().len(), 1);
+    (0..100).for_each(|number| _ = ask(&mut sender, &format!("NOTIFY a, '{number}'")));
+    let all =
+        Vec::from_iter(["a:own".into()].into_iter().chain((0..100).map(|it| format!("a:{it}"))));
+    assert_eq!((received(&mut listener, 101), received(&mut both, 101)), (all.clone(), all));
+}

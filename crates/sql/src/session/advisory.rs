@@ -1,0 +1,359 @@
+//! Advisory locks.
+//!
+//! A lock is a row that holds its queue, and is changed by short transactions of its own. So it
+//! outlives the transaction that took it, and a failover. Each entry in a queue has a number, and
+//! counts only while its session still *claims* that number. To unlock is to stop claiming, which
+//! needs no message. The entry is then removed in the background, or by whoever finds it in the way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use shardline_transaction::Abort;
+use shardline_value::Result;
+
+use super::backend::{Effect, State, now};
+use super::lease::{Lease, unless};
+use super::registry::Request;
+use super::rows::Operation;
+use super::{Backend, Sessions, Settings};
+use crate::execute::Flow;
+use crate::{bail, error};
+
+/// How often a waiter looks again if nobody wakes it.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
+const MOST_LOCKS: usize = 50_000;
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct LockKey {
+    pub number: i64,
+    /// Whether it was given as two integers. The two kinds of key are apart.
+    pub is_pair: bool,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Lock {
+    pub key: LockKey,
+    pub is_shared: bool,
+}
+
+/// One request for a lock.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Entry {
+    lease: Lease,
+    pub pid: u32,
+    number: u64,
+    lock: Lock,
+}
+
+/// Entries in the order that they came, each with whether it is granted.
+pub type Queue = Vec<(Entry, bool)>;
+
+/// What a session says of itself to one that waits for it.
+#[derive(Deserialize, Serialize)]
+pub struct Holder {
+    waits_for: Vec<Entry>,
+    /// For how long its statement has been at work, or waiting for rows.
+    busy_for: Duration,
+}
+
+impl Entry {
+    fn is_of_same_session(&self, other: &Entry) -> bool {
+        (self.lease, self.pid) == (other.lease, other.pid)
+    }
+
+    /// Who keeps it from being granted: holders, or else the first waiter that it may not pass.
+    fn blockers(&self, queue: &Queue) -> Vec<Entry> {
+        let conflicts = |other: &Entry| {
+            !(self.is_of_same_session(other) || self.lock.is_shared && other.lock.is_shared)
+        };
+        let holders = queue.iter().filter(|(_, is_granted)| *is_granted).map(|(entry, _)| *entry);
+        let mut blockers: Vec<Entry> = holders.clone().filter(conflicts).collect();
+        // Those who wait may be waiting for this very session.
+        if blockers.is_empty() && !holders.clone().any(|it| self.is_of_same_session(&it)) {
+            let ahead = queue.iter().map(|(entry, _)| *entry).take_while(|entry| entry != self);
+            blockers.extend(ahead.filter(conflicts).take(1));
+        }
+        blockers
+    }
+}
+
+/// Returns the entry's blockers, of which there are none once it is granted.
+pub fn enqueue(queue: &mut Queue, entry: Entry, may_wait: bool) -> Vec<Entry> {
+    let blockers = entry.blockers(queue);
+    match queue.iter_mut().find(|(known, _)| *known == entry) {
+        Some((_, true)) => return Vec::new(),
+        Some((_, is_granted)) => *is_granted = blockers.is_empty(),
+        None if may_wait || blockers.is_empty() => queue.push((entry, blockers.is_empty())),
+        None => {}
+    }
+    blockers
+}
+
+/// Returns the entries that are granted in its place.
+pub fn dequeue(queue: &mut Queue, entry: Entry) -> Vec<Entry> {
+    queue.retain(|(known, _)| *known != entry);
+    let holders: Vec<Entry> = queue.iter().filter(|it| it.1).map(|it| it.0).collect();
+    let (mut granted, mut is_blocked) = (Vec::new(), false);
+    for position in 0..queue.len() {
+        let (waiter, false) = queue[position] else { continue };
+        if is_blocked && !holders.iter().any(|holder| holder.is_of_same_session(&waiter)) {
+            continue;
+        }
+        shardline_fiber::step(queue.len());
+        let is_free = waiter.blockers(queue).is_empty();
+        (queue[position].1, is_blocked) = (is_free, is_blocked || !is_free);
+        granted.extend(is_free.then_some(waiter));
+    }
+    granted
+}
+
+/// One session's locks.
+#[derive(Default)]
+pub(super) struct Claims {
+    held: BTreeMap<Lock, Held>,
+    /// The entry that it is trying to get granted, and who was last in its way.
+    wanted: Option<(Entry, Vec<Entry>)>,
+    may_be_granted: bool,
+    /// The counts that the current step has changed, as they were before it.
+    before_step: BTreeMap<Lock, u64>,
+    /// Locks that may no longer be needed. They are kept for a step that is run again.
+    unused: BTreeSet<Lock>,
+}
+
+struct Held {
+    entry: Entry,
+    /// How often it has been taken for the session, less how often it has been unlocked.
+    count: u64,
+    is_for_transaction: bool,
+}
+
+impl Claims {
+    pub fn list(&self) -> Vec<(Lock, bool)> {
+        let wanted = self.wanted.iter().filter(|(_, blockers)| !blockers.is_empty());
+        let held = self.held.keys().map(|&lock| (lock, true));
+        held.chain(wanted.map(|(entry, _)| (entry.lock, false))).collect()
+    }
+
+    /// Any will do, since a session is closed when the lease of its locks is lost.
+    pub fn lease(&self) -> Option<Lease> {
+        self.held.values().next().map(|held| held.entry.lease)
+    }
+
+    fn recount(&mut self, lock: Lock, change: impl FnOnce(u64) -> Option<u64>) -> Option<()> {
+        let held = self.held.get_mut(&lock)?;
+        let before = held.count;
+        held.count = change(before)?;
+        self.before_step.entry(lock).or_insert(before);
+        self.unused.insert(lock);
+        Some(())
+    }
+
+    pub fn end_for_transaction(&mut self, lock: Lock) {
+        self.held.entry(lock).and_modify(|held| held.is_for_transaction = false);
+        self.unused.insert(lock);
+    }
+
+    pub fn keep(&mut self) {
+        self.before_step.clear();
+    }
+
+    /// Goes back to the counts before the current step, unless it has given a lock away.
+    pub fn restore(&mut self) -> bool {
+        for (lock, count) in self.before_step.clone() {
+            if self.recount(lock, |_| Some(count)).is_none() && count > 0 {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+/// Withdraws the request for a lock if its statement ends first.
+struct Wanting<'a>(&'a Backend);
+
+impl Drop for Wanting<'_> {
+    fn drop(&mut self) {
+        let wanted = self.0.claims.borrow_mut().wanted.take();
+        wanted.into_iter().for_each(|(entry, _)| self.0.sessions.remove_later(vec![entry]));
+    }
+}
+
+impl Backend {
+    pub fn holds_locks(&self) -> bool {
+        let claims = self.claims.borrow();
+        !claims.held.is_empty() || claims.wanted.is_some()
+    }
+
+    /// Returns whether it has the lock, which is always so if it may wait.
+    pub(crate) async fn lock(
+        &self,
+        lock: Lock,
+        is_for_transaction: bool,
+        may_wait: bool,
+        settings: &Settings,
+    ) -> Flow<bool> {
+        if !self.claims.borrow().held.contains_key(&lock) {
+            self.release_unused();
+            if !self.acquire(lock, may_wait, settings).await? {
+                return Ok(false);
+            }
+        }
+        let claims = &mut *self.claims.borrow_mut();
+        if !is_for_transaction {
+            claims.recount(lock, |count| Some(count + 1));
+        } else if let Some(held) = claims.held.get_mut(&lock).filter(|it| !it.is_for_transaction) {
+            held.is_for_transaction = true;
+            self.add_effect(Effect::Lock(lock));
+        }
+        Ok(true)
+    }
+
+    /// Returns whether the session had the lock.
+    pub(crate) fn unlock(&self, lock: Lock) -> bool {
+        self.claims.borrow_mut().recount(lock, |count| count.checked_sub(1)).is_some()
+    }
+
+    pub(crate) fn unlock_all(&self) {
+        let claims = &mut *self.claims.borrow_mut();
+        for lock in claims.held.keys().copied().collect::<Vec<_>>() {
+            claims.recount(lock, |_| Some(0));
+        }
+    }
+
+    pub(crate) fn release_unused(&self) {
+        let claims = &mut *self.claims.borrow_mut();
+        let mut released = Vec::new();
+        while let Some(lock) = claims.unused.pop_first() {
+            if claims.held.get(&lock).is_some_and(|it| it.count == 0 && !it.is_for_transaction) {
+                released.extend(claims.held.remove(&lock).map(|held| held.entry));
+            }
+        }
+        if !released.is_empty() {
+            self.sessions.remove_later(released);
+        }
+    }
+
+    async fn acquire(&self, lock: Lock, may_wait: bool, settings: &Settings) -> Flow<bool> {
+        if self.claims.borrow().held.len() >= MOST_LOCKS {
+            bail!(OUT_OF_MEMORY, "a session cannot hold more than {MOST_LOCKS} advisory locks");
+        }
+        let (sessions, start) = (&self.sessions, Instant::now());
+        let entry =
+            Entry { lease: sessions.lease().await?, pid: self.pid, number: rand::random(), lock };
+        self.claims.borrow_mut().wanted = Some((entry, Vec::new()));
+        let (_wanting, _waiting) = (Wanting(self), self.report_wait(State::WaitingForLock));
+        loop {
+            self.claims.borrow_mut().may_be_granted = false;
+            let enqueue = Operation::Enqueue { key: lock.key, entry, may_wait };
+            let blockers: Vec<Entry> = sessions.submit(enqueue).await?;
+            if blockers.is_empty() {
+                let claims = &mut *self.claims.borrow_mut();
+                claims.wanted = None;
+                claims.held.insert(lock, Held { entry, count: 0, is_for_transaction: false });
+                return Ok(true);
+            }
+            if may_wait {
+                self.claims.borrow_mut().wanted = Some((entry, blockers.clone()));
+            }
+            if !sessions.is_any_claimed(&blockers).await? {
+                continue;
+            } else if !may_wait {
+                self.claims.borrow_mut().wanted = None;
+                return Ok(false);
+            }
+            let left = settings.lock_timeout.map(|limit| limit.saturating_sub(start.elapsed()));
+            if left == Some(Duration::ZERO) {
+                bail!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+            } else if start.elapsed() >= settings.deadlock_timeout {
+                self.check_deadlock(entry, blockers, settings.deadlock_timeout).await?;
+            }
+            let pause = sessions.client.rest(left.unwrap_or(Duration::MAX).min(RECHECK_INTERVAL));
+            unless(pause, |cx| {
+                self.poll_termination(cx).is_pending() && self.claims.borrow().may_be_granted
+            })
+            .await;
+        }
+    }
+
+    /// Follows who waits for whom. A cycle of advisory locks is certain, and its greatest entry gives
+    /// way. A cycle through a row's lock cannot be seen, so a long statement is taken for one.
+    async fn check_deadlock(
+        &self,
+        own: Entry,
+        blockers: Vec<Entry>,
+        timeout: Duration,
+    ) -> Flow<()> {
+        let mut unseen: Vec<_> = blockers.into_iter().map(|entry| (entry, true)).collect();
+        let mut seen = BTreeSet::new();
+        while let Some((entry, is_own_greatest)) = unseen.pop() {
+            if !seen.insert((entry, is_own_greatest)) {
+                continue;
+            }
+            let Some(holder) = self.sessions.probe(entry).await? else { continue };
+            if entry.is_of_same_session(&own) && is_own_greatest {
+                return Err(error!(DEADLOCK_DETECTED, "deadlock detected")
+                    .with_detail("Sessions wait for each other's advisory locks.")
+                    .into());
+            } else if holder.busy_for >= timeout && self.transaction.borrow().may_hold_rows {
+                return Err(Abort::Conflict.into());
+            }
+            let is_own_greatest =
+                is_own_greatest && (entry.lease, entry.pid) < (own.lease, own.pid);
+            unseen.extend(holder.waits_for.into_iter().map(|next| (next, is_own_greatest)));
+        }
+        Ok(())
+    }
+
+    pub(super) fn answer_probe(&self, entry: Entry) -> Option<Holder> {
+        let (claims, activity) = (self.claims.borrow(), self.activity.borrow());
+        let is_held = claims.held.get(&entry.lock).is_some_and(|held| held.entry == entry);
+        let (wanted, waits_for) = claims.wanted.clone().unzip();
+        let busy_micros =
+            if activity.state == State::Active { now() - activity.state_change } else { 0 };
+        let busy_for = Duration::from_micros(busy_micros.max(0) as u64);
+        (is_held || wanted == Some(entry))
+            .then(|| Holder { waits_for: waits_for.unwrap_or_default(), busy_for })
+    }
+
+    pub(super) fn recheck_lock(&self) {
+        self.claims.borrow_mut().may_be_granted = true;
+        self.wake();
+    }
+}
+
+impl Sessions {
+    async fn probe(self: &Rc<Self>, entry: Entry) -> Result<Option<Holder>> {
+        Ok(self.ask_holder(entry.lease, &Request::Probe(entry)).await?.flatten())
+    }
+
+    /// Removes entries until it comes to one that is still claimed.
+    async fn is_any_claimed(self: &Rc<Self>, entries: &[Entry]) -> Result<bool> {
+        for &entry in entries {
+            if self.probe(entry).await?.is_some() {
+                return Ok(true);
+            }
+            self.remove(entry).await?;
+        }
+        Ok(false)
+    }
+
+    async fn remove(self: &Rc<Self>, entry: Entry) -> Result<()> {
+        let dequeue = Operation::Dequeue { key: entry.lock.key, entry };
+        for next in self.submit::<Vec<Entry>>(dequeue).await? {
+            self.tell(next.lease.node, &Request::Wake(next.pid));
+        }
+        Ok(())
+    }
+
+    fn remove_later(self: &Rc<Self>, entries: Vec<Entry>) {
+        let sessions = self.clone();
+        self.spawn(async move {
+            for entry in entries {
+                // An entry that stays is removed by the next who wants its lock.
+                _ = sessions.remove(entry).await;
+            }
+        });
+    }
+}

@@ -1,0 +1,256 @@
+//! One session as its own node knows it. PostgreSQL calls that a backend, and names it by a pid.
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use serde::{Deserialize, Serialize};
+use shardline_value::SqlError;
+
+use super::advisory::{Claims, Lock};
+use super::notify::{Inbox, Notification};
+use super::{Sessions, Settings};
+use crate::catalog::Oid;
+use crate::error;
+
+pub struct Backend {
+    pub pid: u32,
+    /// What a cancel request must show.
+    pub secret: u32,
+    pub(super) sessions: Rc<Sessions>,
+    pub(super) activity: RefCell<Activity>,
+    pub(super) is_canceled: Cell<bool>,
+    termination: RefCell<Option<SqlError>>,
+    waker: Cell<Option<Waker>>,
+    pub(super) claims: RefCell<Claims>,
+    pub(super) inbox: RefCell<Inbox>,
+    pub(super) transaction: RefCell<Transaction>,
+}
+
+/// What the current transaction has done besides reading and writing rows.
+#[derive(Default)]
+pub(super) struct Transaction {
+    pub effects: Vec<Effect>,
+    /// How many of them came before the current step, which may be run again.
+    before_step: usize,
+    pub may_hold_rows: bool,
+    pub may_have_written: bool,
+    pub notified_bytes: usize,
+}
+
+pub(crate) enum Effect {
+    /// An advisory lock that ends with the transaction.
+    Lock(Lock),
+    Notify(Notification),
+    Listen(String),
+    /// `None` for every channel.
+    Unlisten(Option<String>),
+}
+
+/// A row of `pg_stat_activity`. Times are as in a `timestamptz`.
+#[derive(Clone, Deserialize, Serialize)]
+pub(crate) struct Activity {
+    pub pid: u32,
+    pub role: Oid,
+    pub application: String,
+    pub client: SocketAddr,
+    pub backend_start: i64,
+    pub transaction_start: Option<i64>,
+    pub query_start: Option<i64>,
+    pub state_change: i64,
+    pub state: State,
+    pub query: String,
+    /// Its advisory locks, and whether each is granted. Filled in only when it is sent.
+    pub locks: Vec<(Lock, bool)>,
+}
+
+#[derive(Clone, Copy, Deserialize, Eq, PartialEq, Serialize)]
+pub enum State {
+    Idle,
+    IdleInTransaction,
+    IdleInFailedTransaction,
+    Active,
+    Sleeping,
+    WaitingForLock,
+}
+
+/// Shows an active session as waiting, for as long as it lives.
+pub(crate) struct Waiting<'a>(&'a Backend);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.activity.borrow_mut().state = State::Active;
+    }
+}
+
+pub(super) fn now() -> i64 {
+    shardline_value::Context::default().clock()
+}
+
+impl Backend {
+    /// As PostgreSQL's `track_activity_query_size`.
+    pub const LONGEST_QUERY: usize = 1023;
+
+    pub(super) fn new(
+        sessions: Rc<Sessions>,
+        pid: u32,
+        settings: &Settings,
+        client: SocketAddr,
+    ) -> Backend {
+        let activity = Activity {
+            pid,
+            role: settings.user().id,
+            application: String::new(),
+            client,
+            backend_start: now(),
+            transaction_start: None,
+            query_start: None,
+            state_change: now(),
+            state: State::Idle,
+            query: String::new(),
+            locks: Vec::new(),
+        };
+        let (is_canceled, termination, waker, claims, inbox, transaction) = Default::default();
+        let (secret, activity) = (rand::random(), RefCell::new(activity));
+        let backend = Backend {
+            pid,
+            secret,
+            sessions,
+            activity,
+            is_canceled,
+            termination,
+            waker,
+            claims,
+            inbox,
+            transaction,
+        };
+        backend.report_settings(settings);
+        backend
+    }
+
+    pub fn report_settings(&self, settings: &Settings) {
+        let name = settings.get("application_name");
+        self.activity.borrow_mut().application = name[..name.floor_char_boundary(63)].into();
+    }
+
+    pub fn report_query(&self, text: &str) {
+        let (activity, now) = (&mut *self.activity.borrow_mut(), now());
+        activity.query.clear();
+        activity.query.push_str(&text[..text.floor_char_boundary(Backend::LONGEST_QUERY)]);
+        (activity.state, activity.state_change) = (State::Active, now);
+        activity.query_start = Some(now);
+        activity.transaction_start.get_or_insert(now);
+    }
+
+    pub fn report_idle(&self, state: State) {
+        let activity = &mut *self.activity.borrow_mut();
+        (activity.state, activity.state_change) = (state, now());
+        activity.transaction_start.take_if(|_| state == State::Idle);
+    }
+
+    pub(crate) fn report_wait(&self, state: State) -> Waiting<'_> {
+        self.activity.borrow_mut().state = state;
+        Waiting(self)
+    }
+
+    pub(super) fn cancel(&self) {
+        self.is_canceled.set(true);
+        self.wake();
+    }
+
+    /// Whether a cancel request has come since this was last asked.
+    pub fn take_cancel(&self) -> bool {
+        self.is_canceled.take()
+    }
+
+    pub(super) fn terminate(&self, why: SqlError) {
+        self.termination.borrow_mut().get_or_insert(why);
+        self.wake();
+    }
+
+    pub(super) fn terminate_for_administrator(&self) {
+        self.terminate(error!(
+            ADMIN_SHUTDOWN,
+            "terminating connection due to administrator command"
+        ));
+    }
+
+    /// Why the connection must close, if it must.
+    pub fn termination(&self) -> Option<SqlError> {
+        self.termination.borrow().clone()
+    }
+
+    /// Also has the task woken by a cancel request, a notification or the grant of a lock.
+    pub fn poll_termination(&self, cx: &mut Context<'_>) -> Poll<SqlError> {
+        // A connection is one task, so the waker never changes.
+        let waker = self.waker.take().unwrap_or_else(|| cx.waker().clone());
+        self.waker.set(Some(waker));
+        self.termination().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    pub(super) fn wake(&self) {
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    pub(crate) fn add_effect(&self, effect: Effect) {
+        self.transaction.borrow_mut().effects.push(effect);
+    }
+
+    pub(crate) fn note_rows_locked(&self) {
+        self.transaction.borrow_mut().may_hold_rows = true;
+    }
+
+    pub(crate) fn note_write(&self) {
+        self.transaction.borrow_mut().may_have_written = true;
+    }
+
+    pub fn savepoint(&self) -> usize {
+        self.transaction.borrow().effects.len()
+    }
+
+    pub fn roll_back(&self, savepoint: usize) {
+        self.undo_effects(savepoint);
+        self.end_step();
+    }
+
+    pub(crate) fn undo_effects(&self, savepoint: usize) {
+        let Transaction { effects, notified_bytes, .. } = &mut *self.transaction.borrow_mut();
+        for effect in effects.drain(savepoint.min(effects.len())..) {
+            match effect {
+                Effect::Lock(lock) => self.claims.borrow_mut().end_for_transaction(lock),
+                Effect::Notify(notification) => *notified_bytes -= notification.bytes(),
+                Effect::Listen(_) | Effect::Unlisten(_) => {}
+            }
+        }
+    }
+
+    /// Takes back what an earlier run of the current step has done. Returns whether it could.
+    pub(crate) fn restart_step(&self) -> bool {
+        let before_step = self.transaction.borrow().before_step;
+        self.undo_effects(before_step);
+        let is_restored = self.claims.borrow_mut().restore();
+        self.release_unused();
+        is_restored
+    }
+
+    /// The current step will not be run again.
+    pub fn end_step(&self) {
+        let savepoint = self.savepoint();
+        self.transaction.borrow_mut().before_step = savepoint;
+        self.claims.borrow_mut().keep();
+        self.release_unused();
+    }
+
+    pub fn end_transaction(&self) {
+        self.roll_back(0);
+        self.transaction.take();
+    }
+
+    /// Gives up every lock and channel.
+    pub fn discard(&self) {
+        self.unlock_all();
+        self.end_transaction();
+        self.channels().iter().for_each(|channel| self.unlisten(channel));
+    }
+}

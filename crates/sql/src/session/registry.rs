@@ -1,0 +1,217 @@
+//! The sessions of one node, and what other nodes may ask about them.
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
+use std::ops::Deref;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardline_transaction::replication::NodeId;
+use shardline_transaction::{Client, Task};
+
+use super::advisory::Entry;
+use super::backend::Activity;
+use super::lease::{Keeper, Lease};
+use super::{Backend, Settings};
+use crate::{SqlEngine, job};
+
+/// A pid is a hash of its node's id above this many bits that the node counts. So any node can tell
+/// where to look for a session, and a login needs no message.
+const LOCAL_BITS: u32 = 17;
+const NODE_BITS: u32 = 31 - LOCAL_BITS;
+pub const MOST_SESSIONS: usize = 1 << (LOCAL_BITS - 1);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Sessions {
+    pub(super) client: Client,
+    spawn: Box<dyn Fn(Task<()>)>,
+    backends: RefCell<FxHashMap<u32, Rc<Backend>>>,
+    counter: Cell<u32>,
+    pub(super) keeper: Keeper,
+}
+
+/// A connection's entry in the registry, until it is dropped.
+pub struct Registration(Rc<Backend>);
+
+#[derive(Deserialize, Serialize)]
+pub(crate) enum Request {
+    /// Answered by a list of [`Activity`]: of one session, or of all.
+    List(Option<u32>),
+    Signal {
+        pid: u32,
+        terminates: bool,
+    },
+    /// A client's cancel request that came to another node.
+    Cancel {
+        pid: u32,
+        secret: u32,
+    },
+    /// Answered by a [`super::advisory::Holder`], if a session still claims this entry.
+    Probe(Entry),
+    /// The session's advisory lock may have been granted.
+    Wake(u32),
+    /// There are notifications to fetch. Answered by whether the lease is the node's current one.
+    Fetch(Lease),
+}
+
+fn tag_of(node: NodeId) -> u32 {
+    (node.0 % ((1 << NODE_BITS) - 1)) as u32 + 1
+}
+
+impl Sessions {
+    /// `spawn` runs a task on the node's thread.
+    pub fn start(
+        engine: &SqlEngine,
+        client: Client,
+        spawn: impl Fn(Task<()>) + 'static,
+    ) -> Rc<Sessions> {
+        let sessions = Rc::new(Sessions {
+            client,
+            spawn: Box::new(spawn),
+            backends: RefCell::default(),
+            counter: Cell::new(rand::random_range(0..1 << LOCAL_BITS)),
+            keeper: Keeper::default(),
+        });
+        engine.serve_sessions(&sessions);
+        sessions
+    }
+
+    /// There must be fewer than [`MOST_SESSIONS`].
+    pub fn register(self: &Rc<Self>, settings: &Settings, client: SocketAddr) -> Registration {
+        let pid = loop {
+            let local = self.counter.replace((self.counter.get() + 1) % (1 << LOCAL_BITS));
+            let pid = tag_of(self.client.node()) << LOCAL_BITS | local;
+            if self.find(pid).is_none() {
+                break pid;
+            }
+        };
+        let backend = Rc::new(Backend::new(self.clone(), pid, settings, client));
+        self.backends.borrow_mut().insert(pid, backend.clone());
+        Registration(backend)
+    }
+
+    pub fn count(&self) -> usize {
+        self.backends.borrow().len()
+    }
+
+    /// Passes on a client's cancel request, which a load balancer may have sent to any node.
+    pub async fn cancel(&self, pid: u32, secret: u32) {
+        self.ask_all::<()>(self.nodes_for(Some(pid)), &Request::Cancel { pid, secret }).await;
+    }
+
+    pub(crate) fn find(&self, pid: u32) -> Option<Rc<Backend>> {
+        self.backends.borrow().get(&pid).cloned()
+    }
+
+    pub(super) fn all(&self) -> Vec<Rc<Backend>> {
+        self.backends.borrow().values().cloned().collect()
+    }
+
+    pub(super) fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        (self.spawn)(Box::pin(task));
+    }
+
+    /// The nodes that may have a session, or any session.
+    fn nodes_for(&self, pid: Option<u32>) -> Vec<NodeId> {
+        let mut nodes = self.client.nodes();
+        nodes.extend(Some(self.client.node()).filter(|own| !nodes.contains(own)));
+        nodes.retain(|&node| pid.is_none_or(|pid| pid >> LOCAL_BITS == tag_of(node)));
+        nodes
+    }
+
+    /// One session or all, each with its node. Also counts the nodes that did not answer.
+    pub(crate) async fn list(&self, pid: Option<u32>) -> (Vec<(NodeId, Activity)>, usize) {
+        let nodes = self.nodes_for(pid);
+        let responses = self.ask_all::<Vec<Activity>>(nodes.clone(), &Request::List(pid)).await;
+        let silent = responses.iter().filter(|response| response.is_none()).count();
+        let of_node =
+            |(node, all): (_, Option<Vec<_>>)| all.into_iter().flatten().map(move |it| (node, it));
+        (nodes.into_iter().zip(responses).flat_map(of_node).collect(), silent)
+    }
+
+    /// Returns whether the node has confirmed it.
+    pub(crate) async fn signal(&self, node: NodeId, pid: u32, terminates: bool) -> bool {
+        let request = Request::Signal { pid, terminates };
+        self.ask::<()>(node, &request, RESPONSE_TIMEOUT).await.is_some()
+    }
+
+    /// Sends a request whose answer is not needed.
+    pub(super) fn tell(&self, node: NodeId, request: &Request) {
+        drop(self.client.rpc(node, job::encode(request)));
+    }
+
+    pub(super) async fn ask<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        request: &Request,
+        timeout: Duration,
+    ) -> Option<T> {
+        job::decode(&self.client.rpc(node, job::encode(request)).response(timeout).await?).ok()
+    }
+
+    async fn ask_all<T: DeserializeOwned>(
+        &self,
+        nodes: Vec<NodeId>,
+        request: &Request,
+    ) -> Vec<Option<T>> {
+        let rpcs = nodes.into_iter().map(|node| self.client.rpc(node, job::encode(request)));
+        let (mut responses, start) = (Vec::new(), std::time::Instant::now());
+        for rpc in rpcs.collect::<Vec<_>>() {
+            let response = rpc.response(RESPONSE_TIMEOUT.saturating_sub(start.elapsed())).await;
+            responses.push(response.and_then(|bytes| job::decode(&bytes).ok()));
+        }
+        responses
+    }
+
+    pub(crate) fn respond(self: &Rc<Self>, request: Request) -> Vec<u8> {
+        match request {
+            Request::List(pid) => {
+                let backends = pid.map_or_else(|| self.all(), |pid| Vec::from_iter(self.find(pid)));
+                let rows = backends.iter().map(|backend| Activity {
+                    locks: backend.claims.borrow().list(),
+                    ..backend.activity.borrow().clone()
+                });
+                return job::encode(&rows.collect::<Vec<_>>());
+            }
+            Request::Probe(entry) => {
+                return job::encode(&self.find(entry.pid).and_then(|it| it.answer_probe(entry)));
+            }
+            Request::Fetch(lease) => return job::encode(&self.fetch_for(lease)),
+            Request::Signal { pid, terminates: true } => {
+                self.find(pid).inspect(|backend| backend.terminate_for_administrator())
+            }
+            Request::Signal { pid, .. } => self.find(pid).inspect(|backend| backend.cancel()),
+            Request::Cancel { pid, secret } => {
+                self.find(pid).filter(|it| it.secret == secret).inspect(|it| it.cancel())
+            }
+            Request::Wake(pid) => self.find(pid).inspect(|backend| backend.recheck_lock()),
+        };
+        Vec::new()
+    }
+}
+
+impl Registration {
+    /// Tells whether the running statement should stop, and leaves a cancel request where it is.
+    pub fn interruption_check(&self) -> impl Fn() -> bool + use<> {
+        let backend = self.0.clone();
+        move || backend.is_canceled.get() || backend.termination().is_some()
+    }
+}
+
+impl Deref for Registration {
+    type Target = Backend;
+
+    fn deref(&self) -> &Backend {
+        &self.0
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.sessions.backends.borrow_mut().remove(&self.pid);
+        self.discard();
+    }
+}

@@ -1,0 +1,278 @@
+//! The rows behind advisory locks and notifications, and the jobs that read and write them.
+//!
+//! They are ordinary rows in a space that no table has, so they are replicated, locked and moved
+//! like any others. A lock's queue is in the partition of its key. The rest is in the system
+//! partition, so that a lease goes in one transaction with all that depends on it.
+
+use std::borrow::Cow;
+use std::rc::Rc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardline_store::Space;
+use shardline_transaction::replication::NodeId;
+use shardline_transaction::{FIRST_ENGINE_SPACE, Mode, PartitionId, Txn};
+use shardline_value::{Context, Result};
+
+use super::advisory::{self, Entry, LockKey};
+use super::lease::Lease;
+use super::notify::Notification;
+use super::{Sessions, Settings, TransactionModes};
+use crate::error;
+use crate::execute::Flow;
+use crate::job::{self, Header, Job};
+
+/// Its number is the schema's in the catalog, whose spaces are apart from the partitions'.
+const SPACE: Space = FIRST_ENGINE_SPACE;
+const MOST_FETCHED_BYTES: usize = 1 << 20;
+
+/// Each encodes as a prefix of the keys that share its first fields.
+#[derive(Serialize)]
+enum Key<'a> {
+    Queue(LockKey),
+    Lease(NodeId),
+    /// Followed by a node.
+    Listeners(&'a str),
+    /// Followed by a time and a pid.
+    Mailbox(NodeId),
+}
+
+#[derive(Deserialize, Serialize)]
+pub enum Operation {
+    /// Adds an entry to a lock's queue, unless it is there. Answered by who is in its way.
+    Enqueue {
+        key: LockKey,
+        entry: Entry,
+        may_wait: bool,
+    },
+    /// Answered by the entries that this grants.
+    Dequeue {
+        key: LockKey,
+        entry: Entry,
+    },
+    /// Answered by the node's [`Mail`], or by nothing if its lease is gone.
+    Sync(Sync),
+    /// Answered by whether the lease stands.
+    Check(Lease),
+    Revoke(Lease),
+    /// The last work of a transaction. Answered by who has been sent mail, or by nothing if the
+    /// lease that the transaction relies on is gone.
+    Finish {
+        lease: Option<Lease>,
+        notifications: Vec<Notification>,
+        time: i64,
+        pid: u32,
+    },
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct Sync {
+    pub lease: Lease,
+    pub is_new: bool,
+    /// Tells a late request from the one that has replaced it.
+    pub round: u64,
+    pub listen: Vec<String>,
+    pub unlisten: Vec<String>,
+    /// The keys of mail that has been delivered.
+    pub delivered: Vec<Vec<u8>>,
+}
+
+/// The rows of a mailbox, each of one transaction.
+pub type Mail = Vec<(Vec<u8>, Vec<Notification>)>;
+
+impl Operation {
+    pub fn into_job(self) -> Vec<u8> {
+        let (context, settings) = (Cow::Owned(Context::default()), Settings::default());
+        let modes = TransactionModes::default();
+        let header = Header {
+            context,
+            settings: settings.bytes(),
+            acting: None,
+            modes,
+            command: Default::default(),
+            is_assumed: false,
+        };
+        job::encode(&(header, Job::Session(Box::new(self))))
+    }
+
+    fn partition(&self, partition_count: u32) -> PartitionId {
+        match self {
+            Operation::Enqueue { key, .. } | Operation::Dequeue { key, .. } => {
+                crate::execute::partition_of(&key.number.into(), partition_count)
+                    .unwrap_or_default()
+            }
+            _ => PartitionId::SYSTEM,
+        }
+    }
+
+    pub async fn run(self, txn: &Txn) -> Flow<Vec<u8>> {
+        let partition = self.partition(txn.partition_count());
+        if txn.here() != Some(partition) {
+            return txn.call(partition, self.into_job()).await.map_err(crate::execute::stop);
+        }
+        let rows = Rows(txn);
+        Ok(match self {
+            Operation::Enqueue { key, entry, may_wait } => {
+                let enqueue = |queue: &mut _| advisory::enqueue(queue, entry, may_wait);
+                job::encode(&rows.edit_queue(key, enqueue).await?)
+            }
+            Operation::Dequeue { key, entry } => {
+                job::encode(&rows.edit_queue(key, |queue| advisory::dequeue(queue, entry)).await?)
+            }
+            Operation::Sync(sync) => job::encode(&rows.sync(sync).await?),
+            Operation::Check(lease) => job::encode(&rows.stands(lease, Mode::Shared).await?),
+            Operation::Revoke(lease) => {
+                if rows.stands(lease, Mode::Exclusive).await? {
+                    rows.forget(lease.node).await?;
+                }
+                Vec::new()
+            }
+            Operation::Finish { lease: Some(lease), .. }
+                if !rows.stands(lease, Mode::Shared).await? =>
+            {
+                job::encode(&None::<Vec<Lease>>)
+            }
+            Operation::Finish { notifications, time, pid, .. } => {
+                job::encode(&Some(rows.post(&notifications, time, pid).await?))
+            }
+        })
+    }
+}
+
+impl Sessions {
+    /// Runs an operation as a transaction of its own.
+    pub(super) async fn submit<T: DeserializeOwned>(
+        self: &Rc<Self>,
+        operation: Operation,
+    ) -> Result<T> {
+        let partition = operation.partition(self.client.partition_count());
+        match self.client.submit(partition, operation.into_job()).await {
+            Ok(reply) => job::decode(&reply),
+            Err(_) => {
+                Err(error!(SERIALIZATION_FAILURE, "partition {} is unavailable", partition.0)
+                    .with_detail(
+                        "It holds advisory locks or notifications that the statement needs.",
+                    ))
+            }
+        }
+    }
+}
+
+struct Rows<'a>(&'a Txn);
+
+impl Rows<'_> {
+    async fn get<T: DeserializeOwned>(&self, key: &[u8], mode: Mode) -> Flow<Option<T>> {
+        Ok(self.0.get(SPACE, key, mode).await?.map(|row| job::decode(&row)).transpose()?)
+    }
+
+    async fn set(&self, key: &[u8], value: Option<&impl Serialize>) -> Flow<()> {
+        let (old, new) = (self.0.get(SPACE, key, Mode::Exclusive).await?, value.map(job::encode));
+        match new {
+            _ if old.as_deref() == new.as_deref() => {}
+            Some(new) => self.0.put(SPACE, key, &new),
+            None => self.0.delete(SPACE, key),
+        }
+        Ok(())
+    }
+
+    async fn delete(&self, key: &[u8]) -> Flow<()> {
+        self.set(key, None::<&()>).await
+    }
+
+    /// The rows whose keys begin with a prefix, up to about so many bytes.
+    async fn list<T: DeserializeOwned>(
+        &self,
+        prefix: &[u8],
+        most_bytes: usize,
+    ) -> Flow<Vec<(Vec<u8>, T)>> {
+        let mut end =
+            prefix[..=prefix.iter().rposition(|&byte| byte < u8::MAX).unwrap_or(0)].to_vec();
+        end.last_mut().into_iter().for_each(|last| *last += 1);
+        let tree = self.0.scan(SPACE, prefix, Some(&end), Mode::Shared).await?;
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        for (key, row) in tree.range(prefix, Some(&end)) {
+            rows.push((key.to_vec(), job::decode(row)?));
+            bytes += key.len() + row.len();
+            if bytes > most_bytes {
+                break;
+            }
+        }
+        Ok(rows)
+    }
+
+    async fn edit_queue<T>(
+        &self,
+        key: LockKey,
+        edit: impl FnOnce(&mut advisory::Queue) -> T,
+    ) -> Flow<T> {
+        let key = job::encode(&Key::Queue(key));
+        let mut queue: advisory::Queue = self.get(&key, Mode::Exclusive).await?.unwrap_or_default();
+        let result = edit(&mut queue);
+        self.set(&key, Some(&queue).filter(|queue| !queue.is_empty())).await?;
+        Ok(result)
+    }
+
+    async fn stands(&self, lease: Lease, mode: Mode) -> Flow<bool> {
+        Ok(self.get(&job::encode(&Key::Lease(lease.node)), mode).await? == Some(lease))
+    }
+
+    /// Deletes a node's lease, its subscriptions and its mail.
+    async fn forget(&self, node: NodeId) -> Flow<()> {
+        self.delete(&job::encode(&Key::Lease(node))).await?;
+        let every_channel = &job::encode(&Key::Listeners(""))[..1];
+        for (key, (lease, _)) in self.list::<(Lease, u64)>(every_channel, usize::MAX).await? {
+            if lease.node == node {
+                self.delete(&key).await?;
+            }
+        }
+        for (key, ()) in self.list(&job::encode(&Key::Mailbox(node)), usize::MAX).await? {
+            self.delete(&key).await?;
+        }
+        Ok(())
+    }
+
+    async fn sync(&self, sync: Sync) -> Flow<Option<Mail>> {
+        let Sync { lease, round, .. } = sync;
+        if sync.is_new {
+            self.forget(lease.node).await?;
+            self.set(&job::encode(&Key::Lease(lease.node)), Some(&lease)).await?;
+        } else if !self.stands(lease, Mode::Shared).await? {
+            return Ok(None);
+        }
+        let subscription = |channel| job::encode(&(Key::Listeners(channel), lease.node));
+        for channel in &sync.listen {
+            self.set(&subscription(channel), Some(&(lease, round))).await?;
+        }
+        for channel in &sync.unlisten {
+            let since = self.get::<(Lease, u64)>(&subscription(channel), Mode::Exclusive).await?;
+            if since.is_some_and(|(_, since)| since < round) {
+                self.delete(&subscription(channel)).await?;
+            }
+        }
+        for key in &sync.delivered {
+            self.delete(key).await?;
+        }
+        Ok(Some(self.list(&job::encode(&Key::Mailbox(lease.node)), MOST_FETCHED_BYTES).await?))
+    }
+
+    /// Each transaction writes keys of its own, so senders never wait for each other.
+    async fn post(&self, notifications: &[Notification], time: i64, pid: u32) -> Flow<Vec<Lease>> {
+        let mut listeners = rustc_hash::FxHashMap::<&str, Vec<(Vec<u8>, Lease)>>::default();
+        let mut mail = std::collections::BTreeMap::<Lease, Vec<&Notification>>::new();
+        for notification in notifications {
+            let channel = notification.channel.as_str();
+            if !listeners.contains_key(channel) {
+                let prefix = job::encode(&Key::Listeners(channel));
+                listeners.insert(channel, self.list(&prefix, usize::MAX).await?);
+            }
+            for (_, lease) in &listeners[channel] {
+                mail.entry(*lease).or_default().push(notification);
+            }
+        }
+        for (lease, notifications) in &mail {
+            let key = job::encode(&(Key::Mailbox(lease.node), time.to_be_bytes(), pid));
+            self.set(&key, Some(notifications)).await?;
+        }
+        Ok(mail.into_keys().collect())
+    }
+}

@@ -18,6 +18,7 @@ use super::lease::{Lease, unless};
 use super::registry::Request;
 use super::rows::Operation;
 use super::{Backend, Sessions, Settings};
+use crate::catalog::Oid;
 use crate::execute::Flow;
 use crate::{bail, error};
 
@@ -27,6 +28,7 @@ const MOST_LOCKS: usize = 50_000;
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct LockKey {
+    pub database: Oid,
     pub number: i64,
     /// Whether it was given as two integers. The two kinds of key are apart.
     pub is_pair: bool,

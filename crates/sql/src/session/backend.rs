@@ -18,6 +18,7 @@ pub struct Backend {
     pub pid: u32,
     /// What a cancel request must show.
     pub secret: u32,
+    pub(super) database: Oid,
     pub(super) sessions: Rc<Sessions>,
     pub(super) activity: RefCell<Activity>,
     pub(super) is_canceled: Cell<bool>,
@@ -52,6 +53,7 @@ pub(crate) enum Effect {
 #[derive(Clone, Deserialize, Serialize)]
 pub(crate) struct Activity {
     pub pid: u32,
+    pub database: Oid,
     pub role: Oid,
     pub application: String,
     pub client: SocketAddr,
@@ -100,6 +102,7 @@ impl Backend {
     ) -> Backend {
         let activity = Activity {
             pid,
+            database: settings.database,
             role: settings.user().id,
             application: String::new(),
             client,
@@ -116,6 +119,7 @@ impl Backend {
         let backend = Backend {
             pid,
             secret,
+            database: settings.database,
             sessions,
             activity,
             is_canceled,

@@ -16,6 +16,7 @@ use super::lease::{Lease, lease_lost};
 use super::registry::Request;
 use super::rows::Operation;
 use super::{Backend, Sessions};
+use crate::catalog::Oid;
 use crate::{bail, error, job};
 
 const LONGEST_CHANNEL: usize = 63;
@@ -28,6 +29,7 @@ const MOST_CHANNELS: usize = 10_000;
 #[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct Notification {
     pub pid: u32,
+    database: Oid,
     pub channel: String,
     pub payload: String,
 }
@@ -40,7 +42,7 @@ pub(super) struct Inbox {
     unread_bytes: usize,
 }
 
-/// One node's channels.
+/// One node's channels, by their [`qualified`] names.
 #[derive(Default)]
 pub(super) struct Channels {
     /// Who listens to each, or is about to.
@@ -88,7 +90,16 @@ impl Channels {
     }
 }
 
+/// Each database has channels of its own.
+fn qualified(database: Oid, channel: &str) -> String {
+    format!("{}.{channel}", database.0)
+}
+
 impl Notification {
+    pub(super) fn qualified_channel(&self) -> String {
+        qualified(self.database, &self.channel)
+    }
+
     pub(super) fn bytes(&self) -> usize {
         size_of::<Notification>() + self.channel.len() + self.payload.len()
     }
@@ -172,8 +183,12 @@ impl Backend {
         } else if payload.len() > LONGEST_PAYLOAD {
             bail!(INVALID_PARAMETER_VALUE, "payload string too long");
         }
-        let notification =
-            Notification { pid: self.pid, channel: channel.into(), payload: payload.into() };
+        let notification = Notification {
+            pid: self.pid,
+            database: self.database,
+            channel: channel.into(),
+            payload: payload.into(),
+        };
         let transaction = &mut *self.transaction.borrow_mut();
         // A trigger may repeat one for each row. Other repeats are dropped at the commit.
         if matches!(transaction.effects.last(), Some(Effect::Notify(last)) if *last == notification)
@@ -213,7 +228,11 @@ impl Backend {
 
     pub(super) fn unlisten(&self, channel: &str) {
         self.inbox.borrow_mut().channels.remove(channel);
-        self.sessions.keeper.channels.borrow_mut().remove(channel, self.pid);
+        self.sessions
+            .keeper
+            .channels
+            .borrow_mut()
+            .remove(&qualified(self.database, channel), self.pid);
     }
 
     /// Whether the transaction needs [`Backend::begin_commit`].
@@ -231,7 +250,11 @@ impl Backend {
             if let Effect::Listen(channel) = effect
                 && !self.inbox.borrow().channels.contains(channel)
             {
-                self.sessions.keeper.channels.borrow_mut().add(channel, self.pid);
+                self.sessions
+                    .keeper
+                    .channels
+                    .borrow_mut()
+                    .add(&qualified(self.database, channel), self.pid);
                 commit.to_leave.push(channel.clone());
             }
         }
@@ -261,7 +284,7 @@ impl Backend {
 impl Sessions {
     pub(super) fn deliver(&self, notification: Notification) {
         let (channels, notification) = (self.keeper.channels.borrow(), Rc::new(notification));
-        let pids = channels.listeners.get(&notification.channel).into_iter().flatten();
+        let pids = channels.listeners.get(&notification.qualified_channel()).into_iter().flatten();
         for backend in pids.filter_map(|&pid| self.find(pid)) {
             let inbox = &mut *backend.inbox.borrow_mut();
             if inbox.unread_bytes > MOST_UNREAD_BYTES {

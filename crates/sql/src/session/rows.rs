@@ -257,15 +257,15 @@ impl Rows<'_> {
 
     /// Each transaction writes keys of its own, so senders never wait for each other.
     async fn post(&self, notifications: &[Notification], time: i64, pid: u32) -> Flow<Vec<Lease>> {
-        let mut listeners = rustc_hash::FxHashMap::<&str, Vec<(Vec<u8>, Lease)>>::default();
+        let mut listeners = rustc_hash::FxHashMap::<String, Vec<(Vec<u8>, Lease)>>::default();
         let mut mail = std::collections::BTreeMap::<Lease, Vec<&Notification>>::new();
         for notification in notifications {
-            let channel = notification.channel.as_str();
-            if !listeners.contains_key(channel) {
-                let prefix = job::encode(&Key::Listeners(channel));
-                listeners.insert(channel, self.list(&prefix, usize::MAX).await?);
+            let channel = notification.qualified_channel();
+            if !listeners.contains_key(&channel) {
+                let prefix = job::encode(&Key::Listeners(&channel));
+                listeners.insert(channel.clone(), self.list(&prefix, usize::MAX).await?);
             }
-            for (_, lease) in &listeners[channel] {
+            for (_, lease) in &listeners[&channel] {
                 mail.entry(*lease).or_default().push(notification);
             }
         }

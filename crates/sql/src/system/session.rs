@@ -8,13 +8,9 @@ use shardline_value::{Result, Type, Value};
 use super::Builtin;
 use super::builtin::Signature;
 use super::table::{Record, SystemTable, record};
-use crate::access::DATABASE;
-use crate::catalog::Oid;
 use crate::execute::{Flow, Run};
 use crate::session::{Activity, Lock, LockKey, State, parameters};
 use crate::{Severity, bail, error};
-
-const DATABASE_ID: Oid = Oid(1);
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Function {
@@ -74,10 +70,12 @@ impl Function {
     pub async fn call(self, run: &Run, arguments: &[Value]) -> Flow<Value> {
         let int = |position: usize| arguments.get(position).and_then(Value::as_int);
         let text = |position: usize| arguments[position].as_str().unwrap_or_default();
-        let first = int(0).unwrap_or_default();
+        let (database, first) = (run.settings().database, int(0).unwrap_or_default());
         let key = match int(1) {
-            Some(second) => LockKey { number: first << 32 | second & 0xFFFF_FFFF, is_pair: true },
-            None => LockKey { number: first, is_pair: false },
+            Some(second) => {
+                LockKey { database, number: first << 32 | second & 0xFFFF_FFFF, is_pair: true }
+            }
+            None => LockKey { database, number: first, is_pair: false },
         };
         match self {
             Function::Pid => return Ok(Value::Int(run.pid.into())),
@@ -121,14 +119,6 @@ fn mode_of(lock: Lock) -> &'static str {
     if lock.is_shared { "ShareLock" } else { "ExclusiveLock" }
 }
 
-/// Whether the caller may see what a role's sessions do.
-fn has_privileges_of(run: &Run, role: Oid) -> bool {
-    let access = &run.database().schema.access;
-    let names = access.role(run.current_role()).zip(access.role(role));
-    access.is_superuser(run.current_role())
-        || names.is_some_and(|((own, _), (other, _))| access.inherited_by(own).contains(other))
-}
-
 /// With a timeout in milliseconds, it waits for the session to end.
 async fn signal(run: &Run, pid: i64, terminates: bool, timeout: i64) -> Flow<bool> {
     // Away from its session's node a job may be run twice.
@@ -153,7 +143,7 @@ async fn signal(run: &Run, pid: i64, terminates: bool, timeout: i64) -> Flow<boo
     let access = &run.database().schema.access;
     if access.is_superuser(target.role) && !access.is_superuser(run.current_role()) {
         bail!(INSUFFICIENT_PRIVILEGE, "must be a superuser to {verb} superuser {what}");
-    } else if !has_privileges_of(run, target.role) {
+    } else if !access.has_rights_of(run.current_role(), target.role) {
         bail!(INSUFFICIENT_PRIVILEGE, "must be a member of the role whose {what} is being {done}");
     }
     if !sessions.signal(*node, target.pid, terminates).await {
@@ -217,8 +207,10 @@ async fn list(run: &Run) -> Result<Vec<Activity>> {
 }
 
 fn activity(run: &Run, it: &Activity) -> Record {
+    let access = &run.database().schema.access;
+    let database = access.databases.iter().find(|(_, id)| **id == it.database);
     let mut record = record! {
-        datid: DATABASE_ID, datname: DATABASE, pid: it.pid, usesysid: it.role,
+        datid: it.database, datname: database.map(|(name, _)| name), pid: it.pid, usesysid: it.role,
         usename: run.role_name(it.role).ok(), application_name: it.application,
         query: "<insufficient privilege>",
     };
@@ -233,7 +225,7 @@ fn activity(run: &Run, it: &Activity) -> Record {
         State::WaitingForLock => ("active", Some(("Lock", "advisory"))),
     };
     let ((wait_type, wait_event), time) = (wait.unzip(), Value::TimestampTz);
-    if has_privileges_of(run, it.role) {
+    if access.has_rights_of(run.current_role(), it.role) {
         record.extend(record! {
             client_addr: it.client.ip().to_canonical().to_string(),
             client_port: u32::from(it.client.port()), backend_start: time(it.backend_start),
@@ -247,9 +239,9 @@ fn activity(run: &Run, it: &Activity) -> Record {
 
 fn locks(session: &Activity) -> impl Iterator<Item = Record> {
     session.locks.iter().map(|&(lock, is_granted)| {
-        let LockKey { number, is_pair } = lock.key;
+        let LockKey { database, number, is_pair } = lock.key;
         record! {
-            database: DATABASE_ID, classid: (number >> 32) as u32, objid: number as u32,
+            database: database, classid: (number >> 32) as u32, objid: number as u32,
             objsubid: 1 + u32::from(is_pair), virtualtransaction: format!("{}/0", session.pid),
             pid: session.pid, mode: mode_of(lock), granted: is_granted,
         }

@@ -11,10 +11,11 @@ const VIEWS: [&str; 4] = ["dv0", "dv1", "dv2", "dv3"];
 const COLUMNS: [&str; 6] = ["a", "b", "c", "d", "year", "day"];
 const TYPES: [&str; 4] = ["int", "bigint", "numeric(6,1)", "numeric"];
 
-pub const CLEAN_UP: [&str; 5] = [
+pub const CLEAN_UP: [&str; 6] = [
     "DROP VIEW IF EXISTS dv0, dv1, dv2, dv3 CASCADE",
     "DROP TABLE IF EXISTS d0, d1, d2 CASCADE",
-    "DROP FUNCTION IF EXISTS dg(int), dg(bigint), dg(numeric), dh(int), dh(bigint), dh(numeric) CASCADE",
+    "DROP FUNCTION IF EXISTS drows, dg(int), dg(bigint), dg(numeric) CASCADE",
+    "DROP FUNCTION IF EXISTS dh(int), dh(bigint), dh(numeric) CASCADE",
     "DROP SEQUENCE IF EXISTS ds0, ds1 CASCADE",
     "RESET TIME ZONE",
 ];
@@ -66,7 +67,8 @@ impl Generator {
             1 => format!("ALTER TABLE {table} ADD CHECK ({table}.{x} + {y} < 9)"),
             2 => format!("CREATE UNIQUE INDEX ON {table} (({x} + id)) WHERE {y} > 1"),
             3 => format!("ALTER TABLE {table} ALTER {x} SET DEFAULT {function}(1)"),
-            4 => format!("ALTER TABLE {table} ALTER {x} SET DEFAULT nextval('ds0') % 3"),
+            // A sequence may leave gaps, so this shows only which one was drawn from.
+            4 => format!("ALTER TABLE {table} ALTER {x} SET DEFAULT 1 + nextval('ds0') / 1000"),
             5 => format!("ALTER TABLE {table} ALTER at SET DEFAULT '2020-01-01 00:00'"),
             6 => format!("ALTER TABLE d1 ADD FOREIGN KEY ({x}) REFERENCES d0"),
             7 => {
@@ -113,7 +115,7 @@ impl Generator {
             18 => format!("DROP FUNCTION dg({ty}){cascade}"),
             19 => format!("ALTER FUNCTION dg({ty}) RENAME TO dh"),
             20 => format!("ALTER SEQUENCE ds0 OWNED BY {table}.{x}"),
-            21 => "ALTER SEQUENCE ds0 RENAME TO ds1; CREATE SEQUENCE ds0 START 2".into(),
+            21 => "ALTER SEQUENCE ds0 RENAME TO ds1; CREATE SEQUENCE ds0 START 1000".into(),
             _ => format!("DROP VIEW {}{cascade}", self.pick(&VIEWS)),
         }
     }

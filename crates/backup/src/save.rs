@@ -46,8 +46,8 @@ async fn try_to_save(
     connection.batch_execute("BEGIN READ ONLY DEFERRABLE").await?;
     let taken_at = connection.query_one("SELECT now()::text", &[]).await?.try_get(0)?;
     let mut manifest = Manifest::new(taken_at);
-    let mut partition_counts = Vec::new();
-    let dump = "SELECT step, sql, partitions FROM shardline_dump";
+    let mut sources = Vec::new();
+    let dump = "SELECT step, sql, partitions, columns FROM shardline_dump";
     for row in connection.query(dump, &[]).await? {
         let sql: String = row.try_get("sql")?;
         match row.try_get("step")? {
@@ -57,18 +57,20 @@ async fn try_to_save(
             "ask" => manifest.after.push(connection.query_one(&sql, &[]).await?.try_get(0)?),
             _ => {
                 manifest.tables.push(Table { name: sql, ..Table::default() });
-                partition_counts.push(row.try_get::<_, Option<i32>>("partitions")?);
+                let partitions: Option<i32> = row.try_get("partitions")?;
+                sources.push((row.try_get::<_, String>("columns")?, partitions));
             }
         }
     }
 
-    let steps = partition_counts.iter().map(|count| count.unwrap_or(1) as u64).sum();
+    let steps = sources.iter().map(|(_, count)| count.unwrap_or(1) as u64).sum();
     let progress = crate::progress("saving", steps);
-    for (index, (table, partitions)) in manifest.tables.iter_mut().zip(partition_counts).enumerate()
+    for (index, (table, (columns, partitions))) in
+        manifest.tables.iter_mut().zip(sources).enumerate()
     {
         progress.set_message(table.name.clone());
         let mut output = draft.open_rows(index)?;
-        let select = format!("SELECT * FROM {}", table.name);
+        let select = format!("SELECT {columns} FROM {}", table.name);
         let statements = (0..partitions.unwrap_or(1)).map(|partition| match partitions {
             Some(_) => format!("COPY ({select} TABLESAMPLE partition({partition})) TO STDOUT"),
             None => format!("COPY ({select}) TO STDOUT"),

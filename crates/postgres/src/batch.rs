@@ -99,12 +99,16 @@ impl Connection<'_> {
 
     /// Runs the waiting statements and writes their answers.
     pub async fn run_batch(&mut self, then: Then) -> Handled {
-        let script = self.batch.script.take();
+        let mut script = self.batch.script.take();
+        if then == Then::Commit && self.transaction.has_deferred_events {
+            script = script.or_else(|| Some(Script::new(self.session())));
+        }
         (self.batch.bytes, self.batch.changes_schema) = (0, false);
-        let Some(script) = script else {
+        let Some(mut script) = script else {
             self.statements.keep_changes();
             return if then == Then::Commit { Ok(self.commit_block().await?) } else { Ok(()) };
         };
+        script.commits = then == Then::Commit;
         let (is_whole, mut tries) = (then == Then::Commit && !self.transaction.has_run, 0);
         let mut reply = loop {
             let mut reply = self.run_script(&script, then).await.unwrap_or_else(Reply::from);
@@ -121,6 +125,7 @@ impl Connection<'_> {
             break reply;
         };
         self.backend.end_step();
+        self.transaction.has_deferred_events |= reply.has_deferred_events;
         if let Some(sequences) = reply.sequences.take() {
             self.sequences = sequences;
         }
@@ -134,7 +139,7 @@ impl Connection<'_> {
         }
         // Without a COMMIT to fail, the last statement must: a client may take its tag for proof.
         if reply.error.is_some() && self.transaction.status == Status::Idle {
-            reply.outcomes.truncate(script.len() - 1);
+            reply.outcomes.truncate(script.len().saturating_sub(1));
         }
         self.answer(reply).await
     }
@@ -142,7 +147,8 @@ impl Connection<'_> {
     async fn run_script(&mut self, script: &Script, then: Then) -> Result<Reply, SqlError> {
         let frontend = self.frontend;
         // The statements cannot be timed apart, so they share what they would have had together.
-        let limit = self.settings.current.statement_timeout.map(|each| each * script.len() as u32);
+        let limit =
+            self.settings.current.statement_timeout.map(|each| each * script.len().max(1) as u32);
         let mut watch = Watch::new(self.link, &self.backend, limit);
 
         // A block that holds locks never waits here, since others may be waiting for it.

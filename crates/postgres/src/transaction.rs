@@ -27,6 +27,8 @@ pub struct Transaction {
     pub has_several: bool,
     /// Whether any of its statements has been run, rather than only gathered.
     pub has_run: bool,
+    /// Whether any step has left constraints to be checked at the commit.
+    pub has_deferred_events: bool,
     /// An error now ends the block, rather than leaving it for the client to roll back.
     pub committing: bool,
     /// Present from the first step until the locks are given up.

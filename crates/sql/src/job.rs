@@ -41,6 +41,8 @@ pub enum Job<'a> {
         pid: u32,
         /// Whether it is a whole transaction, though it runs as a block.
         is_only_step: bool,
+        /// Whether the transaction is to commit right after it.
+        commits: bool,
     },
     /// Part of a plan, with the values of the variables that it uses. Answered by its rows.
     Piece {

@@ -14,7 +14,7 @@ pub struct Reply {
     pub outcomes: Vec<Outcome>,
     /// The error of the next statement. If there is one, nothing was committed.
     pub error: Option<SqlError>,
-    /// The notices of the statement that failed.
+    /// The notices of the statement that failed, or of the deferred triggers.
     pub notices: Vec<Notice>,
     /// What the session should remember from now on, if that has changed.
     pub sequences: Option<Sequences>,
@@ -25,6 +25,8 @@ pub struct Reply {
     /// Nothing was committed, and it must be run on the client's node. It needs the session, or its
     /// results would hold up every node and link that carried them in one message.
     pub needs_gateway: bool,
+    /// The transaction may commit only after a script that [commits](crate::Script::commits).
+    pub has_deferred_events: bool,
 }
 
 impl Reply {

@@ -37,6 +37,8 @@ impl Prepared {
 
 /// Statements that run as one job: a whole transaction, or one step of a block.
 pub struct Script {
+    /// Whether it is the last of its transaction, and so must check the deferred constraints.
+    pub commits: bool,
     pub(crate) session: Session,
     pub(crate) entries: SmallVec<[Entry; 1]>,
 }
@@ -48,7 +50,7 @@ pub(crate) enum Entry {
 
 impl Script {
     pub fn new(session: Session) -> Script {
-        Script { session, entries: SmallVec::new() }
+        Script { commits: false, session, entries: SmallVec::new() }
     }
 
     /// Adds a statement whose outcome will describe its columns.
@@ -116,6 +118,9 @@ impl Script {
             is_assumed: false,
         };
         let sequences = Cow::Borrowed(sequences);
-        job::encode(&(header, Job::Script { steps, sequences, pid: *pid, is_only_step }))
+        job::encode(&(
+            header,
+            Job::Script { steps, sequences, pid: *pid, is_only_step, commits: self.commits },
+        ))
     }
 }

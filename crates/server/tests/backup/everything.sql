@@ -86,3 +86,11 @@ COMMENT ON CONSTRAINT moved_old_check ON renamed IS 'kept';
 REVOKE DELETE ON renamed FROM tenant;
 RESET ALL;
 RESET ROLE;
+
+CREATE TABLE priced (
+    total int GENERATED ALWAYS AS (2 * price) STORED,
+    id int PRIMARY KEY,
+    price int UNIQUE DEFERRABLE,
+    next int REFERENCES priced DEFERRABLE INITIALLY DEFERRED
+);
+INSERT INTO priced (id, price, next) VALUES (1, 5, 2), (2, 6, 1);

@@ -33,3 +33,4 @@ SELECT * FROM "Odd one".frozen, "Odd one".through, "Odd one".whole
 SET ROLE tenant; INSERT INTO "Odd one".renamed DEFAULT VALUES RETURNING *
 /* fails */ SET ROLE tenant; DELETE FROM "Odd one".renamed
 /* fails */ INSERT INTO "Odd one".renamed (new) VALUES (0)
+UPDATE priced SET price = price + 1 WHERE id = 2 RETURNING total

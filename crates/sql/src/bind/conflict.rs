@@ -8,7 +8,7 @@ use shardline_value::Result;
 use super::Binder;
 use super::scope::{Name, table_names};
 use crate::bail;
-use crate::catalog::{Index, Table};
+use crate::catalog::{Index, IndexKind, Table};
 use crate::plan::{Action, Expr, Write};
 
 impl Binder<'_> {
@@ -17,10 +17,17 @@ impl Binder<'_> {
         table: &Table,
         clause: &OnConflictClause,
     ) -> Result<Write> {
-        let mut arbiters: Vec<usize> =
-            (0..table.indexes.len()).filter(|&index| table.indexes[index].is_unique()).collect();
+        let mut arbiters: Vec<usize> = (0..table.indexes.len())
+            .filter(|&index| table.indexes[index].kind != IndexKind::Plain)
+            .collect();
         if let Some(target) = clause.infer() {
             self.keep_meant(table, target, &mut arbiters)?;
+        }
+        if arbiters.iter().any(|&index| table.indexes[index].is_deferrable()) {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters"
+            );
         }
         if clause.action == OnConflictAction::ONCONFLICT_NOTHING {
             return Ok(Write::new(table.id, Action::InsertOrSkip(arbiters), Vec::new()));

@@ -12,7 +12,8 @@ use shardline_value::{Cast, Coercion, Context, Result, Type, Value, quote_identi
 use super::scope::{self, Name};
 use super::{Binder, Typed};
 use crate::catalog::{
-    Alias, Binding, Database, Definition, EXPRESSION_PREFIX, Layout, Object, Oid, Presence, Table,
+    Alias, Attribute, Binding, Database, Definition, EXPRESSION_PREFIX, Layout, Object, Oid,
+    Presence, Table,
 };
 use crate::parse::QualifiedName;
 use crate::parse::lexer::{Kind, Lexer};
@@ -328,10 +329,27 @@ pub fn derive(binder: &mut Binder, value: Typed, presence: Presence) -> Result<T
     Ok(Typed::boolean(Expr::Apply(Op::NullIf, vec![condition, Expr::constant(false)])))
 }
 
-/// Binds what the hidden column at `position` must equal, if it is one.
+pub const GENERATION: &str = "column generation expressions";
+
+/// Makes a value what a generated column must equal.
+pub fn generate(binder: &mut Binder, value: Typed, column: &Attribute) -> Result<Typed> {
+    let expr = binder.assigned(value, column)?;
+    if expr.contains(&|part| matches!(part, Expr::Apply(Op::Routine(_), _))) {
+        refuse!("a generated column that calls a user's function");
+    } else if !expr.is_immutable() {
+        bail!(INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
+    }
+    Ok(Typed::new(expr, column.ty))
+}
+
+/// Binds what the generated or hidden column at `position` must equal, if it is one.
 pub fn derived(database: &Database, table: &Table, position: usize) -> Result<Option<Typed>> {
     let (column, mut binder) = (&table.columns[position], Binder::new(database, Vec::new()));
     let Some(definition) = &column.derivation else { return Ok(None) };
+    if column.is_generated() {
+        let value = binder.stored(definition, Some(table), GENERATION)?;
+        return generate(&mut binder, value, column).map(Some);
+    }
     let value = binder.stored(definition, Some(table), "index expressions")?;
     derive(&mut binder, value, column.presence).map(Some)
 }

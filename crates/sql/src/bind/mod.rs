@@ -23,7 +23,7 @@ mod with;
 mod write;
 
 use definition::Naming;
-pub use definition::{as_check, check, derive, derived};
+pub use definition::{GENERATION, as_check, check, derive, derived, generate};
 pub use expression::column_name;
 use pg_raw_parse::Node;
 use scope::Level;

@@ -104,7 +104,7 @@ impl Name {
 }
 
 pub fn table_names(table: &Table, alias: &str) -> Vec<Name> {
-    let key = table.primary_key().map_or(&[][..], |key| &key.columns);
+    let key = table.primary_key().filter(|key| key.is_unique()).map_or(&[][..], |key| &key.columns);
     let names = table.visible_columns().map(|(position, column)| Name {
         determinants: key.iter().copied().map(Expr::Column).collect(),
         ..Name::new(Some(alias), &column.name, Typed::new(Expr::Column(position), column.ty))

@@ -11,7 +11,7 @@ use shardline_value::{Coercion, Context, Result, Type, Value};
 
 use super::{Binder, Rows, Typed, has_names};
 use crate::access::{Need, Privilege};
-use crate::catalog::Database;
+use crate::catalog::{Database, Table};
 use crate::parse::lexer::{Kind, Lexer};
 use crate::parse::tree::{self, Tree};
 use crate::plan::{self, Action, Expr, Footprint, Operator, Order, Plan, Scan, Slot, Write};
@@ -220,9 +220,8 @@ impl Binder<'_> {
     fn copy_from(&mut self, copy: &CopyStmt) -> Result<Bound> {
         let table = self.written_table(copy.relation())?;
         self.needs.push((table.id, Privilege::Insert));
-        let listed = tree::names(copy.attlist()).into_iter().map(|name| table.column_named(name));
         let overriding = OverridingKind::OVERRIDING_SYSTEM_VALUE;
-        let mut filler = self.filler(table, listed.collect::<Result<_>>()?, overriding)?;
+        let mut filler = self.filler(table, copied_columns(table, copy)?, overriding)?;
         let copied = filler.columns.iter().map(|&position| &table.columns[position]);
         let copied: Vec<_> = copied
             .map(|column| Column { name: column.name.clone(), ty: column.ty.base() })
@@ -246,9 +245,8 @@ impl Binder<'_> {
         }
         let table = self.database.schema.table_named(tree::relation_name(copy.relation())?)?;
         self.needs.push((table.id, Privilege::Select));
-        let listed = tree::names(copy.attlist()).into_iter().map(|name| table.column_named(name));
         let overriding = OverridingKind::OVERRIDING_NOT_SET;
-        let positions = self.filler(table, listed.collect::<Result<_>>()?, overriding)?.columns;
+        let positions = self.filler(table, copied_columns(table, copy)?, overriding)?.columns;
         let columns = positions.iter().map(|&position| &table.columns[position]);
         let columns =
             columns.map(|column| Column { name: column.name.clone(), ty: column.ty }).collect();
@@ -256,4 +254,17 @@ impl Binder<'_> {
             .project(positions.into_iter().map(Expr::Column).collect());
         Ok(Rows { plan, columns })
     }
+}
+
+/// Generated columns are neither read nor written.
+fn copied_columns(table: &Table, copy: &CopyStmt) -> Result<Vec<usize>> {
+    if copy.attlist().is_empty() {
+        let stored = table.visible_columns().filter(|(_, column)| !column.is_generated());
+        return Ok(stored.map(|(position, _)| position).collect());
+    }
+    let column = |name| match table.column_named(name)? {
+        position if !table.columns[position].is_generated() => Ok(position),
+        _ => bail!(INVALID_COLUMN_REFERENCE, "column \"{name}\" is a generated column"),
+    };
+    tree::names(copy.attlist()).into_iter().map(column).collect()
 }

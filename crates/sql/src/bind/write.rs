@@ -136,7 +136,7 @@ impl<'a> Binder<'a> {
             };
             let value = match node {
                 Node::SetToDefault(_) => self.default_of(column)?,
-                _ if column.identity == Some(Identity::Always) => {
+                _ if column.identity == Some(Identity::Always) || column.is_generated() => {
                     let message =
                         format!("column \"{}\" can only be updated to DEFAULT", column.name);
                     return Err(generated_always(&message, column));
@@ -249,17 +249,18 @@ impl<'a> Binder<'a> {
             let overriding = filler.overriding;
             let is_ignored =
                 column.identity.is_some() && overriding == OverridingKind::OVERRIDING_USER_VALUE;
+            let refusal = || {
+                let message =
+                    format!("cannot insert a non-DEFAULT value into column \"{}\"", column.name);
+                generated_always(&message, column)
+            };
             match value.filter(|_| !is_ignored) {
+                Some(_) if column.is_generated() => Err(refusal()),
                 Some(_)
                     if column.identity == Some(Identity::Always)
                         && overriding == OverridingKind::OVERRIDING_NOT_SET =>
                 {
-                    let message = format!(
-                        "cannot insert a non-DEFAULT value into column \"{}\"",
-                        column.name
-                    );
-                    Err(generated_always(&message, column)
-                        .with_hint("Use OVERRIDING SYSTEM VALUE to override."))
+                    Err(refusal().with_hint("Use OVERRIDING SYSTEM VALUE to override."))
                 }
                 Some(value) => self.assigned(value, column),
                 None => match default {
@@ -320,7 +321,9 @@ fn is_plain_values(select: &pg_raw_parse::nodes::SelectStmt) -> bool {
 
 fn generated_always(message: &str, column: &Attribute) -> SqlError {
     let name = &column.name;
-    error!(GENERATED_ALWAYS, "{message}").with_detail(format!(
-        "Column \"{name}\" is an identity column defined as GENERATED ALWAYS."
-    ))
+    let kind = match column.is_generated() {
+        true => "a generated column",
+        false => "an identity column defined as GENERATED ALWAYS",
+    };
+    error!(GENERATED_ALWAYS, "{message}").with_detail(format!("Column \"{name}\" is {kind}."))
 }

@@ -66,6 +66,9 @@ impl Edges {
         use Object::{Column, Whole};
         self.uses(Whole(table.id), Whole(table.namespace));
         for (position, column) in table.visible_columns() {
+            if let Some(expression) = &column.derivation {
+                self.is_defined_by(Column(table.id, position), expression);
+            }
             if let Some(default) = &column.default {
                 let object = Object::Default(table.id, position);
                 self.belongs_to(object, Column(table.id, position));
@@ -78,7 +81,7 @@ impl Edges {
         }
         for index in &table.indexes {
             for &column in index.columns.iter().chain(&index.included) {
-                match &table.columns[column].derivation {
+                match table.columns[column].index_expression() {
                     None => self.is_on(index.id, table.id, [column]),
                     Some(expression) => {
                         self.is_on(index.id, table.id, expression.columns_of(table.id));

@@ -178,6 +178,11 @@ impl Schema {
             .find_map(|table| Some((table, table.foreign_keys.iter().find(|key| key.id == id)?)))
     }
 
+    pub fn deferral_of(&self, constraint: Oid) -> Deferral {
+        let of_key = self.foreign_key(constraint).map(|(_, key)| key.deferral);
+        of_key.or_else(|| Some(self.index(constraint)?.1.deferral)).unwrap_or_default()
+    }
+
     /// The foreign keys that point at a table, each with the table that it belongs to.
     pub fn references_to(&self, parent: Oid) -> impl Iterator<Item = (&Table, &ForeignKey)> {
         let tables = self.tables.values();

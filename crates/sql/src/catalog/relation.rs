@@ -20,7 +20,7 @@ pub struct Relation {
     pub stored: Vec<usize>,
     /// The conditions of `table.checks`.
     pub checks: Vec<Expr>,
-    /// The hidden columns of indexes, each with what it must equal.
+    /// The generated columns and the hidden columns of indexes, each with what it must equal.
     pub derived: Vec<(usize, Expr)>,
     pub not_null: Vec<usize>,
     /// Whether any foreign key points at it.
@@ -41,6 +41,12 @@ impl Relation {
         for position in positions.clone() {
             derived.extend(bind::derived(database, table, position)?.map(|it| (position, it.expr)));
         }
+        // An index may use a generated column, and its expressions are needed only if its condition holds.
+        derived.sort_by_key(|&(position, _)| match table.columns[position].presence {
+            Presence::Visible => 0,
+            Presence::Condition => 1,
+            _ => 2,
+        });
         Ok(Relation {
             derived,
             table: table.clone(),
@@ -65,12 +71,14 @@ impl Relation {
     /// A column, or what it is derived as.
     pub fn value_of(&self, column: usize) -> Expr {
         let derived = self.derived.iter().find(|(position, _)| *position == column);
+        let derived = derived.filter(|_| self.table.columns[column].is_derived());
         derived.map_or(Expr::Column(column), |(_, expr)| expr.clone())
     }
 
     /// For an expression of a partial index, the column for the index's `WHERE`. In the rows that
     /// fail it, the expression is not worked out.
     pub fn condition_of(&self, column: usize) -> Option<usize> {
+        self.table.columns[column].index_expression()?;
         let index = self.table.indexes.iter().find(|index| index.columns.contains(&column))?;
         self.table.index_parts(index).1.filter(|&condition| condition != column)
     }
@@ -85,8 +93,7 @@ impl Relation {
 
     /// Completes a row that is about to be written.
     pub fn derive(&self, frame: &Frame, values: &mut [Value]) -> Result<()> {
-        // An index's condition comes after its expressions, and is needed before them.
-        for (column, expr) in self.derived.iter().rev() {
+        for (column, expr) in &self.derived {
             let is_excluded = self.condition_of(*column).is_some_and(|it| values[it].is_null());
             values[*column] = if is_excluded { Value::Null } else { frame.eval(expr, values)? };
         }
@@ -200,9 +207,15 @@ impl Relation {
         index.is_unique() && index.columns.iter().all(|&column| !values[column].is_null())
     }
 
-    pub fn index_key(&self, index: &Index, values: &[Value]) -> Vec<u8> {
+    /// The start of the keys of all the entries that have this row's values.
+    pub fn index_prefix(&self, index: &Index, values: &[Value]) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(32);
         index.columns.iter().for_each(|&column| self.encode_key(values, column, &mut bytes));
+        bytes
+    }
+
+    pub fn index_key(&self, index: &Index, values: &[Value]) -> Vec<u8> {
+        let mut bytes = self.index_prefix(index, values);
         if !Relation::must_be_unique(index, values) {
             self.append_key(values, &mut bytes);
         }

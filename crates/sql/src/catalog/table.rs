@@ -41,7 +41,7 @@ pub struct Attribute {
     pub ty: Type,
     pub not_null: bool,
     pub default: Option<Definition>,
-    /// For the hidden column of an index, what it is worked out from.
+    /// For a generated column, or the hidden one of an index, what it is worked out from.
     pub derivation: Option<Definition>,
     pub identity: Option<Identity>,
     /// Its value in rows that were written before it was added.
@@ -72,6 +72,7 @@ pub struct Index {
     pub id: Oid,
     pub name: String,
     pub kind: IndexKind,
+    pub deferral: Deferral,
     pub columns: Vec<usize>,
     /// Where its entries are, distributed by its first column. `None` if it is the table's own key.
     pub space: Option<Space>,
@@ -118,6 +119,35 @@ pub struct ForeignKey {
     pub parent_index: Oid,
     pub on_delete: Reaction,
     pub on_update: Reaction,
+    pub deferral: Deferral,
+}
+
+/// Whether a constraint may be checked at the end of the transaction, and whether it is at first.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Deferral {
+    #[default]
+    Never,
+    InitiallyImmediate,
+    InitiallyDeferred,
+}
+
+impl Deferral {
+    pub fn new(is_deferrable: bool, is_deferred: bool) -> Deferral {
+        match (is_deferrable, is_deferred) {
+            (_, true) => Deferral::InitiallyDeferred,
+            (true, false) => Deferral::InitiallyImmediate,
+            (false, false) => Deferral::Never,
+        }
+    }
+
+    /// As it follows a constraint's definition.
+    pub fn sql(self) -> &'static str {
+        match self {
+            Deferral::Never => "",
+            Deferral::InitiallyImmediate => " DEFERRABLE",
+            Deferral::InitiallyDeferred => " DEFERRABLE INITIALLY DEFERRED",
+        }
+    }
 }
 
 /// What becomes of rows when the key that they refer to goes away.
@@ -148,14 +178,33 @@ impl Attribute {
         matches!(self.presence, Presence::Derived | Presence::Condition)
     }
 
+    pub fn index_expression(&self) -> Option<&Definition> {
+        self.derivation.as_ref().filter(|_| self.is_derived())
+    }
+
+    pub fn is_generated(&self) -> bool {
+        self.presence == Presence::Visible && self.derivation.is_some()
+    }
+
     pub fn retire(&mut self) {
         *self = Attribute { presence: Presence::Dropped, ..Attribute::new("", self.ty) };
     }
 }
 
+impl ForeignKey {
+    pub fn reaction(&self, is_deleted: bool) -> Reaction {
+        if is_deleted { self.on_delete } else { self.on_update }
+    }
+}
+
 impl Index {
+    /// Whether it is unique at every moment. The entries of a deferrable one may repeat.
     pub fn is_unique(&self) -> bool {
-        self.kind != IndexKind::Plain
+        self.kind != IndexKind::Plain && !self.is_deferrable()
+    }
+
+    pub fn is_deferrable(&self) -> bool {
+        self.deferral != Deferral::Never
     }
 
     pub fn is_constraint(&self) -> bool {

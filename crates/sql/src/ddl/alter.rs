@@ -10,6 +10,7 @@ use shardline_value::Result;
 
 use super::Editor;
 use super::constraint::Consequence;
+use super::deferral::deferral_of;
 use super::table::storage_option;
 use crate::bind::Binder;
 use crate::catalog::{Database, Object, Oid};
@@ -72,8 +73,15 @@ impl Editor<'_> {
                 self.retype(id, column?, definition, start)?
             }
             (Command::AT_AddConstraint, Node::Constraint(constraint)) => {
-                let consequence = self.add_constraint(id, (constraint, None))?;
+                let consequence =
+                    self.add_constraint(id, (constraint, None, deferral_of(constraint, &[])?))?;
                 self.require(id, consequence);
+            }
+            (Command::AT_AlterConstraint, Node::ATAlterConstraint(change)) => {
+                self.alter_constraint(id, change)?
+            }
+            (Command::AT_DropExpression, _) => {
+                self.drop_expression(id, column?, command.missing_ok)?
             }
             (Command::AT_DropConstraint, _) => match table.constraint_named(name) {
                 Ok(constraint) => self.drop_all(&[Object::Whole(constraint)], cascades)?,

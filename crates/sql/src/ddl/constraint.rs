@@ -8,7 +8,7 @@ use super::Editor;
 use super::rename::check_no_constraint;
 use super::table::Placed;
 use crate::access::Privilege;
-use crate::catalog::{Check, ForeignKey, Index, IndexKind, Oid, Reaction, Table};
+use crate::catalog::{Check, Deferral, ForeignKey, Index, IndexKind, Oid, Reaction, Table};
 
 use crate::parse::tree;
 use crate::{bail, bind, error, refuse};
@@ -26,15 +26,10 @@ impl Editor<'_> {
     pub(super) fn add_constraint(
         &mut self,
         id: Oid,
-        (constraint, column): Placed,
+        (constraint, column, deferral): Placed,
     ) -> Result<Consequence> {
         use ConstrType::*;
         let table = &self.schema.tables[&id];
-        if constraint.deferrable
-            || matches!(constraint.contype, CONSTR_ATTR_DEFERRABLE | CONSTR_ATTR_DEFERRED)
-        {
-            refuse!("a deferrable constraint");
-        }
         if constraint.skip_validation
             || constraint.nulls_not_distinct
             || constraint.indexname().is_some()
@@ -60,17 +55,22 @@ impl Editor<'_> {
             }
             CONSTR_PRIMARY => {
                 columns.iter().for_each(|&column| self.table(id).columns[column].not_null = true);
-                self.add_index(id, constraint.conname(), IndexKind::PrimaryKey, columns, included)?;
+                let kind = (IndexKind::PrimaryKey, deferral);
+                self.add_index(id, constraint.conname(), kind, columns, included)?;
                 Ok(Consequence::Rewrite)
             }
-            CONSTR_UNIQUE => self
-                .add_index(id, constraint.conname(), IndexKind::UniqueConstraint, columns, included)
-                .map(Consequence::Fill),
-            CONSTR_CHECK => self.add_check(id, constraint).map(|()| Consequence::CheckRows),
-            CONSTR_FOREIGN => {
-                self.add_foreign_key(id, constraint, columns).map(Consequence::CheckParents)
+            CONSTR_UNIQUE => {
+                let kind = (IndexKind::UniqueConstraint, deferral);
+                self.add_index(id, constraint.conname(), kind, columns, included)
+                    .map(Consequence::Fill)
             }
-            CONSTR_GENERATED => refuse!("a generated column"),
+            CONSTR_CHECK => self.add_check(id, constraint).map(|()| Consequence::CheckRows),
+            CONSTR_FOREIGN => self
+                .add_foreign_key(id, constraint, columns, deferral)
+                .map(Consequence::CheckParents),
+            CONSTR_GENERATED => {
+                self.generate(id, columns[0], constraint).map(|()| Consequence::Rewrite)
+            }
             _ => refuse!("this kind of constraint"),
         }
     }
@@ -79,7 +79,7 @@ impl Editor<'_> {
         &mut self,
         table: Oid,
         name: Option<&str>,
-        kind: IndexKind,
+        (kind, deferral): (IndexKind, Deferral),
         columns: Vec<usize>,
         included: Vec<usize>,
     ) -> Result<Oid> {
@@ -99,6 +99,7 @@ impl Editor<'_> {
             id,
             name,
             kind,
+            deferral,
             columns,
             space,
             options,
@@ -131,6 +132,7 @@ impl Editor<'_> {
         table: Oid,
         constraint: &Constraint,
         columns: Vec<usize>,
+        deferral: Deferral,
     ) -> Result<Oid> {
         if (constraint.fk_matchtype as u8 != b's' && columns.len() > 1)
             || !constraint.fk_del_set_cols().is_empty()
@@ -157,6 +159,13 @@ impl Editor<'_> {
         let Some(index) =
             parent.indexes.iter().find(|index| index.is_unique() && index.is_on(&parent_columns))
         else {
+            if parent.indexes.iter().any(|it| it.is_deferrable() && it.is_on(&parent_columns)) {
+                let name = &parent.name;
+                bail!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "cannot use a deferrable key for referenced table \"{name}\""
+                );
+            }
             bail!(
                 INVALID_FOREIGN_KEY,
                 "there is no unique constraint matching given keys for referenced table \"{}\"",
@@ -181,6 +190,7 @@ impl Editor<'_> {
             parent_index,
             on_delete,
             on_update,
+            deferral,
         };
         check_key_types(&self.schema.tables[&table], &self.schema.tables[&parent], &key)?;
         self.table(table).foreign_keys.push(key);

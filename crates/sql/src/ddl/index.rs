@@ -12,7 +12,7 @@ use shardline_value::{Result, Type};
 use super::Editor;
 use super::constraint::{Consequence, column_named};
 use super::table::storage_option;
-use crate::catalog::{Attribute, ElementOptions, IndexKind, Oid, Presence};
+use crate::catalog::{Attribute, Deferral, ElementOptions, IndexKind, Oid, Presence};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
 use crate::{bail, bind, refuse};
@@ -56,7 +56,8 @@ impl Editor<'_> {
             columns.push(self.derive(id, "predicate", text, Presence::Condition)?);
         }
         let kind = if create.unique { IndexKind::Unique } else { IndexKind::Plain };
-        let index = self.add_index(id, create.idxname(), kind, columns, included)?;
+        let index =
+            self.add_index(id, create.idxname(), (kind, Deferral::Never), columns, included)?;
         let table = self.table(id);
         let has_grown = table.columns.len() > width;
         let added = table.indexes.last_mut().expect("it was just added");

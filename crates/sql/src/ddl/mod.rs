@@ -8,7 +8,9 @@ mod alter;
 mod comment;
 mod constraint;
 mod database;
+mod deferral;
 mod drop;
+mod generated;
 mod grant;
 mod index;
 mod namespace;
@@ -48,6 +50,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
         let tree = Tree::parse(text)?;
         match tree.root() {
             Node::DoStmt(block) => return routine::run_block(run, block).await,
+            Node::ConstraintsSetStmt(set) => return deferral::set_constraints(run, set).await,
             node => {
                 if let Some(tag) = session::run(run, node)? {
                     return Ok(tag.into());

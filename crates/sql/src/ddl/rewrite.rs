@@ -115,7 +115,9 @@ impl Editor<'_> {
             Distribution::Default | Distribution::Reference => None,
         };
         let row_id = table.columns.iter().position(|column| column.presence == Presence::RowId);
-        let primary = table.primary_key().map(|key| key.columns.clone());
+        // The values of a deferrable key may repeat for a while.
+        let primary =
+            table.primary_key().filter(|key| key.is_unique()).map(|key| key.columns.clone());
         table.key = match primary.clone() {
             Some(mut key) => {
                 row_id.into_iter().for_each(|column| table.columns[column].retire());
@@ -123,7 +125,8 @@ impl Editor<'_> {
                 key
             }
             None => {
-                let first = chosen.or(table.visible_columns().next().map(|(position, _)| position));
+                let first = chosen.or(table.primary_key().map(|key| key.columns[0]));
+                let first = first.or(table.visible_columns().next().map(|(position, _)| position));
                 let row_id = row_id.unwrap_or_else(|| {
                     let presence = Presence::RowId;
                     table
@@ -146,7 +149,9 @@ impl Editor<'_> {
     async fn rewrite(&mut self, id: Oid, work: &Pending) -> Flow<()> {
         let mut old = work.old.clone();
         let old_spaces: Vec<_> = old.spaces().collect();
-        old.columns.iter_mut().for_each(|column| column.default = None);
+        old.columns
+            .iter_mut()
+            .for_each(|column| (column.default, column.derivation) = (None, None));
         (old.id, old.name) = (self.schema.new_oid(), String::new());
         (old.indexes, old.checks, old.foreign_keys) = Default::default();
         old.columns.iter_mut().filter(|column| column.is_derived()).for_each(Attribute::retire);

@@ -6,8 +6,9 @@ use pg_raw_parse::raw::{ConstrType, ObjectType};
 use shardline_value::{Result, Type};
 
 use super::Editor;
+use super::deferral::{deferral_of, is_attribute};
 use crate::bind::Binder;
-use crate::catalog::{Attribute, Distribution, Identity, Oid, Table};
+use crate::catalog::{Attribute, Deferral, Distribution, Identity, Oid, Table};
 use crate::execute::Flow;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
@@ -17,8 +18,8 @@ use crate::{Tag, bail, refuse};
 /// PostgreSQL's limit. It counts dropped columns too.
 const MOST_COLUMNS: usize = 1600;
 
-/// A constraint, with the column that it was written beside.
-pub type Placed<'n> = (&'n Constraint, Option<usize>);
+/// A constraint, with the column that it was written beside and when it is checked.
+pub type Placed<'n> = (&'n Constraint, Option<usize>, Deferral);
 
 impl Editor<'_> {
     pub(super) fn create_table(&mut self, create: &CreateStmt) -> Result<()> {
@@ -39,13 +40,15 @@ impl Editor<'_> {
         for element in create.table_elts() {
             match element {
                 Node::ColumnDef(column) => constraints.extend(self.add_column(id, column)?),
-                Node::Constraint(constraint) => constraints.push((constraint, None)),
+                Node::Constraint(constraint) => {
+                    constraints.push((constraint, None, deferral_of(constraint, &[])?))
+                }
                 _ => refuse!("LIKE in CREATE TABLE"),
             }
         }
         // A foreign key may refer to a key of this very table.
-        constraints.sort_by_key(|(constraint, _)| match constraint.contype {
-            ConstrType::CONSTR_PRIMARY => 0,
+        constraints.sort_by_key(|(constraint, ..)| match constraint.contype {
+            ConstrType::CONSTR_GENERATED | ConstrType::CONSTR_PRIMARY => 0,
             ConstrType::CONSTR_FOREIGN => 2,
             _ => 1,
         });
@@ -148,8 +151,11 @@ impl Editor<'_> {
             Node::Constraint(constraint) => Some(constraint),
             _ => None,
         });
-        let (mut constraints, mut others) = (constraints.peekable(), Vec::new());
-        while let Some(constraint) = constraints.next() {
+        let (constraints, mut others) = (Vec::from_iter(constraints), Vec::new());
+        for (at, &constraint) in constraints.iter().enumerate().filter(|(_, it)| !is_attribute(it))
+        {
+            let following = &constraints[at + 1..];
+            let deferral = deferral_of(constraint, following)?;
             let Table { name, columns, .. } = self.table(id);
             if matches!(constraint.contype, CONSTR_DEFAULT | CONSTR_IDENTITY)
                 && columns[position].default.is_some()
@@ -161,15 +167,15 @@ impl Editor<'_> {
                 );
             }
             match constraint.contype {
-                CONSTR_NULL | CONSTR_ATTR_NOT_DEFERRABLE | CONSTR_ATTR_IMMEDIATE => {}
+                CONSTR_NULL => {}
                 CONSTR_NOTNULL => columns[position].not_null = true,
                 CONSTR_DEFAULT => {
-                    let end = constraints.peek().map_or(usize::MAX, |next| next.location as usize);
+                    let end = following.first().map_or(usize::MAX, |next| next.location as usize);
                     let default = self.expression_after("default", constraint.location, end);
                     self.set_default(id, position, Some(&default))?;
                 }
                 CONSTR_IDENTITY => self.make_identity(id, position, constraint)?,
-                _ => others.push((constraint, Some(position))),
+                _ => others.push((constraint, Some(position), deferral)),
             }
         }
         Ok(others)
@@ -189,6 +195,9 @@ impl Editor<'_> {
         text: Option<&str>,
     ) -> Result<()> {
         let column = &self.schema.tables[&id].columns[position];
+        if column.is_generated() {
+            bail!(SYNTAX_ERROR, "column \"{}\" is a generated column", column.name);
+        }
         let assign = |binder: &mut Binder, value| binder.assigned(value, column);
         let default = text.map(|text| self.define(text, None, "DEFAULT expressions", assign));
         let default = default.transpose()?.filter(|(_, value)| *value != Expr::NULL);

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use shardline_store::{Batch, Space, changes};
+use shardline_store::{Batch, Space, Tree, changes};
 use shardline_transaction::{CommandId, Mode, PartitionId};
 use shardline_value::{Result, SqlError, Value};
 
 use super::memory::ITEM_STEPS;
+use super::scan::after_prefix;
 use super::{Flow, Run, breathe};
 use crate::catalog::{Index, Relation};
 use crate::error;
@@ -76,6 +77,8 @@ pub enum Verb {
         #[serde(with = "serde_bytes")]
         to: Vec<u8>,
     },
+    /// Fails if several keys start with this one.
+    Alone,
     /// Fails if the key is absent.
     Require(Mode),
     /// Fails if the key is present.
@@ -97,6 +100,11 @@ impl Answer {
         Answer::Rows(rows.into_iter().map(ByteBuf::from).collect())
     }
 
+    fn alone(tree: &Tree, prefix: &[u8]) -> Answer {
+        let second = tree.range(prefix, Some(&after_prefix(prefix))).nth(1);
+        second.map_or(Answer::Done, |_| Answer::Failed)
+    }
+
     pub fn into_rows(self) -> impl Iterator<Item = Vec<u8>> {
         let rows = match self {
             Answer::Rows(rows) => rows,
@@ -107,7 +115,7 @@ impl Answer {
 }
 
 impl Verb {
-    /// The answer to any verb but `Range` and `ChangedBy`, given what the key holds.
+    /// The answer to a verb that is about one key's row, given what the key holds.
     fn answer(&self, found: Option<&[u8]>) -> Answer {
         match (self, found) {
             (Verb::Get(_) | Verb::Read(_), _) => Answer::rows(found),
@@ -251,6 +259,12 @@ impl Run {
                     answers.push(Answer::Rows(rows));
                     continue;
                 }
+                Verb::Alone => {
+                    let to = after_prefix(&key);
+                    let tree = self.txn.scan(space, &key, Some(&to), Mode::Shared).await?;
+                    answers.push(Answer::alone(&tree, &key));
+                    continue;
+                }
                 Verb::Get(mode) | Verb::Read(mode) | Verb::Require(mode) => *mode,
                 Verb::ChangedBy | Verb::Insert(_) | Verb::Put(_) | Verb::Delete => Mode::Exclusive,
             };
@@ -299,6 +313,7 @@ impl Run {
                 Verb::Range { to } => {
                     Answer::rows(visible.rows.tree(space).range(&key, Some(to)).map(|(_, row)| row))
                 }
+                Verb::Alone => Answer::alone(rows.tree(space), &key),
                 Verb::Read(_) => verb.answer(visible.rows.get(space, &key)),
                 Verb::ChangedBy => {
                     self.reference_changed_by(space, &key).map_or(Answer::Done, Answer::ChangedBy)

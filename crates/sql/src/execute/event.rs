@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, Value};
 
 use super::{Boxed, Flow, Frame, Row, Run, Sink, breathe};
-use crate::catalog::Oid;
+use crate::catalog::{Deferral, Oid, Reaction, Schema};
 use crate::job;
 use crate::plan::Plan;
 
@@ -22,6 +22,24 @@ pub enum Cause {
     MissingParent { foreign_key: Oid, key: Row },
     /// A key that rows may refer to has been deleted, or changed to `new`.
     LostParent { foreign_key: Oid, key: Row, new: Option<Row> },
+    /// A deferrable unique index has had this row's values twice.
+    Duplicate { index: Oid, row: Row },
+}
+
+impl Cause {
+    /// The constraint that says when it is handled. Actions, unlike checks, are never deferred.
+    fn deferral(&self, schema: &Schema) -> Option<(Oid, Deferral)> {
+        let constraint = match self {
+            Cause::MissingParent { foreign_key: id, .. } | Cause::Duplicate { index: id, .. } => {
+                *id
+            }
+            Cause::LostParent { foreign_key, new, .. } => {
+                let (_, key) = schema.foreign_key(*foreign_key)?;
+                (key.reaction(new.is_none()) == Reaction::NoAction).then_some(key.id)?
+            }
+        };
+        Some((constraint, schema.deferral_of(constraint)))
+    }
 }
 
 /// Drops the events of a statement that has failed.
@@ -43,10 +61,17 @@ impl Run {
 
     /// Does a statement's work under a snapshot, and then handles its events.
     pub(super) async fn in_command<T>(&self, work: impl AsyncFnOnce() -> Flow<T>) -> Flow<T> {
+        self.with_events(async || {
+            let _snapshot = self.take_snapshot()?;
+            work().await
+        })
+        .await
+    }
+
+    /// Does some work, and then handles the events that it has queued.
+    pub(super) async fn with_events<T>(&self, work: impl AsyncFnOnce() -> Flow<T>) -> Flow<T> {
         let queued = Queued { run: self, start: self.events.borrow().len() };
-        let snapshot = self.take_snapshot()?;
         let result = work().await?;
-        drop(snapshot);
         self.handle_events(queued.start).await?;
         Ok(result)
     }
@@ -73,7 +98,7 @@ impl Run {
             while self.events.borrow().len() > start {
                 let events = self.events.borrow_mut().split_off(start);
                 for event in events {
-                    self.handle_reference(&event).await?;
+                    self.handle(event).await?;
                     breathe!(self, 8);
                 }
             }
@@ -81,9 +106,25 @@ impl Run {
         })
     }
 
-    /// Ends the reply to a piece: its events if it has any, then their length or else one zero.
-    pub(super) fn append_events(&self, reply: &mut Vec<u8>) {
-        let events = self.events.take();
+    async fn handle(&self, event: Event) -> Flow<()> {
+        let database = self.database();
+        if let Some((constraint, deferral)) = event.cause.deferral(&database.schema)
+            && self.is_deferred(constraint, deferral)
+        {
+            self.defer_event(event);
+            return Ok(());
+        }
+        match &event.cause {
+            Cause::MissingParent { foreign_key, key } => self.check_parent(*foreign_key, key).await,
+            Cause::LostParent { foreign_key, key, new } => {
+                self.lose_parent(*foreign_key, key, new.as_deref()).await
+            }
+            Cause::Duplicate { index, row } => self.check_unique(*index, row).await,
+        }
+    }
+
+    /// Ends the reply to a piece or a call: its events if it has any, then their length or else one zero.
+    pub(super) fn append_events(events: &[Event], reply: &mut Vec<u8>) {
         if !events.is_empty() {
             let bytes = job::encode(&events);
             reply.extend(bytes.iter().chain(&(bytes.len() as u64).to_le_bytes()));
@@ -95,12 +136,19 @@ impl Run {
 
     /// Queues the events of a piece, and gives the rest of its reply.
     pub(super) fn take_events<'r>(&self, reply: &'r [u8]) -> Result<&'r [u8]> {
-        let [rest @ .., 1] = reply else { return Ok(&reply[..reply.len().saturating_sub(1)]) };
+        let (rows, events) = Run::split_events(reply)?;
+        self.events.borrow_mut().extend(events);
+        Ok(rows)
+    }
+
+    pub(super) fn split_events(reply: &[u8]) -> Result<(&[u8], Vec<Event>)> {
+        let [rest @ .., 1] = reply else {
+            return Ok((&reply[..reply.len().saturating_sub(1)], Vec::new()));
+        };
         let parts = rest.split_last_chunk().and_then(|(rest, length)| {
             rest.split_at_checked(rest.len().checked_sub(u64::from_le_bytes(*length) as usize)?)
         });
         let (rows, events) = parts.ok_or_else(|| SqlError::internal("malformed reply"))?;
-        self.events.borrow_mut().extend(job::decode::<Vec<Event>>(events)?);
-        Ok(rows)
+        Ok((rows, job::decode(events)?))
     }
 }

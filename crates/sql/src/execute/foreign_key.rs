@@ -9,9 +9,9 @@ use shardline_transaction::Mode;
 use shardline_value::{Result, SqlError, Type, Value};
 
 use super::access::{Answer, Spot, Verb};
-use super::event::{Cause, Event};
+use super::event::Cause;
 use super::{Change, Flow, Row, Run};
-use crate::catalog::{ForeignKey, Reaction, Relation, Schema, Table};
+use crate::catalog::{ForeignKey, Oid, Reaction, Relation, Schema, Table};
 use crate::parse::lexer::quote_name;
 use crate::plan::Operator;
 use crate::{error, refuse};
@@ -81,27 +81,33 @@ impl Run {
         Ok(())
     }
 
-    pub(super) async fn handle_reference(&self, event: &Event) -> Flow<()> {
-        let (Cause::MissingParent { foreign_key, key: old }
-        | Cause::LostParent { foreign_key, key: old, .. }) = &event.cause;
+    pub(super) async fn check_parent(&self, foreign_key: Oid, values: &[Value]) -> Flow<()> {
         let database = self.database();
-        let Some((child, key)) = database.schema.foreign_key(*foreign_key) else { return Ok(()) };
-        let parent = database.relation(key.parent)?;
+        let Some((child, key)) = database.schema.foreign_key(foreign_key) else { return Ok(()) };
+        let (parent, child) = (database.relation(key.parent)?, database.relation(child.id)?);
+        // The row itself may have gone by now. Only the coordinator can search for it.
+        if self.has_parent(&parent, key, values).await?
+            || self.is_coordinator
+                && !self
+                    .act_on_children(&parent, &child.table, key, Action::Find, values.to_vec())
+                    .await?
+        {
+            return Ok(());
+        }
+        Err(self.orphan(&child, key, &spread(&child, &key.columns, values.iter().cloned())).into())
+    }
+
+    pub(super) async fn lose_parent(
+        &self,
+        foreign_key: Oid,
+        old: &Row,
+        new: Option<&[Value]>,
+    ) -> Flow<()> {
+        let database = self.database();
+        let Some((child, key)) = database.schema.foreign_key(foreign_key) else { return Ok(()) };
+        let (parent, reaction) = (database.relation(key.parent)?, key.reaction(new.is_none()));
         let act =
             async |action, values| self.act_on_children(&parent, child, key, action, values).await;
-        let Cause::LostParent { new, .. } = &event.cause else {
-            // The row itself may have gone by now. Only the coordinator can search for it.
-            if self.has_parent(&parent, key, old).await?
-                || self.is_coordinator && !act(Action::Find, old.clone()).await?
-            {
-                return Ok(());
-            }
-            let child = database.relation(child.id)?;
-            return Err(self
-                .orphan(&child, key, &spread(&child, &key.columns, old.iter().cloned()))
-                .into());
-        };
-        let reaction = if new.is_some() { key.on_update } else { key.on_delete };
         let action = match (reaction, new) {
             (Reaction::NoAction | Reaction::Restrict, _) => None,
             (Reaction::SetNull, _) => Some((Action::Set("NULL"), old.clone())),

@@ -267,7 +267,11 @@ impl Run {
         let frame = self.frame(arguments);
         // If the place cannot be worked out, the function will meet that error at its proper time.
         let partition = match function.footprint.reach() {
-            Reach::One(place) if self.is_coordinator && !self.has_older_references() => {
+            Reach::One(place)
+                if self.is_coordinator
+                    && !self.has_older_references()
+                    && !self.has_constraint_modes() =>
+            {
                 frame.eval(place, &[]).ok()
             }
             Reach::One(_) | Reach::Nowhere | Reach::Many => None,
@@ -291,10 +295,16 @@ impl Run {
             true => self.send_write(partition, &job, &function.finality)?.await,
             false => self.send(partition, &job)?.await,
         };
-        if !matches!(reply, Err(Halt::Abort(_))) {
-            function.credit.record(reply.is_ok());
-        }
-        Ok(job::decode(&reply.map_err(stop)?)?)
+        let reply = reply.map_err(stop).inspect_err(|stop| {
+            if matches!(stop, Stop::Error(_)) {
+                function.credit.record(false);
+            }
+        })?;
+        // The function has handled all its events but those that are deferred.
+        let (result, events) = Run::split_events(&reply)?;
+        function.credit.record(events.is_empty());
+        events.into_iter().for_each(|event| self.defer_event(event));
+        Ok(job::decode(result)?)
     }
 
     fn piece_job<'a>(

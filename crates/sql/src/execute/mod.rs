@@ -11,6 +11,7 @@
 
 mod access;
 mod aggregate;
+mod deferred;
 mod escrow;
 mod eval;
 mod event;
@@ -129,6 +130,7 @@ pub struct Run {
     references: RefCell<Vec<snapshot::References>>,
     /// Those of the statements that are running, the innermost's last.
     events: RefCell<Vec<event::Event>>,
+    deferred: RefCell<Option<deferred::Deferred>>,
     demand: Cell<lazy::Demand>,
     /// Lent to each statement for its key and its row.
     scratch: Cell<Vec<u8>>,
@@ -145,6 +147,7 @@ pub struct Attempt<'a> {
     run: &'a Run,
     savepoint: Savepoint,
     reference_changes: Vec<usize>,
+    deferred: Option<deferred::Deferred>,
     assigned: Assigned,
     cursors: usize,
     effects: usize,
@@ -155,6 +158,7 @@ impl Attempt<'_> {
     pub fn undo(self) -> Result<()> {
         self.run.txn.roll_back(&self.savepoint);
         self.run.cursors.borrow_mut().roll_back_to(self.cursors);
+        self.run.deferred.replace(self.deferred.clone());
         self.run.forget_reference_changes(&self.reference_changes);
         self.run.backend.iter().for_each(|backend| backend.undo_effects(self.effects));
         self.run.replace_settings(self.assigned.clone());
@@ -203,6 +207,7 @@ impl Run {
     /// Replaces the schema for the rest of the transaction, and for everyone once that commits.
     pub async fn change_schema(&self, schema: &Schema, dropped: &[Space]) -> Flow<()> {
         self.check_writable("a change of schema")?;
+        self.check_no_events(schema)?;
         let mut changes = Batch::new();
         schema.save(&mut changes);
         // The space may have been a reference table's.
@@ -251,6 +256,7 @@ impl Run {
             run: self,
             savepoint: self.txn.savepoint(),
             cursors: self.cursors.borrow().savepoint(),
+            deferred: self.deferred.borrow().clone(),
             reference_changes: self.count_reference_changes(),
             assigned: self.assigned.borrow().clone(),
             effects: self.backend.as_ref().map_or(0, |backend| backend.savepoint()),

@@ -289,7 +289,7 @@ impl Run {
         let ranges = prefixes.into_iter().map(|(prefix, partition)| {
             let to = (!is_whole_key).then(|| match &high {
                 Some((value, inclusive)) => extended(&prefix, value, *inclusive),
-                None => [&prefix[..], &[AFTER_ALL]].concat(),
+                None => after_prefix(&prefix),
             });
             let from = low.as_ref().map(|(value, inclusive)| extended(&prefix, value, !inclusive));
             KeyRange { from: from.unwrap_or(prefix), to, partition }
@@ -304,4 +304,9 @@ fn extended(prefix: &[u8], value: &Value, is_after: bool) -> Vec<u8> {
     key::encode(value, &mut bytes);
     bytes.extend(is_after.then_some(AFTER_ALL));
     bytes
+}
+
+/// What follows all the keys that start with these values.
+pub(super) fn after_prefix(prefix: &[u8]) -> Vec<u8> {
+    [prefix, &[AFTER_ALL]].concat()
 }

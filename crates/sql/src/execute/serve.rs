@@ -51,6 +51,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         latest_write: Cell::default(),
         references: RefCell::default(),
         events: RefCell::default(),
+        deferred: RefCell::default(),
         demand: Cell::default(),
         scratch: Cell::default(),
         work: Cell::default(),
@@ -58,14 +59,14 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         txn,
         engine,
     };
-    let is_piece = matches!(job, Job::Piece { .. });
+    let has_events = !matches!(job, Job::Accesses { .. });
     let answer = match job {
-        Job::Script { steps, sequences, is_only_step, .. } => {
+        Job::Script { steps, sequences, is_only_step, commits, .. } => {
             if run.backend.as_ref().is_some_and(|backend| !backend.restart_step()) {
                 let message = "could not run the statement again, since it has released a lock";
                 return Err(fail(error!(SERIALIZATION_FAILURE, "{message}")));
             }
-            let reply = run.script(steps, &sequences, is_only_step).await;
+            let reply = run.script(steps, &sequences, is_only_step, commits).await;
             if let (Err(Halt::Abort(_)), Some(backend)) = (&reply, &run.backend) {
                 // It may now wait for the winner of a conflict, who may want these locks.
                 backend.undo_effects(0);
@@ -88,10 +89,12 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         },
     };
     let answer = answer.and_then(|mut reply| {
-        if header.is_assumed && !run.events.borrow().is_empty() {
+        let mut events = run.events.take();
+        events.extend(run.take_deferred());
+        if header.is_assumed && !events.is_empty() {
             return Err(misjudged());
-        } else if is_piece {
-            run.append_events(&mut reply);
+        } else if has_events {
+            Run::append_events(&events, &mut reply);
         }
         Ok(reply)
     });
@@ -162,6 +165,7 @@ impl Run {
         steps: SmallVec<[Step<'_>; 1]>,
         sequences: &Sequences,
         is_only_step: bool,
+        commits: bool,
     ) -> Result<Vec<u8>, Halt> {
         let settings = self.settings();
         self.sequences.replace(sequences.clone());
@@ -172,22 +176,33 @@ impl Run {
         if is_whole && let Some(spaces) = self.plan_reads(&steps) {
             Box::pin(self.txn.freeze(&spaces)).await?;
         }
-        for step in steps {
+        if !is_whole {
+            self.resume_deferred();
+        }
+        let end = (is_whole || commits).then_some(None);
+        for step in steps.into_iter().map(Some).chain(end) {
+            let is_end = step.is_none();
             let outcome = match step {
-                Step::Statement { key, shape, values } => {
+                None if self.deferred.borrow().is_none() => break,
+                None => guard_future(Box::pin(self.finish_deferred()).as_mut())
+                    .await
+                    .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
+                    .map(|()| outcome("COMMIT".into())),
+                Some(Step::Statement { key, shape, values }) => {
                     let statement =
                         pin!(self.statement(key, shape, values.into_owned(), &mut size));
                     guard_future(statement)
                         .await
                         .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
                 }
-                Step::Freeze => Box::pin(self.freeze_everything()).await,
+                Some(Step::Freeze) => Box::pin(self.freeze_everything()).await,
             };
             match outcome {
                 Ok(_) | Err(Stop::Error(_)) if size.is_exceeded() || self.needs_gateway.get() => {
                     let reply = Reply { needs_gateway: true, ..Reply::default() };
                     return Err(Halt::Error(job::encode(&reply)));
                 }
+                Ok(_) if is_end => reply.notices = self.notices.take(),
                 Ok(outcome) => {
                     reply.outcomes.push(Outcome { notices: self.notices.take(), ..outcome })
                 }
@@ -198,6 +213,7 @@ impl Run {
                 }
             }
         }
+        reply.has_deferred_events = !is_whole && self.suspend_deferred();
         self.note_finality(true);
         if !is_whole && reply.error.is_none() {
             reply.cursors = self.cursors.borrow_mut().take_all();

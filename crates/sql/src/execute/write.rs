@@ -6,11 +6,12 @@
 use shardline_transaction::Mode;
 use shardline_value::{Result, SqlError, Value};
 
-use super::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb, check_size};
+use super::access::{Access, Answer, Place, ROWS_AN_ACCESS, Spot, Verb, check_size};
+use super::event::Cause;
 use super::operators::Seen;
 use super::{Buffer, Flow, Frame, Row, Run, ShortRow, Sink, breathe};
 use crate::access::Privilege;
-use crate::catalog::{ForeignKey, Index, Relation};
+use crate::catalog::{ForeignKey, Index, Oid, Relation};
 use crate::error;
 use crate::plan::{Action, Credit, Expr, Plan, Write};
 
@@ -37,6 +38,8 @@ impl<'a> Change<'a> {
 enum Guard<'a> {
     Key,
     Unique(&'a Index),
+    /// A deferrable unique index.
+    Alone(&'a Index),
     Parent(&'a ForeignKey),
 }
 
@@ -282,6 +285,33 @@ impl Run {
     ) {
         let spot = Spot::of_entry(self, relation, index, row);
         edits.push(spot, Verb::Insert(relation.key(row)), row, Guard::Unique(index));
+        if index.is_deferrable() && !index.columns.iter().any(|&column| row[column].is_null()) {
+            edits.push(
+                self.entries_like(relation, index, row),
+                Verb::Alone,
+                row,
+                Guard::Alone(index),
+            );
+        }
+    }
+
+    fn entries_like(&self, relation: &Relation, index: &Index, row: &[Value]) -> Spot {
+        Spot {
+            key: relation.index_prefix(index, row),
+            ..Spot::of_entry(self, relation, index, row)
+        }
+    }
+
+    /// Looks again at a value that a deferrable index has had twice.
+    pub(super) async fn check_unique(&self, index: Oid, row: &[Value]) -> Flow<()> {
+        let database = self.database();
+        let Some((table, index)) = database.schema.index(index) else { return Ok(()) };
+        let relation = database.relation(table.id)?;
+        let probe = self.entries_like(&relation, index, row).access(Verb::Alone);
+        match self.exchange(vec![probe]).await?[..] {
+            [Answer::Failed] => Err(self.duplicate(&relation, row, Some(index)).into()),
+            _ => Ok(()),
+        }
     }
 
     async fn require_parents<'a>(
@@ -306,7 +336,11 @@ impl Run {
         for failure in self.apply(edits.accesses, credit).await? {
             match edits.purposes[failure] {
                 (row, Guard::Key) => return Err(self.duplicate(relation, row, None).into()),
-                (row, Guard::Unique(index)) => {
+                (row, Guard::Alone(index)) if self.has_snapshot() => {
+                    let row = row[..relation.width()].to_vec();
+                    self.queue(relation.table.id, Cause::Duplicate { index: index.id, row });
+                }
+                (row, Guard::Unique(index) | Guard::Alone(index)) => {
                     return Err(self.duplicate(relation, row, Some(index)).into());
                 }
                 (row, Guard::Parent(key)) => self.miss_parent(relation, key, row)?,

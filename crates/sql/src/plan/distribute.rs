@@ -296,7 +296,8 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
 /// The value that the first new row is distributed by, if it is known without making the row.
 pub fn first_new_value<'a>(table: &Table, rows: &'a Plan) -> Option<&'a Expr> {
     let Operator::Values(rows) = &rows.operator else { return None };
-    Some(&rows.first()?[table.distribution_column()?]).filter(|value| value.is_steady())
+    let column = table.distribution_column().filter(|&it| !table.columns[it].is_generated())?;
+    Some(&rows.first()?[column]).filter(|value| value.is_steady())
 }
 
 /// The same, if it goes for all the new rows.

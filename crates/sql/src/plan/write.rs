@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Credit, Escrow, Expr};
-use crate::catalog::{ForeignKey, Oid, Schema, Table};
+use crate::catalog::{Deferral, ForeignKey, Oid, Schema, Table};
 
 /// Changes one row of a table for each input row, which starts with the table's columns: the new
 /// ones for an insert, else the old ones. It yields the input rows as they are after the change.
@@ -75,13 +75,25 @@ impl Write {
     /// Whether it concerns nothing but the stored row itself.
     pub fn is_self_contained(&self, table: &Table) -> bool {
         !self.assigns_any(&table.key)
+            && !self.assignments.iter().any(|(column, _)| table.columns[*column].is_generated())
             && !table.indexes.iter().any(|index| self.assigns_any(&index.columns))
             && !table.foreign_keys.iter().any(|key| self.assigns_any(&key.columns))
     }
 
     /// Whether it may leave anything to be done at the end of its statement.
     pub fn queues_events(&self, schema: &Schema) -> bool {
+        let table = &schema.tables[&self.table];
+        let may_wait = |deferral, columns| deferral != Deferral::Never && self.adds(columns);
         schema.references_to(self.table).any(|(_, key)| self.removes(&key.parent_columns))
+            || table.foreign_keys.iter().any(|key| may_wait(key.deferral, &key.columns))
+            || table.indexes.iter().any(|index| {
+                may_wait(index.deferral, &index.columns) || may_wait(index.deferral, &table.key)
+            })
+    }
+
+    /// Whether it may put new values of these columns in the table.
+    fn adds(&self, columns: &[usize]) -> bool {
+        self.inserts() || self.assigns_any(columns)
     }
 
     /// Whether it may take values of these columns out of the table.
@@ -92,7 +104,7 @@ impl Write {
     /// Whether all that it reads and writes for a row is on that row's partition.
     pub fn stays_beside_row(&self, schema: &Schema, table: &Table) -> bool {
         let Some(distribution) = table.distribution_column() else { return false };
-        let adds = |columns: &[usize]| self.inserts() || self.assigns_any(columns);
+        let adds = |columns: &[usize]| self.adds(columns);
         let removes = |columns: &[usize]| self.removes(columns);
         let moves_entry = |columns| adds(columns) || removes(columns) || removes(&table.key);
         let is_near = |key| is_parent_near(schema, distribution, key);

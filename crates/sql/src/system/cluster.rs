@@ -18,8 +18,12 @@ pub fn tables() -> Vec<SystemTable> {
             "table_name name, distribution_column name",
             distributions,
         ),
-        SystemTable::new("shardline_dump", "step text, sql text, partitions int4 null", dump::rows)
-            .restricted(),
+        SystemTable::new(
+            "shardline_dump",
+            "step text, sql text, partitions int4 null, columns text null",
+            dump::rows,
+        )
+        .restricted(),
         SystemTable::new(
             "shardline_nodes",
             "name text, machine text, state text, sql_address text, http_address text,

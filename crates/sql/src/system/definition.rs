@@ -4,8 +4,8 @@
 use shardline_value::{Type, quote_identifier};
 
 use crate::catalog::{
-    Attribute, Check, ForeignKey, Index, IndexKind, Oid, Parameter, Reaction, Returns, Routine,
-    Schema, Table, View,
+    Attribute, Check, Deferral, ForeignKey, Index, IndexKind, Oid, Parameter, Reaction, Returns,
+    Routine, Schema, Table, View,
 };
 
 #[derive(Clone, Copy)]
@@ -41,6 +41,14 @@ impl<'a> Constraint<'a> {
         self.parts().1
     }
 
+    pub fn deferral(self) -> Deferral {
+        match self {
+            Constraint::Key(Index { deferral, .. })
+            | Constraint::Foreign(ForeignKey { deferral, .. }) => *deferral,
+            Constraint::Check(_) => Deferral::Never,
+        }
+    }
+
     pub fn columns(self) -> &'a [usize] {
         self.parts().2
     }
@@ -52,7 +60,7 @@ pub fn of_constraint(schema: &Schema, table: &Table, constraint: Constraint) -> 
         Constraint::Key(key) => of_included(table, key),
         Constraint::Check(_) | Constraint::Foreign(_) => String::new(),
     };
-    match constraint {
+    let definition = match constraint {
         Constraint::Key(key) if key.kind == IndexKind::PrimaryKey => {
             format!("PRIMARY KEY {columns}{included}")
         }
@@ -68,7 +76,8 @@ pub fn of_constraint(schema: &Schema, table: &Table, constraint: Constraint) -> 
                 of_reaction("DELETE", key.on_delete),
             )
         }
-    }
+    };
+    definition + constraint.deferral().sql()
 }
 
 fn of_reaction(event: &str, reaction: Reaction) -> String {
@@ -100,7 +109,7 @@ pub fn of_index(schema: &Schema, table: &Table, index: &Index, qualifies: bool) 
     let condition = condition.map(|column| of_element(schema, &table.columns[column]));
     format!(
         "CREATE {}INDEX {} ON {} USING {} ({}){}{}",
-        if index.is_unique() { "UNIQUE " } else { "" },
+        if index.kind != IndexKind::Plain { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
         if qualifies {
             schema.qualify(table.namespace, &table.name)
@@ -123,7 +132,7 @@ fn of_included(table: &Table, index: &Index) -> String {
 
 /// A column or an expression of an index.
 pub fn of_element(schema: &Schema, column: &Attribute) -> String {
-    let expression = column.derivation.as_ref().map(|it| it.expression(schema));
+    let expression = column.index_expression().map(|it| it.expression(schema));
     expression.unwrap_or_else(|| quote_identifier(&column.name).into_owned())
 }
 

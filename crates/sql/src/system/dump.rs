@@ -3,7 +3,7 @@
 //! Its rows come in the order in which a restore needs them, and `step` says what each one is:
 //!
 //! - `before`: a statement to run while the tables are empty;
-//! - `rows`: the name of a table, with the number of partitions to read it by, if it has any;
+//! - `rows`: the name of a table, with the `columns` to copy, and any `partitions` to read it by;
 //! - `after`: a statement to run once the rows are in;
 //! - `database`: the name of another database, which has a dump of its own;
 //! - `ask`: a query for such a statement, since only a sequence's counter knows where it stands.
@@ -34,7 +34,9 @@ pub fn rows(run: &Run) -> Vec<Record> {
     let mut rows: Vec<_> = before(schema).into_iter().map(|sql| row("before", sql)).collect();
     for table in schema.tables.values() {
         let partitions = (!table.is_reference()).then(|| run.partitions().count() as i64);
-        rows.push(record! { step: "rows", sql: schema.show(table.id), partitions: partitions });
+        let stored = table.visible_columns().filter(|(_, column)| !column.is_generated());
+        let columns = list(stored.map(|(_, column)| &*column.name));
+        rows.push(record! { step: "rows", sql: schema.show(table.id), partitions: partitions, columns: columns });
     }
     for table in schema.tables.values() {
         let keys = table.foreign_keys.iter();
@@ -275,6 +277,9 @@ fn bare_table(schema: &Schema, table: &Table) -> String {
         let mut sql = format!("{} {}", name(&column.name), column.ty);
         if column.not_null {
             sql += " NOT NULL";
+        }
+        if let Some(expression) = &column.derivation {
+            sql += &format!(" GENERATED ALWAYS AS ({}) STORED", expression.expression(schema));
         }
         let sequence = schema.sequences.values().find(|s| s.owner == Some((table.id, position)));
         if let (Some(identity), Some(sequence)) = (column.identity, sequence) {

@@ -1,0 +1,122 @@
+//! The events of deferred constraints, which wait for the end of the transaction.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use shardline_value::Result;
+
+use super::event::Event;
+use super::{Flow, Run};
+use crate::bail;
+use crate::catalog::{Deferral, Oid, Schema};
+use crate::job;
+
+/// Cheap to copy, since each savepoint and each step of an interactive transaction keeps a copy.
+#[derive(Clone, Default)]
+pub(super) struct Deferred {
+    /// Shared with the earlier copies. Only the first `count` are this one's.
+    log: Rc<RefCell<Vec<Event>>>,
+    count: usize,
+    /// What `SET CONSTRAINTS` has said of all constraints, and since then of single ones.
+    all: Option<bool>,
+    named: Rc<BTreeMap<Oid, bool>>,
+}
+
+impl Run {
+    fn with_deferred<T>(&self, act: impl FnOnce(&mut Deferred) -> T) -> T {
+        act(self.deferred.borrow_mut().get_or_insert_default())
+    }
+
+    pub(super) fn is_deferred(&self, constraint: Oid, deferral: Deferral) -> bool {
+        let chosen = |it: &Deferred| it.named.get(&constraint).copied().or(it.all);
+        let chosen = self.deferred.borrow().as_ref().and_then(chosen);
+        deferral != Deferral::Never && chosen.unwrap_or(deferral == Deferral::InitiallyDeferred)
+    }
+
+    /// Whether `SET CONSTRAINTS` has been used, which other partitions do not know.
+    #[inline]
+    pub(super) fn has_constraint_modes(&self) -> bool {
+        self.deferred.borrow().as_ref().is_some_and(|it| it.all.is_some() || !it.named.is_empty())
+    }
+
+    pub(super) fn defer_event(&self, event: Event) {
+        self.with_deferred(|deferred| {
+            let mut log = deferred.log.borrow_mut();
+            log.truncate(deferred.count);
+            log.push(event);
+            deferred.count += 1;
+        });
+    }
+
+    pub(super) fn take_deferred(&self) -> Vec<Event> {
+        let Some(deferred) = &mut *self.deferred.borrow_mut() else { return Vec::new() };
+        let (log, count) = (std::mem::take(&mut deferred.log), std::mem::take(&mut deferred.count));
+        match Rc::try_unwrap(log) {
+            Ok(log) => log.into_inner().into_iter().take(count).collect(),
+            Err(shared) => shared.borrow()[..count].to_vec(),
+        }
+    }
+
+    /// `SET CONSTRAINTS`, for `ALL` if none is listed. The events that are due then are handled.
+    pub async fn set_constraints(&self, listed: &[Oid], is_deferred: bool) -> Flow<()> {
+        self.with_deferred(|deferred| match listed {
+            [] => (deferred.all, deferred.named) = (Some(is_deferred), Rc::default()),
+            _ => {
+                Rc::make_mut(&mut deferred.named).extend(listed.iter().map(|&id| (id, is_deferred)))
+            }
+        });
+        if is_deferred {
+            return Ok(());
+        }
+        self.with_events(async || {
+            self.take_deferred().into_iter().for_each(|event| self.queue(event.table, event.cause));
+            Ok(())
+        })
+        .await
+    }
+
+    /// Handles all that is left, before a commit.
+    pub(super) async fn finish_deferred(&self) -> Flow<()> {
+        // A trigger may defer constraints again.
+        while self.deferred.borrow().as_ref().is_some_and(|deferred| deferred.count > 0) {
+            self.set_constraints(&[], false).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes up what the earlier steps of an interactive transaction have left.
+    pub(super) fn resume_deferred(&self) {
+        let state = self.txn.engine_state();
+        self.deferred.replace(state.and_then(|state| state.downcast_ref().cloned()));
+    }
+
+    /// Says whether the commit will have anything to handle.
+    pub(super) fn suspend_deferred(&self) -> bool {
+        let Some(deferred) = self.deferred.take() else { return false };
+        let has_events = deferred.count > 0;
+        self.txn.set_engine_state(Rc::new(deferred));
+        has_events
+    }
+
+    /// An event holds values in the layout that its table had when it was queued.
+    pub(super) fn check_no_events(&self, new: &Schema) -> Result<()> {
+        let mut tables = Vec::from_iter(self.events.borrow().iter().map(|event| event.table));
+        if let Some(deferred) = &*self.deferred.borrow() {
+            tables.extend(deferred.log.borrow()[..deferred.count].iter().map(|event| event.table));
+        }
+        tables.sort_unstable();
+        tables.dedup();
+        let old = &self.database().schema;
+        for table in tables.iter().filter_map(|id| old.tables.get(id)) {
+            if job::encode(&Some(table)) != job::encode(&new.tables.get(&table.id)) {
+                let name = &table.name;
+                bail!(
+                    OBJECT_IN_USE,
+                    "cannot change table \"{name}\" because it has pending trigger events"
+                );
+            }
+        }
+        Ok(())
+    }
+}

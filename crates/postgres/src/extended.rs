@@ -388,7 +388,10 @@ pub fn decode(bytes: Option<&[u8]>, format: Format, ty: Type, cx: &Context) -> R
 }
 
 fn declared_type(oid: u32) -> Result<Type> {
-    let ty = if oid == 0 { Some(Type::UNKNOWN) } else { Type::from_oid(oid) };
+    // A connection has no schema, so a user's type is inferred from the parameter's use.
+    const FIRST_USER_OID: u32 = 16384;
+    let ty =
+        if oid == 0 || oid >= FIRST_USER_OID { Some(Type::UNKNOWN) } else { Type::from_oid(oid) };
     ty.ok_or_else(|| SqlError::unsupported(format!("a parameter of the type with OID {oid}")))
 }
 

@@ -138,15 +138,10 @@ fn planning_at_the_gateway_obeys_the_timeout_and_cancel_requests() {
 }
 
 #[test]
-fn empty_rows_and_nested_arrays_are_refused() {
+fn empty_rows_are_refused() {
     let cluster = Cluster::start(1);
     let mut client = cluster.connect(0);
-    client.batch_execute("CREATE TABLE tags (k int[] PRIMARY KEY)").unwrap();
-    for sql in [
-        "SELECT ROW() IN (SELECT)",
-        "SELECT ROW() = ALL (SELECT)",
-        "INSERT INTO tags VALUES (ARRAY(SELECT ARRAY[1000, 2]))",
-    ] {
+    for sql in ["SELECT ROW() IN (SELECT)", "SELECT ROW() = ALL (SELECT)"] {
         assert_eq!(code_of(&mut client, sql), "0A000", "{sql}");
     }
 }

@@ -30,13 +30,14 @@ mod system;
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use engine::SqlEngine;
 pub use parse::{Control, Copy, CursorCommand, Modes, Query, Statement};
-pub use reply::{Column, Notice, Outcome, Reply, Severity, Tag};
+pub use reply::{Notice, Outcome, Reply, Severity, Tag};
 pub use script::{Prepared, Script};
 pub use session::{
     Assigned, Assignment, Backend, Commit, Cursor, CursorOptions, Cursors, Direction, Identity,
     MOST_SESSIONS, Notification, Registration, Scopes, Sequences, Session, Sessions, Settings,
     State, TransactionModes, boolean, on_or_off,
 };
+pub use shardline_value::Column;
 
 /// Builds an error from the name of its SQLSTATE and a format string.
 macro_rules! error {

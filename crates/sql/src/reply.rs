@@ -4,7 +4,7 @@ use std::fmt;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use shardline_value::{SqlError, Type, Value};
+use shardline_value::{Column, SqlError, Value};
 
 use crate::{Assigned, Cursor, Sequences};
 
@@ -51,12 +51,6 @@ pub struct Outcome {
     pub rows: Vec<Vec<Value>>,
     #[serde(with = "shardline_value::one_by_one")]
     pub notices: Vec<Notice>,
-}
-
-#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
-pub struct Column {
-    pub name: String,
-    pub ty: Type,
 }
 
 /// What a statement did. It displays as PostgreSQL's command tag.

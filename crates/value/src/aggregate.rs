@@ -7,8 +7,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::cast::{check_float, narrow};
+use crate::function::json::{check_keys, json, jsonb};
+use crate::json::{write_object, write_value};
 use crate::overload::{Parameter, choose, shared_element};
-use crate::{Interval, Numeric, Resolved, Result, SqlError, Type, Value};
+use crate::{
+    Context, Interval, Numeric, Resolved, Result, SqlError, SqlState, Type, Value, array, work,
+};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Aggregate {
@@ -28,7 +32,14 @@ enum Operation {
     BitXor,
     Join,
     Collect,
-    Spread { of_sample: bool, root: bool },
+    /// `array_agg` of arrays.
+    Stack,
+    JsonArray,
+    JsonObject,
+    Spread {
+        of_sample: bool,
+        root: bool,
+    },
 }
 
 fn operation(name: &str) -> Option<Operation> {
@@ -43,6 +54,8 @@ fn operation(name: &str) -> Option<Operation> {
         "bit_xor" => Operation::BitXor,
         "string_agg" => Operation::Join,
         "array_agg" => Operation::Collect,
+        "json_agg" | "jsonb_agg" => Operation::JsonArray,
+        "json_object_agg" | "jsonb_object_agg" => Operation::JsonObject,
         "variance" | "var_samp" => Operation::Spread { of_sample: true, root: false },
         "var_pop" => Operation::Spread { of_sample: false, root: false },
         "stddev" | "stddev_samp" => Operation::Spread { of_sample: true, root: true },
@@ -58,10 +71,10 @@ pub fn is_aggregate(name: &str) -> bool {
 /// `count(*)` is `count` with no arguments.
 pub fn resolve_aggregate(name: &str, arguments: &[Type]) -> Result<Resolved<Aggregate>> {
     let missing = || crate::NoOverload::Missing.for_function(name, arguments);
-    let operation = operation(name).ok_or_else(missing)?;
-    if operation == Operation::Collect && arguments.iter().any(|t| t.element().is_some()) {
-        return Err(SqlError::unsupported("an array of arrays"));
-    }
+    let operation = match operation(name).ok_or_else(missing)? {
+        Operation::Collect if arguments.iter().any(|t| t.element().is_some()) => Operation::Stack,
+        operation => operation,
+    };
     let overloads = overloads(name, operation);
     let candidates = overloads.iter().map(|overload| (overload, &overload.0[..])).collect();
     let (parameters, result) =
@@ -96,15 +109,22 @@ fn overloads(name: &str, operation: Operation) -> Vec<(Vec<Parameter>, Parameter
         Operation::Average => each(&[&INTEGERS, &FRACTIONS, &[Type::INTERVAL]], mean),
         Operation::Spread { .. } => each(&[&INTEGERS, &FRACTIONS], mean),
         Operation::Min | Operation::Max if matches!(name, "min" | "max") => {
-            let others = [Type::TEXT, Type::BPCHAR, Type::OID];
+            let others =
+                [Type::TEXT, Type::BPCHAR, Type::OID, Type::TIME, Type::TIMETZ, Type::INET];
             let mut overloads = each(&[&INTEGERS, &FRACTIONS, &TIMES, &others], |of| of);
-            overloads.push((vec![Parameter::Array], Parameter::Array));
+            overloads.extend([Parameter::Array, Parameter::Enum].map(|of| (vec![of], of)));
             overloads
         }
         Operation::Min | Operation::Max => each(&[&[Type::BOOL]], |of| of),
         Operation::BitAnd | Operation::BitOr | Operation::BitXor => each(&[&INTEGERS], |of| of),
         Operation::Join => [Type::TEXT, Type::BYTEA].map(|of| (vec![Of(of); 2], Of(of))).into(),
         Operation::Collect => vec![(vec![Parameter::Element], Parameter::Array)],
+        Operation::Stack => vec![(vec![Parameter::Array], Parameter::Array)],
+        Operation::JsonArray | Operation::JsonObject => {
+            let parameters =
+                vec![Parameter::Any; 1 + usize::from(operation == Operation::JsonObject)];
+            vec![(parameters, Of(if name.starts_with("jsonb") { Type::JSONB } else { Type::JSON }))]
+        }
     }
 }
 
@@ -152,9 +172,12 @@ impl Accumulator {
     /// Takes in one row's arguments.
     #[inline]
     pub fn add(&mut self, arguments: &[Value]) -> Result<()> {
+        use Operation::{Collect, JsonArray, JsonObject, Stack};
         match (self.aggregate.operation, arguments, &mut self.state) {
-            (Operation::Collect, [value], State::Collected(values)) => values.push(value.clone()),
-            (Operation::Collect, _, _) => self.state = State::Collected(arguments.to_vec()),
+            (_, _, State::Collected(values)) => values.extend_from_slice(arguments),
+            (Collect | Stack | JsonArray | JsonObject, _, _) => {
+                self.state = State::Collected(arguments.to_vec())
+            }
             (_, [Value::Null, ..], _) => return Ok(()),
             (Operation::Count, _, _) => {}
             (_, [Value::Int(int)], State::Whole(sum)) => *sum += i128::from(*int),
@@ -225,7 +248,7 @@ impl Accumulator {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<Value> {
+    pub fn finish(self, context: &Context) -> Result<Value> {
         let Self { aggregate: Aggregate { operation, result }, count, state } = self;
         let average = operation == Operation::Average;
         Ok(match (state, operation) {
@@ -256,10 +279,56 @@ impl Accumulator {
                 joined if result == Type::BYTEA => joined.into(),
                 joined => crate::utf8(joined)?.into(),
             },
-            (State::Collected(values), _) => values.into(),
+            (State::Collected(values), Operation::Collect) => values.into(),
+            (State::Collected(arrays), Operation::Stack) => stack(&arrays)?,
+            (State::Collected(values), _) => work::call(
+                move |values, context| to_json(operation, result, values, context),
+                &values,
+                context,
+            )?,
             _ => return Err(SqlError::mistyped()),
         })
     }
+}
+
+fn stack(arrays: &[Value]) -> Result<Value> {
+    if arrays[0].as_array().is_some_and(<[Value]>::is_empty) {
+        return Err(SqlError::new(
+            SqlState::ARRAY_SUBSCRIPT_ERROR,
+            "cannot accumulate empty arrays",
+        ));
+    }
+    let before_null = arrays.split(Value::is_null).next().unwrap_or_default();
+    let stacked = array::stack(before_null)?;
+    if before_null.len() < arrays.len() {
+        return Err(SqlError::new(
+            SqlState::NULL_VALUE_NOT_ALLOWED,
+            "cannot accumulate null arrays",
+        ));
+    }
+    Ok(stacked)
+}
+
+fn to_json(
+    operation: Operation,
+    result: Type,
+    values: &[Value],
+    context: &Context,
+) -> Result<Value> {
+    let write = |out: &mut String| {
+        if operation == Operation::JsonObject {
+            return check_keys(values).and_then(|()| write_object(values, " ", context, out));
+        }
+        out.push('[');
+        for (index, value) in values.iter().enumerate() {
+            let is_compound = matches!(value, Value::Array(_) | Value::Record(_));
+            out.extend((index > 0).then_some(if is_compound { ", \n " } else { ", " }));
+            write_value(value, context, out)?;
+        }
+        out.push(']');
+        Ok(())
+    };
+    if result == Type::JSONB { jsonb(write) } else { json(write) }
 }
 
 fn combine(operation: Operation, running: &mut Value, next: Value) -> Result<()> {

@@ -2,12 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::json::{Json, JsonKind};
 use crate::types::Category;
 use crate::value::unpadded;
 use crate::wire::{parse_float, parse_single_byte, single_byte};
 use crate::{
-    Context, Kind, Numeric, Result, SqlError, SqlState, Text, TimeZone, Type, Value, Volatility,
-    time, work,
+    Context, Interval, Kind, Numeric, Result, SqlError, SqlState, Text, TimeZone, Type, Value,
+    Volatility, array, time, work,
 };
 
 /// How plainly the user asked for a conversion. Each level allows all that the ones before it do.
@@ -31,6 +32,7 @@ pub struct Cast {
 
 impl Cast {
     pub fn find(from: Type, to: Type, coercion: Coercion) -> Option<Self> {
+        let (from, to) = (from.without_domain(), to.without_domain());
         let cast = Self { from, to, explicit: coercion == Coercion::Explicit };
         (required_coercion(from, to)? <= coercion).then_some(cast)
     }
@@ -51,6 +53,7 @@ impl Cast {
             return Self { from, to, ..self }.is_identity();
         }
         from == to
+            || from.is_row() && to.kind() == Record
             || to == to.base()
                 && (from.base() == to
                     || from.is_oid() && to.is_oid()
@@ -65,7 +68,7 @@ impl Cast {
     /// A cast is only stable if it may consult the time zone, or read a word such as `today`.
     pub fn volatility(self) -> Volatility {
         let [from, to] = [self.from, self.to].map(|t| t.element().unwrap_or(t).base());
-        let zoned = from == Type::TIMESTAMPTZ || to == Type::TIMESTAMPTZ;
+        let zoned = [from, to].contains(&Type::TIMESTAMPTZ) || to == Type::TIMETZ || from.is_row();
         let parsed = to.category() == Category::DateTime && from.category() != Category::DateTime;
         if from != to && (zoned || parsed) { Volatility::Stable } else { Volatility::Immutable }
     }
@@ -105,9 +108,10 @@ impl Cast {
             (Value::Array(elements), Kind::Array) => {
                 let [from, to] = [from, to].map(|array| array.element().unwrap_or(array));
                 let each = Self { from, to, ..self };
-                let elements = elements.iter().map(|element| each.apply(element.clone(), context));
-                Value::Array(elements.collect::<Result<_>>()?)
+                array::map(&elements, &|element| each.apply(element.clone(), context))?
             }
+            // It takes a `Layout` to give a row another type.
+            (row @ Value::Record(_), Kind::Record | Kind::Composite) => row,
             (Value::Text(text), Kind::Text | Kind::Varchar) => Value::Text(text),
             (Value::Text(text), Kind::Int4) if from == Type::CHAR => {
                 Value::Int((parse_single_byte(&text) as i8).into())
@@ -126,6 +130,9 @@ impl Cast {
             (Value::Bool(bool), Kind::Text | Kind::Varchar | Kind::Bpchar) => {
                 Value::from_text(if bool { "true" } else { "false" }, to.base(), context)?
             }
+            (Value::Inet(inet), Kind::Text | Kind::Varchar | Kind::Bpchar) => {
+                Value::from_text(&inet.with_prefix_shown(), to.base(), context)?
+            }
             (value, _) if to.is_string() => {
                 Value::from_text(&value.to_text(context), to.base(), context)?
             }
@@ -143,8 +150,47 @@ impl Cast {
             (Value::TimestampTz(utc), Kind::Timestamp) => {
                 Value::Timestamp(time::checked_timestamp(Some(zone.to_local(utc)))?)
             }
+            (Value::Json(text), _) => Json(&text).to_jsonb()?,
+            (Value::Jsonb(text), Kind::Json) => Value::Json(text),
+            (Value::Jsonb(text), _) => convert_jsonb(Json(&text), to)?,
+            (Value::Inet(inet), Kind::Cidr) => inet.network().into(),
+            (Value::Inet(inet), _) => inet.with_bits(inet.bits()).into(),
+            (Value::Timestamp(at) | Value::TimestampTz(at), _) if !time::is_finite(at) => {
+                Value::Null
+            }
+            (Value::Timestamp(local), _) => Value::Time(local.rem_euclid(time::DAY)),
+            (Value::TimestampTz(utc), Kind::Time) => {
+                Value::Time(zone.to_local(utc).rem_euclid(time::DAY))
+            }
+            (Value::TimestampTz(utc), _) => {
+                time::time_in_zone(zone.to_local(utc).rem_euclid(time::DAY), zone.offset_at(utc))
+            }
+            (Value::Interval(span), _) => Value::Time(span.micros.rem_euclid(time::DAY)),
+            (Value::Time(micros), Kind::Interval) => {
+                Interval { micros, ..Interval::default() }.into()
+            }
+            (Value::Time(micros), _) => {
+                let today = time::midnight(time::date_of(zone.to_local(context.now)))?;
+                time::time_in_zone(micros, today + micros - zone.to_utc(today + micros)?)
+            }
+            (Value::TimeTz(micros, _), _) => Value::Time(micros),
             _ => return Err(SqlError::mistyped()),
         })
+    }
+}
+
+fn convert_jsonb(json: Json, to: Type) -> Result<Value> {
+    match (json.kind(), to.kind()) {
+        (JsonKind::Boolean, Kind::Bool) => Ok((json.text() == "true").into()),
+        (JsonKind::Number, Kind::Numeric) => json.text().parse().map(Value::Numeric),
+        (JsonKind::Number, kind) if kind != Kind::Bool => {
+            convert_numeric(&json.text().parse()?, to)
+        }
+        (kind, _) => Err(SqlError::invalid_parameter(format!(
+            "cannot cast jsonb {} to type {}",
+            kind.name(),
+            to.base()
+        ))),
     }
 }
 
@@ -162,7 +208,12 @@ pub(crate) fn required_coercion(from: Type, to: Type) -> Option<Coercion> {
     }
     Some(match (from.kind(), to.kind()) {
         (Unknown, _) => Implicit,
-        (from, to) if from == to => Implicit,
+        _ if from.base() == to.base() => Implicit,
+        (Record, Composite) | (Composite, Record) => Implicit,
+        (Time, TimeTz | Interval) | (Cidr, Inet) => Implicit,
+        (Timestamp | TimestampTz | TimeTz | Interval, Time) | (TimestampTz, TimeTz) => Assignment,
+        (Json, Jsonb) | (Jsonb, Json) | (Inet, Cidr) => Assignment,
+        (Jsonb, _) if to.kind() == Bool || width(to).is_some() => Explicit,
         (Text | Varchar | Bpchar, Text | Varchar | Bpchar | Name) | (Name | Char, Text) => Implicit,
         (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) => Implicit,
         (Int2 | Int4 | Int8 | Oid, _) if to.is_oid() => Implicit,
@@ -252,7 +303,7 @@ fn convert_numeric(number: &Numeric, to: Type) -> Result<Value> {
 
 /// Makes a value of the right type obey that type's modifier.
 pub(crate) fn enforce(value: Value, to: Type, truncate: bool) -> Result<Value> {
-    if to == to.base() {
+    if to.modifier() < 0 {
         return Ok(value);
     }
     let length = to.length_limit().unwrap_or(0);
@@ -266,10 +317,11 @@ pub(crate) fn enforce(value: Value, to: Type, truncate: bool) -> Result<Value> {
         Value::Timestamp(micros) => Value::Timestamp(time::round_seconds(micros, to)),
         Value::TimestampTz(micros) => Value::TimestampTz(time::round_seconds(micros, to)),
         Value::Interval(interval) => interval.constrain(to).into(),
+        Value::Time(micros) => Value::Time(time::round_seconds(micros, to)),
+        Value::TimeTz(micros, zone) => Value::TimeTz(time::round_seconds(micros, to), zone),
         Value::Array(elements) => {
             let to = to.element().unwrap_or(to);
-            let elements = elements.iter().map(|element| enforce(element.clone(), to, truncate));
-            Value::Array(elements.collect::<Result<_>>()?)
+            array::map(&elements, &|element| enforce(element.clone(), to, truncate))?
         }
         _ => value,
     })

@@ -15,13 +15,19 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::numeric::{Digits, Rounding};
 use crate::value::{float_order, unpadded};
-use crate::{Interval, Kind, Numeric, Type, Value};
+use crate::{Inet, Interval, Kind, Label, Numeric, Type, Value, array, json, time};
 
 /// The whole encoding of NULL. Every other value's first byte is lower.
 pub const NULL: u8 = 0xFE;
 
-/// Starts the encodings whose own first byte could be anything, and each element of an array.
+/// Starts the encodings whose own first byte could be anything.
 const PRESENT: u8 = 0x01;
+
+/// Starts each element of an array.
+const ELEMENT: u8 = 0x02;
+
+/// Ends the elements of an array with several dimensions. The lengths of those follow.
+const DIMENSIONS: u8 = 0x01;
 
 /// Ends a string or an array, and sorts before anything that could continue it.
 const END: u8 = 0x00;
@@ -56,22 +62,45 @@ pub fn encode(value: &Value, key: &mut Vec<u8>) {
             encode_fixed(&(interval.span() ^ i128::MIN).to_be_bytes(), key)
         }
         Value::Numeric(number) => encode_numeric(number, key),
-        Value::Bytes(bytes) => {
-            key.push(PRESENT);
-            for &byte in bytes.iter() {
-                // The two lowest bytes become 1 1 and 1 2, which frees 0 to end the string.
-                if byte <= 1 { key.extend([1, byte + 1]) } else { key.push(byte) }
-            }
-            key.push(END);
-        }
+        Value::Bytes(bytes) => encode_bytes(bytes, key),
         Value::Array(elements) => {
-            for element in elements.iter() {
-                key.push(PRESENT);
+            for element in array::flatten(elements).iter() {
+                key.push(ELEMENT);
                 encode(element, key);
             }
-            key.push(END);
+            if !array::is_nested(elements) {
+                return key.push(END);
+            }
+            let lengths = array::dimensions(elements);
+            key.extend([DIMENSIONS, lengths.len() as u8]);
+            lengths.into_iter().for_each(|length| encode_int(length as i64, key));
+        }
+        Value::Json(text) => key.extend(text.bytes().chain([END])),
+        Value::Jsonb(text) => encode_bytes(&json::sort_key(text), key),
+        Value::Time(micros) => encode_int(*micros, key),
+        &Value::TimeTz(micros, zone) => {
+            time::zoned_order(micros, zone).into_iter().for_each(|part| encode_int(part, key))
+        }
+        Value::Inet(inet) => encode_fixed(&inet.sort_key(), key),
+        Value::Enum(label) => {
+            encode_int(label.rank.into(), key);
+            key.extend(label.name.bytes().chain([END]));
+        }
+        Value::Record(record) => {
+            let mut fields = Vec::new();
+            record.values.iter().for_each(|field| encode(field, &mut fields));
+            encode_bytes(&fields, key);
         }
     }
+}
+
+fn encode_bytes(bytes: &[u8], key: &mut Vec<u8>) {
+    key.push(PRESENT);
+    for &byte in bytes {
+        // The two lowest bytes become 1 1 and 1 2, which frees 0 to end the string.
+        if byte <= 1 { key.extend([1, byte + 1]) } else { key.push(byte) }
+    }
+    key.push(END);
 }
 
 #[inline]
@@ -107,10 +136,12 @@ fn encode_numeric(number: &Numeric, key: &mut Vec<u8>) {
 /// Whether [`decode`] gives back exactly what was encoded, and not merely an equal value. What is
 /// lost is the scale of an unconstrained numeric, the padding of an unconstrained `bpchar`, the sign
 /// of a floating-point zero, and how an interval is split between months, days and time.
+/// Of a `jsonb` or a row, only bytes that encode and hash as it does come back.
 pub fn is_lossless(of: Type) -> bool {
     match of.element().unwrap_or(of).kind() {
-        Kind::Numeric | Kind::Bpchar => of != of.base(),
+        Kind::Numeric | Kind::Bpchar => of.modifier() >= 0,
         Kind::Float4 | Kind::Float8 | Kind::Interval => false,
+        Kind::Jsonb | Kind::Record | Kind::Composite => false,
         _ => true,
     }
 }
@@ -126,13 +157,19 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
         Kind::Oid | Kind::RegClass | Kind::RegType | Kind::RegProc | Kind::RegNamespace => {
             Value::Int(decode_int(key))
         }
-        Kind::Text
-        | Kind::Varchar
-        | Kind::Name
-        | Kind::Char
-        | Kind::Void
-        | Kind::Unknown
-        | Kind::Json => decode_text(key).into(),
+        Kind::Text | Kind::Varchar | Kind::Name | Kind::Char | Kind::Void | Kind::Unknown => {
+            decode_text(key).into()
+        }
+        Kind::Json => Value::Json(decode_text(key).into()),
+        Kind::Time => Value::Time(decode_int(key)),
+        Kind::TimeTz => {
+            let (utc, west) = (decode_int(key), decode_int(key));
+            Value::TimeTz(utc - west * time::SECOND, -west as i32)
+        }
+        Kind::Inet | Kind::Cidr => {
+            Inet::from_sort_key(decode_fixed(key), of.kind() == Kind::Cidr).into()
+        }
+        Kind::Enum => Label { rank: decode_int(key) as u32, name: decode_text(key).into() }.into(),
         Kind::Bpchar => crate::cast::padded(decode_text(key), of.length_limit().unwrap_or(0)),
         Kind::Bool => Value::Bool(decode_int(key) != 0),
         Kind::Date => Value::Date(decode_int(key) as i32),
@@ -148,7 +185,7 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
             let scale = of.numeric_limits().map(|(_, scale)| scale);
             Value::Numeric(decode_numeric(key, scale).expect("a stored numeric is in range"))
         }
-        Kind::Bytea => {
+        Kind::Bytea | Kind::Jsonb | Kind::Record | Kind::Composite => {
             let mut escaped = take_until(key, END)[1..].iter().copied();
             let mut unescape = || match escaped.next()? {
                 1 => escaped.next().map(|byte| byte - 1),
@@ -158,8 +195,17 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
         }
         Kind::Array => {
             let element = of.element().expect("an array has elements");
-            let mut next = || (take(key, 1)[0] != END).then(|| decode(key, element));
-            Value::Array(std::iter::from_fn(&mut next).collect())
+            let mut elements = Vec::new();
+            while key[0] == ELEMENT {
+                take(key, 1);
+                elements.push(decode(key, element));
+            }
+            let count = if take(key, 1)[0] == DIMENSIONS { take(key, 1)[0] } else { 0 };
+            let lengths: Vec<usize> = (0..count).map(|_| decode_int(key) as usize).collect();
+            for &length in lengths.iter().skip(1).rev() {
+                elements = elements.chunks(length).map(|it| Value::Array(it.into())).collect();
+            }
+            elements.into()
         }
     }
 }

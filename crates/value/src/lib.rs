@@ -12,15 +12,20 @@
 //! is compact and can be read without a schema.
 
 mod aggregate;
+pub mod array;
 mod cast;
 mod context;
 pub mod copy;
 mod error;
 mod function;
+mod inet;
+mod json;
 pub mod key;
+mod layout;
 mod numeric;
 mod overload;
 mod postgres;
+mod record;
 pub mod row;
 mod sql_state;
 mod time;
@@ -37,9 +42,12 @@ pub use function::{
     Function, Volatility, function_signatures, is_function, quote_identifier, quote_literal,
     resolve_function, resolve_operator,
 };
+pub use inet::Inet;
+pub use layout::{Label, Layout};
 pub use numeric::Numeric;
 pub use overload::{NoOverload, Resolved, choose_overload, common_type};
 pub use postgres::PostgresRoutine;
+pub use record::{Column, Record, RowType};
 pub use sql_state::SqlState;
 pub use time::{Interval, TimeZone};
 pub use types::{Kind, Type};

@@ -5,7 +5,7 @@
 
 use crate::cast::required_coercion;
 use crate::types::Category;
-use crate::{Coercion, PostgresRoutine, Result, SqlError, SqlState, Type};
+use crate::{Coercion, Kind, PostgresRoutine, Result, SqlError, SqlState, Type};
 
 /// The routine that a call means.
 #[derive(Clone, Debug)]
@@ -73,6 +73,10 @@ pub(crate) enum Parameter {
     /// The call's `Element`s, and the elements of its `Array`s, are brought to one common type.
     Element,
     Array,
+    /// An `Element` that must be an enum.
+    Enum,
+    /// A row of any type.
+    Row,
 }
 
 impl Parameter {
@@ -94,7 +98,9 @@ impl Parameter {
             Self::Of(concrete) => concrete,
             Self::Any | Self::NonArray if argument == Type::UNKNOWN => Type::TEXT,
             Self::Any | Self::NonArray => argument,
-            Self::Element => element,
+            Self::Row if argument == Type::UNKNOWN => Type::RECORD,
+            Self::Row => argument,
+            Self::Element | Self::Enum => element,
             Self::Array => element.array(),
         }
     }
@@ -179,14 +185,20 @@ pub(crate) fn accepts(parameters: &[Parameter], arguments: &[Type]) -> bool {
             Parameter::Any => true,
             Parameter::NonArray | Parameter::Element => argument.element().is_none(),
             Parameter::Array => argument == Type::UNKNOWN || argument.element().is_some(),
+            Parameter::Enum => argument == Type::UNKNOWN || argument.kind() == Kind::Enum,
+            Parameter::Row => argument == Type::UNKNOWN || argument.is_row(),
         })
-        && shared_element(parameters, arguments).is_some()
+        && shared_element(parameters, arguments).is_some_and(|shared| {
+            shared.kind() == Kind::Enum || !parameters.contains(&Parameter::Enum)
+        })
 }
 
 /// The type that a call's polymorphic arguments have in common.
 pub(crate) fn shared_element(parameters: &[Parameter], arguments: &[Type]) -> Option<Type> {
     let elements: Vec<Type> = (parameters.iter().zip(arguments))
-        .filter(|(parameter, _)| matches!(parameter, Parameter::Element | Parameter::Array))
+        .filter(|(parameter, _)| {
+            matches!(parameter, Parameter::Element | Parameter::Array | Parameter::Enum)
+        })
         .map(|(_, &argument)| argument.element().unwrap_or(argument).base())
         .collect();
     common_type("array", &elements).ok()
@@ -206,7 +218,10 @@ pub fn common_type(construct: &str, types: &[Type]) -> Result<Type> {
             let message = format!("{construct} types {common} and {next} cannot be matched");
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }
-        if !common.is_preferred() && is_implicit(common, next) && !is_implicit(next, common) {
+        if common.is_row() && common != next {
+            common = Type::RECORD;
+        } else if !common.is_preferred() && is_implicit(common, next) && !is_implicit(next, common)
+        {
             common = next;
         }
     }

@@ -17,7 +17,7 @@
 //! Rows come only from this module, and are checksummed on disk and between nodes. A malformed one
 //! is therefore a bug of ours, and panics.
 
-use crate::{Interval, Numeric, Value};
+use crate::{Inet, Interval, Label, Numeric, Record, Value};
 
 const SHORT_TEXT: u8 = 128;
 const INT: u8 = 192;
@@ -32,12 +32,22 @@ const DATE: u8 = 222;
 const TIMESTAMP: u8 = 223;
 const TIMESTAMP_TZ: u8 = 224;
 const INTERVAL: u8 = 225;
+const TIME: u8 = 226;
+const TIME_TZ: u8 = 227;
 const TEXT: u8 = 240;
 const CHAR: u8 = 241;
 const BYTES: u8 = 242;
 /// Any other numeric, written out in decimal.
 const NUMERIC: u8 = 243;
 const ARRAY: u8 = 244;
+const JSON: u8 = 245;
+const JSONB: u8 = 246;
+/// As on the wire.
+const INET: u8 = 247;
+/// Four bytes of rank, then the label.
+const ENUM: u8 = 248;
+/// Its type, then its fields.
+const RECORD: u8 = 249;
 
 /// How many bytes follow each tag below `TEXT`.
 const LENGTHS: [u8; TEXT as usize] = {
@@ -49,7 +59,8 @@ const LENGTHS: [u8; TEXT as usize] = {
             INT..SMALL_NUMERIC => tag - INT + 1,
             SMALL_NUMERIC..NULL => tag - SMALL_NUMERIC + 2,
             REAL | DATE => 4,
-            FLOAT | TIMESTAMP | TIMESTAMP_TZ => 8,
+            FLOAT | TIMESTAMP | TIMESTAMP_TZ | TIME => 8,
+            TIME_TZ => 12,
             UUID | INTERVAL => 16,
             _ => 0,
         };
@@ -96,6 +107,22 @@ pub fn push(value: &Value, row: &mut Vec<u8>) {
         Value::Char(text) => push_sized(CHAR, text.as_bytes(), row),
         Value::Bytes(bytes) => push_sized(BYTES, bytes, row),
         Value::Array(elements) => push_sized(ARRAY, &encode(elements.iter()), row),
+        Value::Json(text) => push_sized(JSON, text.as_bytes(), row),
+        Value::Jsonb(text) => push_sized(JSONB, text.as_bytes(), row),
+        Value::Time(micros) => push_fixed(TIME, &micros.to_le_bytes(), row),
+        Value::TimeTz(micros, zone) => {
+            push_fixed(TIME_TZ, &micros.to_le_bytes(), row);
+            row.extend(zone.to_le_bytes());
+        }
+        Value::Inet(inet) => push_sized(INET, &inet.to_bytes(), row),
+        Value::Enum(label) => {
+            push_sized(ENUM, &[&label.rank.to_le_bytes(), label.name.as_bytes()].concat(), row)
+        }
+        Value::Record(record) => {
+            let mut body = postcard::to_stdvec(&record.of).expect("a type can be encoded");
+            record.values.iter().for_each(|field| push(field, &mut body));
+            push_sized(RECORD, &body, row);
+        }
     }
 }
 
@@ -210,6 +237,24 @@ fn decode_rarer(tag: u8, body: &[u8]) -> Value {
         BYTES => body.into(),
         NUMERIC => Value::Numeric(text(body).parse().expect("a stored numeric is valid")),
         ARRAY => Value::Array(Reader(body).collect()),
+        JSON => Value::Json(text(body).into()),
+        JSONB => Value::Jsonb(text(body).into()),
+        TIME => Value::Time(i64::from_le_bytes(array(body))),
+        TIME_TZ => Value::TimeTz(
+            i64::from_le_bytes(array(&body[..8])),
+            i32::from_le_bytes(array(&body[8..])),
+        ),
+        INET => Inet::from_bytes(body).expect("a stored address is valid").into(),
+        ENUM => {
+            Label { rank: u32::from_le_bytes(array(&body[..4])), name: text(&body[4..]).into() }
+                .into()
+        }
+        RECORD => {
+            let (of, fields) = postcard::take_from_bytes(body).expect("a stored type is whole");
+            Record::new(of, Reader(fields).collect())
+                .expect("a stored row is of a valid size")
+                .into()
+        }
         _ => panic!("a stored row has the unknown tag {tag}"),
     }
 }

@@ -1,18 +1,24 @@
 //! SQL types, with PostgreSQL's names, OIDs and modifiers.
 
 use std::fmt;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Result, SqlError, SqlState};
 
-/// A scalar type, or a one-dimensional array of one, with a modifier such as `varchar`'s length.
+/// A scalar type, or an array of one, with a modifier such as `varchar`'s length.
+///
+/// A user's type is only its OID here. Its name and definition are in the schema.
 #[derive(Clone, Copy, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct Type {
     scalar: Kind,
     is_array: bool,
-    /// Packed as PostgreSQL packs it, because clients read it.
+    /// Packed as PostgreSQL packs it, because clients read it. An enum or a composite type has no
+    /// modifier, and keeps its OID here.
     modifier: i32,
+    /// The domain that a column or a variable of this type was declared with.
+    domain: Option<NonZeroU32>,
 }
 
 /// Overload resolution prefers to keep a value within its category.
@@ -21,6 +27,9 @@ pub(crate) enum Category {
     Array,
     Boolean,
     DateTime,
+    Enum,
+    Network,
+    Row,
     Number,
     String,
     Timespan,
@@ -48,11 +57,11 @@ macro_rules! scalars {
 
         impl Type {
             $(pub const $constant: Self =
-                Self { scalar: Kind::$kind, is_array: false, modifier: NO_MODIFIER };)*
+                Self { scalar: Kind::$kind, is_array: false, modifier: NO_MODIFIER, domain: None };)*
 
-            /// Every type but the arrays.
+            /// Every built-in type but the arrays.
             pub fn scalars() -> impl Iterator<Item = Self> {
-                [$(Self::$constant),*].into_iter()
+                [$(Self::$constant),*].into_iter().filter(|scalar| scalar.user_oid().is_none())
             }
 
             fn facts(self) -> &'static Facts {
@@ -99,6 +108,14 @@ scalars! {
     Void         VOID         "void"         "void"                        2278 0    (4)  Other
     Unknown      UNKNOWN      "unknown"      "unknown"                     705  0    (-2) Other
     Json         JSON         "json"         "json"                        114  199  (-1) Other
+    Jsonb        JSONB        "jsonb"        "jsonb"                       3802 3807 (-1) Other
+    Time         TIME         "time"         "time without time zone"      1083 1183 (8)  DateTime
+    TimeTz       TIMETZ       "timetz"       "time with time zone"         1266 1270 (12) DateTime
+    Inet         INET         "inet"         "inet"                        869  1041 (-1) Network
+    Cidr         CIDR         "cidr"         "cidr"                        650  651  (-1) Network
+    Record       RECORD       "record"       "record"                      2249 2287 (-1) Row
+    Composite    COMPOSITE    "record"       "record"                      0    0    (-1) Row
+    Enum         ENUM         "anyenum"      "anyenum"                     0    0    (4)  Enum
 }
 
 const NO_MODIFIER: i32 = -1;
@@ -113,9 +130,7 @@ impl Type {
     /// Finds a type by its name in `pg_type`, to which the parser reduces the other spellings.
     pub fn from_name(name: &str, modifiers: &[i32]) -> Result<Self> {
         let (scalar_name, is_array) = name.strip_prefix('_').map_or((name, false), |n| (n, true));
-        // JSON is only ever a result.
-        let mut nameable = Self::scalars().filter(|&scalar| scalar != Self::JSON);
-        match nameable.find(|scalar| scalar.facts().name == scalar_name) {
+        match Self::scalars().find(|scalar| scalar.facts().name == scalar_name) {
             Some(scalar) => Ok(Self { is_array, modifier: scalar.pack(modifiers)?, ..scalar }),
             None if crate::postgres::has_type(scalar_name) => {
                 Err(SqlError::unsupported(format_args!("type {name}")))
@@ -147,14 +162,23 @@ impl Type {
                     _ => invalid(format!("length for type {name} cannot exceed 10485760")),
                 }
             }
-            (Kind::Timestamp | Kind::TimestampTz, &[digits @ (0..)]) => Ok(digits.min(6)),
+            (
+                Kind::Timestamp | Kind::TimestampTz | Kind::Time | Kind::TimeTz,
+                &[digits @ (0..)],
+            ) => Ok(digits.min(6)),
             (Kind::Interval, &[fields @ 0..=0x7FFF]) => Ok(fields << 16 | FULL_PRECISION),
             (Kind::Interval, &[fields @ 0..=0x7FFF, digits @ (0..)]) => {
                 Ok(fields << 16 | digits.min(6))
             }
             (Kind::Numeric, _) => invalid("invalid NUMERIC type modifier".into()),
             (
-                Kind::Varchar | Kind::Bpchar | Kind::Timestamp | Kind::TimestampTz | Kind::Interval,
+                Kind::Varchar
+                | Kind::Bpchar
+                | Kind::Timestamp
+                | Kind::TimestampTz
+                | Kind::Time
+                | Kind::TimeTz
+                | Kind::Interval,
                 _,
             ) => invalid("invalid type modifier".into()),
             _ => Err(SqlError::new(
@@ -169,8 +193,60 @@ impl Type {
         all.find(|candidate| oid != 0 && candidate.oid() == oid)
     }
 
+    /// The OID that clients are told. For a domain, that is its base type's.
     pub fn oid(self) -> u32 {
-        if self.is_array { self.facts().array_oid } else { self.facts().oid }
+        match (self.user_oid(), self.is_array) {
+            (Some(oid), true) => oid | Self::USER_ARRAY,
+            (Some(oid), false) => oid,
+            (None, true) => self.facts().array_oid,
+            (None, false) => self.facts().oid,
+        }
+    }
+
+    /// The OID that the catalog shows for a column of this type.
+    pub fn declared_oid(self) -> u32 {
+        self.domain().unwrap_or(self.oid())
+    }
+
+    /// Set in the OID of a user's type, it gives that of its array.
+    pub const USER_ARRAY: u32 = 1 << 30;
+
+    pub fn enumeration(oid: u32) -> Self {
+        Self { modifier: oid as i32, ..Self::ENUM }
+    }
+
+    pub fn composite(oid: u32) -> Self {
+        Self { modifier: oid as i32, ..Self::COMPOSITE }
+    }
+
+    /// The OID of an enum or a composite type, or of an array's element that is one.
+    pub const fn user_oid(self) -> Option<u32> {
+        match self.scalar {
+            Kind::Enum | Kind::Composite => Some(self.modifier as u32),
+            _ => None,
+        }
+    }
+
+    pub fn domain(self) -> Option<u32> {
+        self.domain.map(NonZeroU32::get)
+    }
+
+    pub fn in_domain(self, oid: u32) -> Self {
+        Self { domain: NonZeroU32::new(oid), ..self }
+    }
+
+    /// The type that the values of a domain have.
+    pub const fn without_domain(self) -> Self {
+        Self { domain: None, ..self }
+    }
+
+    /// The type of a routine's parameter that is declared so. A domain keeps its modifier.
+    pub fn as_parameter(self) -> Self {
+        if self.domain.is_some() { self } else { self.base() }
+    }
+
+    pub fn is_row(self) -> bool {
+        self.category() == Category::Row
     }
 
     /// The name in `pg_type`; for an array, its element's.
@@ -190,26 +266,27 @@ impl Type {
 
     /// The array of this type. An array's is itself.
     pub const fn array(self) -> Self {
-        Self { is_array: true, ..self }
+        Self { is_array: true, domain: None, ..self }
     }
 
     pub fn element(self) -> Option<Self> {
-        self.is_array.then_some(Self { is_array: false, ..self })
+        self.is_array.then_some(Self { is_array: false, domain: None, ..self })
     }
 
-    /// The same type without its modifier.
+    /// The same type without its modifier and its domain.
+    #[inline]
     pub const fn base(self) -> Self {
-        self.with_modifier(NO_MODIFIER)
+        self.with_modifier(NO_MODIFIER).without_domain()
     }
 
     /// `pg_attribute.atttypmod`: -1 for none.
     pub const fn modifier(self) -> i32 {
-        self.modifier
+        if self.user_oid().is_some() { NO_MODIFIER } else { self.modifier }
     }
 
     /// The inverse of [`Type::modifier`].
     pub const fn with_modifier(self, modifier: i32) -> Self {
-        Self { modifier, ..self }
+        if self.user_oid().is_some() { self } else { Self { modifier, ..self } }
     }
 
     pub fn is_integer(self) -> bool {
@@ -243,7 +320,8 @@ impl Type {
 
     /// How many digits of a second a timestamp or interval keeps.
     pub(crate) fn second_digits(self) -> Option<u32> {
-        let timed = matches!(self.scalar, Kind::Timestamp | Kind::TimestampTz | Kind::Interval);
+        use Kind::*;
+        let timed = matches!(self.scalar, Timestamp | TimestampTz | Time | TimeTz | Interval);
         let digits = self.modifier & FULL_PRECISION;
         (timed && digits <= 6).then_some(digits as u32)
     }
@@ -273,15 +351,19 @@ impl Type {
     /// Whether this type wins ties within its category.
     pub(crate) fn is_preferred(self) -> bool {
         use Kind::*;
-        matches!(self.kind(), Bool | Float8 | Oid | Text | TimestampTz | Interval)
+        matches!(self.kind(), Bool | Float8 | Oid | Text | TimestampTz | Interval | Inet)
     }
 }
 
-/// As `format_type` spells it.
+/// As `format_type` spells it. A user's type is `type#OID`, for the schema to put its name in.
 impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let name = self.facts().sql_name;
-        if let Some((precision, scale)) = self.numeric_limits() {
+        if let Some(domain) = self.domain {
+            return write!(f, "type#{domain}");
+        } else if let Some(oid) = self.user_oid() {
+            write!(f, "type#{oid}")?;
+        } else if let Some((precision, scale)) = self.numeric_limits() {
             write!(f, "{name}({precision},{scale})")?;
         } else if let Some(length) = self.length_limit() {
             write!(f, "{name}({length})")?;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use shardline_fiber::step;
 
 use crate::work::{VALUE_STEPS, weight};
-use crate::{Interval, Numeric, Result, Type};
+use crate::{Inet, Interval, Label, Numeric, Record, Result, Type, array, json, time};
 
 /// A string that holds up to 15 bytes inline and shares longer ones. It never contains NUL.
 pub type Text = ecow::EcoString;
@@ -42,8 +42,19 @@ pub enum Value {
     /// The same, in UTC.
     TimestampTz(i64),
     Interval(Interval),
-    /// One dimension, indexed from 1.
+    /// Indexed from 1. With several dimensions, its elements are arrays of one shape.
     Array(#[serde(with = "crate::work::one_by_one")] Arc<[Value]>),
+    /// Valid JSON, as it was written.
+    Json(#[serde(deserialize_with = "read_text")] Text),
+    /// Valid JSON, as `jsonb` prints it.
+    Jsonb(#[serde(deserialize_with = "read_text")] Text),
+    /// Microseconds since midnight.
+    Time(i64),
+    /// The same, and the zone's seconds east of Greenwich.
+    TimeTz(i64, i32),
+    Inet(Inet),
+    Enum(Arc<Label>),
+    Record(Arc<Record>),
 }
 
 const _: () = assert!(size_of::<Result<Value>>() == 24);
@@ -82,13 +93,22 @@ impl Value {
         if let Self::Array(elements) = self { Some(elements) } else { None }
     }
 
+    pub fn as_record(&self) -> Option<&Record> {
+        if let Self::Record(record) = self { Some(record) } else { None }
+    }
+
     /// Whether the two are not merely equal, as 1.0 and 1.00 are, but cannot be told apart.
     pub fn is_identical(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Numeric(a), Self::Numeric(b)) => a == b && a.scale() == b.scale(),
             (Self::Real(a), Self::Real(b)) => a.to_bits() == b.to_bits(),
             (Self::Float(a), Self::Float(b)) => a.to_bits() == b.to_bits(),
-            (Self::Char(a), Self::Char(b)) => a == b,
+            (Self::Char(a), Self::Char(b)) | (Self::Jsonb(a), Self::Jsonb(b)) => a == b,
+            (Self::Enum(a), Self::Enum(b)) => a == b,
+            (Self::Inet(a), Self::Inet(b)) => a == b,
+            (Self::Record(a), Self::Record(b)) => {
+                a.of == b.of && a.values.iter().zip(b.values.iter()).all(|(a, b)| a.is_identical(b))
+            }
             (Self::Interval(a), Self::Interval(b)) => a.parts() == b.parts(),
             (Self::Array(a), Self::Array(b)) => {
                 a.len() == b.len() && a.iter().zip(b.iter()).all(|(a, b)| a.is_identical(b))
@@ -101,6 +121,8 @@ impl Value {
     pub fn heap_size(&self) -> usize {
         match self {
             Self::Text(text) | Self::Char(text) if text.len() > Text::INLINE_LIMIT => text.len(),
+            Self::Json(text) | Self::Jsonb(text) => text.len(),
+            Self::Record(record) => record.size(),
             Self::Bytes(bytes) => bytes.len(),
             Self::Numeric(number) => number.heap_size(),
             Self::Array(elements) => {
@@ -127,7 +149,14 @@ impl Value {
             Self::TimestampTz(_) => 11,
             Self::Interval(_) => 12,
             Self::Array(_) => 13,
-            Self::Null => 14,
+            Self::Json(_) => 14,
+            Self::Jsonb(_) => 15,
+            Self::Time(_) => 16,
+            Self::TimeTz(..) => 17,
+            Self::Inet(_) => 18,
+            Self::Enum(..) => 19,
+            Self::Record(_) => 20,
+            Self::Null => 21,
         }
     }
 }
@@ -177,7 +206,26 @@ impl Ord for Value {
             (Uuid(a), Uuid(b)) => a.cmp(b),
             (Date(a), Date(b)) => a.cmp(b),
             (Interval(a), Interval(b)) => a.span().cmp(&b.span()),
-            (Array(a), Array(b)) => read(a).cmp(b),
+            _ => self.compare_rarer(other),
+        }
+    }
+}
+
+impl Value {
+    /// Kept out of line, so that comparing the commoner types stays short.
+    fn compare_rarer(&self, other: &Self) -> Ordering {
+        use Value::*;
+        match (self, other) {
+            (Jsonb(a), Jsonb(b)) if a != b => json::sort_key(a).cmp(&json::sort_key(b)),
+            (Json(a), Json(b)) => read(a.as_bytes()).cmp(b.as_bytes()),
+            (Array(a), Array(b)) => array::compare(read(a), b),
+            (Time(a), Time(b)) => a.cmp(b),
+            (&TimeTz(a, zone), &TimeTz(b, other_zone)) => {
+                time::zoned_order(a, zone).cmp(&time::zoned_order(b, other_zone))
+            }
+            (Inet(a), Inet(b)) => a.sort_key().cmp(&b.sort_key()),
+            (Enum(a), Enum(b)) => a.rank.cmp(&b.rank),
+            (Record(a), Record(b)) => read(&a.values).cmp(&b.values),
             _ => self.rank().cmp(&other.rank()),
         }
     }
@@ -217,6 +265,12 @@ impl Hash for Value {
             Self::Date(days) => days.hash(state),
             Self::Interval(interval) => interval.span().hash(state),
             Self::Array(elements) => elements.hash(state),
+            Self::Json(text) => text.as_str().hash(state),
+            Self::Jsonb(text) => json::sort_key(text).hash(state),
+            Self::Time(micros) | Self::TimeTz(micros, _) => micros.hash(state),
+            Self::Inet(inet) => inet.sort_key().hash(state),
+            Self::Enum(label) => label.rank.hash(state),
+            Self::Record(record) => record.values.hash(state),
         }
     }
 }
@@ -235,7 +289,7 @@ macro_rules! conversions {
 conversions! {
     bool => Bool, i32 => Int, u32 => Int, i64 => Int, f32 => Real, f64 => Float,
     Numeric => Numeric, &str => Text, String => Text, Text => Text, &[u8] => Bytes,
-    Vec<u8> => Bytes, Interval => Interval, Vec<Value> => Array
+    Vec<u8> => Bytes, Interval => Interval, Vec<Value> => Array, Inet => Inet, Label => Enum, Record => Record
 }
 
 impl<T: Into<Value>> From<Option<T>> for Value {

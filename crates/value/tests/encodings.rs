@@ -36,6 +36,14 @@ fn values(of: Type) -> BoxedStrategy<Value> {
         Kind::Interval => (-2..2, -31..31, int())
             .prop_map(|(months, days, micros)| Interval { months, days, micros }.into())
             .boxed(),
+        Kind::Jsonb => parsed(
+            r#"null|true|"[ab]?"|\[(([12](\.0)?|\[\]|"a"),){0,2}1\]|\[\]|\{("[ab]{1,2}":[12],){0,2}"b":\{\}\}"#,
+        ),
+        Kind::TimeTz => parsed("1[0-2]:00[+-]0[0-2]"),
+        Kind::Inet => parsed(r"1\.[01]\.0\.[01]/(8|16|32)|::[01]/(0|128)"),
+        Kind::Array if of == Type::INT4.array() => {
+            parsed(r"\{[12](,[12]){0,3}\}|\{\{[12],[12]\}(,\{[12],1\})?\}|\{\{\{1\},\{[12]\}\}\}")
+        }
         _ => {
             prop::collection::vec(values(of.element().unwrap()), 0..3).prop_map(Value::from).boxed()
         }
@@ -45,8 +53,7 @@ fn values(of: Type) -> BoxedStrategy<Value> {
 
 fn types() -> Vec<Type> {
     let named = |name, modifiers: &[i32]| Type::from_name(name, modifiers).unwrap();
-    let plain =
-        "bool int8 date timestamptz float4 float8 numeric text bpchar bytea uuid interval _text";
+    let plain = "bool int8 date timestamptz float4 float8 numeric text bpchar bytea uuid interval _text _int4 jsonb timetz inet";
     let plain = plain.split(' ').map(|name| named(name, &[]));
     plain.chain([named("numeric", &[18, 2]), named("bpchar", &[3])]).collect()
 }
@@ -85,7 +92,8 @@ proptest! {
         key::skip(&mut rest, of);
         let decoded = key::decode(&mut rest, of);
         prop_assert!(rest.is_empty());
-        prop_assert_eq!(&decoded, &b);
+        prop_assert_eq!(encoded(&decoded), encoded(&b));
+        prop_assert_eq!(key::distribution_hash(&decoded), key::distribution_hash(&b));
         prop_assert!(!key::is_lossless(of) || exactly(&decoded) == exactly(&b));
     }
 

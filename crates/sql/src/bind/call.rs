@@ -7,12 +7,12 @@ use shardline_value::{
     resolve_function, resolve_operator,
 };
 
-use super::row::unpack_row;
+use super::row::{packed, unpack_row};
 use super::scope::Level;
 use super::select::sort_key;
 use super::window::is_window_function;
 use super::{Binder, Rows, Typed};
-use crate::catalog::{Binding, Oid, Returns, Routine, SYSTEM_NAMESPACES};
+use crate::catalog::{Binding, Oid, Parameter, Returns, Routine, SYSTEM_NAMESPACES};
 use crate::parse::tree;
 use crate::plan::{AggregateCall, Expr, Generator, Op, Plan};
 use crate::system::Builtin;
@@ -24,6 +24,8 @@ struct Arguments<'n> {
     values: Vec<Typed>,
     /// One for each value, if it was given as `name => value`.
     names: Vec<Option<&'n str>>,
+    /// The last value is an array, after `VARIADIC`.
+    is_spread: bool,
 }
 
 /// A function that returns a set, with the arguments that it is given.
@@ -45,18 +47,29 @@ impl Arguments<'_> {
         self.values.iter().map(|value| value.ty).collect()
     }
 
+    fn are_elements_of(&self, parameter: &Parameter) -> bool {
+        parameter.is_variadic && !self.is_spread
+    }
+
+    /// The type that a value must have to be given for a parameter.
+    fn type_for(&self, parameter: &Parameter) -> Type {
+        parameter.ty.element().filter(|_| self.are_elements_of(parameter)).unwrap_or(parameter.ty)
+    }
+
     /// Which of the routine's arguments each value is for, if that leaves only ones with defaults.
     fn positions_in(&self, routine: &Routine) -> Option<Vec<usize>> {
-        let parameters: Vec<_> = routine.arguments().collect();
+        let parameters: Vec<&Parameter> = routine.arguments().collect();
         let positions = self.names.iter().enumerate().map(|(position, name)| match name {
-            None => (position < parameters.len()).then_some(position),
+            None if position < parameters.len() => Some(position),
+            None => parameters.iter().position(|it| self.are_elements_of(it)),
             Some(name) => parameters.iter().position(|parameter| parameter.name == *name),
         });
         let positions = positions.collect::<Option<Vec<_>>>()?;
-        let is_supplied = |position| match positions.iter().filter(|&&p| p == position).count() {
-            0 => parameters[position].default.is_some(),
-            count => count == 1,
-        };
+        let is_supplied =
+            |position: usize| match positions.iter().filter(|&&p| p == position).count() {
+                0 => parameters[position].default.is_some(),
+                count => count == 1 || self.are_elements_of(parameters[position]),
+            };
         (0..parameters.len()).all(is_supplied).then_some(positions)
     }
 }
@@ -65,7 +78,7 @@ impl<'a> Binder<'a> {
     pub(super) fn call(&mut self, call: &FuncCall) -> Result<Typed> {
         match self.callee(call)? {
             Callee::Scalar(value) => Ok(Typed::new(self.hoist_if_stable(value.expr), value.ty)),
-            Callee::Row(row, _) => Ok(Typed::new(Expr::Apply(Op::RowText, vec![row]), Type::TEXT)),
+            Callee::Row(row, columns) => Ok(self.returned_row(&row.clone(), row, columns)),
             Callee::Set(set) => {
                 let level = self.level();
                 if level.clause == Some(INSIDE) {
@@ -85,10 +98,23 @@ impl<'a> Binder<'a> {
                         Expr::Apply(Op::Set(set.generator), set.arguments),
                         column.ty,
                     )),
-                    _ => refuse!("a function that returns rows in a select list"),
+                    _ if set.generator == Generator::Rows => {
+                        let call = set.arguments[0].clone();
+                        let row = Expr::Apply(Op::Set(Generator::Elements), set.arguments);
+                        Ok(self.returned_row(&call, row, set.columns))
+                    }
+                    _ => bail!(UNDEFINED_FUNCTION, "unnest of several arrays belongs in FROM"),
                 }
             }
         }
+    }
+
+    fn returned_row(&self, call: &Expr, row: Expr, columns: Vec<Column>) -> Typed {
+        let row = packed(row, columns);
+        Typed::new(
+            row.expr,
+            self.table_returned_by(call).map_or(row.ty, |id| Type::composite(id.0)),
+        )
     }
 
     /// The rows of a call in `FROM`, and whether its one column goes by the item's alias. If they
@@ -109,7 +135,13 @@ impl<'a> Binder<'a> {
             (Some(Expr::Apply(Op::Routine(routine), _)), Some(table)) => Some([*routine, table]),
             _ => None,
         };
-        let rows = match callee {
+        let has_values = match &callee {
+            Callee::Set(set) => {
+                set.generator == Generator::Elements || set.columns.len() == 1 && returned.is_none()
+            }
+            other => matches!(other, Callee::Scalar(_)),
+        };
+        let mut rows = match callee {
             Callee::Scalar(value) => {
                 let routine = match &value.expr {
                     Expr::Apply(Op::Routine(id), _) => self.database.schema.routines.get(id),
@@ -125,6 +157,9 @@ impl<'a> Binder<'a> {
                 columns,
             },
         };
+        if has_values {
+            rows = self.spread_columns(rows)?;
+        }
         let is_nameless = matches!(&rows.columns[..], [column] if column.name == name);
         Ok((rows, is_nameless && returned.is_none(), returned))
     }
@@ -156,7 +191,7 @@ impl<'a> Binder<'a> {
                 }
             });
             let outputs = outputs.collect();
-            let rows = match binder.routine_call(routine, &positions, arguments.values)? {
+            let rows = match binder.routine_call(routine, &positions, &arguments)? {
                 Callee::Row(row, columns) => unpack_row(row, columns),
                 Callee::Scalar(value) => {
                     Rows { plan: Plan::row(vec![value.expr]), columns: vec![] }
@@ -169,10 +204,8 @@ impl<'a> Binder<'a> {
     }
 
     fn arguments<'n>(&mut self, call: &'n FuncCall) -> Result<Arguments<'n>> {
-        if call.func_variadic {
-            refuse!("VARIADIC");
-        }
-        let mut arguments = Arguments { values: Vec::new(), names: Vec::new() };
+        let mut arguments =
+            Arguments { values: Vec::new(), names: Vec::new(), is_spread: call.func_variadic };
         for node in call.args() {
             let (name, node) = match node {
                 Node::NamedArgExpr(named) => (named.name(), named.arg()),
@@ -209,6 +242,11 @@ impl<'a> Binder<'a> {
         if call.agg_star || call.agg_distinct || is_filtered || !call.agg_order().is_empty() {
             bail!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function");
         }
+        if name == super::WITH_PART {
+            return self
+                .call_with_part(&call.args().iter().collect::<Vec<_>>())
+                .map(Callee::Scalar);
+        }
         let mut arguments = self.arguments(call)?;
         let types = arguments.types();
         if let Some((routine, positions)) = self.choose_routine(call, &arguments)?
@@ -219,7 +257,7 @@ impl<'a> Binder<'a> {
                 return Err(error!(WRONG_OBJECT_TYPE, "{} is a procedure", routine.describe())
                     .with_hint("To call a procedure, use CALL."));
             }
-            return self.routine_call(routine, &positions, arguments.values);
+            return self.routine_call(routine, &positions, &arguments);
         }
         if !may_be_built_in {
             return Err(NoOverload::Missing.for_function(&written.to_string(), &types));
@@ -229,6 +267,27 @@ impl<'a> Binder<'a> {
         }
         if arguments.names.iter().any(Option::is_some) {
             return Err(NoOverload::Missing.for_function(name, &types));
+        }
+        if arguments.is_spread {
+            return self.spread_call(name, arguments.values).map(Callee::Scalar);
+        } else if let Some(value) = self.enum_function(name, &arguments.values)? {
+            return Ok(Callee::Scalar(value));
+        } else if let Some(rows) = self.populate(name, &arguments.values)? {
+            let Some(ty) = rows.ty.element() else { return Ok(Callee::Scalar(rows)) };
+            let (arguments, columns) = (vec![rows.expr], vec![Column { name: name.into(), ty }]);
+            return Ok(Callee::Set(Set { generator: Generator::Elements, arguments, columns }));
+        } else if let Ok(resolved) = resolve_function(name, &types)
+            && let Some(names) = resolved.routine.set_columns()
+        {
+            let arguments = self.cast_all(arguments.values, &resolved.arguments)?;
+            let arguments = vec![Expr::Apply(Op::Function(resolved.routine), arguments)];
+            let (generator, types) = match names {
+                [_] => (Generator::Elements, vec![resolved.result]),
+                _ => (Generator::Rows, vec![Type::TEXT, resolved.result]),
+            };
+            let columns =
+                names.iter().zip(types).map(|(&name, ty)| Column { name: name.into(), ty });
+            return Ok(Callee::Set(Set { generator, arguments, columns: columns.collect() }));
         }
         if let Some(Typed { expr, ty, .. }) = self.introspection(name, &arguments.values)? {
             let (arguments, columns) = (vec![expr], vec![Column { name: name.into(), ty }]);
@@ -253,7 +312,8 @@ impl<'a> Binder<'a> {
                     columns.collect::<Option<Vec<_>>>().filter(|columns| !columns.is_empty());
                 let columns =
                     columns.ok_or_else(|| NoOverload::Missing.for_function(name, &types))?;
-                let arguments = arguments.values.into_iter().map(|value| value.expr).collect();
+                let flatten = |array: Typed| Expr::apply(Op::Flatten, vec![array.expr]);
+                let arguments = arguments.values.into_iter().map(flatten).collect();
                 Ok(Callee::Set(Set { generator: Generator::Elements, arguments, columns }))
             }
             _ if is_window_function(name) => {
@@ -261,6 +321,27 @@ impl<'a> Binder<'a> {
             }
             _ => self.scalar_function(name, arguments.values).map(Callee::Scalar),
         }
+    }
+
+    /// A call of a built-in function whose last arguments are the elements of an array.
+    fn spread_call(&mut self, name: &str, mut values: Vec<Typed>) -> Result<Typed> {
+        let mut types: Vec<Type> = values.iter().map(|value| value.ty).collect();
+        let array = values.pop().zip(types.pop().and_then(Type::element));
+        let Some((array, element)) = array else {
+            bail!(DATATYPE_MISMATCH, "VARIADIC argument must be an array")
+        };
+        types.push(element);
+        let resolved = resolve_function(name, &types)?;
+        if !resolved.routine.is_variadic() {
+            bail!(UNDEFINED_FUNCTION, "function {name} is not variadic");
+        }
+        let mut arguments = self.cast_all(values, &resolved.arguments)?;
+        arguments.push(self.cast(
+            array,
+            resolved.arguments[types.len() - 1].array(),
+            Coercion::Implicit,
+        )?);
+        Ok(Typed::new(Expr::apply(Op::Spread(resolved.routine), arguments), resolved.result))
     }
 
     pub(super) fn scalar_function(&mut self, name: &str, mut values: Vec<Typed>) -> Result<Typed> {
@@ -333,7 +414,7 @@ impl<'a> Binder<'a> {
             .filter_map(|routine| Some((routine, arguments.positions_in(routine)?)))
             .collect();
         let signatures = candidates.iter().map(|(routine, positions)| {
-            let types: Vec<Type> = routine.arguments().map(|parameter| parameter.ty).collect();
+            let types: Vec<Type> = routine.arguments().map(|it| arguments.type_for(it)).collect();
             positions.iter().map(|&position| types[position]).collect::<Vec<_>>()
         });
         let signatures: Vec<_> = signatures.collect();
@@ -349,12 +430,17 @@ impl<'a> Binder<'a> {
         &mut self,
         routine: &Routine,
         positions: &[usize],
-        values: Vec<Typed>,
+        given: &Arguments,
     ) -> Result<Callee> {
-        let mut arguments = Vec::new();
+        let (values, mut arguments) = (&given.values, Vec::new());
         for (position, parameter) in routine.arguments().enumerate() {
             let value = match positions.iter().position(|&given| given == position) {
-                Some(given) => values[given].clone(),
+                Some(first) if given.are_elements_of(parameter) => {
+                    let types = vec![given.type_for(parameter); values.len()];
+                    let elements = self.cast_all(values[first..].to_vec(), &types)?;
+                    Typed::new(Expr::apply(Op::Array, elements), parameter.ty)
+                }
+                Some(first) => values[first].clone(),
                 None => match &parameter.default {
                     Some(default) => self.stored(default, None, "DEFAULT expressions")?,
                     None => Typed::new(Expr::NULL, Type::UNKNOWN),
@@ -433,17 +519,7 @@ impl<'a> Binder<'a> {
     }
 
     fn aggregate_here(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
-        let values = call.args().iter().map(|node| match node {
-            // `count(DISTINCT (a, b))` only compares its rows, which it can do as arrays.
-            Node::RowExpr(row) if name == "count" => {
-                let fields = row.args().iter().map(|field| Ok(self.in_clause(INSIDE, field)?.expr));
-                Ok(Typed::new(
-                    Expr::apply(Op::Array, fields.collect::<Result<_>>()?),
-                    Type::TEXT.array(),
-                ))
-            }
-            _ => self.in_clause(INSIDE, node),
-        });
+        let values = call.args().iter().map(|node| self.in_clause(INSIDE, node));
         let values = values.collect::<Result<Vec<_>>>()?;
         let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
         if values.is_empty() && !call.agg_star {
@@ -505,5 +581,5 @@ fn interval_arguments(given: Arguments) -> Arguments {
         };
         *slot = value.clone();
     }
-    Arguments { values, names: vec![None; NAMES.len()] }
+    Arguments { values, names: vec![None; NAMES.len()], is_spread: false }
 }

@@ -104,10 +104,15 @@ impl<'a> Binder<'a> {
     /// The type that some text names.
     pub fn type_in(&mut self, text: &str) -> Result<Type> {
         let tree = Tree::parse(&format!("{EXPRESSION_PREFIX}CAST(NULL AS {text})"))?;
-        Ok(self.lone_expression(tree.root(), None, "a type")?.ty)
+        if let Node::SelectStmt(select) = tree.root()
+            && let Some(Node::TypeCast(cast)) = select.target_list().first().map(|it| it.val())
+        {
+            return self.resolve_type(cast.type_name());
+        }
+        bail!(SYNTAX_ERROR, "invalid type name \"{text}\"")
     }
 
-    fn lone_expression(
+    pub(super) fn lone_expression(
         &mut self,
         root: Node,
         table: Option<&Table>,
@@ -250,6 +255,9 @@ impl<'a> Binder<'a> {
     pub(super) fn recall_literal(&mut self, location: i32) -> Result<Option<Typed>> {
         Ok(match self.recall(location).flatten() {
             Some(Binding::RegClass(id)) => Some(Typed::new(regclass(*id), Type::REGCLASS)),
+            Some(Binding::Constant(value, ty)) => {
+                Some(self.read_input(Expr::Constant(value.clone()), *ty)?)
+            }
             Some(Binding::Literal(text, ty)) => {
                 let string = Typed::new(Expr::constant(text.as_str()), Type::UNKNOWN);
                 Some(Typed::new(self.cast(string, *ty, Coercion::Explicit)?, *ty))
@@ -280,10 +288,20 @@ impl<'a> Binder<'a> {
             return Ok(());
         }
         let cast = Cast::find(Type::UNKNOWN, to, Coercion::Explicit).filter(|_| !to.is_oid());
+        let schema = &self.database.schema;
         let (Some(cast), Some(recorder)) = (cast, self.recorder()) else { return Ok(()) };
         let mut tokens = Lexer::from_location(&recorder.definition.source, location);
         let mut is_string = || tokens.next().is_some_and(|token| token.kind == Kind::String);
         let is_one_token = is_string() && !is_string();
+        if let Some(id) = to.user_oid() {
+            let read = cast.apply(literal.clone(), recorder.context)?;
+            let read = schema.layout(to)?.read(&read, recorder.context)?;
+            self.depend_on(Object::Whole(Oid(id)));
+            if is_one_token {
+                self.record(location, Binding::Constant(read, to.base()));
+            }
+            return Ok(());
+        }
         let fixed = match cast.apply_anywhere(literal)? {
             // Its type's modifier says how to read it, so it must stay as it is.
             Some(_) if to.base() == Type::INTERVAL && to != to.base() => return Ok(()),

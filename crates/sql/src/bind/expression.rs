@@ -1,15 +1,14 @@
 //! Expressions, apart from operators, calls and subqueries.
 
 use pg_raw_parse::nodes::{
-    A_Const, A_Indirection, BoolExpr, BooleanTest, CaseExpr, NullTest, SQLValueFunction, TypeCast,
+    A_Const, BoolExpr, BooleanTest, CaseExpr, NullTest, SQLValueFunction, TypeCast,
 };
 use pg_raw_parse::raw::{BoolExprType, BoolTestType, MinMaxOp, NullTestType, SQLValueFunctionOp};
 use pg_raw_parse::{ConstValue, Node};
 use shardline_value::{Coercion, Result, Type, Value};
 
-use super::introspection::{EXPANDED, EXPANDED_FIELDS};
 use super::operator::Binary;
-use super::row::row_text;
+use super::row::{record, values};
 use super::{Binder, Typed};
 use crate::parse::tree;
 use crate::plan::{Expr, Op, Slot};
@@ -21,7 +20,9 @@ const MOST_CONDITIONS: usize = 20_000;
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, node: Node) -> Result<Typed> {
-        self.nested(|binder| binder.any_expression(node))
+        let value = self.nested(|binder| binder.any_expression(node))?;
+        self.remember_fields(&value);
+        Ok(value)
     }
 
     pub(super) fn expressions<'n>(
@@ -62,7 +63,7 @@ impl Binder<'_> {
             Node::BooleanTest(test) => (test.location, self.boolean_test(test)),
             Node::CaseExpr(case) => (case.location, self.case(case)),
             Node::SQLValueFunction(function) => (function.location, self.value_function(function)),
-            Node::A_Indirection(indirection) => return self.subscript(indirection),
+            Node::A_Indirection(indirection) => return self.indirection(indirection),
             Node::CoalesceExpr(coalesce) => {
                 let choices = coalesce.args().iter().enumerate().map(|(position, node)| {
                     if position == 0 { self.expression(node) } else { self.lazily(node) }
@@ -77,16 +78,15 @@ impl Binder<'_> {
                     _ => return self.uniform("LEAST", Op::Least, values),
                 }
             }
-            Node::A_ArrayExpr(array) => {
-                let elements = self.expressions(array.elements())?;
-                (array.location, self.array(elements))
-            }
+            Node::A_ArrayExpr(array) => (array.location, self.array(array, None)),
             Node::CollateClause(collate) => {
                 tree::check_collation(collate)?;
                 return self.expression(collate.arg());
             }
             Node::SetToDefault(_) => bail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
-            Node::RowExpr(_) => refuse!("a row as one value"),
+            Node::RowExpr(row) => {
+                (row.location, Ok(record(self.written_row(node)?.unwrap_or_default())))
+            }
             _ => refuse!("this kind of expression"),
         };
         self.at(location, bound)
@@ -95,7 +95,7 @@ impl Binder<'_> {
     fn parameter(&mut self, number: i32) -> Result<Typed> {
         let slot = usize::try_from(number - 1).unwrap_or(usize::MAX);
         match self.parameters.get(slot) {
-            Some(&ty) => Ok(Typed::new(Expr::Variable(Slot(slot)), ty)),
+            Some(&ty) => self.read_input(Expr::Variable(Slot(slot)), ty),
             None => bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}"),
         }
     }
@@ -106,30 +106,11 @@ impl Binder<'_> {
         Ok(Typed::new(Expr::apply(op, arguments), ty))
     }
 
-    fn array(&mut self, elements: Vec<Typed>) -> Result<Typed> {
-        if elements.is_empty() {
-            bail!(INDETERMINATE_DATATYPE, "cannot determine type of empty array");
-        }
-        let array = self.uniform("ARRAY", Op::Array, elements)?;
-        if array.ty.element().is_some() {
-            refuse!("an array of several dimensions");
-        }
-        Ok(Typed::new(array.expr, array.ty.array()))
-    }
-
     fn type_cast(&mut self, cast: &TypeCast) -> Result<Typed> {
-        let ty = tree::resolve_type(cast.type_name())?;
-        if let (Node::A_ArrayExpr(array), Some(element)) = (cast.arg(), ty.element()) {
-            let elements = self.expressions(array.elements())?.into_iter();
-            if elements.as_slice().iter().any(|value| value.ty.element().is_some()) {
-                refuse!("an array of several dimensions");
-            }
-            let elements = elements.map(|value| self.cast(value, element, Coercion::Explicit));
-            return Ok(Typed::new(Expr::apply(Op::Array, elements.collect::<Result<_>>()?), ty));
-        }
+        let ty = self.resolve_type(cast.type_name())?;
         let value = match cast.arg() {
-            Node::RowExpr(_) if ty.is_string() => {
-                row_text(self.written_row(cast.arg())?.unwrap_or_default())
+            Node::A_ArrayExpr(array) if ty.element().is_some() => {
+                self.array(array, Some(ty.without_domain()))?
             }
             other => self.expression(other)?,
         };
@@ -154,7 +135,20 @@ impl Binder<'_> {
     }
 
     fn null_test(&mut self, test: &NullTest) -> Result<Typed> {
-        let tests = self.fields(test.arg())?.into_iter().map(|field| {
+        let fields = match self.written_row(test.arg())? {
+            Some(fields) => values(fields),
+            None => match self.expression(test.arg())? {
+                row if row.ty.is_row() => {
+                    let is_null = test.nulltesttype == NullTestType::IS_NULL;
+                    return self.scalar_function(
+                        if is_null { "[is null]" } else { "[is not null]" },
+                        vec![row],
+                    );
+                }
+                value => vec![value],
+            },
+        };
+        let tests = fields.into_iter().map(|field| {
             let is_null = Expr::apply(Op::IsNull, vec![field.expr]);
             if test.nulltesttype == NullTestType::IS_NULL { is_null } else { is_null.negated() }
         });
@@ -224,42 +218,6 @@ impl Binder<'_> {
         Ok(Typed::new(self.cast(value, ty, Coercion::Implicit)?, ty))
     }
 
-    fn subscript(&mut self, indirection: &A_Indirection) -> Result<Typed> {
-        let steps: Vec<Node> = indirection.indirection().iter().collect();
-        if let [Node::String(name)] = steps[..]
-            && self.written_row(indirection.arg())?.is_some()
-        {
-            return self.field_of(indirection.arg(), name.sval().unwrap_or_default());
-        }
-        let array = self.expression(indirection.arg())?;
-        if let ([Node::String(name)], EXPANDED) = (&steps[..], array.ty)
-            && let Some(field) = EXPANDED_FIELDS.iter().position(|&it| Some(it) == name.sval())
-        {
-            let arguments = vec![array.expr, Expr::constant(field as i64 + 1)];
-            return Ok(Typed::new(Expr::apply(Op::Element, arguments), Type::INT2));
-        }
-        let indices = match steps[..] {
-            [Node::A_Indices(indices)] => indices,
-            [Node::String(name)] => {
-                return self.field_of(indirection.arg(), name.sval().unwrap_or_default());
-            }
-            _ => refuse!("this kind of subscript"),
-        };
-        let Some(element) = array.ty.element() else {
-            bail!(
-                DATATYPE_MISMATCH,
-                "cannot subscript type {} because it is not an array",
-                array.ty
-            )
-        };
-        if indices.is_slice {
-            refuse!("a slice of an array");
-        }
-        let position = self.expression(indices.uidx())?;
-        let position = self.require(position, Type::INT4, "a subscript")?;
-        Ok(Typed::new(Expr::apply(Op::Element, vec![array.expr, position]), element))
-    }
-
     fn value_function(&mut self, function: &SQLValueFunction) -> Result<Typed> {
         use SQLValueFunctionOp::*;
         use shardline_value::Type;
@@ -280,7 +238,10 @@ impl Binder<'_> {
                 return self.scalar_function("current_database", Vec::new());
             }
             SVFOP_CURRENT_SCHEMA => return self.scalar_function("current_schema", Vec::new()),
-            _ => refuse!("the type time"),
+            SVFOP_CURRENT_TIME => Type::TIMETZ,
+            SVFOP_CURRENT_TIME_N => Type::from_name("timetz", &precision)?,
+            SVFOP_LOCALTIME => Type::TIME,
+            _ => Type::from_name("time", &precision)?,
         };
         let now = self.scalar_function("now", Vec::new())?;
         Ok(Typed::new(self.cast(now, ty, Coercion::Explicit)?, ty))
@@ -335,6 +296,7 @@ fn own_name<'n>(node: Node<'n>) -> Option<&'n str> {
         Node::CaseExpr(case) => own_name(case.defresult())?,
         Node::A_Expr(operation) if operation.kind == A_Expr_Kind::AEXPR_NULLIF => "nullif",
         Node::A_ArrayExpr(_) => "array",
+        Node::RowExpr(_) => "row",
         Node::CoalesceExpr(_) => "coalesce",
         Node::MinMaxExpr(extreme) if extreme.op == MinMaxOp::IS_GREATEST => "greatest",
         Node::MinMaxExpr(_) => "least",
@@ -351,6 +313,8 @@ fn own_name<'n>(node: Node<'n>) -> Option<&'n str> {
             SVFOP_CURRENT_DATE => "current_date",
             SVFOP_CURRENT_TIMESTAMP | SVFOP_CURRENT_TIMESTAMP_N => "current_timestamp",
             SVFOP_LOCALTIMESTAMP | SVFOP_LOCALTIMESTAMP_N => "localtimestamp",
+            SVFOP_CURRENT_TIME | SVFOP_CURRENT_TIME_N => "current_time",
+            SVFOP_LOCALTIME | SVFOP_LOCALTIME_N => "localtime",
             SVFOP_CURRENT_ROLE => "current_role",
             SVFOP_SESSION_USER => "session_user",
             SVFOP_USER => "user",

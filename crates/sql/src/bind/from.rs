@@ -172,14 +172,18 @@ impl Binder<'_> {
     }
 
     fn function_source(&mut self, item: &RangeFunction) -> Result<Source> {
-        if item.functions().len() != 1 || !item.coldeflist().is_empty() {
-            refuse!("ROWS FROM or a list of column definitions");
+        if item.functions().len() != 1 {
+            refuse!("ROWS FROM");
         }
         let call =
             item.functions().first().and_then(|entry| tree::members(entry).into_iter().next());
         let call = call.unwrap_or(Node::None);
-        let ((mut rows, is_nameless, returned), _) =
-            self.in_level(|binder| binder.call_in_from(call))?;
+        let ((mut rows, is_nameless, returned), _) = self.in_level(|binder| match call {
+            Node::FuncCall(call) if !item.coldeflist().is_empty() => {
+                Ok((binder.defined_rows(call, item.coldeflist())?, false, None))
+            }
+            _ => binder.call_in_from(call),
+        })?;
         if let (true, Some(alias)) = (is_nameless, item.alias().and_then(Alias::aliasname)) {
             rows.columns[0].name = alias.into();
         }
@@ -189,6 +193,8 @@ impl Binder<'_> {
             rows.columns.push(Column { name: "ordinality".into(), ty: Type::INT8 });
         }
         let mut source = Source::new(rows, name);
+        let is_value = item.coldeflist().is_empty() && returned.is_none();
+        source.names.iter_mut().for_each(|name| name.is_whole = is_value);
         if let (Node::FuncCall(call), Some(ids)) = (call, returned) {
             self.record_item(call.location, ids, name.unwrap_or_default(), item.alias());
             let ordinality = source.names.split_off(width);
@@ -223,6 +229,11 @@ impl Binder<'_> {
         let mut names = both_names(&left, &right)?;
         let mut conditions =
             self.seeing(&names, |binder| binder.conditions("JOIN/ON", join.quals()))?;
+        for (position, name) in names.iter_mut().enumerate() {
+            let is_left = position < left.names.len();
+            name.is_optional |=
+                kind == JoinKind::Full || kind == JoinKind::Left && is_left == is_right;
+        }
         let mut merged = Vec::new();
         for column in shared_columns(join, &left, &right) {
             let (on_left, on_right) = names.split_at_mut(left.names.len());

@@ -18,6 +18,8 @@ mod sets;
 mod shared;
 mod statement;
 mod subquery;
+mod subscript;
+mod types;
 mod window;
 mod with;
 mod write;
@@ -28,9 +30,10 @@ pub use expression::column_name;
 use pg_raw_parse::Node;
 use scope::Level;
 pub use scope::{Precedence, Shape, Variable, shape_digest};
-use shardline_value::{Cast, Coercion, Result, SqlError, Type, Value};
+use shardline_value::{Cast, Coercion, Result, RowType, SqlError, Type, Value};
 use statement::Reading;
 pub use statement::{Bound, Planned, count_parameters, plan_statement};
+pub use subscript::WITH_PART;
 use with::CommonTable;
 
 use crate::access::Need;
@@ -60,6 +63,8 @@ pub struct Binder<'a> {
     /// The queries being bound, the innermost last.
     levels: Vec<Level>,
     common_tables: Vec<CommonTable>,
+    /// The fields of each type of record that has been made.
+    row_types: rustc_hash::FxHashMap<Type, RowType>,
     depth: usize,
     /// The tables and views that have been named.
     pub reads: Vec<Oid>,
@@ -84,7 +89,7 @@ pub struct Rows {
 
 impl Typed {
     pub fn new(expr: Expr, ty: Type) -> Typed {
-        Typed { expr, ty, location: None }
+        Typed { expr, ty: ty.without_domain(), location: None }
     }
 
     fn boolean(expr: Expr) -> Typed {
@@ -119,6 +124,7 @@ impl<'a> Binder<'a> {
             precedence: Precedence::Neither,
             levels: Vec::new(),
             common_tables: Vec::new(),
+            row_types: Default::default(),
             depth: 0,
             reads: Vec::new(),
             needs: Vec::new(),
@@ -149,7 +155,11 @@ impl<'a> Binder<'a> {
         self.check_depth(0)?;
         let bound = bind(self);
         self.depth -= 1;
-        bound
+        if self.depth == 0 {
+            bound.map_err(|error| self.database.schema.name_types_in(error))
+        } else {
+            bound
+        }
     }
 
     fn check_depth(&self, added: usize) -> Result<()> {
@@ -160,12 +170,14 @@ impl<'a> Binder<'a> {
     }
 
     pub fn default_of(&mut self, column: &Attribute) -> Result<Expr> {
-        let value = match &column.default {
+        let mut domains = self.database.schema.domains_of(column.ty);
+        let inherited = || domains.find_map(|(_, domain)| domain.default.as_ref());
+        let value = match column.default.as_ref().or_else(inherited) {
             Some(default) => self.stored(default, None, "DEFAULT expressions")?,
             None if column.presence == Presence::RowId => {
                 self.scalar_function("gen_random_uuid", Vec::new())?
             }
-            None => return Ok(Expr::NULL),
+            None => return self.constrain(Expr::NULL, column.ty),
         };
         self.assigned(value, column)
     }
@@ -183,17 +195,24 @@ impl<'a> Binder<'a> {
 
     /// `None` if there is no such cast. It fails on a literal that the type cannot hold.
     fn try_cast(&mut self, mut value: Typed, to: Type, coercion: Coercion) -> Result<Option<Expr>> {
+        if to.domain().is_some() {
+            let value = self.try_cast(value, to.without_domain(), coercion)?;
+            return value.map(|value| self.constrain(value, to)).transpose();
+        } else if let Some(row) = self.cast_row(&value, to, coercion)? {
+            return Ok(Some(row));
+        }
         if let (&Expr::Variable(slot), Type::UNKNOWN) = (&value.expr, value.ty)
             && slot.0 < self.parameters.len()
         {
-            value = self.read_parameter(slot, to);
+            let Typed { expr, ty, .. } = self.read_parameter(slot, to);
+            value = self.read_input(expr, ty)?;
         }
         self.settle_literal(&mut value, to)?;
         let Some(cast) = Cast::find(value.ty, to, coercion) else { return Ok(None) };
         if let Some(function) = naming_function(value.ty, to) {
             return Ok(Some(self.scalar_function(&function, vec![value])?.expr));
         }
-        Ok(Some(match value.expr {
+        let expr = match value.expr {
             expr if cast.is_identity() => expr,
             Expr::Constant(Value::Null) => Expr::NULL,
             expr => {
@@ -203,7 +222,8 @@ impl<'a> Binder<'a> {
                 };
                 constant.map_or_else(|| Expr::apply(Op::Cast(cast), vec![expr]), Expr::Constant)
             }
-        }))
+        };
+        Ok(Some(if cast.is_identity() { expr } else { self.read_input(expr, to)?.expr }))
     }
 
     /// Gives a parameter of unknown type the type that a use of it wants.
@@ -244,7 +264,8 @@ impl<'a> Binder<'a> {
         let text = self.cast(value, Type::TEXT, Coercion::Explicit)?;
         let literal = Cast::find(Type::UNKNOWN, to, Coercion::Assignment);
         let cast = literal.ok_or_else(|| error!(CANNOT_COERCE, "cannot cast type text to {to}"))?;
-        Ok(Expr::apply(Op::Cast(cast), vec![text]))
+        let value = self.read_input(Expr::apply(Op::Cast(cast), vec![text]), to)?;
+        self.constrain(value.expr, to)
     }
 
     /// Casts values to the one type that suits them all.

@@ -90,7 +90,10 @@ impl Binder<'_> {
                 };
                 let binary = Binary::resolve(symbol, value.ty, element)?;
                 let value = self.cast(value, binary.left, Coercion::Implicit)?;
-                let array = self.cast(array, binary.right.array(), Coercion::Implicit)?;
+                let array = match self.cast(array, binary.right.array(), Coercion::Implicit)? {
+                    listed @ Expr::Apply(Op::Array, _) => listed,
+                    array => Expr::apply(Op::Flatten, vec![array]),
+                };
                 binary.quantified(operation.kind == AEXPR_OP_ALL, value, array)
             }
             AEXPR_DISTINCT | AEXPR_NOT_DISTINCT => {
@@ -144,13 +147,21 @@ impl Binder<'_> {
     }
 
     pub(super) fn binary(&mut self, symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
-        let binary = Binary::resolve(symbol, left.ty, right.ty)?;
-        let sides = self.cast_all(vec![left, right], &[binary.left, binary.right])?;
+        let mut sides = vec![left, right];
+        if Comparison::from_symbol(symbol).is_some() {
+            self.align_rows(&mut sides)?;
+        }
+        let binary = Binary::resolve(symbol, sides[0].ty, sides[1].ty)?;
+        let sides = self.cast_all(sides, &[binary.left, binary.right])?;
         Ok(Typed::new(Expr::apply(binary.op, sides), binary.result))
     }
 
     /// Casts values so that the first can be compared with each of the others.
-    pub(super) fn comparable(&mut self, values: Vec<Typed>) -> Result<Vec<Expr>> {
+    pub(super) fn comparable(&mut self, mut values: Vec<Typed>) -> Result<Vec<Expr>> {
+        if values[0].ty.is_row() {
+            self.align_rows(&mut values)?;
+            values[0].ty = Type::RECORD;
+        }
         let mut ty = values[0].ty;
         let known = values[1..].iter().filter(|value| value.ty != Type::UNKNOWN);
         for other in known.chain(&values[1..]) {
@@ -233,7 +244,16 @@ impl Binder<'_> {
     }
 }
 
-fn paired(left: Vec<Typed>, right: Vec<Typed>) -> Result<impl Iterator<Item = (Typed, Typed)>> {
+fn paired(
+    mut left: Vec<Typed>,
+    mut right: Vec<Typed>,
+) -> Result<impl Iterator<Item = (Typed, Typed)>> {
+    let is_whole = |side: &[Typed]| matches!(side, [row] if row.ty.is_row());
+    if is_whole(&left) != is_whole(&right) && left.len() != right.len() {
+        let written = if is_whole(&left) { &mut right } else { &mut left };
+        *written =
+            vec![super::row::record(written.drain(..).map(|it| (String::new(), it)).collect())];
+    }
     if left.len() != right.len() {
         bail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
     }

@@ -1,117 +1,339 @@
-//! Rows: `(a, b)`, a record variable, a table's alias, and a call that returns one.
+//! Rows: `(a, b)`, a record variable, a table's alias, a call that returns one, a composite value.
 //!
-//! No type stands for a row, so one is always taken apart into its fields, or turned into text.
+//! A row that is written out is taken apart where that will do, so that its fields can name keys.
+//! The type of a row with no composite type is `record`, with a digest of its fields as its
+//! modifier. The binder remembers the fields of each such type that it has made.
+
+use std::sync::Arc;
 
 use pg_raw_parse::Node;
-use pg_raw_parse::nodes::A_Indirection;
-use shardline_value::{Result, Type};
+use pg_raw_parse::nodes::{ColumnDef, FuncCall};
+use shardline_value::{Coercion, Kind, Layout, NoOverload, Result, RowType, Type};
 
 use super::scope::Name;
 use super::select::Targets;
-use super::{Binder, Rows, Typed};
-use crate::catalog::Returns;
-use crate::plan::{Expr, Op, Plan};
+use super::{Binder, Rows, Typed, shape_digest};
+use crate::catalog::Oid;
+use crate::parse::tree;
+use crate::plan::{Expr, Generator, Op, Plan};
 use crate::{Column, bail, error, refuse};
 
 impl Binder<'_> {
-    /// The fields of a row, or else the one value that the node is.
+    /// The fields of a row that is written out, or else the one value that the node is.
     pub(super) fn fields(&mut self, node: Node) -> Result<Vec<Typed>> {
-        if let Some(fields) = self.written_row(node)? {
-            return Ok(fields.into_iter().map(|(_, value)| value).collect());
+        match node {
+            Node::RowExpr(_) => Ok(values(self.written_row(node)?.unwrap_or_default())),
+            _ => Ok(vec![self.expression(node)?]),
         }
-        let value = self.expression(node)?;
-        if self.returned_row(&value).is_some() {
-            refuse!("testing a function's row that has not been put into a variable");
-        }
-        Ok(vec![value])
     }
 
-    /// The fields of a row other than a call's, if the node is one.
+    /// The fields of a row that is written out or named, if the node is one.
     pub(super) fn written_row(&mut self, node: Node) -> Result<Option<Targets>> {
         match node {
             Node::RowExpr(row) => {
-                let names = (1..).map(|number| format!("f{number}"));
-                Ok(Some(names.zip(self.expressions(row.args())?).collect()))
+                let mut fields = Vec::new();
+                for item in row.args() {
+                    match self.star(item)? {
+                        Some(all) => fields.extend(values(all)),
+                        None => fields.push(self.expression(item)?),
+                    }
+                }
+                Ok(Some((1..).map(|number| format!("f{number}")).zip(fields).collect()))
             }
             Node::ColumnRef(reference) => self.named_row(reference),
             _ => Ok(None),
         }
     }
 
-    /// If `value` is the text of a call's row, that row as an array, and its columns.
-    fn returned_row(&self, value: &Typed) -> Option<(Expr, Vec<Column>)> {
-        let Expr::Apply(Op::RowText, row) = &value.expr else { return None };
-        let [call @ Expr::Apply(Op::Routine(id), _)] = &row[..] else { return None };
-        let Returns::Row(columns) = &self.database.schema.routines.get(id)?.returns else {
-            return None;
+    /// A relation's row as one value.
+    pub(super) fn whole_row(&mut self, names: &[Name], fields: Targets) -> Result<Typed> {
+        let mut row = record(fields);
+        self.remember_fields(&row);
+        let ty = match names.first().and_then(|name| name.origin) {
+            Some((id, _))
+                if self.database.schema.fields_of(id).is_ok_and(|all| {
+                    all.iter()
+                        .map(|it| (&it.name, Some(id)))
+                        .eq(names.iter().map(|it| (&it.name, it.origin.map(|it| it.0))))
+                }) =>
+            {
+                Type::composite(id.0)
+            }
+            _ => row.ty,
         };
-        Some((call.clone(), columns.clone()))
+        if names.iter().all(|name| name.is_optional) {
+            row = self.scalar_function("[null if empty]", vec![row])?;
+        }
+        Ok(Typed::new(row.expr, ty))
     }
 
-    /// The fields of any row. As in PostgreSQL, a call is made again for each one that is used.
-    fn any_row(&mut self, node: Node) -> Result<Targets> {
-        if let Some(fields) = self.written_row(node)? {
-            return Ok(fields);
+    pub(super) fn remember_fields(&mut self, value: &Typed) {
+        if let (Expr::Apply(Op::Record(fields), _), Kind::Record) = (&value.expr, value.ty.kind()) {
+            self.row_types.insert(value.ty, fields.clone());
         }
-        let value = self.expression(node)?;
-        let Some((row, columns)) = self.returned_row(&value) else {
-            bail!(WRONG_OBJECT_TYPE, "type {} is not composite", value.ty.base())
+    }
+
+    /// The fields of a row, if they are known.
+    fn row_type(&self, ty: Type) -> Result<Option<RowType>> {
+        match (ty.kind(), ty.user_oid()) {
+            (Kind::Composite, Some(id)) => self.database.schema.fields_of(Oid(id)).map(Some),
+            _ => Ok(self.row_types.get(&ty).cloned()),
+        }
+    }
+
+    /// A row as an array, and its fields.
+    fn opened(&mut self, value: Typed) -> Result<(Expr, RowType)> {
+        self.remember_fields(&value);
+        match (self.row_type(value.ty)?, value.expr) {
+            (_, Expr::Apply(Op::Record(fields), mut array)) => Ok((array.remove(0), fields)),
+            (Some(fields), row) => Ok((Expr::Apply(Op::Fields(fields.clone()), vec![row]), fields)),
+            (None, _) if value.ty.is_row() => {
+                refuse!("taking apart a record whose fields are not known")
+            }
+            (None, _) => bail!(WRONG_OBJECT_TYPE, "type {} is not composite", value.ty.base()),
+        }
+    }
+
+    /// As in PostgreSQL, a call is made again for each field that is used.
+    pub(super) fn fields_of(&mut self, value: Typed) -> Result<Targets> {
+        let relation =
+            value.ty.user_oid().map(Oid).filter(|id| !self.database.schema.types.contains_key(id));
+        let (row, fields) = self.opened(value)?;
+        let field = |(position, column): (usize, &Column)| {
+            let expr = match &row {
+                Expr::Apply(Op::Array, exprs) => exprs[position].clone(),
+                _ => {
+                    Expr::Apply(Op::Element, vec![row.clone(), Expr::constant(position as i64 + 1)])
+                }
+            };
+            shardline_fiber::step(64);
+            Name::new(None, &column.name, Typed::new(expr, column.ty))
         };
-        let table = self.table_returned_by(&row);
-        let field = |(column, number): (Column, i64)| {
-            let element = Expr::Apply(Op::Element, vec![row.clone(), Expr::constant(number)]);
-            Name::new(None, &column.name, Typed::new(element, column.ty))
-        };
-        let mut names: Vec<Name> = columns.into_iter().zip(1..).map(field).collect();
-        if let Some(table) = table {
-            names = self.as_defined(table, names);
+        let mut names: Vec<Name> = fields.iter().enumerate().map(field).collect();
+        if let Some(relation) = relation {
+            names = self.as_defined(relation, names);
         }
         names.iter().for_each(|name| self.use_column(name.origin, -1));
         Ok(names.into_iter().map(|name| (name.name, name.value)).collect())
     }
 
     /// `(row).name`.
-    pub(super) fn field_of(&mut self, row: Node, name: &str) -> Result<Typed> {
-        let field = self.any_row(row)?.into_iter().find(|(field, _)| field == name);
-        let missing = || error!(UNDEFINED_COLUMN, "could not identify column \"{name}\" in record");
+    pub(super) fn field_of(&mut self, row: Typed, name: &str) -> Result<Typed> {
+        let ty = row.ty.base();
+        let field = self.fields_of(row)?.into_iter().find(|(field, _)| field == name);
+        let missing = || error!(UNDEFINED_COLUMN, "column \"{name}\" not found in data type {ty}");
         Ok(field.ok_or_else(missing)?.1)
     }
 
-    /// `(row).*`, if that is what this is.
-    pub(super) fn all_fields_of(&mut self, selection: &A_Indirection) -> Result<Option<Targets>> {
-        match selection.indirection().iter().collect::<Vec<_>>()[..] {
-            [Node::A_Star(_)] => self.any_row(selection.arg()).map(Some),
-            _ => Ok(None),
+    /// The same row, with another value in one field.
+    pub fn with_field(
+        &mut self,
+        row: Typed,
+        name: &str,
+        change: impl FnOnce(&mut Self, Typed) -> Result<Typed>,
+    ) -> Result<Typed> {
+        let (ty, old) = (row.ty, self.field_of(row.clone(), name)?);
+        let new = change(self, old)?;
+        let mut fields = self.fields_of(row)?;
+        fields.iter_mut().filter(|(own, _)| own == name).for_each(|field| field.1 = new.clone());
+        Ok(Typed::new(record(fields).expr, ty))
+    }
+
+    /// A composite value from its fields, which are given their types by `convert`.
+    pub fn composite(
+        &mut self,
+        values: Vec<Typed>,
+        ty: Type,
+        convert: impl Fn(&mut Self, Typed, Type) -> Result<Expr>,
+    ) -> Result<Expr> {
+        let fields = self.row_type(ty.base())?.unwrap_or_default();
+        if fields.len() != values.len() {
+            let amount = if values.len() < fields.len() { "few" } else { "many" };
+            return Err(error!(CANNOT_COERCE, "cannot cast type record to {ty}")
+                .with_detail(format!("Input has too {amount} columns.")));
         }
+        let exprs = values.into_iter().zip(fields.iter()).map(|(it, to)| convert(self, it, to.ty));
+        let array = Expr::Apply(Op::Array, exprs.collect::<Result<_>>()?);
+        Ok(Expr::Apply(Op::Record(fields), vec![array]))
+    }
+
+    /// Casts a row that is written out field by field. `None` for any other value.
+    pub(super) fn cast_row(
+        &mut self,
+        value: &Typed,
+        to: Type,
+        coercion: Coercion,
+    ) -> Result<Option<Expr>> {
+        let Expr::Apply(Op::Record(_), row) = &value.expr else { return Ok(None) };
+        if to.kind() != Kind::Composite || !matches!(row[..], [Expr::Apply(Op::Array, _)]) {
+            return Ok(None);
+        }
+        let (fields, coercion) =
+            (values(self.fields_of(value.clone())?), coercion.max(Coercion::Assignment));
+        self.composite(fields, to, |binder, field, ty| binder.cast(field, ty, coercion)).map(Some)
+    }
+
+    /// Rows are compared by their values alone, so their fields must be of the same types.
+    pub(super) fn align_rows(&mut self, sides: &mut [Typed]) -> Result<()> {
+        sides.iter().for_each(|side| self.remember_fields(side));
+        let known = sides.iter().map(|side| Ok(self.row_type(side.ty)?.map(|it| (side.ty, it))));
+        let known: Vec<_> = known.filter_map(Result::transpose).collect::<Result<_>>()?;
+        let unknowns = |fields: &RowType| fields.iter().filter(|it| it.ty == Type::UNKNOWN).count();
+        let Some((ty, model)) = known.iter().min_by_key(|(_, fields)| unknowns(fields)) else {
+            return Ok(());
+        };
+        for side in sides {
+            let Some(fields) = self.row_type(side.ty)? else {
+                if side.ty == Type::UNKNOWN && ty.kind() == Kind::Composite {
+                    *side = Typed::new(self.cast(side.clone(), *ty, Coercion::Implicit)?, *ty);
+                }
+                continue;
+            };
+            let is_alike =
+                |(a, b): (&Column, &Column)| a.ty == Type::UNKNOWN || a.ty.base() == b.ty.base();
+            if fields.len() != model.len() || !fields.iter().zip(model.iter()).all(is_alike) {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "cannot compare rows whose columns differ in number or type"
+                );
+            } else if unknowns(&fields) > unknowns(model) {
+                let bare = |it: &Column| Column { name: it.name.clone(), ty: it.ty.base() };
+                let layout = self.database.schema.row_layout(model.iter().map(bare).collect())?;
+                side.expr = Expr::Apply(Op::Read(Arc::new(layout)), vec![side.expr.clone()]);
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives each column of a function in `FROM` that is a row a column for each of its fields.
+    pub fn spread_columns(&mut self, rows: Rows) -> Result<Rows> {
+        if !rows.columns.iter().any(|column| column.ty.is_row()) {
+            return Ok(rows);
+        }
+        let mut fields = Vec::new();
+        for (column, value) in rows.columns.iter().zip(rows.outputs()) {
+            match self.row_type(value.ty)? {
+                Some(_) => fields.extend(self.fields_of(value)?),
+                None => fields.push((column.name.clone(), value)),
+            }
+        }
+        let (exprs, columns) = split(fields);
+        Ok(Rows { plan: rows.plan.project(exprs), columns })
+    }
+
+    /// `json_populate_record` and its kin, if that is what is called. A set is given as an array.
+    pub(super) fn populate(&mut self, name: &str, values: &[Typed]) -> Result<Option<Typed>> {
+        let Some((json, is_set)) = json_function(name, "populate") else { return Ok(None) };
+        let ([base, document], Some(fields)) =
+            (values, self.row_type(values.first().map_or(json, |it| it.ty))?)
+        else {
+            let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
+            return Err(NoOverload::Missing.for_function(name, &types));
+        };
+        let rows = self.populated(base.expr.clone(), document.clone(), (json, is_set), fields)?;
+        Ok(Some(Typed::new(rows, if is_set { base.ty.array() } else { base.ty })))
+    }
+
+    fn populated(
+        &mut self,
+        base: Expr,
+        document: Typed,
+        (json, is_set): (Type, bool),
+        fields: RowType,
+    ) -> Result<Expr> {
+        let (from, layout) = (document.ty.base(), self.database.schema.row_layout(fields)?);
+        let document = self.try_cast(document, json, Coercion::Implicit)?;
+        let document = document
+            .ok_or_else(|| error!(UNDEFINED_FUNCTION, "rows are made from {json}, not {from}"))?;
+        let layout = if is_set { Layout::Array(Box::new(layout)) } else { layout };
+        Ok(Expr::Apply(Op::Populate(Arc::new(layout)), vec![base, document]))
+    }
+
+    /// `json_to_record(…) AS (a int, …)` and its kin.
+    pub(super) fn defined_rows<'n>(
+        &mut self,
+        call: &FuncCall,
+        definitions: impl IntoIterator<Item = &'n ColumnDef>,
+    ) -> Result<Rows> {
+        let name = tree::qualified(call.funcname())?.name;
+        let (Some(kind), Some(document), 1) =
+            (json_function(name, "to"), call.args().first(), call.args().len())
+        else {
+            refuse!("a list of column definitions for the function {name}")
+        };
+        let columns = definitions.into_iter().map(|it| {
+            Ok(Column {
+                name: it.colname().unwrap_or_default().into(),
+                ty: self.resolve_type(it.type_name())?,
+            })
+        });
+        let fields: RowType = columns.collect::<Result<_>>()?;
+        let document = self.in_clause("functions in FROM", document)?;
+        let rows = self.populated(Expr::NULL, document, kind, fields.clone())?;
+        let plan = match kind {
+            (_, true) => Plan::row(vec![]).expand(Generator::Elements, vec![rows], 1),
+            (_, false) => Plan::row(vec![rows]),
+        };
+        let row = Expr::Apply(Op::Fields(fields.clone()), vec![Expr::Column(0)]);
+        let exprs = fields.iter().zip(1..).map(|(field, number): (_, i64)| {
+            self.constrain(
+                Expr::Apply(Op::Element, vec![row.clone(), Expr::constant(number)]),
+                field.ty,
+            )
+        });
+        Ok(Rows { plan: plan.project(exprs.collect::<Result<_>>()?), columns: fields.to_vec() })
     }
 
     /// A plan for one row with a column for each field, as a record is assigned or returned.
     pub fn spread(&mut self, node: Node) -> Result<Rows> {
         let spread = self.in_level(|binder| {
-            let (plan, columns) = match binder.written_row(node)? {
-                Some(fields) => {
-                    let split = |(name, Typed { expr, ty, .. })| (expr, Column { name, ty });
-                    let (exprs, columns) = fields.into_iter().map(split).unzip();
-                    (Plan::row(exprs), columns)
+            if let Some(fields) = binder.written_row(node)? {
+                let (exprs, columns) = split(fields);
+                return Ok(Rows { plan: Plan::row(exprs), columns });
+            }
+            match binder.expression(node)? {
+                value if value.expr == Expr::NULL => {
+                    Ok(Rows { plan: Plan::row(vec![]), columns: vec![] })
                 }
-                None => match binder.expression(node)? {
-                    value if value.expr == Expr::NULL => (Plan::row(vec![]), vec![]),
-                    value => match binder.returned_row(&value) {
-                        Some((row, columns)) => return Ok(unpack_row(row, columns)),
-                        None => refuse!("making a record from a value of type {}", value.ty),
-                    },
-                },
-            };
-            Ok(Rows { plan, columns })
+                value if value.ty.is_row() => {
+                    binder.opened(value).map(|(row, fields)| unpack_row(row, fields.to_vec()))
+                }
+                value => refuse!("making a record from a value of type {}", value.ty),
+            }
         });
         Ok(spread?.0.settled())
     }
 }
 
-/// In the form `(1,two)`.
-pub fn row_text(fields: Targets) -> Typed {
-    let row = Expr::apply(Op::Array, fields.into_iter().map(|(_, value)| value.expr).collect());
-    Typed::new(Expr::Apply(Op::RowText, vec![row]), Type::TEXT)
+/// The argument type of a function such as `jsonb_to_recordset`, and whether it returns a set.
+fn json_function(name: &str, verb: &str) -> Option<(Type, bool)> {
+    let [json @ ("json" | "jsonb"), own, noun @ ("record" | "recordset")] =
+        name.split('_').collect::<Vec<_>>()[..]
+    else {
+        return None;
+    };
+    (own == verb)
+        .then_some((if json == "json" { Type::JSON } else { Type::JSONB }, noun == "recordset"))
+}
+
+pub fn values(fields: Targets) -> Vec<Typed> {
+    fields.into_iter().map(|(_, value)| value).collect()
+}
+
+fn split(fields: Targets) -> (Vec<Expr>, Vec<Column>) {
+    fields.into_iter().map(|(name, Typed { expr, ty, .. })| (expr, Column { name, ty })).unzip()
+}
+
+/// A row as one value.
+pub fn record(fields: Targets) -> Typed {
+    let (exprs, columns) = split(fields);
+    packed(Expr::Apply(Op::Array, exprs), columns)
+}
+
+/// The same, from an array of its fields.
+pub fn packed(row: Expr, columns: Vec<Column>) -> Typed {
+    let ty = Type::RECORD.with_modifier(shape_digest(&columns) as i32 & i32::MAX);
+    Typed::new(Expr::Apply(Op::Record(columns.into()), vec![row]), ty)
 }
 
 pub fn unpack_row(row: Expr, columns: Vec<Column>) -> Rows {

@@ -11,7 +11,7 @@ use super::{Binder, Typed};
 use crate::catalog::{Oid, Table};
 use crate::parse::tree;
 use crate::plan::{Expr, Op, Slot};
-use crate::{Column, bail, error, job, refuse};
+use crate::{Column, bail, error, job};
 
 /// One query, while it is being bound.
 #[derive(Default)]
@@ -45,6 +45,10 @@ pub struct Name {
     pub value: Typed,
     /// `USING` has merged it with another, so that it can be reached only by its table's name.
     pub is_merged: bool,
+    /// An outer join may leave out its row.
+    pub is_optional: bool,
+    /// It is all that a function in `FROM` returns, and so what that item's alias stands for.
+    pub is_whole: bool,
     /// Its table's primary key. Grouping by that is as good as grouping by this.
     pub determinants: Vec<Expr>,
     /// The relation and the position of the column that it is, if it is one.
@@ -87,6 +91,8 @@ impl Name {
             name: name.into(),
             value,
             is_merged: false,
+            is_optional: false,
+            is_whole: false,
             determinants: Vec::new(),
             origin: None,
         }
@@ -135,7 +141,7 @@ impl Variable {
     fn value(&self) -> Result<Typed> {
         Ok(match self.shape {
             Shape::Scalar(ty) => Typed::new(Expr::Variable(self.slot), ty),
-            Shape::Record(_) => super::row::row_text(self.fields()?),
+            Shape::Record(_) => super::row::record(self.fields()?),
         })
     }
 
@@ -194,14 +200,22 @@ impl Binder<'_> {
     pub(super) fn column_reference(&mut self, reference: &ColumnRef) -> Result<Typed> {
         let parts = tree::names(reference.fields());
         if parts.len() < reference.fields().len() {
-            refuse!("a whole row as one value");
+            return match parts.last() {
+                Some(table) if self.level_with(table).is_some() => self.row_named(table),
+                _ => self.variable(&parts).unwrap_or_else(|| {
+                    bail!(UNDEFINED_TABLE, "missing FROM-clause entry for \"{}\"", parts.join("."))
+                }),
+            };
         }
         let (table, name) = match parts[..] {
             [name] => (None, name),
             [.., table, name] => (Some(table), name),
             [] => bail!(SYNTAX_ERROR, "a name is missing"),
         };
-        let variable = self.variable(&parts);
+        let variable = match self.composite_variable(&parts) {
+            Some(row) => Some(self.field_of(row, name)),
+            None => self.variable(&parts),
+        };
         let column = match (&variable, self.precedence) {
             (Some(_), Precedence::Variable) => None,
             _ => self.column(table, name, reference.location)?,
@@ -215,7 +229,7 @@ impl Binder<'_> {
             (Some(column), _) => Ok(column),
             (None, Some(variable)) => variable,
             (None, None) => match table {
-                None if self.level_with(name).is_some() => refuse!("a whole row as one value"),
+                None if self.level_with(name).is_some() => self.row_named(name),
                 None => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
                 Some(table) if self.level_with(table).is_some() => {
                     bail!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")
@@ -225,6 +239,27 @@ impl Binder<'_> {
                 }
             },
         }
+    }
+
+    fn row_named(&mut self, table: &str) -> Result<Typed> {
+        let depth = self.level_with(table).unwrap_or_default();
+        let names = self.levels[depth].names.iter().filter(|name| name.is_in(Some(table)));
+        let names: Vec<Name> = names.cloned().collect();
+        let mut fields = self.columns_at(depth, Some(table), -1);
+        match &names[..] {
+            [only] if only.is_whole => Ok(fields.remove(0).1),
+            _ => self.whole_row(&names, fields),
+        }
+    }
+
+    /// The variable of a composite type whose field is named by `parts`, if they name one.
+    fn composite_variable(&self, parts: &[&str]) -> Option<Typed> {
+        let variable = match *parts {
+            [name, _] => self.find_variable(None, name),
+            [label, name, _] => self.find_variable(Some(label), name),
+            _ => None,
+        };
+        variable.filter(|it| !it.is_record())?.value().ok().filter(|value| value.ty.is_row())
     }
 
     fn level_with(&self, table: &str) -> Option<usize> {
@@ -355,6 +390,9 @@ impl Binder<'_> {
             None => self.levels.len() - 1,
             Some((_, Some(depth))) => depth,
             Some((table, None)) => {
+                if let Some(row) = self.composite_variable(&[table, "*"]) {
+                    return self.fields_of(row).map(Some);
+                }
                 let missing =
                     || error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{table}\"");
                 return self

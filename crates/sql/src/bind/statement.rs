@@ -9,7 +9,7 @@ use pg_raw_parse::raw::OverridingKind;
 use shardline_transaction::Mode;
 use shardline_value::{Coercion, Context, Result, Type, Value};
 
-use super::{Binder, Rows, Typed, has_names};
+use super::{Binder, Rows, has_names};
 use crate::access::{Need, Privilege};
 use crate::catalog::{Database, Table};
 use crate::parse::lexer::{Kind, Lexer};
@@ -227,9 +227,12 @@ impl Binder<'_> {
             .map(|column| Column { name: column.name.clone(), ty: column.ty.base() })
             .collect();
         (self.parameters, self.slots.0) = (vec![Type::TEXT], 1);
-        let values =
-            copied.iter().enumerate().map(|(i, it)| Some(Typed::new(Expr::Column(i), it.ty)));
-        let row = self.fill(&mut filler, values.collect())?;
+        let values = copied
+            .iter()
+            .enumerate()
+            .map(|(i, it)| self.read_input(Expr::Column(i), it.ty).map(Some));
+        let values = values.collect::<Result<_>>()?;
+        let row = self.fill(&mut filler, values)?;
         let write = Operator::Write(Box::new(Write::new(table.id, Action::Insert, Vec::new())));
         let plan = Plan::unpack(Expr::Variable(Slot(0)), copied.len()).project(row).then(write);
         let rows = Rows { plan: plan.project(Vec::new()), columns: Vec::new() };

@@ -12,7 +12,7 @@ use super::{Binder, Rows, Typed};
 use crate::parse::tree;
 use crate::plan::{Comparison, Expr, Op, Operator, Plan, Slot, Subquery, SubqueryKind};
 use crate::system::Builtin;
-use crate::{bail, refuse};
+use crate::{Column, bail, refuse};
 
 type Captures = Vec<(Slot, Expr)>;
 
@@ -38,10 +38,10 @@ impl Binder<'_> {
             }
             (ANY_SUBLINK | ALL_SUBLINK, _) => return self.quantified(link, rows, captures),
             (EXPR_SUBLINK, [column]) => (SubqueryKind::Scalar, column.ty),
-            (ARRAY_SUBLINK, [column]) if column.ty.element().is_some() => {
-                refuse!("an array of several dimensions")
+            (ARRAY_SUBLINK, &[Column { ty, .. }]) => {
+                let items = self.once(SubqueryKind::Array, rows.plan, captures);
+                return self.array_of(items, ty);
             }
-            (ARRAY_SUBLINK, [column]) => (SubqueryKind::Array, column.ty.array()),
             (EXPR_SUBLINK | ARRAY_SUBLINK, _) => {
                 bail!(SYNTAX_ERROR, "subquery must return only one column")
             }

@@ -108,6 +108,10 @@ impl<'a> Binder<'a> {
     ) -> Result<Vec<(usize, Expr)>> {
         let mut assignments: Vec<(usize, Expr)> = Vec::new();
         for target in list {
+            if !target.indirection().is_empty() {
+                self.assign_part(table, target, &mut assignments)?;
+                continue;
+            }
             let position = self.target_column(table, target)?;
             let column = &table.columns[position];
             if assignments.iter().any(|(assigned, _)| *assigned == position) {
@@ -157,11 +161,28 @@ impl<'a> Binder<'a> {
         Ok(assignments)
     }
 
+    /// `SET a[1] = …`, which builds on any earlier assignment to a part of the same column.
+    fn assign_part(
+        &mut self,
+        table: &Table,
+        target: &ResTarget,
+        assignments: &mut Vec<(usize, Expr)>,
+    ) -> Result<()> {
+        let position = table.column_named(target.name().unwrap_or_default())?;
+        let earlier = assignments.extract_if(.., |(own, _)| *own == position).last();
+        let column = &table.columns[position];
+        let old = Typed::new(earlier.map_or(Expr::Column(position), |(_, expr)| expr), column.ty);
+        let new = self.in_clause("UPDATE", target.val())?;
+        let whole = self.with_part(old, &target.indirection().iter().collect::<Vec<_>>(), new)?;
+        assignments.push((position, self.assigned(whole, column)?));
+        Ok(())
+    }
+
     fn target_column(&self, table: &Table, target: &ResTarget) -> Result<usize> {
         let position =
             self.at(target.location, table.column_named(target.name().unwrap_or_default()))?;
         if !target.indirection().is_empty() {
-            refuse!("assigning to part of a column");
+            refuse!("inserting into part of a column");
         }
         Ok(position)
     }

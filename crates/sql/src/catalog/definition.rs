@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use shardline_value::Type;
+use shardline_value::{Type, Value};
 
 use super::{Object, Oid};
 
@@ -33,6 +33,9 @@ pub enum Binding {
     BuiltIn,
     /// A string, with the type that it was given, spelled so that it is the same in any session.
     Literal(String, Type),
+    /// A string that was read as a user's type, which keeps its meaning if labels are renamed.
+    Constant(Value, Type),
+    Type(Oid),
     /// A string that names a relation, as in `nextval('s')`.
     RegClass(Oid),
 

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use shardline_value::{Type, quote_identifier, quote_literal};
+use shardline_value::{Context, Type, quote_identifier, quote_literal};
 
 use super::definition::{Alias, EXPRESSION_PREFIX};
 use super::{Binding, Definition, Oid, PG_CATALOG, Routine, Schema, View};
@@ -76,6 +76,12 @@ impl Printer<'_> {
                 format!("{PG_CATALOG}.{}", self.tokens[first].text)
             }
             Binding::Literal(text, ty) => self.literal(first, text, *ty),
+            Binding::Constant(value, ty) => {
+                let context = Context::default();
+                let now = schema.layout(*ty).and_then(|layout| layout.read(value, &context));
+                self.literal(first, &now.as_ref().unwrap_or(value).to_text(&context), *ty)
+            }
+            Binding::Type(id) => schema.show_type(*id).unwrap_or_default(),
             Binding::RegClass(id) => self.literal(first, &schema.show(*id), Type::REGCLASS),
             Binding::Column(table, column) => {
                 let name = quote_identifier(&schema.tables[table].columns[*column].name);
@@ -205,13 +211,15 @@ impl Printer<'_> {
                     start += 2;
                 }
                 let (from, to) = (self.tokens[start].start, self.tokens[end].start);
-                let cast = parameter.map(|it| format!(" AS {})", self.type_name(it.ty)));
+                let cast = parameter
+                    .filter(|it| !it.is_variadic)
+                    .map(|it| format!(" AS {})", self.type_name(it.ty)));
                 let is_cast = |cast: &String| {
                     self.is(start, "cast")
                         && self.closing(start + 1) + 1 == end
                         && self.definition.source[from..to].ends_with(cast)
                 };
-                if let Some(cast) = cast.filter(|it| !is_cast(it) && !self.is(start, "variadic")) {
+                if let Some(cast) = cast.filter(|it| !is_cast(it)) {
                     self.edits.push((from..from, "CAST(".into()));
                     self.edits.push((to..to, cast));
                 }
@@ -241,7 +249,7 @@ impl Printer<'_> {
         // Without a length, `character` means `character(1)`.
         match ty.element().unwrap_or(ty) {
             Type::BPCHAR => ty.to_string().replace("character", "bpchar"),
-            _ => ty.to_string(),
+            _ => self.schema.type_name(ty),
         }
     }
 }

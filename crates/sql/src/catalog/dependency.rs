@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use shardline_value::Type;
 
-use super::{Definition, Oid, Schema, Table};
+use super::{Definition, Oid, Returns, Schema, Table, TypeBody, UserType, named_by};
 
 /// Anything that can be dropped by itself.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -50,6 +51,26 @@ impl Edges {
         self.0.push(Dependency { dependent, on, is_automatic: true });
     }
 
+    fn has_type(&mut self, dependent: Object, ty: Type) {
+        named_by(ty).into_iter().for_each(|id| self.uses(dependent, Object::Whole(id)));
+    }
+
+    fn add_type(&mut self, ty: &UserType) {
+        let object = Object::Whole(ty.id);
+        self.uses(object, Object::Whole(ty.namespace));
+        match &ty.body {
+            TypeBody::Enum(_) => {}
+            TypeBody::Composite(fields) => {
+                fields.iter().for_each(|it| self.has_type(object, it.ty))
+            }
+            TypeBody::Domain(domain) => {
+                self.has_type(object, domain.base);
+                let conditions = domain.checks.iter().map(|check| &check.condition);
+                conditions.chain(&domain.default).for_each(|it| self.is_defined_by(object, it));
+            }
+        }
+    }
+
     fn is_defined_by(&mut self, dependent: Object, definition: &Definition) {
         definition.dependencies.iter().for_each(|&on| self.uses(dependent, on));
     }
@@ -66,6 +87,7 @@ impl Edges {
         use Object::{Column, Whole};
         self.uses(Whole(table.id), Whole(table.namespace));
         for (position, column) in table.visible_columns() {
+            self.has_type(Column(table.id, position), column.ty);
             if let Some(expression) = &column.derivation {
                 self.is_defined_by(Column(table.id, position), expression);
             }
@@ -103,6 +125,7 @@ impl Schema {
         use Object::{Column, Whole};
         let mut edges = Edges::default();
         self.tables.values().for_each(|table| edges.add_table(table));
+        self.types.values().for_each(|ty| edges.add_type(ty));
         for view in self.views.values() {
             edges.uses(Whole(view.id), Whole(view.namespace));
             edges.is_defined_by(Whole(view.id), &view.query);
@@ -117,6 +140,10 @@ impl Schema {
             let object = Whole(routine.id);
             edges.uses(object, Whole(routine.namespace));
             routine.returns_rows_of.iter().for_each(|&table| edges.uses(object, Whole(table)));
+            routine.parameters.iter().for_each(|it| edges.has_type(object, it.ty));
+            if let Returns::Scalar(ty) = routine.returns {
+                edges.has_type(object, ty);
+            }
             let defaults = routine.parameters.iter().flat_map(|parameter| &parameter.default);
             defaults.chain(&routine.bound_body).for_each(|it| edges.is_defined_by(object, it));
         }
@@ -172,7 +199,10 @@ impl Schema {
                     ("constraint", format!("{name} on table {}", self.show(table.id)))
                 }
                 (_, ("", _)) => return None,
-                _ if self.routines.contains_key(&id) => ("function", self.routines[&id].describe()),
+                _ if self.routines.contains_key(&id) => {
+                    ("function", self.name_types(&self.routines[&id].describe()))
+                }
+                _ if self.types.contains_key(&id) => ("type", self.show_type(id)?),
                 (_, (kind, _)) if self.namespace_of(id).is_some() => (kind, self.show(id)),
                 (_, (kind, name)) => (kind, name.into()),
             },
@@ -188,6 +218,7 @@ impl Schema {
             (Some(routine), _) if routine.is_procedure => ("procedure", &routine.name),
             (Some(routine), _) => ("function", &routine.name),
             (_, Some((name, _))) => ("database", name),
+            _ if let Some(ty) = self.types.get(&id) => ("type", &ty.name),
             _ if self.tables.contains_key(&id) => relation("table"),
             _ if self.views.contains_key(&id) => relation("view"),
             _ if self.sequences.contains_key(&id) => relation("sequence"),

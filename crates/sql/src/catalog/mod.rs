@@ -14,6 +14,7 @@ mod relation;
 mod routine;
 mod scope;
 mod table;
+mod types;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
@@ -32,6 +33,7 @@ use shardline_store::{Batch, Space};
 use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
 use shardline_value::{Context, Result, Type, key};
 pub use table::*;
+pub use types::{Domain, TypeBody, UserType, named_by};
 
 use crate::access::Access;
 use crate::{Column, job};
@@ -67,6 +69,7 @@ pub struct Schema {
     pub views: BTreeMap<Oid, View>,
     pub sequences: BTreeMap<Oid, Sequence>,
     pub routines: BTreeMap<Oid, Routine>,
+    pub types: BTreeMap<Oid, UserType>,
     /// On an object, or on one of a relation's columns.
     pub comments: BTreeMap<(Oid, Option<usize>), String>,
     pub access: Access,

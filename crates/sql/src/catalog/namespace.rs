@@ -153,13 +153,14 @@ impl Schema {
         self.relations().find(|&(own, ..)| own == id).map(|(.., name)| name)
     }
 
-    /// The namespace of a relation or a routine.
+    /// The namespace of a relation, a routine or a type.
     pub fn namespace_of(&self, id: Oid) -> Option<Oid> {
         let routine = || self.routines.get(&id).map(|routine| routine.namespace);
         self.relations()
             .find(|&(own, ..)| own == id)
             .map(|(_, namespace, _)| namespace)
             .or_else(routine)
+            .or_else(|| self.types.get(&id).map(|ty| ty.namespace))
     }
 
     /// One routine hides another, later on the path, that takes the same types.

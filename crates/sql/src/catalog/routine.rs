@@ -39,6 +39,8 @@ pub struct Parameter {
     pub ty: Type,
     pub is_input: bool,
     pub is_output: bool,
+    /// An array, whose elements a caller gives as the last arguments.
+    pub is_variadic: bool,
     pub default: Option<Definition>,
 }
 

@@ -119,6 +119,7 @@ impl Editor<'_> {
                 schema.views.remove(&id);
                 schema.sequences.remove(&id);
                 schema.routines.remove(&id);
+                schema.types.remove(&id);
                 self.dropped.extend(schema.tables.remove(&id).iter().flat_map(|it| it.spaces()));
                 for table in schema.tables.values_mut() {
                     table.checks.retain(|check| check.id != id);

@@ -9,6 +9,7 @@ mod comment;
 mod constraint;
 mod database;
 mod deferral;
+mod domain;
 mod drop;
 mod generated;
 mod grant;
@@ -24,12 +25,13 @@ mod routine;
 mod sequence;
 mod session;
 mod table;
+mod types;
 mod view;
 
 use std::collections::BTreeMap;
 
 use pg_raw_parse::Node;
-
+use pg_raw_parse::raw::ObjectType;
 pub use rewrite::distribute;
 pub use sequence::set_sequence;
 use shardline_store::Space;
@@ -37,7 +39,7 @@ use shardline_value::{Result, SqlError, SqlState};
 
 use crate::bind::{Binder, Typed};
 use crate::catalog::{Database, Definition, Oid, Presence, Returns, Schema, Table};
-use crate::execute::{Boxed, Flow, Run};
+use crate::execute::{Boxed, Flow, Run, Stop};
 use crate::parse::tree::{self, Tree};
 use crate::{Severity, Tag, error, refuse};
 
@@ -46,7 +48,7 @@ const LONGEST_NAME: usize = 63;
 
 /// Runs a statement that has no plan.
 pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
-    Box::pin(async move {
+    let statement = async move {
         let tree = Tree::parse(text)?;
         match tree.root() {
             Node::DoStmt(block) => return routine::run_block(run, block).await,
@@ -74,6 +76,20 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
             Node::CreateTableAsStmt(create) => return editor.create_table_as(create).await,
             Node::CreateStmt(create) => editor.create_table(create).map(|()| "CREATE TABLE")?,
             Node::IndexStmt(create) => editor.create_index(create).map(|()| "CREATE INDEX")?,
+            Node::CreateEnumStmt(create) => editor.create_enum(create).map(|()| "CREATE TYPE")?,
+            Node::AlterEnumStmt(alter) => editor.alter_enum(alter).map(|()| "ALTER TYPE")?,
+            Node::CompositeTypeStmt(create) => {
+                editor.create_composite(create).map(|()| "CREATE TYPE")?
+            }
+            Node::AlterTableStmt(alter) if alter.objtype == ObjectType::OBJECT_TYPE => {
+                editor.alter_composite(alter).map(|()| "ALTER TYPE")?
+            }
+            Node::CreateDomainStmt(create) => {
+                editor.create_domain(create).map(|()| "CREATE DOMAIN")?
+            }
+            Node::AlterDomainStmt(alter) => {
+                editor.alter_domain(alter).await.map(|()| "ALTER DOMAIN")?
+            }
             Node::AlterTableStmt(alter) => editor.alter_table(alter).await?,
             Node::RenameStmt(rename) => editor.rename(rename)?,
             Node::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
@@ -114,7 +130,12 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
         run.check_writable(tag)?;
         editor.finish().await?;
         Ok(tag.into())
-    })
+    };
+    let with_names = |stop| match stop {
+        Stop::Error(error) => run.database().schema.name_types_in(error).into(),
+        abort => abort,
+    };
+    Box::pin(async move { statement.await.map_err(with_names) })
 }
 
 /// The few changes to roles that need no superuser.
@@ -215,7 +236,7 @@ impl<'a> Editor<'a> {
     /// Whether a new relation can have this name.
     fn is_free(&self, namespace: Oid, name: &str, is_excused: bool) -> Result<bool> {
         if self.schema.relation_in(namespace, name).is_none() {
-            return Ok(true);
+            return self.check_type_name(namespace, name).map(|()| true);
         }
         self.object(error!(DUPLICATE_TABLE, "relation \"{name}\" already exists"), is_excused)?;
         Ok(false)

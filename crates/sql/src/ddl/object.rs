@@ -5,7 +5,7 @@ use pg_raw_parse::raw::ObjectType::{self, *};
 use shardline_value::{Result, SqlError, SqlState};
 
 use super::Editor;
-use crate::catalog::Oid;
+use crate::catalog::{Oid, TypeBody};
 use crate::parse::{QualifiedName, tree};
 use crate::{error, refuse};
 
@@ -34,6 +34,8 @@ static KINDS: &[ObjectKind] = kinds! {
     OBJECT_FUNCTION "function" "FUNCTION",
     OBJECT_PROCEDURE "procedure" "PROCEDURE",
     OBJECT_ROUTINE "routine" "ROUTINE",
+    OBJECT_TYPE "type" "TYPE",
+    OBJECT_DOMAIN "type" "DOMAIN",
     OBJECT_SCHEMA "schema" "SCHEMA",
     OBJECT_DATABASE "database" "DATABASE",
 };
@@ -53,6 +55,17 @@ impl Editor<'_> {
                 self.schema.access.database_named(name.sval().unwrap_or_default())
             }
             Node::String(name) => self.schema.namespace_named(name.sval().unwrap_or_default()),
+            _ if matches!(kind.ty, OBJECT_TYPE | OBJECT_DOMAIN) => {
+                let parts = match object {
+                    Node::TypeName(name) => tree::type_name_parts(name),
+                    parts => words(parts),
+                };
+                let id = self.type_named(QualifiedName::new(&parts)?)?;
+                match (kind.ty, &self.schema.types[&id].body) {
+                    (OBJECT_TYPE, _) | (_, TypeBody::Domain(_)) => Ok(id),
+                    _ => Err(error!(WRONG_OBJECT_TYPE, "\"{}\" is not a domain", parts.join("."))),
+                }
+            }
             parts => {
                 let name = QualifiedName::new(&words(parts))?;
                 let id = self.schema.relation_named(name).map_err(|error| {

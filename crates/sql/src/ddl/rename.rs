@@ -14,6 +14,10 @@ impl Editor<'_> {
     pub(super) fn rename(&mut self, rename: &RenameStmt) -> Result<&'static str> {
         let (part, new) =
             (rename.subname().unwrap_or_default(), rename.newname().unwrap_or_default());
+        if rename.rename_type == OBJECT_ATTRIBUTE {
+            let ty = tree::relation_name(rename.relation())?;
+            return self.rename_field(ty, part, new).map(|()| "ALTER TYPE");
+        }
         let kind = self.kind(match rename.rename_type {
             OBJECT_COLUMN => rename.relation_type,
             OBJECT_TABCONSTRAINT => OBJECT_TABLE,
@@ -75,7 +79,7 @@ impl Editor<'_> {
         if matches!(kind.ty, OBJECT_TABLE | OBJECT_INDEX) { Ok(id) } else { self.of_kind(kind, id) }
     }
 
-    /// Gives a relation or a routine another namespace or another name.
+    /// Gives a relation, a routine or a type another namespace or another name.
     fn relocate(&mut self, id: Oid, namespace: Option<Oid>, name: Option<&str>) -> Result<()> {
         let schema = &self.schema;
         let namespace = namespace.or(schema.namespace_of(id)).expect("it was found by its name");
@@ -88,6 +92,13 @@ impl Editor<'_> {
             }
             let routine = self.schema.routines.get_mut(&id).expect("it was just found");
             (routine.namespace, routine.name) = (namespace, name);
+            return Ok(());
+        }
+        if let Some(ty) = schema.types.get(&id) {
+            let name = name.unwrap_or(&ty.name).to_owned();
+            self.check_type_name(namespace, &name)?;
+            let ty = self.schema.types.get_mut(&id).expect("it was just found");
+            (ty.namespace, ty.name) = (namespace, name);
             return Ok(());
         }
         let name = name.or(schema.relation_name(id)).unwrap_or_default().to_owned();

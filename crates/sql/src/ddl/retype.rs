@@ -20,7 +20,8 @@ impl Editor<'_> {
         start: i32,
     ) -> Result<()> {
         definition.coll_clause().into_iter().try_for_each(tree::check_collation)?;
-        let (before, ty) = (self.run.database(), tree::resolve_type(definition.type_name())?);
+        let (before, ty) = (self.run.database(), self.schema.resolve_type(definition.type_name())?);
+        self.check_storable(definition.colname().unwrap_or_default(), ty)?;
         let table = &before.schema.tables[&id];
         let old = &table.columns[column];
         if self.table(id).columns[column].ty != old.ty {

@@ -92,6 +92,12 @@ impl Editor<'_> {
         }
         routine.parameters =
             create.parameters().iter().map(|p| self.parameter(p)).collect::<Result<_>>()?;
+        if routine.arguments().skip_while(|it| !it.is_variadic).nth(1).is_some() {
+            bail!(
+                INVALID_FUNCTION_DEFINITION,
+                "VARIADIC parameter must be the last input parameter"
+            );
+        }
         routine.returns_set = create.return_type().is_some_and(|name| name.setof);
         routine.returns_rows_of = self.relation_as_type(create.return_type());
         routine.returns = self.returns(&routine, create.return_type())?;
@@ -168,10 +174,8 @@ impl Editor<'_> {
 
     /// The table or view whose name stands where a type's should.
     fn relation_as_type(&self, name: Option<&TypeName>) -> Option<Oid> {
-        let name = name.filter(|name| !name.pct_type && self.scalar_type(Some(name)).is_err())?;
-        let id =
-            self.schema.find_relation(QualifiedName::new(&tree::type_name_parts(name)).ok()?)?;
-        self.schema.row_type(id).ok().filter(|_| name.array_bounds().is_empty()).map(|_| id)
+        let id = Oid(self.scalar_type(name).ok().filter(|ty| ty.is_row())?.user_oid()?);
+        self.schema.row_type(id).ok().map(|_| id)
     }
 
     pub(super) fn alter_routine(&mut self, alter: &AlterFunctionStmt) -> Result<&'static str> {
@@ -183,16 +187,13 @@ impl Editor<'_> {
     }
 
     fn parameter(&self, parameter: &FunctionParameter) -> Result<Parameter> {
-        if parameter.mode == FUNC_PARAM_VARIADIC {
-            refuse!("VARIADIC");
+        let ty = self.scalar_type(parameter.arg_type())?;
+        let is_variadic = parameter.mode == FUNC_PARAM_VARIADIC;
+        if is_variadic && ty.element().is_none() {
+            bail!(INVALID_FUNCTION_DEFINITION, "VARIADIC parameter must be an array");
+        } else if ty.element().unwrap_or(ty) == Type::RECORD {
+            refuse!("a parameter of type record");
         }
-
-        let ty = match self.scalar_type(parameter.arg_type()) {
-            Err(_) if self.relation_as_type(parameter.arg_type()).is_some() => {
-                refuse!("a parameter that is a row")
-            }
-            ty => ty?,
-        };
         let default = tree::present(parameter.defexpr()).map(|_| {
             let mut tokens = Lexer::from_location(self.text, parameter.location);
             tokens.find(|token| token.is_any(&["default", "="]));
@@ -209,6 +210,7 @@ impl Editor<'_> {
                 parameter.mode,
                 FUNC_PARAM_OUT | FUNC_PARAM_INOUT | FUNC_PARAM_TABLE
             ),
+            is_variadic,
             ty,
             default,
         })
@@ -219,9 +221,9 @@ impl Editor<'_> {
         match name.filter(|name| name.pct_type).map(tree::type_name_parts).as_deref() {
             Some([table @ .., column]) => {
                 let table = self.schema.table_named(QualifiedName::new(table)?)?;
-                Ok(table.columns[table.column_named(column)?].ty.base())
+                Ok(table.columns[table.column_named(column)?].ty.as_parameter())
             }
-            _ => tree::resolve_type(name).map(Type::base),
+            _ => self.schema.resolve_type(name).map(Type::as_parameter),
         }
     }
 
@@ -244,7 +246,7 @@ impl Editor<'_> {
             }
             [] => match (self.scalar_type(declared), routine.returns_rows_of) {
                 (Ok(Type::VOID), _) => Returns::Nothing,
-                (Err(_), Some(table)) => Returns::Row(self.schema.row_type(table)?),
+                (_, Some(table)) => Returns::Row(self.schema.row_type(table)?),
                 (ty, _) => Returns::Scalar(ty?),
             },
             [only] if !routine.is_procedure => Returns::Scalar(only.ty),

@@ -171,7 +171,9 @@ impl Editor<'_> {
         let mut start = None;
         for option in options {
             match (tree::option_name(option), option.arg()) {
-                ("as", Node::TypeName(name)) => sequence.retype(tree::resolve_type(Some(name))?)?,
+                ("as", Node::TypeName(name)) => {
+                    sequence.retype(self.schema.resolve_type(Some(name))?)?
+                }
                 ("increment", _) => sequence.increment = number(option)?.unwrap_or(1),
                 ("minvalue", _) => min = Some(number(option)?),
                 ("maxvalue", _) => max = Some(number(option)?),

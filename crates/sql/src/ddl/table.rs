@@ -112,20 +112,13 @@ impl Editor<'_> {
     }
 
     fn push_column(&mut self, id: Oid, column: Attribute) -> Result<usize> {
+        self.check_storable(&column.name, column.ty)?;
         let table = self.table(id);
         if table.find_column(&column.name).is_some() {
             bail!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", column.name);
         }
         if table.columns.len() >= MOST_COLUMNS {
             bail!(TOO_MANY_COLUMNS, "tables can have at most {MOST_COLUMNS} columns");
-        }
-        if [Type::VOID, Type::UNKNOWN].contains(&column.ty) {
-            bail!(
-                INVALID_TABLE_DEFINITION,
-                "column \"{}\" has pseudo-type {}",
-                column.name,
-                column.ty
-            );
         }
         table.columns.push(column);
         Ok(table.columns.len() - 1)
@@ -141,7 +134,7 @@ impl Editor<'_> {
         definition.coll_clause().into_iter().try_for_each(tree::check_collation)?;
         let serial =
             definition.type_name().and_then(|name| serial_type(&tree::type_name_parts(name)));
-        let ty = serial.map_or_else(|| tree::resolve_type(definition.type_name()), Ok)?;
+        let ty = serial.map_or_else(|| self.schema.resolve_type(definition.type_name()), Ok)?;
         let position =
             self.push_column(id, Attribute::new(definition.colname().unwrap_or_default(), ty))?;
         if serial.is_some() {

@@ -56,7 +56,7 @@ impl State {
         }
         Ok(match stage {
             Stage::Partial => Value::Bytes(job::encode(&self.accumulator).into()),
-            Stage::Whole | Stage::Final => self.accumulator.finish()?,
+            Stage::Whole | Stage::Final => self.accumulator.finish(&run.context())?,
         })
     }
 }

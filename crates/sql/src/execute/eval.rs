@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use super::ShortRow;
 use super::lazy::CommonTables;
 use shardline_fiber::step;
-use shardline_value::{Context, Result, SqlError, Value};
+use shardline_value::{Context, Record, Result, SqlError, Value, array};
 
 use crate::plan::{Expr, Op, Slot};
 use crate::{bail, refuse};
@@ -198,7 +198,32 @@ impl<'a> Frame<'a> {
                 Some(_) => refuse!("a record whose columns depend on the path taken to it"),
                 None => bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record is not assigned yet"),
             },
-            (Op::RowText, [row]) => row.as_array().map(|fields| self.row_text(fields)).into(),
+            (Op::Subscript, [array, subscripts @ ..]) => {
+                array::element(array, subscripts).cloned().into()
+            }
+            (Op::Flatten, [Value::Array(elements)]) if array::is_nested(elements) => {
+                array::flatten(elements).into_owned().into()
+            }
+            (Op::Record(of), [Value::Array(fields)]) => {
+                Record::new(of.clone(), fields.clone())?.into()
+            }
+            (Op::Fields(expected), [Value::Record(record)]) => record.fields(expected)?,
+            (Op::Flatten | Op::Record(_) | Op::Fields(_), [value]) => value.clone(),
+            (Op::Read(layout), [value]) => layout.read(value, &self.context.borrow())?,
+            (Op::Populate(layout), [base, json]) => {
+                layout.populate(base, json, &self.context.borrow())?
+            }
+            (Op::Constrain(constraint), [value]) => {
+                match self.eval(&constraint.condition, values)? {
+                    Value::Bool(false) => return Err(constraint.violation.clone()),
+                    _ => value.clone(),
+                }
+            }
+            (Op::Spread(function), [first @ .., rest]) => match rest.as_array() {
+                Some(rest) => function
+                    .call(&[first, &array::flatten(rest)].concat(), &self.context.borrow())?,
+                None => Value::Null,
+            },
             (Op::Template(template), _) => self.eval(template, values)?,
             (Op::InSorted, [value, array]) => {
                 array.as_array().and_then(|set| is_in(value, set)).into()
@@ -216,24 +241,6 @@ impl<'a> Frame<'a> {
             }
             _ => return Err(SqlError::internal("an expression cannot be evaluated in this place")),
         })
-    }
-
-    fn row_text(&self, fields: &[Value]) -> String {
-        let mut row = String::from("(");
-        for (position, field) in fields.iter().enumerate() {
-            let text = field.to_text(&self.context.borrow());
-            let is_special = |c: char| c.is_ascii_whitespace() || "(),\"\\".contains(c);
-            let is_quoted = !field.is_null() && (text.is_empty() || text.contains(is_special));
-            row.extend((position > 0).then_some(','));
-            row.extend(is_quoted.then_some('"'));
-            for c in text.chars() {
-                step(1);
-                row.extend(matches!(c, '"' | '\\').then_some(c));
-                row.push(c);
-            }
-            row.extend(is_quoted.then_some('"'));
-        }
-        row + ")"
     }
 }
 

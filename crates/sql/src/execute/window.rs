@@ -71,7 +71,7 @@ impl Run {
             breathe!(self);
         }
         *done = seen;
-        Ok(state.clone().finish()?)
+        Ok(state.clone().finish(&self.context())?)
     }
 }
 

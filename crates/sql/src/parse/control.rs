@@ -4,7 +4,7 @@ use pg_raw_parse::Node;
 use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::{TransactionStmt, VariableSetStmt};
 use pg_raw_parse::raw::{DiscardMode, TransactionStmtKind, VariableSetKind};
-use shardline_value::{Context, Interval, Result, Type, Value};
+use shardline_value::{Context, Interval, Result, SqlState, Type, Value};
 
 use super::Query;
 use super::lexer::{Lexer, quote_if_needed};
@@ -72,7 +72,13 @@ impl Control {
             Node::VariableSetStmt(statement) => Control::of_set(statement)?,
             Node::VariableShowStmt(show) => Control::Show(owned(show.name()).to_ascii_lowercase()),
             Node::PrepareStmt(prepare) => {
-                let types = prepare.argtypes().iter().map(|name| tree::resolve_type(Some(name)));
+                let types = prepare.argtypes().iter().map(|name| match tree::built_in_type(name) {
+                    // It may be a user's type, which is then inferred from the parameter's use.
+                    Err(error) if error.code != SqlState::FEATURE_NOT_SUPPORTED => {
+                        Ok(Type::UNKNOWN)
+                    }
+                    other => other,
+                });
                 let types = types.collect::<Result<_>>()?;
                 let query = Query::new(tree::text_after(text, "as"), &[]);
                 Control::Prepare { name: owned(prepare.name()), types, query }

@@ -126,19 +126,15 @@ pub fn type_name_parts(name: &TypeName) -> Vec<&str> {
     name.names().iter().filter_map(|part| part.sval()).collect()
 }
 
-pub fn resolve_type(name: Option<&TypeName>) -> Result<Type> {
-    let Some(name) = name else { bail!(SYNTAX_ERROR, "a type is missing") };
+pub fn built_in_type(name: &TypeName) -> Result<Type> {
     let modifiers = name.typmods().iter().map(|modifier| match constant(modifier) {
         Some(ConstValue::Integer(modifier)) => Ok(modifier),
         _ => Err(error!(SYNTAX_ERROR, "type modifiers must be simple constants")),
     });
     let modifiers = modifiers.collect::<Result<Vec<_>>>()?;
     let ty = Type::from_name(unqualified(&type_name_parts(name))?, &modifiers)?;
-    match name.array_bounds().len() {
-        0 => Ok(ty),
-        1 => Ok(ty.array()),
-        _ => refuse!("an array of several dimensions"),
-    }
+    // As in PostgreSQL, an array of any number of dimensions has the same type.
+    Ok(if name.array_bounds().is_empty() { ty } else { ty.array() })
 }
 
 pub fn check_collation(clause: &CollateClause) -> Result<()> {

@@ -4,10 +4,13 @@
 //! operations. Even a subquery is an operation: its arguments are what it takes from the outer row.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardline_fiber::step;
-use shardline_value::{Aggregate, Cast, Context, Function, Value, Volatility};
+use shardline_value::{
+    Aggregate, Cast, Context, Function, Layout, RowType, SqlError, Value, Volatility,
+};
 
 use super::{Generator, Plan, SortKey, Window};
 use crate::catalog::Oid;
@@ -52,8 +55,22 @@ pub enum Op {
         shape: i64,
         index: usize,
     },
-    /// A row, which is an array, in the form `(1,two)`.
-    RowText,
+    /// An element of a user's array, which may have several dimensions.
+    Subscript,
+    /// The elements of all an array's dimensions.
+    Flatten,
+    /// A row as one value, from an array of its fields.
+    Record(RowType),
+    /// The reverse.
+    Fields(RowType),
+    /// A value of a user's type, from what a client sent or from another type of row.
+    Read(Arc<Layout>),
+    /// Rows from JSON. The first argument has the values of the fields that the JSON lacks.
+    Populate(Arc<Layout>),
+    /// Its argument, if that obeys a domain's constraint.
+    Constrain(Box<DomainConstraint>),
+    /// A call whose last arguments are given as an array, after `VARIADIC`.
+    Spread(Function),
     /// `x op ANY (array)` or `x op ALL (array)`.
     Quantified {
         test: Box<Op>,
@@ -121,6 +138,13 @@ pub enum SubqueryKind {
     Rows,
 }
 
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct DomainConstraint {
+    /// Over a row that has only the value.
+    pub condition: Expr,
+    pub violation: SqlError,
+}
+
 /// One aggregate of a grouping. The positions are columns of its input.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct AggregateCall {
@@ -178,11 +202,13 @@ impl Op {
 
     fn volatility(&self) -> Volatility {
         match self {
-            Op::Function(function) => function.volatility(),
+            Op::Function(function) | Op::Spread(function) => function.volatility(),
+            Op::Read(layout) | Op::Populate(layout) if !layout.is_immutable() => Volatility::Stable,
+            Op::Constrain(constraint) if !constraint.condition.is_immutable() => Volatility::Stable,
             Op::Cast(cast) => cast.volatility(),
             Op::Template(template) if !template.is_immutable() => Volatility::Stable,
             Op::Quantified { test, .. } => test.volatility(),
-            Op::RowText | Op::Aggregate(_) | Op::Window(_) | Op::Set(_) => Volatility::Stable,
+            Op::Aggregate(_) | Op::Window(_) | Op::Set(_) => Volatility::Stable,
             Op::Once(_) => Volatility::Stable,
             Op::Assign(_) => Volatility::Volatile,
             Op::Subquery(subquery) if subquery.plan.is_repeatable() => Volatility::Stable,

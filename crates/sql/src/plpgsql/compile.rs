@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use pg_raw_parse::Node;
-use shardline_value::{Cast, Coercion, Result, SqlError, Type, Value};
+use shardline_value::{Cast, Coercion, Kind, Result, SqlError, Type, Value};
 
 use super::ahead::opening_reads;
 use super::parser;
@@ -245,6 +245,21 @@ impl<'a> Compiler<'a> {
             (Purpose::Result, _) => {
                 let types: Vec<Type> =
                     self.routine.columns().iter().map(|column| column.ty).collect();
+                if let [ty] = types[..]
+                    && is_packed(&rows.columns, ty)
+                    && !fragment.is_whole
+                {
+                    let row = binder.composite(rows.outputs().collect(), ty, Binder::convert)?;
+                    rows = Rows {
+                        plan: rows.plan.project(vec![row]),
+                        columns: self.routine.columns(),
+                    };
+                } else if let [only] = &rows.columns[..]
+                    && only.ty.is_row()
+                    && types.len() > 1
+                {
+                    rows = binder.spread_columns(rows)?;
+                }
                 if self.routine.language == Language::Sql {
                     check_assignable(self.routine, &rows.columns, &types)?;
                 }
@@ -412,6 +427,12 @@ fn converted(binder: &mut Binder, rows: Rows, types: &[Type]) -> Result<Rows> {
     Ok(Rows { plan, ..rows })
 }
 
+/// Whether a query's columns are the fields of a value of this type, and not that value.
+fn is_packed(columns: &[Column], ty: Type) -> bool {
+    let is_value = |it: &Column| it.ty.is_row() || it.ty.is_string();
+    ty.kind() == Kind::Composite && !matches!(columns, [only] if is_value(only))
+}
+
 /// How a row of these columns goes into the targets. Any that are left over become NULL.
 pub(super) fn stores(
     binder: &mut Binder,
@@ -419,16 +440,31 @@ pub(super) fn stores(
     targets: &[Target],
     columns: &[Column],
 ) -> Result<Vec<(Slot, Expr)>> {
-    let mut column = |position: usize, ty| match columns.get(position) {
-        Some(column) => binder.convert(Typed::new(Expr::Column(position), column.ty), ty),
-        None => Ok(Expr::NULL),
+    let output = |position: usize| match columns.get(position) {
+        Some(column) => Typed::new(Expr::Column(position), column.ty),
+        None => Typed::new(Expr::NULL, Type::UNKNOWN),
     };
     let record = |fields: &[Column], values: Vec<Expr>| {
         Expr::Apply(Op::Array, [vec![Expr::constant(shape_digest(fields))], values].concat())
     };
     let stores = targets.iter().enumerate().map(|(position, Target { slot, field })| {
         let variable = &variables[slot.0];
+        let mut column = |position, ty| binder.convert(output(position), ty);
         let value = match (&variable.shape, field) {
+            (&Shape::Scalar(ty), None) if targets.len() == 1 && is_packed(columns, ty) => {
+                let row = binder.composite(
+                    (0..columns.len()).map(output).collect(),
+                    ty,
+                    Binder::convert,
+                )?;
+                binder.constrain(row, ty)?
+            }
+            (&Shape::Scalar(ty), Some(name)) if ty.is_row() => {
+                let change = |binder: &mut Binder, old: Typed| {
+                    Ok(Typed::new(binder.convert(output(position), old.ty)?, old.ty))
+                };
+                binder.with_field(Typed::new(Expr::Variable(*slot), ty), name, change)?.expr
+            }
             (Shape::Scalar(ty), None) => column(position, *ty)?,
             (Shape::Scalar(_), Some(_)) => {
                 bail!(SYNTAX_ERROR, "\"{}\" is not a record", variable.name)

@@ -4,6 +4,7 @@ use shardline_value::{Result, SqlState, Type};
 
 use super::parser::{Parser, ROW_COUNT};
 use super::program::*;
+use crate::bind::WITH_PART;
 use crate::catalog::Returns;
 use crate::parse::lexer::{self, Lexer, quote_name};
 use crate::{Severity, bail, refuse};
@@ -16,13 +17,15 @@ impl Parser<'_> {
     pub(super) fn statement(&mut self) -> Result<Vec<Kind>> {
         let label = self.label()?;
         if self.sees_assignment() {
+            let start = self.tokens.at;
             let target = self.target()?;
+            let is_whole = self.tokens.sees(&[":=", "="]);
+            self.tokens.at = start;
+            let part = self.tokens.until(&[":=", "="])?;
             self.tokens.advance();
             let value = self.tokens.until(&[])?;
-            return Ok(vec![self.assignment(target, value)?]);
-        }
-        if self.tokens.peek(1).is("[") {
-            refuse!("assigning to an element of an array");
+            let whole = format!("\"{WITH_PART}\"({part}, ({value}))");
+            return Ok(vec![self.assignment(target, if is_whole { value } else { &whole })?]);
         }
         let word = self.tokens.advance();
         let kind = match word.text.to_ascii_lowercase().as_str() {
@@ -60,7 +63,7 @@ impl Parser<'_> {
 
     fn sees_assignment(&self) -> bool {
         let dots = (0..).take_while(|dot| self.tokens.peek(2 * dot + 1).is(".")).count();
-        self.tokens.peek(2 * dots + 1).is_any(&[":=", "="])
+        self.tokens.peek(2 * dots + 1).is_any(&[":=", "=", "["])
     }
 
     pub(super) fn target(&mut self) -> Result<Target> {

@@ -1,7 +1,7 @@
 //! Parts of the schema as SQL, spelled as PostgreSQL spells them, since clients parse that text.
 //! Expressions are the exception: they are shown as their author wrote them.
 
-use shardline_value::{Type, quote_identifier};
+use shardline_value::quote_identifier;
 
 use crate::catalog::{
     Attribute, Check, Deferral, ForeignKey, Index, IndexKind, Oid, Parameter, Reaction, Returns,
@@ -149,6 +149,7 @@ pub fn of_default(schema: &Schema, column: &Attribute) -> Option<String> {
 pub fn of_arguments(schema: &Schema, routine: &Routine, with_defaults: bool) -> String {
     let argument = |parameter: &Parameter| {
         let mode = match (parameter.is_input, parameter.is_output) {
+            _ if parameter.is_variadic => "VARIADIC ",
             (true, true) => "INOUT ",
             (false, _) => "OUT ",
             (true, false) if routine.is_procedure => "IN ",
@@ -157,15 +158,15 @@ pub fn of_arguments(schema: &Schema, routine: &Routine, with_defaults: bool) -> 
         let default = parameter.default.as_ref().filter(|_| with_defaults);
         let default =
             default.map(|it| format!(" DEFAULT {}", it.expression(schema))).unwrap_or_default();
-        format!("{mode}{}{default}", named_type(&parameter.name, parameter.ty))
+        format!("{mode}{}{default}", named_type(&parameter.name, schema.type_name(parameter.ty)))
     };
     routine.parameters.iter().map(argument).collect::<Vec<_>>().join(", ")
 }
 
-fn named_type(name: &str, ty: Type) -> String {
+fn named_type(name: &str, ty: String) -> String {
     match name {
-        "" => ty.base().to_string(),
-        _ => format!("{} {}", quote_identifier(name), ty.base()),
+        "" => ty,
+        _ => format!("{} {ty}", quote_identifier(name)),
     }
 }
 
@@ -173,7 +174,7 @@ pub fn of_result(schema: &Schema, routine: &Routine) -> Option<String> {
     let result = match &routine.returns {
         _ if routine.is_procedure => return None,
         Returns::Nothing => "void".to_owned(),
-        Returns::Scalar(ty) => ty.base().to_string(),
+        Returns::Scalar(ty) => schema.type_name(*ty),
         Returns::Row(_) => routine.returns_rows_of.map_or("record".into(), |id| schema.show(id)),
     };
     Some(if routine.returns_set { format!("SETOF {result}") } else { result })

@@ -22,7 +22,7 @@ use crate::access::{
 };
 use crate::catalog::{
     Attribute, Dependency, Distribution, Identity, IndexKind, Language, Object, Oid, Routine,
-    Schema, SearchPath, Sequence, Table,
+    Schema, SearchPath, Sequence, Table, TypeBody, UserType,
 };
 use crate::execute::{Flow, Run};
 use crate::parse::lexer::Lexer;
@@ -89,7 +89,7 @@ fn before(schema: &Schema) -> Vec<String> {
     let namespaces = schema.namespaces.0.keys().filter(|&namespace| namespace != "public");
     sql.extend(namespaces.map(|namespace| format!("CREATE SCHEMA {}", name(namespace))));
     let (dependencies, mut made) = (schema.dependencies(), BTreeSet::new());
-    let all = (schema.tables.keys().chain(schema.sequences.keys()))
+    let all = (schema.types.keys().chain(schema.tables.keys()).chain(schema.sequences.keys()))
         .chain(schema.routines.keys().chain(schema.views.keys()));
     all.for_each(|&id| create(schema, &dependencies, id, &mut made, &mut sql));
     let quoted = schema.routines.values().filter(|routine| routine.bound_body.is_none());
@@ -160,6 +160,38 @@ fn create(
         ));
     } else if let Some(function) = schema.routines.get(&id) {
         sql.push(routine(schema, function, Language::PlPgSql, "BEGIN END"));
+    } else if let Some(ty) = schema.types.get(&id) {
+        sql.push(user_type(schema, ty));
+    }
+}
+
+fn user_type(schema: &Schema, ty: &UserType) -> String {
+    let own = schema.qualify(ty.namespace, &ty.name);
+    match &ty.body {
+        TypeBody::Enum(labels) => {
+            let labels: Vec<_> = labels.iter().map(|label| literal(&label.name)).collect();
+            format!("CREATE TYPE {own} AS ENUM ({})", labels.join(", "))
+        }
+        TypeBody::Composite(fields) => {
+            let fields =
+                fields.iter().map(|it| format!("{} {}", name(&it.name), schema.type_name(it.ty)));
+            format!("CREATE TYPE {own} AS ({})", fields.collect::<Vec<_>>().join(", "))
+        }
+        TypeBody::Domain(domain) => {
+            let mut sql = format!("CREATE DOMAIN {own} AS {}", schema.type_name(domain.base));
+            sql.extend(
+                domain.default.iter().map(|it| format!(" DEFAULT {}", it.expression(schema))),
+            );
+            sql.extend(domain.not_null.then_some(" NOT NULL"));
+            sql.extend(domain.checks.iter().map(|check| {
+                format!(
+                    " CONSTRAINT {} CHECK ({})",
+                    name(&check.name),
+                    check.condition.expression(schema)
+                )
+            }));
+            sql
+        }
     }
 }
 
@@ -257,8 +289,10 @@ fn subject(schema: &Schema, id: Oid) -> String {
     if let Some((table, constraint)) = constraint {
         return format!("CONSTRAINT {} ON {}", name(constraint.name()), schema.show(table.id));
     } else if let Some(routine) = schema.routines.get(&id) {
-        let types: Vec<_> = routine.signature().iter().map(ToString::to_string).collect();
+        let types: Vec<_> = routine.signature().iter().map(|&ty| schema.type_name(ty)).collect();
         return format!("ROUTINE {}({})", schema.show(id), types.join(", "));
+    } else if let Some(ty) = schema.types.get(&id) {
+        return format!("TYPE {}", schema.qualify(ty.namespace, &ty.name));
     }
     match schema.kind_and_name(id) {
         (kind, _) if schema.namespace_of(id).is_some() => {
@@ -274,7 +308,7 @@ fn list<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
 
 fn bare_table(schema: &Schema, table: &Table) -> String {
     let column = |(position, column): (usize, &Attribute)| {
-        let mut sql = format!("{} {}", name(&column.name), column.ty);
+        let mut sql = format!("{} {}", name(&column.name), schema.type_name(column.ty));
         if column.not_null {
             sql += " NOT NULL";
         }

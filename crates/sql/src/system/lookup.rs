@@ -65,7 +65,7 @@ pub static LOOKUPS: &[Lookup] = lookups! {
     to_regtype(TEXT) -> REGTYPE = call.type_oid().ok();
     to_regproc(TEXT) -> REGPROC = call.routine_oid().ok();
     regclassout(OID) -> TEXT = call.named(call.relation_name());
-    regtypeout(OID) -> TEXT = call.named(Type::from_oid(call.oid().0).map(|ty| ty.to_string()));
+    regtypeout(OID) -> TEXT = call.named(call.schema().type_with_oid(call.oid().0).map(|ty| call.schema().type_name(ty)));
     regprocout(OID) -> TEXT = call.named(call.routine_name().map(quote_if_needed));
     regnamespaceout(OID) -> TEXT = call.named(call.namespace_name());
 
@@ -133,7 +133,7 @@ impl Call<'_> {
 
     fn type_oid(&self) -> Result<i64> {
         self.number(0).map(Ok).unwrap_or_else(|| {
-            Ok(Binder::new(self.database, Vec::new()).type_in(self.text(0))?.oid().into())
+            Ok(Binder::new(self.database, Vec::new()).type_in(self.text(0))?.declared_oid().into())
         })
     }
 
@@ -175,11 +175,11 @@ impl Call<'_> {
 
     fn formatted_type(&self) -> String {
         let modifier = self.int(1).map_or(-1, |modifier| modifier as i32);
-        match Type::from_oid(self.oid().0).map(|ty| ty.with_modifier(modifier)) {
+        match self.schema().type_with_oid(self.oid().0).map(|ty| ty.with_modifier(modifier)) {
             // Plain `character` would be read back as `character(1)`.
             Some(Type::BPCHAR) if self.int(1).is_some() => "bpchar".into(),
             Some(ty) if ty == Type::BPCHAR.array() && self.int(1).is_some() => "bpchar[]".into(),
-            Some(ty) => ty.to_string(),
+            Some(ty) => self.schema().type_name(ty),
             None if self.oid().0 == 0 => "-".into(),
             None => "???".into(),
         }

@@ -128,7 +128,7 @@ cells! {
     str, String => |it| AsRef::<str>::as_ref(it);
     Interval => |it| Value::Interval(*it);
     Oid => |it| i64::from(it.0);
-    Type => |it| i64::from(it.oid());
+    Type => |it| i64::from(it.declared_oid());
 }
 
 impl<T: Cell + ?Sized> Cell for &T {

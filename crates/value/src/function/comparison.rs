@@ -1,11 +1,11 @@
 //! The six comparisons. Operands of two types are cast to the wider, so each is `Value`'s order.
 
 use super::define::{Body, Definition, Table};
-use crate::Type;
 use crate::overload::Parameter;
+use crate::{Type, Value};
 
 /// Any two types of a family can be compared. The wider come later.
-const FAMILIES: [&[Type]; 12] = [
+const FAMILIES: [&[Type]; 16] = [
     &[Type::INT2, Type::INT4, Type::INT8],
     &[Type::FLOAT4, Type::FLOAT8],
     &[Type::NAME, Type::TEXT],
@@ -18,6 +18,10 @@ const FAMILIES: [&[Type]; 12] = [
     &[Type::INTERVAL],
     &[Type::OID],
     &[Type::CHAR],
+    &[Type::JSONB],
+    &[Type::TIME],
+    &[Type::TIMETZ],
+    &[Type::INET],
 ];
 
 const COMPARISONS: [(&str, Body); 6] = [
@@ -34,10 +38,18 @@ pub(super) fn define(table: &mut Table) {
         for (operands, wider) in FAMILIES.into_iter().flat_map(pairs) {
             table.add(Definition::widening(name, operands, wider, Type::BOOL, body));
         }
-        table.add(Definition::new(name, &[Parameter::Array; 2], Parameter::Of(Type::BOOL), body));
+        for side in [Parameter::Array, Parameter::Enum, Parameter::Row] {
+            table.add(Definition::new(name, &[side; 2], Parameter::Of(Type::BOOL), body));
+        }
     }
     functions! {
         table, values, _;
+        lenient "[is null]"(row: Option<record>) -> boolean =
+            row.is_none_or(|row| row.values.iter().all(Value::is_null));
+        lenient "[is not null]"(row: Option<record>) -> boolean =
+            row.is_some_and(|row| !row.values.iter().any(Value::is_null));
+        lenient "[null if empty]"(row: Option<record>) -> record =
+            row.filter(|row| !row.values.iter().all(Value::is_null)).map(|_| values[0].clone());
         lenient variadic "num_nulls"(_: any) -> int4 =
             values.iter().filter(|value| value.is_null()).count() as i64;
         lenient variadic "num_nonnulls"(_: any) -> int4 =

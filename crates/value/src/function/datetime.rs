@@ -222,7 +222,7 @@ fn make_day(year: i64, month: i64, day: i64) -> Result<Day> {
     )
 }
 
-fn make_time(hour: i64, minute: i64, seconds: f64) -> Result<i64> {
+pub(super) fn make_time(hour: i64, minute: i64, seconds: f64) -> Result<i64> {
     let valid =
         (0..=24).contains(&hour) && (0..60).contains(&minute) && (0.0..=60.0).contains(&seconds);
     let time = || hour * HOUR + minute * MINUTE + (seconds * 1e6).round_ties_even() as i64;

@@ -20,6 +20,13 @@ pub(super) type Body = fn(&[Value], &Context) -> Result<Value>;
 /// sees each parameter as a Rust value, may use `?`, and gives anything that converts to a `Value`.
 /// It can also see the raw arguments and the context, under the names that the first line gives.
 macro_rules! functions {
+    // A repeated parameter may be given no times, by an empty `VARIADIC` array.
+    (@bind _, $sql:ty, $rest:ident) => {
+        $rest.next();
+    };
+    (@bind $parameter:tt, $sql:ty, $rest:ident) => {
+        let $parameter = $rest.next().and_then(<$sql>::view).ok_or_else($crate::SqlError::mistyped)?;
+    };
     (
         $table:ident, $arguments:tt, $context:tt;
         $($($flag:ident)* $($name:literal)|+ ($($parameter:tt: $sql:ty),*) -> $result:ty
@@ -31,8 +38,7 @@ macro_rules! functions {
             #[allow(unused_variables)]
             let ($arguments, $context) = (values, context);
             let _rest = &mut values.iter();
-            $(let $parameter = (_rest.next().and_then(<$sql>::view))
-                .ok_or_else($crate::SqlError::mistyped)?;)*
+            $(functions!(@bind $parameter, $sql, _rest);)*
             Ok($crate::Value::from($body))
         };
         for name in [$($name),+] {
@@ -64,8 +70,9 @@ impl<T: SqlType> SqlType for Option<T> {
 #[expect(non_camel_case_types)]
 pub(super) mod sql {
     use super::SqlType;
+    use crate::json::Json;
     use crate::overload::Parameter::{self, Of};
-    use crate::{Interval, Numeric, Type, Value};
+    use crate::{Inet, Interval, Numeric, Record, Type, Value};
 
     macro_rules! sql_types {
         ($($name:ident = $parameter:expr, $pattern:pat => $unwrapped:expr, $rust:ty;)*) => {$(
@@ -96,7 +103,14 @@ pub(super) mod sql {
         float4 = Of(Type::FLOAT4), Value::Real(x) => *x, f32;
         float8 = Of(Type::FLOAT8), Value::Float(x) => *x, f64;
         text = Of(Type::TEXT), Value::Text(x) => x, &'a str;
-        json = Of(Type::JSON), Value::Text(x) => x, &'a str;
+        json = Of(Type::JSON), Value::Json(x) => Json(x), Json<'a>;
+        jsonb = Of(Type::JSONB), Value::Jsonb(x) => Json(x), Json<'a>;
+        inet = Of(Type::INET), Value::Inet(x) => *x, Inet;
+        cidr = Of(Type::CIDR), Value::Inet(x) => *x, Inet;
+        time_of_day = Of(Type::TIME), Value::Time(x) => *x, i64;
+        timetz = Of(Type::TIMETZ), Value::TimeTz(x, zone) => (*x, *zone), (i64, i32);
+        record = Parameter::Row, Value::Record(x) => x, &'a Record;
+        int4_array = Of(Type::INT4.array()), Value::Array(x) => x, &'a [Value];
         name = Of(Type::NAME), Value::Text(x) => x, &'a str;
         bpchar = Of(Type::BPCHAR), Value::Char(x) => x, &'a str;
         bytea = Of(Type::BYTEA), Value::Bytes(x) => x, &'a [u8];
@@ -124,7 +138,9 @@ pub(super) struct Definition {
     pub strict: bool,
     pub volatility: Volatility,
     pub body: Body,
-    variadic: bool,
+    pub variadic: bool,
+    /// Empty for one column that has the function's name.
+    pub set_columns: Option<&'static [&'static str]>,
 }
 
 impl Definition {
@@ -145,6 +161,7 @@ impl Definition {
             volatility: Volatility::Immutable,
             body,
             variadic: false,
+            set_columns: None,
         }
     }
 
@@ -176,6 +193,19 @@ impl Definition {
     /// The last parameter may be repeated.
     pub fn variadic(self) -> Self {
         Self { variadic: true, ..self }
+    }
+
+    /// The body gives an array of results.
+    pub fn set(self) -> Self {
+        Self { set_columns: Some(&[]), ..self }
+    }
+
+    pub fn set_of_values(self) -> Self {
+        Self { set_columns: Some(&["value"]), ..self }
+    }
+
+    pub fn set_of_pairs(self) -> Self {
+        Self { set_columns: Some(&["key", "value"]), ..self }
     }
 
     pub fn parameters_for(&self, argument_count: usize) -> Cow<'_, [Parameter]> {

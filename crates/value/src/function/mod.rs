@@ -11,14 +11,17 @@ mod bytes;
 mod comparison;
 mod datetime;
 mod datetime_template;
-mod json;
+pub(crate) mod json;
+mod jsonb;
 mod like;
 mod matcher;
+mod network;
 mod number;
 mod number_template;
 mod quoting;
 mod regex;
 mod string;
+mod time_of_day;
 
 use std::collections::HashMap;
 use std::fmt;
@@ -28,6 +31,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use self::define::{Definition, Table};
 pub use self::quoting::{quote_identifier, quote_literal};
+pub(crate) use self::string::{LONGEST_STRING, check_length};
 use crate::overload::{Parameter, choose, shared_element};
 use crate::{Context, NoOverload, Resolved, Result, Type, Value, work};
 
@@ -60,6 +64,20 @@ impl Function {
         self.0.name
     }
 
+    /// For a function that returns a set, the names of its columns. Its result is an array: of
+    /// values, or else of pairs whose first is text.
+    pub fn set_columns(self) -> Option<&'static [&'static str]> {
+        match self.0.set_columns? {
+            [] => Some(std::slice::from_ref(&self.0.name)),
+            columns => Some(columns),
+        }
+    }
+
+    /// Whether its last parameter may be repeated.
+    pub fn is_variadic(self) -> bool {
+        self.0.variadic
+    }
+
     /// Whether any NULL argument makes the result NULL.
     pub fn is_strict(self) -> bool {
         self.0.strict
@@ -79,6 +97,9 @@ static TABLE: LazyLock<Table> = LazyLock::new(|| {
     datetime_template::define(&mut table);
     like::define(&mut table);
     json::define(&mut table);
+    jsonb::define(&mut table);
+    network::define(&mut table);
+    time_of_day::define(&mut table);
     number::define(&mut table);
     number_template::define(&mut table);
     quoting::define(&mut table);

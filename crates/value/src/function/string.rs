@@ -11,7 +11,7 @@ use crate::{Context, Result, SqlError, SqlState, Text, Type, Value};
 
 /// No function builds a longer string, so that one call cannot use up a node's memory.
 /// It is also the size of the largest message.
-const MAX_LENGTH: usize = 64 << 20;
+pub(crate) const LONGEST_STRING: usize = 64 << 20;
 
 pub(super) fn define(table: &mut Table) {
     functions! {
@@ -74,18 +74,19 @@ pub(super) fn define(table: &mut Table) {
     }
 }
 
-pub(super) fn check_length(bytes: usize) -> Result<()> {
+pub(crate) fn check_length(bytes: usize) -> Result<()> {
     match bytes {
-        ..=MAX_LENGTH => foresee(bytes),
+        ..=LONGEST_STRING => foresee(bytes),
         _ => Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "requested length too large")),
     }
 }
 
-/// What `::text` gives, which for two types is not what is sent to a client.
+/// What `::text` gives, which for some types is not what is sent to a client.
 pub(super) fn cast_to_text<'a>(value: &'a Value, context: &Context) -> Cow<'a, str> {
     match value {
         Value::Bool(bool) => bool.to_string().into(),
         Value::Char(text) => unpadded(text).into(),
+        Value::Inet(inet) => inet.with_prefix_shown().into(),
         _ => value.to_text(context).into(),
     }
 }

@@ -67,6 +67,8 @@ fn parameter(name: &str) -> Parameter {
         "any" => Parameter::Any,
         "anyelement" | "anycompatible" => Parameter::Element,
         "anyarray" | "anycompatiblearray" => Parameter::Array,
+        "anyenum" => Parameter::Enum,
+        "record" => Parameter::Row,
         "anynonarray" => Parameter::NonArray,
         // Only a literal can stand for a type that we lack.
         _ => Parameter::Of(Type::from_name(name, &[]).unwrap_or(Type::UNKNOWN)),

@@ -109,7 +109,7 @@ impl Unit {
         })
     }
 
-    fn of_time(self, micros: i64) -> Option<Numeric> {
+    pub fn of_time(self, micros: i64) -> Option<Numeric> {
         let in_minute = (micros % MINUTE).into();
         Some(match self {
             Self::Microsecond => Numeric::new(in_minute, 0),

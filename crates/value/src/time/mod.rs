@@ -14,10 +14,12 @@ mod zone;
 pub(crate) use self::calendar::{Day, MONTHS, WEEKDAYS};
 pub(crate) use self::field::Unit;
 pub use self::interval::Interval;
-pub(crate) use self::parse::{numeric_zone, parse_date, parse_timestamp, parse_timestamptz};
+pub(crate) use self::parse::{
+    numeric_zone, parse_date, parse_time, parse_timestamp, parse_timestamptz,
+};
 pub use self::zone::TimeZone;
 use crate::wire::write_padded;
-use crate::{Result, SqlError, SqlState, Type};
+use crate::{Result, SqlError, SqlState, Type, Value};
 
 pub(crate) const SECOND: i64 = 1_000_000;
 pub(crate) const MINUTE: i64 = 60 * SECOND;
@@ -88,6 +90,16 @@ pub(crate) fn round_seconds(micros: i64, to: Type) -> i64 {
     micros.saturating_add(micros.signum() * step / 2) / step * step
 }
 
+/// A `timetz`, from an offset in microseconds.
+pub(crate) fn time_in_zone(time: i64, offset: i64) -> Value {
+    Value::TimeTz(time, (offset / SECOND) as i32)
+}
+
+/// A `timetz` is ordered by its time in UTC, and then from east to west.
+pub(crate) fn zoned_order(time: i64, zone: i32) -> [i64; 2] {
+    [time - i64::from(zone) * SECOND, -i64::from(zone)]
+}
+
 pub(crate) fn write_date(days: i32, out: &mut Vec<u8>) {
     if !is_finite_date(days) {
         return write_infinity(days < 0, out);
@@ -139,7 +151,7 @@ fn write_era(day: Day, out: &mut Vec<u8>) {
     }
 }
 
-fn write_time(micros: u64, out: &mut Vec<u8>) {
+pub(crate) fn write_time(micros: u64, out: &mut Vec<u8>) {
     let (seconds, fraction) = (micros / SECOND as u64, micros % SECOND as u64);
     write_padded(seconds / 3600, 2, out);
     for part in [seconds / 60 % 60, seconds % 60] {

@@ -35,6 +35,22 @@ pub(crate) fn parse_timestamptz(input: &str, context: &Context) -> Result<i64> {
     }
 }
 
+/// The time of day, and the offset of its zone. A date counts only for the offset.
+pub(crate) fn parse_time(input: &str, of: Type, context: &Context) -> Result<(i64, i64)> {
+    let Reading::Finite { day, time, zone } = read(input, of.base(), context)? else {
+        return Err(SqlError::mistyped());
+    };
+    let offset_in =
+        |zone: &TimeZone| day.at(time).and_then(|local| Ok(local - zone.to_utc(local)?));
+    let offset = match zone {
+        _ if of.base() == Type::TIME => 0,
+        Some(Zone::Offset(offset)) => offset,
+        Some(Zone::Named(zone)) => offset_in(&zone)?,
+        None => offset_in(&context.time_zone)?,
+    };
+    Ok((time, offset))
+}
+
 fn out_of_range(input: &str) -> SqlError {
     overflow(format!("timestamp out of range: \"{input}\""))
 }
@@ -62,7 +78,10 @@ fn read(input: &str, of: Type, context: &Context) -> Result<Reading> {
         let (day, time) = Day::split(local);
         Ok(Reading::Finite { day, time, zone: Some(Zone::Offset(offset)) })
     };
+    let is_time = matches!(of, Type::TIME | Type::TIMETZ);
     let reading = match text.as_str() {
+        "allballs" if is_time => instant(0, 0),
+        _ if is_time && text != "now" => Fields::read_time(&text, context),
         "infinity" => Ok(Reading::Infinite(i64::MAX)),
         "-infinity" => Ok(Reading::Infinite(i64::MIN)),
         "epoch" => instant(UNIX_EPOCH, 0),
@@ -74,7 +93,7 @@ fn read(input: &str, of: Type, context: &Context) -> Result<Reading> {
     };
     reading.map_err(|problem| match problem {
         Problem::Syntax => {
-            let name = if of == Type::TIMESTAMP { "timestamp".into() } else { of.to_string() };
+            let name = of.to_string().replace(" without time zone", "");
             let message = format!("invalid input syntax for type {name}: \"{input}\"");
             SqlError::new(SqlState::INVALID_DATETIME_FORMAT, message)
         }
@@ -95,12 +114,26 @@ struct Fields<'a> {
     /// From `today` and its neighbours.
     named_day: Option<Day>,
     time: Option<i64>,
+    needs_time: bool,
     afternoon: Option<bool>,
     before_christ: bool,
     zone: Option<Zone>,
 }
 
 impl<'a> Fields<'a> {
+    /// Reads a time that has a date before it, or else is today's.
+    fn read_time(text: &'a str, context: &Context) -> Result<Reading, Problem> {
+        let today = Day::split(context.time_zone.to_local(context.now)).0;
+        let after_digits = text.trim_start_matches(|c: char| c.is_ascii_digit() || c == 't');
+        let is_dated = text.split_once(':').is_some() && !after_digits.starts_with(':');
+        let fields = Fields {
+            named_day: (!is_dated).then_some(today),
+            needs_time: true,
+            ..Fields::default()
+        };
+        fields.read(text, context)
+    }
+
     fn read(mut self, mut text: &'a str, context: &Context) -> Result<Reading, Problem> {
         loop {
             // After a space, a minus sign begins an offset.
@@ -161,7 +194,9 @@ impl<'a> Fields<'a> {
             "yesterday" => set(&mut self.named_day, today(-1))?,
             "today" => set(&mut self.named_day, today(0))?,
             "tomorrow" => set(&mut self.named_day, today(1))?,
-            _ if !self.has_date() && self.time.is_none() => return Err(Problem::Syntax),
+            _ if (self.needs_time || !self.has_date()) && self.time.is_none() => {
+                return Err(Problem::Syntax);
+            }
             _ => {
                 *text = start;
                 let name = take(text, |c| c != ' ');
@@ -176,7 +211,7 @@ impl<'a> Fields<'a> {
     }
 
     fn finish(self) -> Result<Reading, Problem> {
-        let mut time = self.time.unwrap_or(0);
+        let mut time = self.time.or((!self.needs_time).then_some(0)).ok_or(Problem::Syntax)?;
         if let Some(afternoon) = self.afternoon {
             if time >= 13 * HOUR {
                 return Err(Problem::FieldRange);

@@ -1,38 +1,75 @@
 //! Arrays as text: `{1,NULL,"two words"}`.
 
-use super::{is_space, trim_space};
+use super::{is_space, trim_space, write_quoted};
+use crate::array::{check_dimensions, dimensions, is_nested, stack, unsupported_bound};
 use crate::{Context, Result, SqlError, SqlState, Type, Value};
 
-pub(super) fn multidimensional() -> SqlError {
-    SqlError::unsupported("an array with several dimensions, or with a lower bound other than 1,")
+pub(super) fn parse(input: &str, element: Type, context: &Context) -> Result<Value> {
+    let mut parser = Parser { input, rest: trim_space(input), element, context };
+    let lengths = parser.lengths()?;
+    let array = parser.array(1)?;
+    let is_as_declared =
+        lengths.is_empty() || lengths == dimensions(array.as_array().unwrap_or_default());
+    if parser.rest.is_empty() && is_as_declared { Ok(array) } else { Err(parser.malformed()) }
 }
 
-pub(super) fn parse(input: &str, element: Type, context: &Context) -> Result<Vec<Value>> {
-    let malformed = || {
-        let message = format!("malformed array literal: \"{input}\"");
+struct Parser<'a> {
+    input: &'a str,
+    rest: &'a str,
+    element: Type,
+    context: &'a Context,
+}
+
+impl Parser<'_> {
+    fn malformed(&self) -> SqlError {
+        let message = format!("malformed array literal: \"{}\"", self.input);
         SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
-    };
-    let text = trim_space(input);
-    let inner = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
-    if inner
-        .map_or(text.starts_with('[') && text.contains("]="), |i| trim_space(i).starts_with('{'))
-    {
-        return Err(multidimensional());
     }
-    let mut rest = inner.ok_or_else(malformed)?.trim_start_matches(is_space);
-    let mut elements = Vec::new();
-    let mut more = !rest.is_empty();
-    while more {
-        elements.push(match take_element(&mut rest).ok_or_else(malformed)? {
-            Some(text) => Value::from_text(&text, element, context)?,
-            None => Value::Null,
-        });
-        more = !rest.is_empty();
-        if more {
-            rest = rest.strip_prefix(',').ok_or_else(malformed)?.trim_start_matches(is_space);
+
+    fn takes(&mut self, symbol: char) -> bool {
+        let rest = self.rest.strip_prefix(symbol);
+        rest.inspect(|rest| self.rest = rest.trim_start_matches(is_space)).is_some()
+    }
+
+    /// The lengths that a prefix such as `[1:2][1:3]=` declares.
+    fn lengths(&mut self) -> Result<Vec<usize>> {
+        let mut lengths = Vec::new();
+        while self.takes('[') {
+            let (bounds, rest) = self.rest.split_once(']').ok_or_else(|| self.malformed())?;
+            let (lower, upper) = bounds.split_once(':').unwrap_or(("1", bounds));
+            if lower.parse::<i32>().map_err(|_| self.malformed())? != 1 {
+                return Err(unsupported_bound());
+            }
+            lengths.push(upper.parse().map_err(|_| self.malformed())?);
+            self.rest = rest.trim_start_matches(is_space);
+        }
+        if lengths.is_empty() || self.takes('=') { Ok(lengths) } else { Err(self.malformed()) }
+    }
+
+    fn array(&mut self, depth: usize) -> Result<Value> {
+        check_dimensions(depth)?;
+        if !self.takes('{') || depth > 1 && self.rest.starts_with('}') {
+            return Err(self.malformed());
+        }
+        let (mut elements, has_arrays) = (Vec::new(), self.rest.starts_with('{'));
+        while !self.takes('}') {
+            if !elements.is_empty() && !self.takes(',') {
+                return Err(self.malformed());
+            }
+            elements.push(match has_arrays {
+                true => self.array(depth + 1)?,
+                false => match take_element(&mut self.rest).ok_or_else(|| self.malformed())? {
+                    Some(text) => Value::from_text(&text, self.element, self.context)?,
+                    None => Value::Null,
+                },
+            });
+        }
+        if has_arrays {
+            stack(&elements).map_err(|_| self.malformed())
+        } else {
+            Ok(elements.into())
         }
     }
-    Ok(elements)
 }
 
 /// Takes an element and the space after it. The inner `None` is NULL.
@@ -47,8 +84,8 @@ fn take_element(rest: &mut &str) -> Option<Option<String>> {
                 *rest = chars.as_str().trim_start_matches(is_space);
                 return Some(Some(element));
             }
-            (None | Some(','), false) => break,
-            (None, true) | (Some('"' | '{' | '}'), false) => return None,
+            (Some(',' | '}'), false) => break,
+            (None, _) | (Some('"' | '{'), false) => return None,
             (Some('\\'), _) => {
                 element.push(chars.next()?);
                 (kept, escaped) = (element.len(), true);
@@ -71,9 +108,10 @@ pub(super) fn write(elements: &[Value], context: &Context, out: &mut Vec<u8>) {
         let special = |c| is_space(c) || matches!(c, '"' | '\\' | '{' | '}' | ',');
         if element.is_null() {
             out.extend_from_slice(b"NULL");
+        } else if is_nested(elements) {
+            out.extend_from_slice(text.as_bytes());
         } else if text.is_empty() || text.eq_ignore_ascii_case("null") || text.contains(special) {
-            let escaped = text.replace('\\', "\\\\").replace('"', "\\\"");
-            out.extend_from_slice(format!("\"{escaped}\"").as_bytes());
+            write_quoted(&text, |_| b'\\', out);
         } else {
             out.extend_from_slice(text.as_bytes());
         }

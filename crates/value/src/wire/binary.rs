@@ -2,11 +2,14 @@
 
 use shardline_fiber::step;
 
-use super::{array, utf8};
+use super::utf8;
 use crate::cast::enforce;
 use crate::numeric::{Digits, Rounding};
 use crate::work::{VALUE_STEPS, weight};
-use crate::{Context, Interval, Kind, Numeric, Result, SqlError, SqlState, Type, Value, time};
+use crate::{
+    Column, Context, Inet, Interval, Kind, Numeric, Record, Result, SqlError, SqlState, Type,
+    Value, array, time,
+};
 
 /// The sign word of a numeric.
 const POSITIVE: u16 = 0x0000;
@@ -14,6 +17,8 @@ const NEGATIVE: u16 = 0x4000;
 const NAN: u16 = 0xC000;
 const INFINITY: u16 = 0xD000;
 const NEGATIVE_INFINITY: u16 = 0xF000;
+
+const JSONB_VERSION: u8 = 1;
 
 impl Value {
     /// Reads a value, and holds it to the type's modifier as an assignment would.
@@ -31,10 +36,23 @@ impl Value {
             Kind::Text | Kind::Varchar | Kind::Bpchar | Kind::Name => {
                 return Self::from_text(utf8(input)?, of, context);
             }
-            Kind::Void | Kind::Unknown | Kind::Json => {
+            Kind::Void | Kind::Unknown | Kind::Json | Kind::Enum => {
                 return Self::from_text(utf8(input)?, of, context);
             }
-            Kind::Bytea => return Ok(bytes.into()),
+            Kind::Jsonb => match take(input)? {
+                [JSONB_VERSION] => return Self::from_text(utf8(input)?, of, context),
+                _ => return Err(invalid("unsupported jsonb version number")),
+            },
+            Kind::Inet | Kind::Cidr => {
+                return Ok(read_inet(bytes, of)
+                    .ok_or_else(|| invalid("invalid network address"))?
+                    .into());
+            }
+            Kind::Time => Self::Time(read_time(input)?),
+            Kind::TimeTz => Self::TimeTz(read_time(input)?, read_zone(input)?),
+            Kind::Record => return Err(super::record::anonymous()),
+            // It takes a `Layout` to read a row.
+            Kind::Bytea | Kind::Composite => return Ok(bytes.into()),
             Kind::Bool => Self::Bool(take(input)? != [0]),
             Kind::Float4 => f32::from_be_bytes(take(input)?).into(),
             Kind::Float8 => f64::from_be_bytes(take(input)?).into(),
@@ -47,7 +65,7 @@ impl Value {
             Kind::Timestamp => Self::Timestamp(read_timestamp(input)?),
             Kind::TimestampTz => Self::TimestampTz(read_timestamp(input)?),
             Kind::Interval => Interval::from_bytes(take(input)?).into(),
-            Kind::Array => read_array(input, of.element().unwrap_or(of), context)?.into(),
+            Kind::Array => read_array(input, of.element().unwrap_or(of), context)?,
         };
         if !input.is_empty() {
             return Err(invalid("incorrect binary data format"));
@@ -76,6 +94,16 @@ impl Value {
             Self::Timestamp(micros) | Self::TimestampTz(micros) => out.extend(micros.to_be_bytes()),
             Self::Interval(interval) => out.extend(interval.to_bytes()),
             Self::Array(elements) => write_array(elements, of.element().unwrap_or(of), out),
+            Self::Json(text) => out.extend_from_slice(text.as_bytes()),
+            Self::Enum(label) => out.extend_from_slice(label.name.as_bytes()),
+            Self::Jsonb(text) => out.extend([JSONB_VERSION].iter().chain(text.as_bytes())),
+            Self::Time(micros) => out.extend(micros.to_be_bytes()),
+            Self::TimeTz(micros, zone) => {
+                out.extend(micros.to_be_bytes());
+                out.extend((-zone).to_be_bytes());
+            }
+            Self::Inet(inet) => out.extend(inet.to_bytes()),
+            Self::Record(record) => write_row(record, out),
         }
     }
 }
@@ -143,44 +171,109 @@ fn write_numeric(number: &Numeric, out: &mut Vec<u8>) {
     }
 }
 
-fn read_array(input: &mut &[u8], element: Type, context: &Context) -> Result<Vec<Value>> {
-    let int = |input: &mut &[u8]| take(input).map(i32::from_be_bytes);
-    let (dimensions, _has_nulls, oid) = (int(input)?, int(input)?, int(input)?);
-    if oid as u32 != element.oid() {
-        let message = format!("binary data has array element type {oid} instead of {element}");
+fn read_time(input: &mut &[u8]) -> Result<i64> {
+    let time = Some(i64::from_be_bytes(take(input)?)).filter(|time| (0..=time::DAY).contains(time));
+    time.ok_or_else(|| time::overflow("time out of range"))
+}
+
+fn read_zone(input: &mut &[u8]) -> Result<i32> {
+    let message = "time zone displacement out of range";
+    let west =
+        Some(i32::from_be_bytes(take(input)?)).filter(|west| west.unsigned_abs() < 16 * 3600);
+    Ok(-west
+        .ok_or_else(|| SqlError::new(SqlState::INVALID_TIME_ZONE_DISPLACEMENT_VALUE, message))?)
+}
+
+fn read_inet(bytes: &[u8], of: Type) -> Option<Inet> {
+    let inet = Inet::from_bytes(bytes)?;
+    match of.kind() {
+        Kind::Cidr => Some(inet.network()).filter(|network| network.bits() == inet.bits()),
+        _ => Some(inet.with_bits(inet.bits())),
+    }
+}
+
+fn int(input: &mut &[u8]) -> Result<i32> {
+    take(input).map(i32::from_be_bytes)
+}
+
+/// A user's type has another OID in each database, so only those of built-in types are compared.
+fn check_oid(input: &mut &[u8], expected: Type) -> Result<()> {
+    let oid = int(input)? as u32;
+    if oid != expected.oid() && Type::from_oid(oid).is_some() {
+        let message = format!("binary data has type {oid} instead of {}", expected.oid());
         return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
     }
-    let length = match dimensions {
-        0 => 0,
-        // Some drivers send a lower bound of 0, by which they mean nothing.
-        1 => match (int(input)?, int(input)?) {
-            (length, 0 | 1) => length,
-            _ => return Err(array::multidimensional()),
-        },
-        _ => return Err(array::multidimensional()),
-    };
-    let mut read_element = || match usize::try_from(int(input)?) {
-        Ok(size) => {
-            Value::from_binary(input.split_off(..size).ok_or_else(too_short)?, element, context)
-        }
+    Ok(())
+}
+
+/// A value after its length, which is -1 for NULL.
+fn read_sized(input: &mut &[u8], of: Type, context: &Context) -> Result<Value> {
+    match usize::try_from(int(input)?) {
+        Ok(size) => Value::from_binary(input.split_off(..size).ok_or_else(too_short)?, of, context),
         Err(_) => Ok(Value::Null),
-    };
-    (0..length).map(|_| read_element()).collect()
+    }
+}
+
+fn write_sized(value: &Value, of: Type, out: &mut Vec<u8>) {
+    let start = out.len() + 4;
+    out.extend((-1i32).to_be_bytes());
+    if !value.is_null() {
+        value.write_binary(of, out);
+        let size = (out.len() - start) as u32;
+        out[start - 4..start].copy_from_slice(&size.to_be_bytes());
+    }
+}
+
+fn read_array(input: &mut &[u8], element: Type, context: &Context) -> Result<Value> {
+    fn read(input: &mut &[u8], lengths: &[i32], of: Type, context: &Context) -> Result<Value> {
+        let [length, inner @ ..] = lengths else { return read_sized(input, of, context) };
+        (0..*length)
+            .map(|_| read(input, inner, of, context))
+            .collect::<Result<_>>()
+            .map(Value::Array)
+    }
+
+    let (count, _has_nulls) = (int(input)?, int(input)?);
+    array::check_dimensions(count as usize)?;
+    check_oid(input, element)?;
+    let lengths = (0..count).map(|_| match (int(input)?, int(input)?) {
+        // Some drivers send a lower bound of 0, by which they mean nothing.
+        (length, 0 | 1) => Ok(length),
+        _ => Err(array::unsupported_bound()),
+    });
+    let lengths = lengths.collect::<Result<Vec<_>>>()?;
+    let is_empty = lengths.iter().min().is_none_or(|&least| least <= 0);
+    read(input, if is_empty { &[0] } else { &lengths }, element, context)
 }
 
 fn write_array(elements: &[Value], element: Type, out: &mut Vec<u8>) {
-    let has_nulls = elements.iter().any(Value::is_null);
-    let header =
-        [(!elements.is_empty()).into(), has_nulls.into(), element.oid(), elements.len() as u32, 1];
-    let header = if elements.is_empty() { &header[..3] } else { &header };
-    out.extend(header.iter().flat_map(|word| word.to_be_bytes()));
-    for value in elements {
-        let start = out.len() + 4;
-        out.extend((-1i32).to_be_bytes());
-        if !value.is_null() {
-            value.write_binary(element, out);
-            let size = (out.len() - start) as u32;
-            out[start - 4..start].copy_from_slice(&size.to_be_bytes());
-        }
+    let (lengths, elements) = (array::dimensions(elements), array::flatten(elements));
+    let header = [lengths.len() as u32, elements.iter().any(Value::is_null).into(), element.oid()];
+    let bounds = lengths.into_iter().flat_map(|length| [length as u32, 1]);
+    out.extend(header.into_iter().chain(bounds).flat_map(u32::to_be_bytes));
+    elements.iter().for_each(|value| write_sized(value, element, out));
+}
+
+pub(crate) fn read_row(
+    mut bytes: &[u8],
+    fields: &[Column],
+    context: &Context,
+) -> Result<Vec<Value>> {
+    let input = &mut bytes;
+    if int(input)? as usize != fields.len() {
+        return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, "wrong number of columns"));
+    }
+    let read = |field: &Column| {
+        check_oid(input, field.ty).and_then(|()| read_sized(input, field.ty, context))
+    };
+    let values = fields.iter().map(read).collect::<Result<_>>()?;
+    if bytes.is_empty() { Ok(values) } else { Err(invalid("incorrect binary data format")) }
+}
+
+fn write_row(record: &Record, out: &mut Vec<u8>) {
+    out.extend((record.values.len() as u32).to_be_bytes());
+    for (field, value) in record.of.iter().zip(record.values.iter()) {
+        out.extend(field.ty.oid().to_be_bytes());
+        write_sized(value, field.ty, out);
     }
 }

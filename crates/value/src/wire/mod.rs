@@ -3,9 +3,12 @@
 mod array;
 mod binary;
 mod float;
+mod record;
 mod text;
 
+pub(crate) use self::binary::read_row;
 pub(crate) use self::float::parse_float;
+pub(crate) use self::record::parse_row;
 pub(crate) use self::text::{parse_escaped_bytes, parse_hex, parse_single_byte, single_byte};
 use crate::{Result, SqlError, SqlState};
 
@@ -34,6 +37,17 @@ fn is_space(c: char) -> bool {
 
 pub(crate) fn trim_space(text: &str) -> &str {
     text.trim_matches(is_space)
+}
+
+/// In double quotes, with `escape(byte)` before each quote and backslash.
+fn write_quoted(text: &str, escape: fn(u8) -> u8, out: &mut Vec<u8>) {
+    out.push(b'"');
+    for byte in text.bytes() {
+        shardline_fiber::step(1);
+        out.extend(matches!(byte, b'"' | b'\\').then(|| escape(byte)));
+        out.push(byte);
+    }
+    out.push(b'"');
 }
 
 /// Writes a number with leading zeros up to `width`.

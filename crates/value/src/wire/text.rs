@@ -9,7 +9,7 @@ use super::float::{parse_float, write_float};
 use super::{array, trim_space};
 use crate::cast::{enforce, narrow};
 use crate::work::{VALUE_STEPS, weight};
-use crate::{Context, Interval, Kind, Result, SqlError, SqlState, Type, Value, time};
+use crate::{Context, Inet, Interval, Kind, Result, SqlError, SqlState, Type, Value, json, time};
 
 /// The most bytes in a `name`.
 const NAME_LENGTH: usize = 63;
@@ -25,7 +25,17 @@ impl Value {
             Kind::Name => text[..text.floor_char_boundary(NAME_LENGTH)].into(),
             Kind::Char => single_byte(parse_single_byte(text)),
             Kind::Void => "".into(),
-            Kind::Json => return Err(SqlError::unsupported("type json")),
+            Kind::Json => json::validate(text).map(|_| Self::Json(text.into()))?,
+            Kind::Jsonb => json::validate(text)?.to_jsonb()?,
+            Kind::Inet | Kind::Cidr => Inet::parse(text, of)?.into(),
+            Kind::Time => Self::Time(time::parse_time(text, of, context)?.0),
+            Kind::TimeTz => {
+                let (time, offset) = time::parse_time(text, of, context)?;
+                time::time_in_zone(time, offset)
+            }
+            // It takes a `Layout` to go further.
+            Kind::Enum | Kind::Composite => text.into(),
+            Kind::Record => return Err(super::record::anonymous()),
             Kind::Bool => Self::Bool(parse_bool(text)?),
             Kind::Numeric => Self::Numeric(text.parse()?),
             Kind::Float4 => Self::Real(parse_float(text, of)?),
@@ -44,7 +54,7 @@ impl Value {
             Kind::Oid | Kind::RegClass | Kind::RegType | Kind::RegProc | Kind::RegNamespace => {
                 parse_int(text, Type::OID)?
             }
-            Kind::Array => array::parse(text, of.element().unwrap_or(of), context)?.into(),
+            Kind::Array => array::parse(text, of.element().unwrap_or(of), context)?,
         };
         enforce(value, of, false)
     }
@@ -74,6 +84,15 @@ impl Value {
             Self::TimestampTz(utc) => time::write_timestamp(*utc, Some(&context.time_zone), out),
             Self::Interval(interval) => interval.write(out),
             Self::Array(elements) => array::write(elements, context, out),
+            Self::Json(text) | Self::Jsonb(text) => extend_in_parts(out, text.as_bytes()),
+            Self::Enum(label) => out.extend_from_slice(label.name.as_bytes()),
+            Self::Time(micros) => time::write_time(micros.unsigned_abs(), out),
+            Self::TimeTz(micros, zone) => {
+                time::write_time(micros.unsigned_abs(), out);
+                time::write_offset(i64::from(*zone) * time::SECOND, out);
+            }
+            Self::Inet(inet) => drop(write!(out, "{inet}")),
+            Self::Record(record) => super::record::write(record, context, out),
         }
     }
 

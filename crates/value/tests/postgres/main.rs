@@ -117,7 +117,15 @@ impl Judge {
                 .map(|(sample, &to)| self.cast(sample, to, Coercion::Implicit))
                 .collect::<Result<Vec<_>>>()
                 .and_then(|values| resolved.routine.call(&values, &self.context));
-            self.check(name, &query, ours.map(|value| (resolved.result, value)));
+            match resolved.routine.set_columns() {
+                None => self.check(name, &query, ours.map(|value| (resolved.result, value))),
+                Some([_]) => {
+                    let all = |set: Value| set.as_array().unwrap_or_default().to_vec().into();
+                    let ours = ours.map(|set| (resolved.result.array(), all(set)));
+                    self.check(name, &format!("SELECT ARRAY({query})"), ours)
+                }
+                Some(_) => {}
+            }
         }
     }
 
@@ -180,12 +188,14 @@ fn is_known_difference(query: &str, theirs: &Outcome) -> bool {
         || has(&["make_interval("]) && has(&["1e", "123456789012345", "92233720", "Inf", "NaN"])
         || has(&["to_date(", "to_timestamp("]) && has(&["YYYYMMDD"]) && has(&["2024-"])
         // We check a time zone even for an infinite time, and keep its offset within a day.
-        || has(&["timezone(", "date_trunc("]) && has(&["infinity", "'24 hours'"])
+        || has(&["timezone(", "date_trunc("]) && has(&["infinity", "'24 hours'", "'24:00'"])
         // The last digit of an inexact result, and a trailing sign after too long a float.
         || has(&["cbrt(", "||/", "date_part('epoch'"])
         || has(&["to_char("]) && has(&["MI'"]) && has(&["::real", "::double"])
         // We answer where it gives up: on an untyped array, on `trunc('1')`, and on a huge mean.
-        || fails_with("42804") && has(&["array", "cardinality"])
+        || fails_with("42804") && has(&["array", "cardinality", "to_json"])
+        // In JSON an OID is a number, not a string.
+        || has(&["json"]) && has(&["::oid"])
         || fails_with("42725") && has(&["trunc('"])
         || fails_with("22003") && has(&["avg("]) && has(&["1e308"])
 }
@@ -256,7 +266,7 @@ fn aggregates_merged_from_two_parts() {
     let all = "SELECT proname, proargtypes FROM pg_proc WHERE prokind = 'a' ORDER BY oid";
     for (name, types) in judge.signatures(all) {
         let Ok(resolved) = resolve_aggregate(&name, &types) else {
-            assert!(!is_aggregate(&name) || name == "array_agg", "{name}{types:?} is missing");
+            assert!(!is_aggregate(&name), "{name}{types:?} is missing");
             continue;
         };
         for _ in 0..if types.is_empty() { 0 } else { 40 } {
@@ -274,7 +284,8 @@ fn aggregates_merged_from_two_parts() {
             }
             let [mut first, second] = parts;
             let sent = postcard::from_bytes(&postcard::to_stdvec(&second).unwrap()).unwrap();
-            let ours = added.and_then(|()| first.merge(sent)).and_then(|()| first.finish());
+            let ours =
+                added.and_then(|()| first.merge(sent)).and_then(|()| first.finish(&judge.context));
             let columns = ["column1", "column2"][..types.len()].join(", ");
             let query = format!("SELECT {name}({columns}) FROM (VALUES ({})) v", rows.join("), ("));
             judge.check(&name, &query, ours.map(|value| (resolved.result, value)));

@@ -4,15 +4,17 @@ use fastrand::Rng;
 use shardline_value::{Context, Kind, Result, Type, Value};
 
 #[rustfmt::skip]
-pub const TYPES: [Type; 21] = [
+pub const TYPES: [Type; 27] = [
     Type::BOOL, Type::INT2, Type::INT4, Type::INT8, Type::NUMERIC, Type::FLOAT4, Type::FLOAT8,
     Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME, Type::BYTEA, Type::UUID, Type::DATE,
     Type::TIMESTAMP, Type::TIMESTAMPTZ, Type::INTERVAL, Type::OID, Type::INT4.array(),
-    Type::TEXT.array(), Type::UNKNOWN,
+    Type::TEXT.array(), Type::JSON, Type::JSONB, Type::TIME, Type::TIMETZ, Type::INET, Type::CIDR,
+    Type::UNKNOWN,
 ];
 
 pub fn limited_types() -> impl Iterator<Item = Type> {
-    let types: [(&str, &[i32]); 11] = [
+    let types: [(&str, &[i32]); 12] = [
+        ("time", &[1]),
         ("numeric", &[18, 2]),
         ("numeric", &[3, 3]),
         ("numeric", &[5, -2]),
@@ -75,8 +77,22 @@ fn valid(of: Type) -> &'static str {
             "0;1 day;24 hours;1 mon;30 days;-1 mon;1 year 2 mons 3 days 04:05:06.789;-90 min;\
              1 mon -1 day;-1 day +25 hours;0.000001 s;100 years;-13 mons -40 days -00:00:01.5;3 hours"
         }
-        Kind::Array if of == Type::INT4.array() => "{};{1};{1,2,3};{2,NULL};{NULL};{3,1,1}",
-        Kind::Array => r#"{};{a};{a,b};{"a b","",NULL,"null"};{"\"\\",é}"#,
+        Kind::Array if of == Type::INT4.array() => {
+            "{};{1};{1,2,3};{2,NULL};{NULL};{3,1,1};{{1,2},{3,1}}"
+        }
+        Kind::Json | Kind::Jsonb => {
+            r#"null;true;1;1.00;-2.5e1;"a";"q\"\u00e9\n";[];{};[1, 2 ,[3]];["a","b",null];[1.0];
+            {"a": 1};{"b":{"a":[1,{"a":null}]}, "a" : "x","abc":null};{"a":1,"a":[0,1]}; [{"a":1,"b":2},"a"] "#
+        }
+        Kind::Time => "00:00;24:00;12:34:56.789;23:59:59.999999;01:30",
+        Kind::TimeTz => "00:00+00;24:00-15:59;12:34:56.789+05:30;07:04:56.789Z;01:30-04",
+        Kind::Inet => {
+            "10.0.0.1;10.0.0.1/8;10.1.2.0/24;255.255.255.255;0.0.0.0/0;::1;::ffff:1.2.3.4;2001:db8::5/64"
+        }
+        Kind::Cidr => "10.0.0.0/8;10.1.2.0/24;10.0.0.1/32;0.0.0.0/0;2001:db8::/32;::/0",
+        Kind::Array => {
+            r#"{};{a};{0};{-1};{b,a,1};{b,a,-9};{a,5};{{a,b},{b,a}};{a,b};{"a b","",NULL,"null"};{"\"\\",é}"#
+        }
         _ => ";a;b;abc;a ; abc ;Hello, World;héllo wörld;a,b,,c;,;it's;a\\b;ABC;aXbXc;12;l;select",
     }
 }
@@ -113,7 +129,20 @@ fn spellings(of: Type) -> &'static str {
              1-13;3 4:05;1:02.5;-1:02:03;100:00;1:60;P1Y2M3DT4H5M6.5S;P1W;PT-1.5H;P;1 day 1 day;\
              1 fortnight;;2 decades 1 century;5 ms 7 us;3000000000 days;- 1 day;1 2;1 day, 2 hours"
         }
-        Kind::Array => r#"{ 1 , 2 };{"1"};{1,};{,};{1;1,2;{1}x;{a"b};{nULL};{\1};{ };"#,
+        Kind::Array => {
+            r#"{ 1 , 2 };{"1"};{1,};{,};{1;1,2;{1}x;{a"b};{nULL};{\1};{ };{{1},{2,3}};{{1},2};{1,{2}};{{}};{ {1} , {2} };[1:2]={1,2};[1:3]={1};"#
+        }
+        Kind::Json | Kind::Jsonb => {
+            r#";01;1.;.5;+1;1e400;-0;tru;TRUE;nul;[1,];{"a"};{a:1};[1]x;"\x";"\u12";"\u0000";"\ud83d\ude00";"\ud83d";'a';[[];1 2"#
+        }
+        Kind::Time | Kind::TimeTz => {
+            "4:5;040506;04:05 PM;12:00 am;13:00 pm;24:00:01;23:59:60;04:05:06-8;04:05 PST;allballs;\
+             2024-07-02 03:04 Europe/London;2024-01-02;04:05:06+16;T04:05;infinity;junk;;4"
+        }
+        Kind::Inet | Kind::Cidr => {
+            "10;10/8;10.1;10.1/16;10.1/24;128;192.168;192.168.1;224;1.2.3.4/33;1.2.3.256;1.2.3.4.5;\
+             1.2.3.4/;010.1.1.1;::/129;1::2::3;::1.2.3.4;FE80:0:0:1::A;; 1.2.3.4"
+        }
         _ => "",
     }
 }

@@ -1,0 +1,135 @@
+//! Users' types in expressions: naming them, reading values of them, and enforcing domains.
+
+use std::sync::Arc;
+
+use pg_raw_parse::nodes::TypeName;
+use shardline_value::{Coercion, Kind, NoOverload, Result, Type, Value};
+
+use super::definition::as_check;
+use super::{Binder, Precedence, Shape, Typed, Variable};
+use crate::catalog::{Binding, Definition, Object, named_by};
+use crate::error;
+use crate::plan::{DomainConstraint, Expr, Op, Slot};
+
+/// Where a domain's check finds `VALUE`, until that is made its row's one column.
+const DOMAIN_VALUE: Slot = Slot(usize::MAX);
+
+impl Binder<'_> {
+    pub(super) fn resolve_type(&mut self, written: Option<&TypeName>) -> Result<Type> {
+        let (schema, location) = (&self.database.schema, written.map_or(-1, |it| it.location));
+        let ty = match (self.recall(location), written) {
+            (Some(Some(Binding::Type(id))), Some(written)) => schema.written_type(*id, written)?,
+            _ => schema.resolve_type(written)?,
+        };
+        if let Some(id) = named_by(ty) {
+            self.depend_on(Object::Whole(id));
+            self.record(location, Binding::Type(id));
+        }
+        Ok(ty)
+    }
+
+    /// Finishes reading what a client sent, which for a user's type takes the schema.
+    pub(super) fn read_input(&self, expr: Expr, ty: Type) -> Result<Typed> {
+        if ty.user_oid().is_none() {
+            return Ok(Typed::new(expr, ty));
+        }
+        let layout = self.database.schema.layout(ty)?;
+        Ok(Typed::new(
+            match expr {
+                // A bad label is an error even if no row needs it.
+                Expr::Constant(literal) if layout.is_immutable() => {
+                    Expr::Constant(layout.read(&literal, &Default::default())?)
+                }
+                expr => Expr::Apply(Op::Read(Arc::new(layout)), vec![expr]),
+            },
+            ty,
+        ))
+    }
+
+    /// Checks a value against the constraints of `ty`, from those of the lowest domain up.
+    pub fn constrain(&mut self, mut value: Expr, ty: Type) -> Result<Expr> {
+        let schema = &self.database.schema;
+        let name = schema.type_name(ty);
+        let domains: Vec<_> = schema.domains_of(ty).map(|(_, domain)| domain).collect();
+        let mut require = |condition, violation| {
+            let constraint = Box::new(DomainConstraint { condition, violation });
+            value = Expr::apply(
+                Op::Constrain(constraint),
+                vec![std::mem::replace(&mut value, Expr::NULL)],
+            );
+        };
+        if domains.iter().any(|domain| domain.not_null) {
+            let is_known = Expr::Apply(Op::IsNull, vec![Expr::Column(0)]).negated();
+            require(
+                is_known,
+                error!(NOT_NULL_VIOLATION, "domain {name} does not allow null values"),
+            );
+        }
+        for check in domains.iter().rev().flat_map(|domain| &domain.checks) {
+            let violation = error!(
+                CHECK_VIOLATION,
+                "value for domain {name} violates check constraint \"{}\"", check.name
+            );
+            require(
+                self.domain_check(&check.condition, ty)?,
+                violation.with_constraint(&check.name),
+            );
+        }
+        Ok(value)
+    }
+
+    fn domain_check(&mut self, condition: &Definition, ty: Type) -> Result<Expr> {
+        let mut condition = self.apart(condition, |binder, root| {
+            binder.see_domain_value(ty);
+            let value = binder.lone_expression(root, None, "check constraints")?;
+            as_check(binder, value)
+        })?;
+        condition.visit_mut(&mut |expr| {
+            if *expr == Expr::Variable(DOMAIN_VALUE) {
+                *expr = Expr::Column(0);
+            }
+        });
+        Ok(condition)
+    }
+
+    pub fn see_domain_value(&mut self, ty: Type) {
+        let shape = Shape::Scalar(ty);
+        self.variables =
+            vec![Variable { name: "value".into(), label: None, slot: DOMAIN_VALUE, shape }];
+        self.precedence = Precedence::Variable;
+    }
+
+    /// `enum_first`, `enum_last` and `enum_range`, if that is what is called.
+    pub(super) fn enum_function(&mut self, name: &str, values: &[Typed]) -> Result<Option<Typed>> {
+        if !matches!(name, "enum_first" | "enum_last" | "enum_range") {
+            return Ok(None);
+        }
+        let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
+        let ty = types.iter().find(|ty| ty.kind() == Kind::Enum);
+        let missing = || NoOverload::Missing.for_function(name, &types);
+        let ty = *ty.ok_or_else(missing)?;
+        let labels = self.database.schema.labels(ty).unwrap_or_default();
+        let labels: Vec<Value> = labels.iter().cloned().map(Value::Enum).collect();
+        let empty = || error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "enum {ty} contains no values");
+        let end = |label: Option<&Value>| label.cloned().map(Expr::Constant).ok_or_else(empty);
+        let all = Typed::new(Expr::constant(labels.clone()), ty.array());
+        Ok(Some(match (name, values) {
+            ("enum_first", [_]) => Typed::new(end(labels.first())?, ty),
+            ("enum_last", [_]) => Typed::new(end(labels.last())?, ty),
+            ("enum_range", [_]) => all,
+            ("enum_range", [from, to]) => {
+                let mut arguments = vec![all.clone()];
+                for (bound, open) in [(from, 1), (to, i32::MAX)] {
+                    let bound = Typed::new(self.cast(bound.clone(), ty, Coercion::Implicit)?, ty);
+                    let position =
+                        self.scalar_function("array_position", vec![all.clone(), bound])?;
+                    let position =
+                        Expr::apply(Op::Coalesce, vec![position.expr, Expr::constant(open)]);
+                    arguments.push(Typed::new(position, Type::INT4));
+                }
+                self.scalar_function("[:]", arguments)?
+            }
+            _ => return Err(missing()),
+        }))
+    }
+}

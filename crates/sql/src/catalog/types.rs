@@ -1,0 +1,190 @@
+//! Users' types: enums, composite types and domains. A table or a view is a composite type too.
+
+use std::sync::Arc;
+
+use pg_raw_parse::nodes::TypeName;
+use serde::{Deserialize, Serialize};
+use shardline_value::{Label, Layout, Result, RowType, SqlError, SqlState, Type, quote_identifier};
+
+use super::{Check, Definition, Oid, PG_CATALOG, Schema};
+use crate::parse::{QualifiedName, tree};
+use crate::{Column, bail, error, refuse};
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct UserType {
+    pub id: Oid,
+    pub name: String,
+    pub namespace: Oid,
+    pub body: TypeBody,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum TypeBody {
+    /// In order.
+    Enum(Vec<Arc<Label>>),
+    Composite(Vec<Column>),
+    Domain(Domain),
+}
+
+/// A domain constrains what is assigned or cast to it. Its values have the type beneath it.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Domain {
+    /// Perhaps another domain.
+    pub base: Type,
+    pub not_null: bool,
+    pub default: Option<Definition>,
+    /// In the order of their names.
+    pub checks: Vec<Check>,
+}
+
+/// The user's type that a type is made from, if any.
+pub fn named_by(ty: Type) -> Option<Oid> {
+    ty.domain().or(ty.user_oid()).map(Oid)
+}
+
+impl Schema {
+    pub fn type_in(&self, namespace: Oid, name: &str) -> Option<Oid> {
+        let own = self.types.values().find(|it| it.namespace == namespace && it.name == name);
+        let relation = || self.relation_in(namespace, name).filter(|&id| self.has_row_type(id));
+        own.map(|it| it.id).or_else(relation)
+    }
+
+    pub fn find_type(&self, name: QualifiedName) -> Option<Oid> {
+        self.searched(name).into_iter().find_map(|namespace| self.type_in(namespace, name.name))
+    }
+
+    fn has_row_type(&self, id: Oid) -> bool {
+        self.tables.contains_key(&id) || self.views.contains_key(&id)
+    }
+
+    /// Built-in or not, and perhaps an array.
+    pub fn type_with_oid(&self, oid: u32) -> Option<Type> {
+        let id = Oid(oid & !Type::USER_ARRAY);
+        let ty = match self.types.get(&id).map(|it| &it.body) {
+            Some(TypeBody::Enum(_)) => Type::enumeration(id.0),
+            Some(TypeBody::Domain(domain)) => {
+                return (id.0 == oid).then(|| domain.base.in_domain(oid));
+            }
+            None if !self.has_row_type(id) => return Type::from_oid(oid),
+            Some(TypeBody::Composite(_)) | None => Type::composite(id.0),
+        };
+        Some(if id.0 == oid { ty } else { ty.array() })
+    }
+
+    pub fn resolve_type(&self, written: Option<&TypeName>) -> Result<Type> {
+        let Some(written) = written else { bail!(SYNTAX_ERROR, "a type is missing") };
+        let name = QualifiedName::new(&tree::type_name_parts(written))?;
+        self.check_namespace(name)?;
+        let built_in = match name.namespace {
+            None | Some(PG_CATALOG) => tree::built_in_type(written),
+            _ => Err(error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")),
+        };
+        // As in PostgreSQL, even a type that we lack hides a user's of the same name.
+        match (built_in, self.find_type(name)) {
+            (Err(error), Some(id)) if error.code == SqlState::UNDEFINED_OBJECT => {
+                self.written_type(id, written)
+            }
+            (built_in, _) => built_in,
+        }
+    }
+
+    /// The type that is written as the name of `id`, with perhaps `[]` after it.
+    pub fn written_type(&self, id: Oid, written: &TypeName) -> Result<Type> {
+        let ty = self.type_with_oid(id.0).ok_or_else(|| dropped(id))?;
+        if !written.typmods().is_empty() {
+            bail!(SYNTAX_ERROR, "type modifier is not allowed for type \"{ty}\"");
+        } else if written.array_bounds().is_empty() {
+            return Ok(ty);
+        } else if ty.domain().is_some() {
+            refuse!("an array of a domain");
+        }
+        Ok(ty.array())
+    }
+
+    /// A type as it is written in SQL.
+    pub fn type_name(&self, ty: Type) -> String {
+        self.name_types(&ty.to_string())
+    }
+
+    /// Puts names in for the users' types in some text, which display as `type#OID`.
+    pub fn name_types(&self, text: &str) -> String {
+        let mut pieces = text.split("type#");
+        let first = pieces.next().unwrap_or_default().to_owned();
+        pieces.fold(first, |named, piece| {
+            let rest = piece.trim_start_matches(|c: char| c.is_ascii_digit());
+            let id = piece[..piece.len() - rest.len()].parse().map(Oid);
+            match id.ok().and_then(|id| self.show_type(id)) {
+                Some(name) => named + &name + rest,
+                None => named + "type#" + piece,
+            }
+        })
+    }
+
+    pub fn name_types_in(&self, mut error: SqlError) -> SqlError {
+        error.message = self.name_types(&error.message);
+        error
+    }
+
+    /// With its namespace only if it needs that.
+    pub fn show_type(&self, id: Oid) -> Option<String> {
+        let name = self.types.get(&id).map(|it| &*it.name).or_else(|| self.relation_name(id))?;
+        let is_hidden =
+            Type::from_name(name, &[]).err().is_none_or(|it| it.code != SqlState::UNDEFINED_OBJECT);
+        Some(match !is_hidden && self.find_type(name.into()) == Some(id) {
+            true => quote_identifier(name).into_owned(),
+            false => self.qualify(self.namespace_of(id)?, name),
+        })
+    }
+
+    pub fn labels(&self, ty: Type) -> Option<&[Arc<Label>]> {
+        match &self.types.get(&Oid(ty.user_oid()?))?.body {
+            TypeBody::Enum(labels) => Some(labels),
+            _ => None,
+        }
+    }
+
+    /// The fields of a composite type.
+    pub fn fields_of(&self, id: Oid) -> Result<RowType> {
+        match self.types.get(&id).map(|it| &it.body) {
+            Some(TypeBody::Composite(fields)) => Ok(fields.as_slice().into()),
+            _ => self.row_type(id).map(RowType::from).map_err(|_| dropped(id)),
+        }
+    }
+
+    /// The domain that a type is, and then those beneath it.
+    pub fn domains_of(&self, ty: Type) -> impl Iterator<Item = (Oid, &Domain)> {
+        let domain = |ty: Type| match self.types.get(&Oid(ty.domain()?))? {
+            UserType { id, body: TypeBody::Domain(domain), .. } => Some((*id, domain)),
+            _ => None,
+        };
+        std::iter::successors(domain(ty), move |(_, above)| domain(above.base))
+    }
+
+    pub fn layout(&self, ty: Type) -> Result<Layout> {
+        shardline_fiber::step(64);
+        let Some(id) = ty.user_oid().map(Oid) else { return Ok(Layout::Builtin(ty)) };
+        match (ty.element(), self.labels(ty)) {
+            (Some(element), _) => Ok(Layout::Array(Box::new(self.layout(element)?))),
+            (None, Some(labels)) => Ok(Layout::Enum(self.type_name(ty.base()), labels.into())),
+            (None, None) => self.row_layout(self.fields_of(id)?),
+        }
+    }
+
+    pub fn row_layout(&self, fields: RowType) -> Result<Layout> {
+        let layouts = fields.iter().map(|field| self.layout(field.ty)).collect::<Result<_>>()?;
+        Ok(Layout::Row(fields, layouts))
+    }
+
+    /// Whether a value of `ty` may hold one of the user's type `id`.
+    pub fn is_made_of(&self, ty: Type, id: Oid) -> bool {
+        shardline_fiber::step(64);
+        let fields = ty.user_oid().and_then(|own| self.fields_of(Oid(own)).ok());
+        ty.user_oid() == Some(id.0)
+            || self.domains_of(ty).any(|(own, _)| own == id)
+            || fields.is_some_and(|fields| fields.iter().any(|it| self.is_made_of(it.ty, id)))
+    }
+}
+
+fn dropped(id: Oid) -> SqlError {
+    error!(UNDEFINED_OBJECT, "type with OID {} does not exist", id.0)
+}

@@ -79,11 +79,11 @@ pub fn guard<T>(call: impl FnOnce() -> T) -> Result<T, Failure> {
 }
 
 /// The same for a future, which must not be polled again after a failure.
-pub fn guard_future<F: Future>(
-    mut future: Pin<&mut F>,
-) -> impl Future<Output = Result<F::Output, Failure>> {
+pub fn guard_future<F: Future + Unpin>(
+    mut future: F,
+) -> impl Future<Output = Result<F::Output, Failure>> + Unpin {
     let mut budget = Budget::default();
-    poll_fn(move |cx| match guard_with(&mut budget, || future.as_mut().poll(cx)) {
+    poll_fn(move |cx| match guard_with(&mut budget, || Pin::new(&mut future).poll(cx)) {
         Ok(poll) => poll.map(Ok),
         Err(failure) => Poll::Ready(Err(failure)),
     })

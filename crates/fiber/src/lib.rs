@@ -52,8 +52,8 @@ thread_local! {
 /// other tasks run for at least the given time, and may then interrupt the fiber's current guard.
 ///
 /// A panic that no guard has caught drops the future, and is returned.
-pub async fn run<F: Future + 'static>(
-    future: Pin<Box<F>>,
+pub async fn run<F: Future + Unpin + 'static>(
+    future: F,
     mut pause: impl AsyncFnMut(Duration) -> Option<Interrupt>,
 ) -> Result<F::Output, Failure> {
     let mut idle = Some(future);
@@ -62,7 +62,8 @@ pub async fn run<F: Future + 'static>(
             let (mut future, waker) =
                 (idle.take().expect("it is not mid-poll"), cx.waker().clone());
             match Fiber::start(move || {
-                let poll = guard::catch(|| future.as_mut().poll(&mut Context::from_waker(&waker)));
+                let poll =
+                    guard::catch(|| Pin::new(&mut future).poll(&mut Context::from_waker(&waker)));
                 (future, poll)
             }) {
                 Stop::Done((future, Ok(Poll::Pending))) => {

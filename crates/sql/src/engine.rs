@@ -1,7 +1,6 @@
 //! One node's engine: its caches, and the entry points for connections and for jobs.
 
 use std::cell::{Cell, RefCell};
-use std::pin::pin;
 use std::rc::{Rc, Weak};
 
 use shardline_fiber::{self as fiber, Interrupt, guard, guard_future};
@@ -243,11 +242,7 @@ impl SqlEngine {
 
 impl Engine for SqlEngine {
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
-        let (engine, handle) = (self.clone(), txn.clone());
-        let job =
-            Box::pin(
-                async move { guard_future(pin!(execute::run_job(engine, handle, job))).await },
-            );
+        let job = guard_future(Box::pin(execute::run_job(self.clone(), txn.clone(), job)));
         Box::pin(async move {
             let mut aborted = None;
             let pause = async |rest| {

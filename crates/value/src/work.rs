@@ -26,6 +26,9 @@ const NUMERIC_STEPS_PER_BYTE: usize = 64;
 /// The elements of a longer array are not looked at, or taking its length would cost as much.
 const FEW_ELEMENTS: usize = 16;
 
+/// No call grows a value beyond this, since one value is copied and freed without a pause.
+const LARGEST_RESULT: usize = 128 << 20;
+
 /// Never reaches a client.
 const HEAVY: SqlState = SqlState::PROGRAM_LIMIT_EXCEEDED;
 const HEAVY_MESSAGE: &str = "a heavy call";
@@ -87,11 +90,20 @@ pub(crate) fn call(
         let result = body(arguments, context);
         let is_heavy = |error: &SqlError| error.code == HEAVY && error.message == HEAVY_MESSAGE;
         if context.is_planning || !result.as_ref().is_err_and(is_heavy) {
-            fiber::step(steps + result.as_ref().map_or(CALL_STEPS, weight));
-            return result;
+            return charge(steps, result);
         }
     }
-    call_aside(body, arguments.to_vec(), context.fork())
+    charge(steps, call_aside(body, arguments.to_vec(), context.fork()))
+}
+
+#[inline]
+fn charge(steps: usize, result: Result<Value>) -> Result<Value> {
+    let made = result.as_ref().map_or(CALL_STEPS, weight);
+    fiber::step(steps + made);
+    if made > LARGEST_RESULT && made > steps {
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "requested length too large"));
+    }
+    result
 }
 
 #[cold]

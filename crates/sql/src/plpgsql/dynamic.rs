@@ -78,14 +78,14 @@ impl Interpreter<'_> {
         Ok(self.unit(&function, into)?.stores.clone())
     }
 
-    fn store_first(
+    async fn store_first(
         &self,
         into: FragmentId,
         columns: &Rc<[Column]>,
         row: Option<&Vec<Value>>,
-    ) -> Result<()> {
+    ) -> Flow<()> {
         let row = row.map_or_else(|| Cow::Owned(vec![Value::Null; columns.len()]), Cow::Borrowed);
-        self.store(&self.stores(into, columns)?, &row)
+        self.store(&self.stores(into, columns)?, &row).await
     }
 
     pub(super) async fn execute(&self, execute: &Execute) -> Flow<()> {
@@ -100,7 +100,7 @@ impl Interpreter<'_> {
         if execute.is_strict {
             check_count(outcome.rows.len() as u64, true)?;
         }
-        Ok(self.store_first(into, columns, outcome.rows.first())?)
+        self.store_first(into, columns, outcome.rows.first()).await
     }
 
     pub(super) async fn return_dynamic(&self, source: &Source) -> Flow<()> {
@@ -155,7 +155,7 @@ impl Interpreter<'_> {
                 let columns = cursor.columns.clone();
                 let mut rows = cursor.fetch(*direction, count)?.peekable();
                 if let Some(into) = into {
-                    self.store_first(*into, &columns, rows.peek().copied())?;
+                    self.store_first(*into, &columns, rows.peek().copied()).await?;
                 }
                 self.count(rows.count() as u64);
             }

@@ -112,9 +112,11 @@ impl Interpreter<'_> {
                 let function = self.current()?;
                 let (unit, plan) = self.planned(&function, *value)?;
                 match plan.as_row() {
-                    Some([expr]) => self
-                        .store(&unit.stores, &[self.run.evaluate(self.frame, expr, &[]).await?])?,
-                    _ => self.store(&unit.stores, &Box::pin(self.only_row(plan)).await?)?,
+                    Some([expr]) => {
+                        self.store(&unit.stores, &[self.run.evaluate(self.frame, expr, &[]).await?])
+                            .await?
+                    }
+                    _ => self.store(&unit.stores, &Box::pin(self.only_row(plan)).await?).await?,
                 }
             }
             Kind::If { branches, otherwise } => {
@@ -169,7 +171,7 @@ impl Interpreter<'_> {
                 let (row, count) =
                     self.first_row_of(plan, self.ahead.take(*query), must_be_one).await?;
                 check_count(count, *is_strict)?;
-                self.store(&unit.stores, &row)?;
+                self.store(&unit.stores, &row).await?;
                 self.count(count);
             }
             Kind::Execute(execute) => Box::pin(self.execute(execute)).await?,
@@ -270,10 +272,12 @@ impl Interpreter<'_> {
         Ok((first, count))
     }
 
-    pub(super) fn store(&self, stores: &[(Slot, Expr)], row: &[Value]) -> Result<()> {
+    pub(super) async fn store(&self, stores: &[(Slot, Expr)], row: &[Value]) -> Flow<()> {
         for (slot, value) in stores {
-            let (value, declaration) =
-                (self.frame.eval(value, row)?, &self.program.declarations[slot.0]);
+            let (value, declaration) = (
+                self.run.evaluate(self.frame, value, row).await?,
+                &self.program.declarations[slot.0],
+            );
             if declaration.not_null && value.is_null() {
                 bail!(
                     NULL_VALUE_NOT_ALLOWED,
@@ -311,7 +315,7 @@ impl Interpreter<'_> {
             return ddl::run(self.run, &self.program.fragments[statement.0].sql).await.map(drop);
         };
         if !unit.stores.is_empty() {
-            return Ok(self.store(&unit.stores, &self.first_row(plan, false).await?.0)?);
+            return self.store(&unit.stores, &self.first_row(plan, false).await?.0).await;
         }
         if !may_drop_rows && !unit.columns.is_empty() {
             return Err(error!(SYNTAX_ERROR, "query has no destination for result data")
@@ -366,7 +370,7 @@ impl Interpreter<'_> {
                 let (columns, rows) = self.rows(source).await?;
                 let stores = self.stores(*into, &columns)?;
                 if rows.is_empty() {
-                    self.store(&stores, &vec![Value::Null; columns.len()])?;
+                    self.store(&stores, &vec![Value::Null; columns.len()]).await?;
                 }
                 received = Some((rows.into_iter(), stores));
             }
@@ -391,16 +395,17 @@ impl Interpreter<'_> {
                     let Some((portal, unit)) = &mut portal else { break Next::Onward };
                     let Some(row) = portal.fetch(self.prefetch(rounds)).await? else {
                         if rounds == 0 && matches!(iteration, Iteration::Rows(_)) {
-                            self.store(&unit.stores, &vec![Value::Null; unit.columns.len()])?;
+                            self.store(&unit.stores, &vec![Value::Null; unit.columns.len()])
+                                .await?;
                         }
                         break Next::Onward;
                     };
-                    self.store(&unit.stores, &row)?;
+                    self.store(&unit.stores, &row).await?;
                 }
                 Iteration::Dynamic { .. } => {
                     let Some((rows, stores)) = &mut received else { break Next::Onward };
                     let Some(row) = rows.next() else { break Next::Onward };
-                    self.store(stores, &row)?;
+                    self.store(stores, &row).await?;
                 }
                 _ => break Next::Onward,
             }

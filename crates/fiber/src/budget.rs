@@ -7,7 +7,7 @@
 
 use std::cell::Cell;
 
-use crate::meter;
+use crate::{guard, meter};
 
 /// Allowed even on a full node, so that its rows can still be read and deleted.
 const ALLOWANCE: isize = 8 << 20;
@@ -32,9 +32,28 @@ pub fn adopt(bytes: usize) {
     meter::allocated(bytes);
 }
 
+/// Takes back what was adopted, when no allocator of ours will see it freed.
+pub fn disown(bytes: usize) {
+    meter::freed(bytes);
+}
+
+/// Makes a call that may hold only so many more bytes, and says how many it has kept.
+pub fn measure<T>(most_bytes: usize, call: impl FnOnce() -> T) -> (T, usize) {
+    let before = guard::share();
+    let cap = before.held.saturating_add_unsigned(most_bytes);
+    guard::update(|budget| budget.cap = Some(before.cap.map_or(cap, |outer| outer.min(cap))));
+    let output = {
+        scopeguard::defer!(_ = guard::update(|budget| budget.cap = before.cap));
+        call()
+    };
+    (output, (guard::share().held - before.held).try_into().unwrap_or(0))
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Budget {
     held: isize,
+    /// Set during [`measure`].
+    cap: Option<isize>,
     /// The most headroom that there has been since it passed its allowance.
     best_headroom: Option<isize>,
 }
@@ -48,7 +67,9 @@ impl Budget {
 
     /// If it holds too much, says how much.
     pub fn overdraft(&mut self) -> Option<usize> {
-        if self.held <= ALLOWANCE {
+        if self.cap.is_some_and(|cap| self.held > cap) {
+            return Some(self.held.unsigned_abs());
+        } else if self.held <= ALLOWANCE {
             self.best_headroom = None;
             return None;
         }

@@ -67,9 +67,17 @@ pub fn close() -> Option<Budget> {
     Some(budget)
 }
 
-/// A copy of the open budget, for work that is done on another thread.
+/// Acts on the open budget, if there is one.
+pub fn update<T>(act: impl FnOnce(&mut Budget) -> T) -> Option<T> {
+    let mut budget = close()?;
+    let output = act(&mut budget);
+    open(budget);
+    Some(output)
+}
+
+/// A copy of the open budget.
 pub fn share() -> Budget {
-    close().inspect(|&budget| open(budget)).unwrap_or_default()
+    update(|budget| *budget).unwrap_or_default()
 }
 
 /// Makes a call under a budget, and catches its panics.
@@ -132,10 +140,7 @@ pub fn enforce() {
         return;
     }
     let interrupt = scope.pending.or_else(crate::workers::cancellation).or_else(|| {
-        let mut budget = close()?;
-        let overdraft = budget.overdraft();
-        open(budget);
-        overdraft.map(|held_bytes| Interrupt::OutOfMemory { held_bytes })
+        update(Budget::overdraft)?.map(|held_bytes| Interrupt::OutOfMemory { held_bytes })
     });
     if let Some(interrupt) = interrupt.or(stack::is_too_deep().then_some(Interrupt::StackTooDeep)) {
         raise(Failure::Interrupted(interrupt));

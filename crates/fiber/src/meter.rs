@@ -24,7 +24,7 @@ pub fn allocated(bytes: usize) {
 }
 
 #[inline]
-fn freed(bytes: usize) {
+pub fn freed(bytes: usize) {
     NET_BYTES.set(NET_BYTES.get().wrapping_sub_unsigned(bytes));
 }
 

@@ -11,7 +11,8 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use shardline_fiber::{
-    Failure, Interrupt, Metered, aside, guard, guard_future, run, set_headroom, step, step_freeing,
+    Failure, Interrupt, Metered, aside, guard, guard_future, measure, run, set_headroom, step,
+    step_freeing,
 };
 
 #[global_allocator]
@@ -134,6 +135,13 @@ fn workers_and_nested_fibers_draw_on_one_budget() {
     let nested = async { (hold(5), run(Box::pin(async { guard(|| hold(5)) }), one_turn).await).1 };
     let outer = async { guard_future(pin!(nested)).await };
     assert!(is_out_of_memory(finish(run(Box::pin(outer), one_turn)).flatten().flatten().flatten()));
+}
+
+#[test]
+fn a_part_of_a_statement_can_be_measured_and_capped() {
+    let kept = guarded(|| (measure(3 * MIB, || (drop(hold(2)), hold(1))).1, hold(5))).unwrap().0;
+    assert_eq!(kept / MIB, 1);
+    assert!(is_out_of_memory(guarded(|| measure(3 * MIB, || measure(9 * MIB, || hold(5))))));
 }
 
 #[test]

@@ -153,7 +153,10 @@ impl<'a> Binder<'a> {
         self.depth += 1;
         shardline_fiber::step(BINDING_STEPS);
         self.check_depth(0)?;
-        let bound = bind(self);
+        let bound = match self.depth {
+            1 => shardline_fiber::measure(plan::LARGEST_PLAN_BYTES, || bind(self)).0,
+            _ => bind(self),
+        };
         self.depth -= 1;
         if self.depth == 0 {
             bound.map_err(|error| self.database.schema.name_types_in(error))

@@ -10,7 +10,7 @@ use super::QualifiedName;
 use super::lexer::{Kind, Lexer};
 use crate::{bail, error, refuse};
 
-/// PostgreSQL's parser allocates outside the budget, so these bound its tree.
+/// PostgreSQL's parser cannot be interrupted, so these bound its tree.
 const MOST_BYTES: usize = 16 << 20;
 const MOST_TOKENS: usize = 1_000_000;
 /// PostgreSQL's parser cannot pause, so it reads a longer text on another thread.
@@ -19,7 +19,16 @@ const SHORT_BYTES: usize = 8 << 10;
 const TREE_BYTES_PER_BYTE: usize = 32;
 
 /// One parsed statement.
-pub struct Tree(Owned<StmtList>);
+pub struct Tree(Owned<StmtList>, #[expect(dead_code, reason = "kept to be dropped")] Charge);
+
+/// The tree's memory, which the C library allocates, as part of the statement's budget.
+struct Charge(usize);
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        fiber::disown(self.0);
+    }
+}
 
 impl Tree {
     pub fn parse(text: &str) -> Result<Tree> {
@@ -31,16 +40,17 @@ impl Tree {
                 .with_hint("Send rows with COPY, and long values as parameters."));
         }
         let parse = |text: &str| pg_raw_parse::parse(text).map(ParseResult::into_inner);
+        let charge = Charge(TREE_BYTES_PER_BYTE * text.len());
+        fiber::adopt(charge.0);
         let parsed = if text.len() <= SHORT_BYTES {
-            fiber::step(TREE_BYTES_PER_BYTE * text.len());
+            fiber::step(charge.0);
             parse(text)
         } else {
             let text = text.to_owned();
-            fiber::adopt(TREE_BYTES_PER_BYTE * text.len());
             fiber::aside(move || parse(&text))
         };
         match parsed {
-            Ok(tree) if tree.len() == 1 => check_numbers(text).map(|()| Tree(tree)),
+            Ok(tree) if tree.len() == 1 => check_numbers(text).map(|()| Tree(tree, charge)),
             Ok(_) => bail!(SYNTAX_ERROR, "expected exactly one statement"),
             Err(Error::Parse(error)) => {
                 let error = error!(SYNTAX_ERROR, "{error}");

@@ -45,6 +45,9 @@ pub use write::*;
 
 use crate::catalog::Database;
 
+/// The part of a statement's budget that planning may take. A plan is freed without a pause.
+pub const LARGEST_PLAN_BYTES: usize = 512 << 20;
+
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Plan {
     pub operator: Operator,

@@ -3,11 +3,12 @@
 NODES   ?= 4
 PORT    ?= 5433
 RIDERS  ?= 200000
+SEEDS   ?= 0..2000
 DEMO    := data/demo
 BINARY  := target/release/shardline
 SIMULATOR := cargo run --profile simulation --package shardline-scale-simulator --
 
-.PHONY: build demo stop test simulate simulate-scale simulate-faults build-checker lint packages
+.PHONY: build demo stop test simulate simulate-scale simulate-faults fuzz build-checker lint packages
 
 # Makes a faster binary than `cargo build --release`, which works too.
 build: packages
@@ -52,6 +53,10 @@ simulate-scale: packages
 
 simulate-faults: packages
 	$(SIMULATOR) seeds $(ARGS)
+
+# A debug build, since that also checks arithmetic for overflow.
+fuzz: packages
+	SEEDS=$(SEEDS) cargo test --locked --package shardline --test fuzz -- --nocapture
 
 build-checker: build
 	cargo build --release --locked --package shardline-checker

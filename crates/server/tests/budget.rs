@@ -138,6 +138,14 @@ fn planning_at_the_gateway_obeys_the_timeout_and_cancel_requests() {
 }
 
 #[test]
+fn casts_that_look_in_the_catalog_give_their_own_type() {
+    let cluster = Cluster::start(1);
+    let sql = "CREATE TABLE wide (id int PRIMARY KEY);
+               DO $$ DECLARE x regclass := 'wide'; BEGIN ASSERT length(x::char(2)) = 2; END $$";
+    cluster.connect(0).batch_execute(sql).unwrap();
+}
+
+#[test]
 fn empty_rows_are_refused() {
     let cluster = Cluster::start(1);
     let mut client = cluster.connect(0);

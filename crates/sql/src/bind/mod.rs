@@ -213,7 +213,12 @@ impl<'a> Binder<'a> {
         self.settle_literal(&mut value, to)?;
         let Some(cast) = Cast::find(value.ty, to, coercion) else { return Ok(None) };
         if let Some(function) = naming_function(value.ty, to) {
-            return Ok(Some(self.scalar_function(&function, vec![value])?.expr));
+            let named = self.scalar_function(&function, vec![value])?;
+            return if to.is_string() {
+                self.try_cast(named, to, coercion)
+            } else {
+                Ok(Some(named.expr))
+            };
         }
         let expr = match value.expr {
             expr if cast.is_identity() => expr,

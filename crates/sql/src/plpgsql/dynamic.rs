@@ -148,16 +148,19 @@ impl Interpreter<'_> {
                 let Some(count) = self.value(*count).await?.as_int() else {
                     bail!(NULL_VALUE_NOT_ALLOWED, "relative or absolute cursor position is null")
                 };
-                let mut cursors = cursors.borrow_mut();
                 let hint =
                     "A function sees only the cursors that functions opened in the same statement.";
-                let cursor = cursors.get(name).map_err(|error| error.with_hint(hint))?;
-                let columns = cursor.columns.clone();
-                let mut rows = cursor.fetch(*direction, count)?.peekable();
+                let (columns, first, count) = {
+                    let mut cursors = cursors.borrow_mut();
+                    let cursor = cursors.get(name).map_err(|error| error.with_hint(hint))?;
+                    let columns = cursor.columns.clone();
+                    let mut rows = cursor.fetch(*direction, count)?.peekable();
+                    (columns, rows.peek().copied().cloned(), rows.count())
+                };
                 if let Some(into) = into {
-                    self.store_first(*into, &columns, rows.peek().copied()).await?;
+                    self.store_first(*into, &columns, first.as_ref()).await?;
                 }
-                self.count(rows.count() as u64);
+                self.count(count as u64);
             }
             CursorAction::Close => cursors.borrow_mut().close(name)?,
         }

@@ -22,6 +22,7 @@ pub struct Answer {
 pub struct Refusal {
     pub code: String,
     pub message: String,
+    pub detail: String,
 }
 
 impl Answer {
@@ -73,10 +74,12 @@ impl Answer {
 impl From<postgres::Error> for Refusal {
     fn from(error: postgres::Error) -> Self {
         match error.as_db_error() {
-            Some(error) => {
-                Self { code: error.code().code().into(), message: error.message().into() }
-            }
-            None => Self { code: String::new(), message: error.to_string() },
+            Some(error) => Self {
+                code: error.code().code().into(),
+                message: error.message().into(),
+                detail: error.detail().unwrap_or_default().into(),
+            },
+            None => Self { code: String::new(), message: error.to_string(), detail: String::new() },
         }
     }
 }

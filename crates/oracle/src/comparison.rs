@@ -13,7 +13,7 @@ use postgres::Client;
 
 use crate::Reference;
 use crate::answer::{Answer, Refusal};
-use crate::generator::{Generator, Statement};
+use crate::generator::{Generator, SECRET, Statement};
 
 #[derive(Default)]
 pub struct Report {
@@ -38,17 +38,20 @@ pub fn compare(
     let mut report = Report::default();
     for seed in seeds {
         reference.reset()?;
-        let mut postgres = reference.connect()?;
+        let mut postgres = [reference.connect()?, reference.connect()?];
         let (mut node, mut diverged) = (0, false);
         for (index, statement) in Generator::scenario(seed).iter().enumerate() {
-            if diverged && !statement.cleans_up {
+            diverged &= !statement.starts_afresh;
+            if diverged && !statement.cleans_up || statement.is_elsewhere && nodes.len() == 1 {
                 continue;
             }
             log(&statement.to_string());
             if !statement.in_block && !diverged {
                 node = index % nodes.len();
             }
-            if let Some(difference) = report.judge(statement, &mut nodes[node], &mut postgres)? {
+            let session = usize::from(statement.is_elsewhere);
+            let ours = &mut nodes[(node + session) % nodes.len()];
+            if let Some(difference) = report.judge(statement, ours, &mut postgres[session])? {
                 report
                     .differences
                     .push(format!("seed {seed}, statement {index}: {statement}\n{difference}"));
@@ -83,7 +86,10 @@ impl Report {
             (Ok(ours), Ok(theirs)) if ours == theirs => {
                 self.with_rows += usize::from(ours.count > 0)
             }
-            (Err(ours), Err(theirs)) if same_error(&ours.code, &theirs.code, statement) => {
+            (Err(ours), Err(theirs))
+                if same_error(&ours.code, &theirs.code, statement)
+                    && (theirs.detail.contains(SECRET) || !ours.detail.contains(SECRET)) =>
+            {
                 self.errors += 1
             }
             _ => return Ok(Some(describe(ours, theirs))),
@@ -109,7 +115,7 @@ fn same_error(ours: &str, theirs: &str, statement: &Statement) -> bool {
 /// Shows only the rows that the other side lacks.
 fn describe(ours: Result<Answer, Refusal>, theirs: Result<Answer, Refusal>) -> String {
     let side = |this: &Result<Answer, Refusal>, other: &Result<Answer, Refusal>| match this {
-        Err(refusal) => refusal.to_string(),
+        Err(refusal) => format!("{refusal} {}", refusal.detail),
         Ok(Answer { columns, rows, count }) => {
             let extra =
                 rows.iter().filter(|row| !other.as_ref().is_ok_and(|o| o.rows.contains(row)));

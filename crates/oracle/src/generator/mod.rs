@@ -9,6 +9,7 @@ mod dependents;
 mod effects;
 mod expression;
 mod query;
+mod roles;
 mod schema;
 mod write;
 
@@ -16,6 +17,7 @@ use std::fmt;
 
 use fastrand::Rng;
 
+pub use self::roles::SECRET;
 use self::schema::Table;
 
 /// Statements in a scenario, besides those that set it up and check it.
@@ -33,6 +35,10 @@ pub struct Statement {
     pub in_block: bool,
     /// Whether it runs even in a scenario that has been abandoned.
     pub cleans_up: bool,
+    /// Whether nothing from here on depends on what came before.
+    pub starts_afresh: bool,
+    /// Whether it needs a session other than that of the statements around it.
+    pub is_elsewhere: bool,
 }
 
 pub struct Generator {
@@ -59,6 +65,7 @@ impl Generator {
         generator.run();
         generator.in_block = false;
         generator.effects();
+        generator.roles();
         generator.statements
     }
 

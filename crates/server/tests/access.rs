@@ -169,3 +169,20 @@ fn with_certificates_even_a_local_superuser_needs_its_password_once_it_has_one()
     assert_eq!(code(log_in(&cluster, "shardline", "a guess")), "28P01");
     log_in(&cluster, "shardline", PASSWORD).unwrap();
 }
+
+#[test]
+fn a_roles_settings_are_where_its_sessions_start() {
+    let (cluster, mut admin, mut gate) = with_gate();
+    gate.batch_execute("ALTER ROLE gate SET lock_timeout = 2000").unwrap();
+    assert_eq!(code(gate.batch_execute("ALTER ROLE shardline SET lock_timeout = 1")), "42501");
+    assert_eq!(code(gate.batch_execute("SET SESSION AUTHORIZATION shardline")), "42501");
+    assert_eq!(code(admin.batch_execute("GRANT pg_monitor TO gate")), "0A000");
+    let mut gate = log_in(&cluster, "gate", PASSWORD).unwrap();
+    gate.batch_execute("SET lock_timeout = 0; RESET lock_timeout").unwrap();
+    assert_eq!(gate.query_one("SHOW lock_timeout", &[]).unwrap().get::<_, &str>(0), "2s");
+
+    let mut psql = Command::new("psql");
+    psql.args(["-X", &format!("postgresql://shardline@{}", cluster.sql_address(0))]);
+    psql.args(["-c", "CREATE ROLE r; GRANT r TO gate; REVOKE r FROM gate"]);
+    assert_eq!(succeed(&mut psql), "CREATE ROLE\nGRANT ROLE\nREVOKE ROLE\n");
+}

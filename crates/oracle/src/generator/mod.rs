@@ -35,7 +35,7 @@ pub struct Statement {
     pub in_block: bool,
     /// Whether it runs even in a scenario that has been abandoned.
     pub cleans_up: bool,
-    /// Whether nothing from here on depends on what came before.
+    /// Whether no earlier difference matters from here on.
     pub starts_afresh: bool,
     /// Whether it needs a session other than that of the statements around it.
     pub is_elsewhere: bool,

@@ -46,6 +46,7 @@ const ATTEMPTS: &[&str] = &[
     "SELECT id FROM rc WHERE p IN (SELECT id FROM rp)",
     "SELECT id FROM rp WHERE id = # FOR UPDATE",
     "SELECT id FROM rv WHERE id = # FOR SHARE",
+    "SELECT * FROM (SELECT id FROM rc WHERE p IN (SELECT id FROM shown)) s FOR UPDATE",
     "SELECT rc.id FROM rc JOIN rp ON rp.id = p FOR UPDATE OF rc",
     "WITH w AS (SELECT id FROM rp) SELECT * FROM w FOR UPDATE",
     "INSERT INTO rp VALUES (#, 'new', #)",
@@ -112,10 +113,10 @@ impl Generator {
             self.emit(attempt).writes = true;
         }
         let probe = self.pick(&PROBES);
-        self.emit("BEGIN");
+        self.emit("SET ROLE few; BEGIN").starts_afresh = true;
         self.emit(probe);
         self.observe("SET LOCAL statement_timeout = '5s'; SELECT * FROM hidden, shown");
-        self.emit("ROLLBACK");
+        self.emit("ROLLBACK").starts_afresh = true;
 
         self.emit("RESET ROLE; CREATE ROLE brief; SET ROLE brief");
         self.observe("DROP ROLE brief; CREATE ROLE brief SUPERUSER");

@@ -1,5 +1,7 @@
 //! The items of `FROM`, and the joins between them.
 
+use std::mem::take;
+
 use pg_raw_parse::Node;
 use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::{Alias, JoinExpr, RangeFunction, RangeTableSample, RangeVar};
@@ -82,6 +84,18 @@ impl Binder<'_> {
     }
 
     fn source(&mut self, item: Node) -> Result<Source> {
+        let first_lockable = self.lockables.len();
+        let source = self.item(item)?;
+        if !matches!(item, Node::JoinExpr(_)) {
+            self.name_lockables(
+                first_lockable,
+                source.names.first().and_then(|it| it.table.as_deref()),
+            );
+        }
+        Ok(source)
+    }
+
+    fn item(&mut self, item: Node) -> Result<Source> {
         self.nested(|binder| match item {
             Node::RangeVar(relation) => {
                 let source = binder.relation(relation);
@@ -134,9 +148,10 @@ impl Binder<'_> {
         self.reads.push(id);
         self.needs.push((id, Privilege::Select));
         let source = if let Some(view) = schema.views.get(&id) {
-            let (rows, needs) = self.apart(&view.query, |binder, root| {
-                Ok((binder.query(root, &[])?, std::mem::take(&mut binder.needs)))
+            let (rows, needs, lockables) = self.apart(&view.query, |binder, root| {
+                Ok((binder.query(root, &[])?, take(&mut binder.needs), take(&mut binder.lockables)))
             })?;
+            self.add_lockable_view(id, lockables);
             // A plan lasts only as long as the grants do, so the owner's can be checked now.
             if !self.is_defining() {
                 self.database.rights(schema.access.owner_of(id)).require(schema, &needs)?;
@@ -146,6 +161,7 @@ impl Binder<'_> {
             refuse!("reading a sequence as a table");
         } else {
             let table = schema.table(id)?;
+            self.add_lockable(id);
             Source { plan: Scan::whole(table, Mode::Shared), names: table_names(table, name) }
         };
         Ok(Source { names: self.as_defined(id, source.names), ..source })

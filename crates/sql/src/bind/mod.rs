@@ -10,6 +10,7 @@ mod expression;
 mod from;
 mod grouping;
 mod introspection;
+mod locking;
 mod operator;
 mod row;
 mod scope;
@@ -70,6 +71,7 @@ pub struct Binder<'a> {
     pub reads: Vec<Oid>,
     /// The privileges that its own text needs. A view or a default acts with its owner's.
     pub needs: Vec<Need>,
+    lockables: Vec<locking::Lockable>,
 }
 
 #[derive(Clone, Debug)]
@@ -128,6 +130,7 @@ impl<'a> Binder<'a> {
             depth: 0,
             reads: Vec::new(),
             needs: Vec::new(),
+            lockables: Vec::new(),
         }
     }
 

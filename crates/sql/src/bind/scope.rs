@@ -31,6 +31,8 @@ pub struct Level {
     pub allows_sets: bool,
     /// How often its columns have been named, which tells whose rows an aggregate is over.
     pub references: usize,
+    /// The first of its columns that has been named. A write's own table comes first.
+    pub first_named: Option<usize>,
     /// How many `WITH` queries were in view when it began.
     pub outer_common_tables: usize,
     /// Whether its `FROM` names the recursive query that it is part of.
@@ -295,7 +297,9 @@ impl Binder<'_> {
 
     /// A value of the row at some level, as the innermost level sees it.
     pub(super) fn taken_from(&mut self, depth: usize, value: Typed) -> Typed {
-        self.levels[depth].references += 1;
+        let level = &mut self.levels[depth];
+        level.references += 1;
+        level.first_named = level.first_named.into_iter().chain(value.expr.columns()).min();
         if depth + 1 == self.levels.len() {
             return value;
         }

@@ -1,11 +1,8 @@
 //! Queries: `SELECT`, `VALUES`, and set operations between them.
 
 use pg_raw_parse::nodes::{ResTarget, SelectStmt, SortBy};
-use pg_raw_parse::raw::{
-    LimitOption, LockClauseStrength, LockWaitPolicy, SetOperation, SortByDir, SortByNulls,
-};
+use pg_raw_parse::raw::{LimitOption, SetOperation, SortByDir, SortByNulls};
 use pg_raw_parse::{ConstValue, Node};
-use shardline_transaction::Mode;
 use shardline_value::{Coercion, Result, Type, common_type};
 
 use super::expression::column_name;
@@ -14,7 +11,6 @@ use super::scope::Name;
 use super::sets::has_set;
 use super::window::{compute_windows, has_window};
 use super::{Binder, Rows, Typed};
-use crate::access::Privilege;
 use crate::parse::tree;
 use crate::plan::{Expr, Operator, Order, Plan, SortKey};
 use crate::{Column, bail, refuse};
@@ -63,16 +59,11 @@ impl Binder<'_> {
     }
 
     fn select(&mut self, select: &SelectStmt, expected: &[Type]) -> Result<Rows> {
-        let first_need = self.needs.len();
+        let first_lockable = self.lockables.len();
         let source = self.sources(None, select.from_clause())?;
-        if !select.locking_clause().is_empty() {
-            let mut locked = self.needs[first_need..].to_vec();
-            locked.retain(|(_, privilege)| *privilege == Privilege::Select);
-            self.needs.extend(locked.into_iter().map(|(table, _)| (table, Privilege::Update)));
-        }
         let mut plan = source.plan;
-        lock(select, &mut plan)?;
         self.level().names = source.names;
+        self.lock(select, first_lockable, &mut plan)?;
         plan = plan.filter(self.conditions("WHERE", select.where_clause())?);
 
         self.name_windows(select)?;
@@ -359,25 +350,6 @@ fn target_meant(node: Node, targets: &Targets, clause: &str) -> Result<Option<Ex
         bail!(AMBIGUOUS_COLUMN, "{clause} \"{name}\" is ambiguous");
     }
     Ok(first.cloned())
-}
-
-/// Applies `FOR UPDATE`. Every read already takes the lock that `FOR SHARE` asks for.
-fn lock(select: &SelectStmt, plan: &mut Plan) -> Result<()> {
-    fn make_exclusive(plan: &mut Plan) {
-        if let Operator::Scan(scan) = &mut plan.operator {
-            scan.mode = Mode::Exclusive;
-        }
-        plan.inputs.iter_mut().for_each(make_exclusive);
-    }
-    for clause in select.locking_clause() {
-        if clause.wait_policy != LockWaitPolicy::LockWaitBlock {
-            refuse!("NOWAIT or SKIP LOCKED");
-        }
-        if clause.strength > LockClauseStrength::LCS_FORSHARE {
-            make_exclusive(plan);
-        }
-    }
-    Ok(())
 }
 
 /// Computes the targets and drops repeated rows. Afterwards everything refers to the result.

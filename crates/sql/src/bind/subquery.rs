@@ -52,7 +52,7 @@ impl Binder<'_> {
 
     fn subselect(&mut self, link: &SubLink) -> Result<(Rows, Captures)> {
         self.barring_recursion(Some("a subquery"), |binder| {
-            binder.capturing(|binder| Ok(binder.query(link.subselect(), &[])?.settled()))
+            binder.capturing(|binder| Ok(binder.unlocked_query(link.subselect())?.settled()))
         })
     }
 

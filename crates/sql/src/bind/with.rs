@@ -141,7 +141,7 @@ impl Binder<'_> {
             Node::SelectStmt(select) => {
                 let recursion =
                     if clause.recursive { self.recursion(table, select)? } else { None };
-                (recursion.map_or_else(|| self.query(table.ctequery(), &[]), Ok)?, false)
+                (recursion.map_or_else(|| self.unlocked_query(table.ctequery()), Ok)?, false)
             }
             write if self.levels.len() == 1 => (self.write(write)?, true),
             _ => bail!(

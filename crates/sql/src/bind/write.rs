@@ -54,9 +54,12 @@ impl<'a> Binder<'a> {
                 }
                 _ => refuse!("this kind of statement in a query"),
             };
-            let privileges = privileges(node, &write, returning.is_some());
-            binder.needs.extend(privileges.into_iter().map(|privilege| (table.id, privilege)));
-            binder.returning(input.then(Operator::Write(Box::new(write))), returning)
+            binder.needs.extend(privileges(node, &write).iter().map(|&it| (table.id, it)));
+            let rows = binder.returning(input.then(Operator::Write(Box::new(write))), returning)?;
+            if binder.level().first_named.is_some_and(|column| column < table.columns.len()) {
+                binder.needs.push((table.id, Privilege::Select));
+            }
+            Ok(rows)
         })
     }
 
@@ -294,25 +297,18 @@ impl<'a> Binder<'a> {
     }
 }
 
-/// A write that shows anything of the rows, even by which of them it picks, needs to read them too.
-fn privileges(node: Node, write: &Write, returns: bool) -> Vec<Privilege> {
-    let (mut privileges, picks) = match node {
-        Node::UpdateStmt(update) => {
-            let joins = !update.from_clause().is_empty();
-            (vec![Privilege::Update], joins || !tree::is_absent(update.where_clause()))
+/// Besides these, a write needs `SELECT` if an expression names a column of its table.
+fn privileges(node: Node, write: &Write) -> &'static [Privilege] {
+    use Privilege::*;
+    match node {
+        Node::UpdateStmt(_) => &[Update],
+        Node::DeleteStmt(_) => &[Delete],
+        _ if matches!(write.action, Action::Upsert(_)) => &[Insert, Update, Select],
+        Node::InsertStmt(it) if it.on_conflict_clause().is_some_and(|it| it.infer().is_some()) => {
+            &[Insert, Select]
         }
-        Node::DeleteStmt(delete) => {
-            let joins = !delete.using_clause().is_empty();
-            (vec![Privilege::Delete], joins || !tree::is_absent(delete.where_clause()))
-        }
-        _ if matches!(write.action, Action::Upsert(_)) => {
-            (vec![Privilege::Insert, Privilege::Update], true)
-        }
-        _ => (vec![Privilege::Insert], false),
-    };
-    let copies = write.assignments.iter().any(|(_, value)| !value.columns().is_empty());
-    privileges.extend((picks || copies || returns).then_some(Privilege::Select));
-    privileges
+        _ => &[Insert],
+    }
 }
 
 /// Makes whole rows of a table from values for some of its columns.

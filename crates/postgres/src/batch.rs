@@ -87,7 +87,7 @@ impl Connection<'_> {
         self.batch.script.insert(script)
     }
 
-    fn session(&mut self) -> Session {
+    pub fn session(&mut self) -> Session {
         Session {
             context: self.context(),
             pid: self.backend.pid,

@@ -108,6 +108,7 @@ impl<'a> Connection<'a> {
                     // It answers messages that follow statements which will never run.
                     self.link.output.clear();
                 }
+                self.frontend.sessions.discard_temporary(self.session());
                 return closed;
             }
         }

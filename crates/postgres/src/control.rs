@@ -84,7 +84,6 @@ impl Connection<'_> {
                 self.sequences = Sequences::default();
                 "DISCARD SEQUENCES"
             }
-            Control::DiscardTemp => "DISCARD TEMP",
         };
         self.link.output.complete(tag);
         Ok(())
@@ -257,6 +256,7 @@ impl Connection<'_> {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
+        self.frontend.sessions.discard_temporary(self.session());
         self.settings = Scopes::new(self.initial_settings.clone());
         self.sequences = Sequences::default();
         self.backend.discard();

@@ -1,8 +1,8 @@
-//! A cluster's databases share its roles, and nothing else.
+//! Databases, which share a cluster's roles and nothing else, and sessions' temporary schemas.
 
 mod harness;
 
-use harness::{Cluster, shardline, succeed};
+use harness::{Cluster, eventually, shardline, succeed};
 use postgres::{Client, NoTls};
 
 fn connect(cluster: &Cluster, user: &str, database: &str) -> Result<Client, postgres::Error> {
@@ -69,4 +69,32 @@ fn a_test_runner_makes_uses_and_drops_its_own_database() {
     assert!(test.batch_execute("TABLE t").is_err());
     assert_eq!(code(connect(&cluster, "runner", "test")), "3D000");
     admin.batch_execute("DROP ROLE runner").unwrap();
+}
+
+#[test]
+fn temporary_tables_go_with_their_session_or_its_node() {
+    let cluster = Cluster::start(3);
+    cluster.wait();
+    let mut admin = cluster.connect(0);
+    let mut sessions = [1, 2].map(|node| cluster.connect(node));
+    for session in &mut sessions {
+        session.batch_execute("CREATE TEMP TABLE t AS SELECT 1 AS n").unwrap();
+    }
+    let count =
+        |admin: &mut Client| text(admin, "SELECT count(*)::text FROM pg_class WHERE relname = 't'");
+    assert_eq!(count(&mut admin), "2");
+    let namespace =
+        text(&mut admin, "SELECT min(oid::regclass::text) FROM pg_class WHERE relname = 't'");
+    assert_eq!(code(admin.batch_execute(&format!("TABLE {namespace}"))), "42501");
+    let dumped = "SELECT count(*)::text FROM shardline_dump WHERE sql LIKE '%temp%'";
+    assert_eq!(text(&mut admin, dumped), "0");
+
+    let [closed, _orphaned] = sessions;
+    drop(closed);
+    eventually("a closed session's table is dropped", || count(&mut admin) == "1");
+    cluster.kill(2);
+    cluster.restart(2);
+    cluster.wait();
+    admin.batch_execute("CREATE TEMP TABLE u ()").unwrap();
+    assert_eq!(count(&mut admin), "0");
 }

@@ -185,9 +185,7 @@ impl SqlEngine {
     }
 
     fn database_for(&self, catalog: &Catalog, settings: &Settings) -> Result<Rc<Database>> {
-        Ok(self
-            .database(catalog, settings.database)?
-            .seen_by(settings.role().id, settings.search_path.as_ref()))
+        Ok(self.database(catalog, settings.database)?.seen_by(settings.role().id, settings))
     }
 
     pub(crate) fn database(&self, catalog: &Catalog, id: Oid) -> Result<Rc<Database>> {

@@ -94,3 +94,8 @@ CREATE TABLE priced (
     next int REFERENCES priced DEFERRABLE INITIALLY DEFERRED
 );
 INSERT INTO priced (id, price, next) VALUES (1, 5, 2), (2, 6, 1);
+
+CREATE TABLE lenient (id int PRIMARY KEY, n int UNIQUE NULLS NOT DISTINCT, tags text[]);
+INSERT INTO lenient VALUES (1, -1), (2, NULL);
+ALTER TABLE lenient ADD CHECK (n > 0) NOT VALID, ADD FOREIGN KEY (n) REFERENCES lenient NOT VALID;
+CREATE INDEX ON lenient USING gin (tags array_ops);

@@ -34,3 +34,6 @@ SET ROLE tenant; INSERT INTO "Odd one".renamed DEFAULT VALUES RETURNING *
 /* fails */ SET ROLE tenant; DELETE FROM "Odd one".renamed
 /* fails */ INSERT INTO "Odd one".renamed (new) VALUES (0)
 UPDATE priced SET price = price + 1 WHERE id = 2 RETURNING total
+TABLE shardline_unused_indexes
+/* fails */ INSERT INTO lenient VALUES (3, NULL)
+/* fails */ INSERT INTO lenient VALUES (3, -3)

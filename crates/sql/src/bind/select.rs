@@ -35,7 +35,7 @@ impl Binder<'_> {
     pub fn query(&mut self, node: Node, expected: &[Type]) -> Result<Rows> {
         let Node::SelectStmt(select) = node else { bail!(SYNTAX_ERROR, "expected a query") };
         if select.into_clause().is_some() {
-            refuse!("SELECT INTO a new table");
+            bail!(SYNTAX_ERROR, "SELECT ... INTO is not allowed here");
         }
         check_entries(select.group_clause().len())?;
         check_entries(select.sort_clause().len().max(select.distinct_clause().len()))?;

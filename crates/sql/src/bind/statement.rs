@@ -130,6 +130,7 @@ impl Binder<'_> {
     /// `None` for a statement that has no plan.
     pub fn statement(&mut self, node: Node) -> Result<Option<Bound>> {
         let (rows, tag) = match node {
+            Node::SelectStmt(select) if tree::into_clause(select).is_some() => return Ok(None),
             Node::SelectStmt(_) => (self.query(node, &[])?, Tag::Select(0)),
             Node::InsertStmt(_) => (self.write(node)?, Tag::Insert(0)),
             Node::UpdateStmt(_) => (self.write(node)?, Tag::Update(0)),

@@ -16,7 +16,7 @@ use crate::bind::{self, Planned};
 use crate::cache::Cache;
 use crate::plan::Piece;
 use crate::plpgsql::Function;
-use crate::{bail, job, parse};
+use crate::{Settings, bail, job, parse};
 
 /// How long a chain of functions may be while each waits for the next to be compiled. The rest
 /// are compiled when they are called.
@@ -63,14 +63,15 @@ impl Database {
         }
     }
 
-    /// As it looks to a role with a search path.
+    /// As it looks to a role in a session.
     #[inline]
-    pub fn seen_by(self: &Rc<Self>, role: Oid, search_path: Option<&Rc<str>>) -> Rc<Database> {
-        if self.is_same_for_all_roles && search_path.is_none() && self.scope.search_path.is_none() {
+    pub fn seen_by(self: &Rc<Self>, role: Oid, settings: &Settings) -> Rc<Database> {
+        let (search_path, temporary) = (&settings.search_path, settings.temporary);
+        if self.is_same_for_all_roles && search_path.is_none() && temporary.is_none() {
             return self.clone();
         }
-        self.in_other_scope(Scope { role, search_path: search_path.cloned() })
-            .unwrap_or_else(|| self.clone())
+        let scope = Scope { role, search_path: search_path.clone(), temporary };
+        self.in_other_scope(scope).unwrap_or_else(|| self.clone())
     }
 
     /// `None` if that is its own scope.

@@ -101,7 +101,7 @@ impl Edges {
             self.is_on(check.id, table.id, check.columns.iter().copied());
             self.is_defined_by(Whole(check.id), &check.condition);
         }
-        for index in &table.indexes {
+        for index in table.all_indexes() {
             for &column in index.columns.iter().chain(&index.included) {
                 match table.columns[column].index_expression() {
                     None => self.is_on(index.id, table.id, [column]),
@@ -231,6 +231,12 @@ impl Schema {
     /// Whether an object is this database, or in it.
     pub fn contains(&self, id: Oid) -> bool {
         id == self.database || !["", "database"].contains(&self.kind_and_name(id).0)
+    }
+
+    /// Whether an object is a temporary namespace, or in one.
+    pub fn is_temporary(&self, id: Oid) -> bool {
+        let namespace = self.namespace_of(id).or_else(|| Some(self.constraint(id)?.0.namespace));
+        self.temporaries.contains_key(&namespace.unwrap_or(id))
     }
 
     fn constraint(&self, id: Oid) -> Option<(&Table, &str)> {

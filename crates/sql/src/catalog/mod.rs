@@ -26,7 +26,7 @@ pub use dependency::{Dependency, Object};
 pub use namespace::*;
 pub use relation::Relation;
 pub use routine::{Language, Parameter, Returns, Routine};
-pub use scope::{DEFAULT_SEARCH_PATH, Scope};
+pub use scope::{DEFAULT_SEARCH_PATH, Scope, Temporary};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_store::{Batch, Space};
@@ -65,6 +65,11 @@ pub struct Schema {
     /// Which of the cluster's databases this is.
     pub database: Oid,
     pub namespaces: Namespaces,
+    /// The namespaces for temporary objects, each with the pid of its session.
+    pub temporaries: BTreeMap<Oid, u32>,
+    /// The one that is this session's.
+    #[serde(skip)]
+    pub temporary: Option<Oid>,
     pub tables: BTreeMap<Oid, Table>,
     pub views: BTreeMap<Oid, View>,
     pub sequences: BTreeMap<Oid, Sequence>,
@@ -153,8 +158,9 @@ impl Schema {
         }
     }
 
+    /// The unused ones too.
     pub fn indexes(&self) -> impl Iterator<Item = (&Table, &Index)> {
-        self.tables.values().flat_map(|table| table.indexes.iter().map(move |index| (table, index)))
+        self.tables.values().flat_map(|table| table.all_indexes().map(move |index| (table, index)))
     }
 
     /// The table or index that a stored key belongs to, and the key in words: `id = 7`.

@@ -11,6 +11,8 @@ use crate::{bail, error};
 
 /// Holds all that is built in. It is searched first, unless the path puts it later.
 pub const PG_CATALOG: &str = "pg_catalog";
+/// Stands for the session's own temporary namespace.
+pub const PG_TEMP: &str = "pg_temp";
 /// These exist without being stored.
 pub const SYSTEM_NAMESPACES: [(Oid, &str); 2] =
     [(Oid(11), PG_CATALOG), (Oid(13000), "information_schema")];
@@ -51,7 +53,12 @@ impl Schema {
 
     pub fn find_namespace(&self, name: &str) -> Option<Oid> {
         let system = || SYSTEM_NAMESPACES.iter().find(|(_, own)| *own == name).map(|&(id, _)| id);
-        self.namespaces.0.get(name).copied().or_else(system)
+        self.namespaces
+            .0
+            .get(name)
+            .copied()
+            .or_else(system)
+            .or(self.temporary.filter(|_| name == PG_TEMP))
     }
 
     pub fn namespace_named(&self, name: &str) -> Result<Oid> {
@@ -113,7 +120,13 @@ impl Schema {
 
     pub fn find_relation<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Option<Oid> {
         let name = name.into();
-        self.searched(name).into_iter().find_map(|namespace| self.relation_in(namespace, name.name))
+        let mut searched = self.searched(name);
+        // Temporary relations come first, unless the path gives them another place.
+        searched.splice(
+            0..0,
+            self.temporary.filter(|it| name.namespace.is_none() && !searched.contains(it)),
+        );
+        searched.into_iter().find_map(|namespace| self.relation_in(namespace, name.name))
     }
 
     pub fn relation_named<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Result<Oid> {
@@ -166,7 +179,8 @@ impl Schema {
     /// One routine hides another, later on the path, that takes the same types.
     pub fn routines_named<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Vec<&Routine> {
         let (name, mut found) = (name.into(), Vec::<&Routine>::new());
-        for namespace in self.searched(name) {
+        let is_searched = |&it: &Oid| name.namespace.is_some() || Some(it) != self.temporary;
+        for namespace in self.searched(name).into_iter().filter(is_searched) {
             let all = self.routines.values();
             for routine in all.filter(|it| it.namespace == namespace && it.name == name.name) {
                 if found.iter().all(|earlier| earlier.signature() != routine.signature()) {

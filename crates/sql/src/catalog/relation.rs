@@ -38,7 +38,11 @@ impl Relation {
         let checks =
             table.checks.iter().map(|check| bind::check(database, table, &check.condition));
         let mut derived = Vec::new();
-        for position in positions.clone() {
+        let is_unused = |position: &usize| {
+            table.columns[*position].is_derived()
+                && table.unused_indexes.iter().any(|index| index.columns.contains(position))
+        };
+        for position in positions.clone().filter(|position| !is_unused(position)) {
             derived.extend(bind::derived(database, table, position)?.map(|it| (position, it.expr)));
         }
         // An index may use a generated column, and its expressions are needed only if its condition holds.
@@ -152,7 +156,7 @@ impl Relation {
     pub fn checks_concerning<'a>(&'a self, write: &'a Write) -> impl Iterator<Item = &'a Expr> {
         let checks = self.checks.iter().zip(&self.table.checks);
         checks
-            .filter(|(_, check)| write.assigns_any(&check.columns))
+            .filter(|(_, check)| write.assigns_any(&check.columns) || !check.is_valid)
             .map(|(condition, _)| condition)
     }
 
@@ -202,9 +206,10 @@ impl Relation {
         values.into_iter().find(|(column, _)| *column == wanted).map(|(_, value)| value)
     }
 
-    /// Whether no other row may have this row's values in the index. NULLs never clash.
+    /// Whether no other row may have this row's values in the index. NULLs do not usually clash.
     pub fn must_be_unique(index: &Index, values: &[Value]) -> bool {
-        index.is_unique() && index.columns.iter().all(|&column| !values[column].is_null())
+        index.is_unique()
+            && index.columns[index.clashing_nulls..].iter().all(|&column| !values[column].is_null())
     }
 
     /// The start of the keys of all the entries that have this row's values.

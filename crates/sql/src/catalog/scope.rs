@@ -2,7 +2,9 @@
 
 use std::rc::Rc;
 
-use super::{Oid, Schema, SearchPath};
+use serde::{Deserialize, Serialize};
+
+use super::{Oid, OnCommit, Schema, SearchPath, Table};
 use crate::access::{Grant, PUBLIC, Privilege, SUPERUSER_ID};
 
 pub const DEFAULT_SEARCH_PATH: &str = "\"$user\", public";
@@ -12,11 +14,19 @@ pub struct Scope {
     pub role: Oid,
     /// The setting, unless it has its default.
     pub search_path: Option<Rc<str>>,
+    pub temporary: Option<Temporary>,
+}
+
+/// A session's namespace for temporary objects.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
+pub struct Temporary {
+    pub(crate) namespace: Oid,
+    pub(crate) pid: u32,
 }
 
 impl Default for Scope {
     fn default() -> Scope {
-        Scope { role: SUPERUSER_ID, search_path: None }
+        Scope { role: SUPERUSER_ID, search_path: None, temporary: None }
     }
 }
 
@@ -29,11 +39,22 @@ impl Schema {
         })
     }
 
-    pub fn in_scope(self, scope: &Scope) -> Schema {
+    pub fn tables_with_commit_actions(&self) -> impl Iterator<Item = &Table> {
+        let own = self
+            .temporary
+            .into_iter()
+            .flat_map(|id| self.tables.values().filter(move |it| it.namespace == id));
+        own.filter(|table| table.on_commit != OnCommit::PreserveRows)
+    }
+
+    pub fn in_scope(mut self, scope: &Scope) -> Schema {
+        let own = scope.temporary.filter(|it| self.temporaries.get(&it.namespace) == Some(&it.pid));
+        self.temporary = own.map(|own| own.namespace);
+        let is_others = |id| self.temporaries.contains_key(&id) && Some(id) != self.temporary;
         let rights = self.access.rights_of(scope.role);
         let namespaces = self.namespaces.0.values().copied();
         let barred: Vec<Oid> =
-            namespaces.filter(|&id| !rights.has((id, Privilege::Usage))).collect();
+            namespaces.filter(|&id| is_others(id) || !rights.has((id, Privilege::Usage))).collect();
         let user = self.access.role(scope.role).map_or("", |(name, _)| name);
         let mut path = Vec::new();
         for name in names_in(scope.search_path.as_deref().unwrap_or(DEFAULT_SEARCH_PATH)) {

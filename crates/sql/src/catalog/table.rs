@@ -21,8 +21,20 @@ pub struct Table {
     pub key: Vec<usize>,
     pub distribution: Distribution,
     pub indexes: Vec<Index>,
+    /// Those of kinds that this engine lacks. They have no entries, and are kept only to be shown.
+    pub unused_indexes: Vec<Index>,
     pub checks: Vec<Check>,
     pub foreign_keys: Vec<ForeignKey>,
+    pub on_commit: OnCommit,
+}
+
+/// What becomes of a temporary table at the end of each transaction.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub enum OnCommit {
+    #[default]
+    PreserveRows,
+    DeleteRows,
+    Drop,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -73,6 +85,8 @@ pub struct Index {
     pub name: String,
     pub kind: IndexKind,
     pub deferral: Deferral,
+    /// For `NULLS NOT DISTINCT`, how many of the first columns have NULLs that count as equal.
+    pub clashing_nulls: usize,
     pub columns: Vec<usize>,
     /// Where its entries are, distributed by its first column. `None` if it is the table's own key.
     pub space: Option<Space>,
@@ -105,6 +119,8 @@ pub struct Check {
     pub id: Oid,
     pub name: String,
     pub condition: Definition,
+    /// It is not if it was added `NOT VALID`, so that older rows may break it.
+    pub is_valid: bool,
     pub columns: Vec<usize>,
 }
 
@@ -119,6 +135,8 @@ pub struct ForeignKey {
     pub parent_index: Oid,
     pub on_delete: Reaction,
     pub on_update: Reaction,
+    /// As for a [`Check`].
+    pub is_valid: bool,
     pub deferral: Deferral,
 }
 
@@ -219,6 +237,28 @@ impl Index {
 }
 
 impl Table {
+    /// It has no key until it is laid out.
+    pub fn new(id: Oid, namespace: Oid, name: &str, space: Space) -> Table {
+        Table {
+            id,
+            name: name.into(),
+            namespace,
+            columns: Vec::new(),
+            space,
+            key: Vec::new(),
+            distribution: Distribution::Default,
+            indexes: Vec::new(),
+            unused_indexes: Vec::new(),
+            checks: Vec::new(),
+            foreign_keys: Vec::new(),
+            on_commit: OnCommit::default(),
+        }
+    }
+
+    pub fn all_indexes(&self) -> impl Iterator<Item = &Index> {
+        self.indexes.iter().chain(&self.unused_indexes)
+    }
+
     /// `None` for a reference table.
     pub fn distribution_column(&self) -> Option<usize> {
         match self.distribution {
@@ -293,6 +333,11 @@ impl Table {
         (keys.map(|index| (index.id, &*index.name)))
             .chain(self.checks.iter().map(|check| (check.id, &*check.name)))
             .chain(self.foreign_keys.iter().map(|key| (key.id, &*key.name)))
+    }
+
+    pub fn is_valid(&self, constraint: Oid) -> bool {
+        self.checks.iter().all(|check| check.id != constraint || check.is_valid)
+            && self.foreign_keys.iter().all(|key| key.id != constraint || key.is_valid)
     }
 
     pub fn has_constraint(&self, name: &str) -> bool {

@@ -87,6 +87,7 @@ impl Editor<'_> {
                 Ok(constraint) => self.drop_all(&[Object::Whole(constraint)], cascades)?,
                 Err(error) => self.object(error, command.missing_ok)?,
             },
+            (Command::AT_ValidateConstraint, _) => self.validate_constraint(id, name)?,
             (Command::AT_ColumnDefault, default) => {
                 let column = column?;
                 if table.columns[column].identity.is_some() {

@@ -8,7 +8,9 @@ use super::Editor;
 use super::rename::check_no_constraint;
 use super::table::Placed;
 use crate::access::Privilege;
-use crate::catalog::{Check, Deferral, ForeignKey, Index, IndexKind, Oid, Reaction, Table};
+use crate::catalog::{
+    Check, Deferral, ElementOptions, ForeignKey, Index, IndexKind, Oid, Reaction, Table,
+};
 
 use crate::parse::tree;
 use crate::{bail, bind, error, refuse};
@@ -20,6 +22,7 @@ pub enum Consequence {
     Fill(Oid),
     CheckRows,
     CheckParents(Oid),
+    Nothing,
 }
 
 impl Editor<'_> {
@@ -30,12 +33,14 @@ impl Editor<'_> {
     ) -> Result<Consequence> {
         use ConstrType::*;
         let table = &self.schema.tables[&id];
-        if constraint.skip_validation
-            || constraint.nulls_not_distinct
-            || constraint.indexname().is_some()
-        {
-            refuse!("NOT VALID, NULLS NOT DISTINCT or USING INDEX");
+        if let Some(index) = constraint.indexname() {
+            return self.promote_index(id, index, constraint, deferral);
+        } else if constraint.nulls_not_distinct && deferral != Deferral::Never {
+            refuse!("a deferrable key with NULLS NOT DISTINCT");
         }
+        // A new table has no rows that could break it.
+        let is_valid =
+            !constraint.skip_validation || !self.run.database().schema.tables.contains_key(&id);
         constraint.conname().map_or(Ok(()), |name| check_no_constraint(table, name))?;
         let included = columns_named(table, tree::names(constraint.including()))?;
         let listed = if constraint.contype == CONSTR_FOREIGN {
@@ -46,33 +51,118 @@ impl Editor<'_> {
         let columns = column
             .map_or_else(|| columns_named(table, tree::names(listed)), |column| Ok(vec![column]))?;
         match constraint.contype {
-            CONSTR_PRIMARY if table.primary_key().is_some() => {
-                bail!(
-                    INVALID_TABLE_DEFINITION,
-                    "multiple primary keys for table \"{}\" are not allowed",
-                    table.name
-                )
-            }
             CONSTR_PRIMARY => {
-                columns.iter().for_each(|&column| self.table(id).columns[column].not_null = true);
                 let kind = (IndexKind::PrimaryKey, deferral);
                 self.add_index(id, constraint.conname(), kind, columns, included)?;
                 Ok(Consequence::Rewrite)
             }
             CONSTR_UNIQUE => {
                 let kind = (IndexKind::UniqueConstraint, deferral);
-                self.add_index(id, constraint.conname(), kind, columns, included)
-                    .map(Consequence::Fill)
+                let clashing_nulls = if constraint.nulls_not_distinct { columns.len() } else { 0 };
+                let index = self.add_index(id, constraint.conname(), kind, columns, included)?;
+                self.table(id).indexes.last_mut().expect("it was just added").clashing_nulls =
+                    clashing_nulls;
+                Ok(Consequence::Fill(index))
             }
-            CONSTR_CHECK => self.add_check(id, constraint).map(|()| Consequence::CheckRows),
-            CONSTR_FOREIGN => self
-                .add_foreign_key(id, constraint, columns, deferral)
-                .map(Consequence::CheckParents),
+            CONSTR_CHECK => {
+                let text = self.expression_after("(", constraint.location, usize::MAX);
+                let check = self.add_check(id, constraint.conname(), &text)?;
+                Ok(self.set_validity(id, check, is_valid))
+            }
+            CONSTR_FOREIGN => {
+                let key = self.add_foreign_key(id, constraint, columns, deferral)?;
+                Ok(self.set_validity(id, key, is_valid))
+            }
+            CONSTR_EXCLUSION => refuse!("an exclusion constraint"),
             CONSTR_GENERATED => {
                 self.generate(id, columns[0], constraint).map(|()| Consequence::Rewrite)
             }
             _ => refuse!("this kind of constraint"),
         }
+    }
+
+    /// Gives what it takes to be sure of a check or a foreign key, if it is to be valid.
+    pub(super) fn set_validity(&mut self, table: Oid, id: Oid, is_valid: bool) -> Consequence {
+        let Table { checks, foreign_keys, .. } = self.table(table);
+        let check = checks
+            .iter_mut()
+            .find(|it| it.id == id)
+            .map(|it| (&mut it.is_valid, Consequence::CheckRows));
+        let key = foreign_keys
+            .iter_mut()
+            .find(|it| it.id == id)
+            .map(|it| (&mut it.is_valid, Consequence::CheckParents(id)));
+        let Some((validity, consequence)) = check.or(key) else { return Consequence::Nothing };
+        *validity = is_valid;
+        if is_valid { consequence } else { Consequence::Nothing }
+    }
+
+    pub(super) fn validate_constraint(&mut self, id: Oid, name: &str) -> Result<()> {
+        let table = &self.schema.tables[&id];
+        let constraint = table.constraint_named(name)?;
+        if self.schema.index(constraint).is_some() {
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "constraint \"{name}\" is not a foreign key or check constraint"
+            );
+        } else if !table.is_valid(constraint) {
+            let consequence = self.set_validity(id, constraint, true);
+            self.require(id, consequence);
+        }
+        Ok(())
+    }
+
+    /// `USING INDEX`, which makes a constraint of a unique index.
+    fn promote_index(
+        &mut self,
+        id: Oid,
+        name: &str,
+        constraint: &Constraint,
+        deferral: Deferral,
+    ) -> Result<Consequence> {
+        let table = &self.schema.tables[&id];
+        let Some(position) = table.indexes.iter().position(|index| index.name == name) else {
+            bail!(UNDEFINED_OBJECT, "index \"{name}\" does not exist")
+        };
+        let (index, new_name) =
+            (table.indexes[position].clone(), constraint.conname().unwrap_or(name));
+        let is_plain = index.columns.iter().all(|&column| !table.columns[column].is_derived())
+            && index.options.iter().all(|options| *options == ElementOptions::default());
+        if index.is_constraint() {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "index \"{name}\" is already associated with a constraint"
+            );
+        } else if index.kind != IndexKind::Unique || !is_plain {
+            bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a plain unique index");
+        } else if deferral != Deferral::Never {
+            refuse!("a deferrable constraint with USING INDEX");
+        } else if new_name != name {
+            self.is_free(table.namespace, new_name, false)?;
+        }
+        check_no_constraint(table, new_name)?;
+        let (kind, consequence) = match constraint.contype {
+            ConstrType::CONSTR_PRIMARY => {
+                self.prepare_primary_key(id, &index.columns)?;
+                (IndexKind::PrimaryKey, Consequence::Rewrite)
+            }
+            _ => (IndexKind::UniqueConstraint, Consequence::Nothing),
+        };
+        self.table(id).indexes[position] = Index { name: new_name.into(), kind, ..index };
+        Ok(consequence)
+    }
+
+    fn prepare_primary_key(&mut self, id: Oid, columns: &[usize]) -> Result<()> {
+        let table = self.table(id);
+        if table.primary_key().is_some() {
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "multiple primary keys for table \"{}\" are not allowed",
+                table.name
+            );
+        }
+        columns.iter().for_each(|&column| table.columns[column].not_null = true);
+        Ok(())
     }
 
     pub(super) fn add_index(
@@ -83,6 +173,9 @@ impl Editor<'_> {
         columns: Vec<usize>,
         included: Vec<usize>,
     ) -> Result<Oid> {
+        if kind == IndexKind::PrimaryKey {
+            self.prepare_primary_key(table, &columns)?;
+        }
         let name = name.map(String::from).unwrap_or_else(|| {
             let (table, columns) =
                 (&self.schema.tables[&table], [&columns[..], &included].concat());
@@ -105,26 +198,24 @@ impl Editor<'_> {
             options,
             included,
             method,
+            clashing_nulls: 0,
         });
         Ok(id)
     }
 
-    fn add_check(&mut self, table: Oid, constraint: &Constraint) -> Result<()> {
-        let text = self.expression_after("(", constraint.location, usize::MAX);
+    pub(super) fn add_check(&mut self, table: Oid, name: Option<&str>, text: &str) -> Result<Oid> {
         let definition = &self.schema.tables[&table];
         let (condition, _) =
-            self.define(&text, Some(definition), "check constraints", bind::as_check)?;
+            self.define(text, Some(definition), "check constraints", bind::as_check)?;
         let columns: Vec<usize> = condition.columns_of(table).collect();
         let named_for = if columns.len() == 1 { &columns[..] } else { &[] };
-        let name = constraint
-            .conname()
-            .map_or_else(|| self.name_for(definition, named_for, "check"), Into::into);
+        let name = name.map_or_else(|| self.name_for(definition, named_for, "check"), Into::into);
         let id = self.schema.new_oid();
         let checks = &mut self.table(table).checks;
-        checks.push(Check { id, name, condition, columns });
+        checks.push(Check { id, name, condition, is_valid: true, columns });
         // PostgreSQL tests them in the order of their names.
         checks.sort_by(|one, other| one.name.cmp(&other.name));
-        Ok(())
+        Ok(id)
     }
 
     fn add_foreign_key(
@@ -190,6 +281,7 @@ impl Editor<'_> {
             parent_index,
             on_delete,
             on_update,
+            is_valid: true,
             deferral,
         };
         check_key_types(&self.schema.tables[&table], &self.schema.tables[&parent], &key)?;

@@ -1,5 +1,7 @@
 //! `CREATE`, `ALTER` and `DROP DATABASE`. Unlike in PostgreSQL, each is part of its transaction.
 
+use std::time::Duration;
+
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{AlterDatabaseSetStmt, CreatedbStmt, DropdbStmt};
 use shardline_value::Result;
@@ -7,8 +9,13 @@ use shardline_value::Result;
 use super::Editor;
 use crate::access::{DATABASE_ID, Grant, GrantKind, PUBLIC, Privilege, no_such_role};
 use crate::catalog::{Oid, Table};
+use crate::execute::Flow;
 use crate::parse::tree;
 use crate::{bail, refuse};
+
+/// Five seconds in all, as in PostgreSQL.
+const DEPARTURE_CHECKS: u32 = 50;
+const DEPARTURE_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Editor<'_> {
     pub(super) fn create_database(&mut self, create: &CreatedbStmt) -> Result<()> {
@@ -74,12 +81,13 @@ impl Editor<'_> {
         Ok(())
     }
 
-    pub(super) fn drop_database(&mut self, drop: &DropdbStmt) -> Result<()> {
+    pub(super) async fn drop_database(&mut self, drop: &DropdbStmt) -> Flow<()> {
         let id = match self.schema.access.database_named(drop.dbname().unwrap_or_default()) {
             Ok(id) => self.owned(id)?,
-            Err(error) => return self.object(error, drop.missing_ok),
+            Err(error) => return Ok(self.object(error, drop.missing_ok)?),
         };
         self.check_disposable(id, "drop")?;
+        self.await_departures(id, !drop.options().is_empty()).await?;
         let doomed = self.schema.clone().in_database(id)?;
         self.dropped.extend(doomed.tables.values().flat_map(Table::spaces));
         self.schema.remove_database(id);
@@ -93,6 +101,33 @@ impl Editor<'_> {
         access.databases.retain(|_, own| *own != id);
         access.database_settings.remove(&id);
         Ok(())
+    }
+
+    /// Gives a database's sessions time to end, since they may only just have been closed.
+    async fn await_departures(&self, database: Oid, is_forced: bool) -> Flow<()> {
+        let sessions = self.run.sessions()?;
+        for _ in 0..DEPARTURE_CHECKS {
+            let (mut others, _) = sessions.list(None).await;
+            others.retain(|(_, session)| session.database == database);
+            if others.is_empty() {
+                return Ok(());
+            }
+            for (node, session) in others.iter().filter(|_| is_forced) {
+                if !self.acts_for(session.role)
+                    || self.schema.access.is_superuser(session.role)
+                        && !self.schema.access.is_superuser(self.caller)
+                {
+                    bail!(
+                        INSUFFICIENT_PRIVILEGE,
+                        "must be a member of the role whose process is being terminated"
+                    );
+                }
+                sessions.signal(*node, session.pid, true).await;
+            }
+            self.run.sleep(DEPARTURE_INTERVAL).await?;
+        }
+        let name = self.schema.kind_and_name(database).1;
+        bail!(OBJECT_IN_USE, "database \"{name}\" is being accessed by other users")
     }
 
     pub(super) fn rename_database(&mut self, id: Oid, name: &str) -> Result<()> {

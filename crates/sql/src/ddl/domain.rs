@@ -83,7 +83,13 @@ impl Editor<'_> {
         let place = (None, "check constraints");
         let (condition, _) = binder
             .define_expression(text, &context, place, |binder, value| as_check(binder, value))?;
-        let check = Check { id: self.schema.new_oid(), name, condition, columns: Vec::new() };
+        let check = Check {
+            is_valid: true,
+            id: self.schema.new_oid(),
+            name,
+            condition,
+            columns: Vec::new(),
+        };
         let checks = &mut self.domain(id)?.checks;
         checks.insert(checks.partition_point(|other| other.name < check.name), check);
         Ok(())

@@ -8,7 +8,7 @@ use shardline_value::Result;
 use super::Editor;
 use super::constraint::Consequence;
 use crate::access::Privilege;
-use crate::catalog::{Distribution, IndexKind, Object, Oid, SYSTEM_NAMESPACES};
+use crate::catalog::{Distribution, IndexKind, Object, Oid, SYSTEM_NAMESPACES, Table};
 use crate::parse::tree;
 use crate::{Severity, bail, error};
 
@@ -115,6 +115,7 @@ impl Editor<'_> {
             }
             Object::Whole(id) => {
                 schema.access.forget(id);
+                schema.temporaries.remove(&id);
                 schema.namespaces.0.retain(|_, own| *own != id);
                 schema.views.remove(&id);
                 schema.sequences.remove(&id);
@@ -133,8 +134,11 @@ impl Editor<'_> {
     }
 
     fn remove_index(&mut self, table: Oid, id: Oid) {
-        let removed: Vec<_> =
-            self.table(table).indexes.extract_if(.., |index| index.id == id).collect();
+        let Table { indexes, unused_indexes, .. } = self.table(table);
+        let removed = [indexes, unused_indexes]
+            .into_iter()
+            .flat_map(|all| all.extract_if(.., |index| index.id == id));
+        let removed: Vec<_> = removed.collect();
         for index in removed {
             let columns = &mut self.table(table).columns;
             for column in index.columns {
@@ -150,6 +154,11 @@ impl Editor<'_> {
     }
 
     /// A table is emptied by giving it new spaces.
+    pub(super) fn empty(&mut self, table: Oid) {
+        self.dropped.extend(self.schema.tables[&table].spaces());
+        self.lay_out(table);
+    }
+
     pub(super) fn truncate(&mut self, statement: &TruncateStmt) -> Result<()> {
         let mut tables = Vec::new();
         for relation in statement.relations() {
@@ -185,8 +194,7 @@ impl Editor<'_> {
             {
                 self.owned(table)?;
             }
-            self.dropped.extend(self.schema.tables[&table].spaces());
-            self.lay_out(table);
+            self.empty(table);
             let owned = self
                 .schema
                 .sequences

@@ -12,10 +12,10 @@ use shardline_value::{Result, Type};
 use super::Editor;
 use super::constraint::{Consequence, column_named};
 use super::table::storage_option;
-use crate::catalog::{Attribute, Deferral, ElementOptions, IndexKind, Oid, Presence};
+use crate::catalog::{Attribute, Deferral, ElementOptions, Index, IndexKind, Oid, Presence};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
-use crate::{bail, bind, refuse};
+use crate::{Severity, bail, bind, error, refuse};
 
 impl Editor<'_> {
     pub(super) fn create_index(&mut self, create: &IndexStmt) -> Result<()> {
@@ -23,10 +23,19 @@ impl Editor<'_> {
         self.creatable(self.schema.namespace_name(table.namespace))?;
         let (id, namespace, width) = (self.owned(table.id)?, table.namespace, table.columns.len());
         let method = create.access_method().unwrap_or_default();
-        if !matches!(method, "btree" | "hash") || create.nulls_not_distinct {
-            refuse!("this kind of index");
+        let is_unused = match method {
+            "btree" | "hash" => false,
+            "gin" | "gist" | "spgist" | "brin" => true,
+            other => bail!(UNDEFINED_OBJECT, "access method \"{other}\" does not exist"),
+        };
+        if create.unique && method != "btree" {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "access method \"{method}\" does not support unique indexes"
+            );
+        } else if !is_unused {
+            create.options().iter().try_for_each(storage_option)?;
         }
-        create.options().iter().try_for_each(storage_option)?;
         if let Some(name) = create.idxname()
             && !self.is_free(namespace, name, create.if_not_exists)?
         {
@@ -48,7 +57,7 @@ impl Editor<'_> {
                     self.derive(id, name, text, Presence::Derived)?
                 }
             };
-            options.push(element_options(element, self.table(id).columns[column].ty)?);
+            options.push(element_options(element, self.table(id).columns[column].ty, is_unused)?);
             columns.push(column);
         }
         if !tree::is_absent(create.where_clause()) {
@@ -61,12 +70,29 @@ impl Editor<'_> {
         let table = self.table(id);
         let has_grown = table.columns.len() > width;
         let added = table.indexes.last_mut().expect("it was just added");
+        added.clashing_nulls = if create.nulls_not_distinct { options.len() } else { 0 };
         (added.options, added.method) = (options, method.into());
+        if is_unused {
+            let (name, index) = (added.name.clone(), table.indexes.pop());
+            table.unused_indexes.extend(index.map(|index| Index { space: None, ..index }));
+            let warning = error!(WARNING, "index \"{name}\" will not be used")
+                .with_detail(format!(
+                    "There is no access method {method}, so queries will scan the table."
+                ))
+                .with_hint("Such indexes are listed in shardline_unused_indexes.");
+            return self.run.notify(Severity::Warning, warning);
+        }
         self.require(id, if has_grown { Consequence::Rewrite } else { Consequence::Fill(index) });
         Ok(())
     }
 
-    fn derive(&mut self, id: Oid, name: &str, text: &str, presence: Presence) -> Result<usize> {
+    pub(super) fn derive(
+        &mut self,
+        id: Oid,
+        name: &str,
+        text: &str,
+        presence: Presence,
+    ) -> Result<usize> {
         let table = Some(&self.schema.tables[&id]);
         let (definition, value) =
             self.define(text, table, "index expressions", |binder, value| {
@@ -78,7 +104,7 @@ impl Editor<'_> {
     }
 }
 
-fn element_options(element: &IndexElem, ty: Type) -> Result<ElementOptions> {
+fn element_options(element: &IndexElem, ty: Type, is_unused: bool) -> Result<ElementOptions> {
     let is_descending = element.ordering == SortByDir::SORTBY_DESC;
     let nulls_first = match element.nulls_ordering {
         SortByNulls::SORTBY_NULLS_DEFAULT => is_descending,
@@ -91,6 +117,7 @@ fn element_options(element: &IndexElem, ty: Type) -> Result<ElementOptions> {
     // Text is ordered by its bytes, so the classes for patterns are the same as the default ones.
     let class = tree::names(element.opclass()).pop();
     let operator_class = match class {
+        _ if is_unused => class.map(String::from),
         Some(
             name @ ("text_pattern_ops"
             | "varchar_pattern_ops"

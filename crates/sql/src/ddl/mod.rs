@@ -14,6 +14,7 @@ mod drop;
 mod generated;
 mod grant;
 mod index;
+mod like;
 mod namespace;
 mod object;
 mod owner;
@@ -25,6 +26,7 @@ mod routine;
 mod sequence;
 mod session;
 mod table;
+mod temporary;
 mod types;
 mod view;
 
@@ -36,6 +38,7 @@ pub use rewrite::distribute;
 pub use sequence::set_sequence;
 use shardline_store::Space;
 use shardline_value::{Result, SqlError, SqlState};
+pub use temporary::{before_commit, without_temporaries};
 
 use crate::bind::{Binder, Typed};
 use crate::catalog::{Database, Definition, Oid, Presence, Returns, Schema, Table};
@@ -65,7 +68,12 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
             run.require_superuser("change the schema")?;
         }
         let mut editor = Editor { caller, ..Editor::new(run, text) };
+        if temporary::is_wanted(tree.root())? {
+            editor.open_temporary().await?;
+        }
         let tag = match tree.root() {
+            Node::DiscardStmt(_) => editor.close_temporary().map(|()| "DISCARD TEMP")?,
+            Node::SelectStmt(select) => return editor.select_into(select).await,
             Node::VacuumStmt(vacuum) => {
                 // There are no dead rows to reclaim and no statistics to gather.
                 for relation in vacuum.rels() {
@@ -103,7 +111,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
                 editor.alter_default_privileges(alter).map(|()| "ALTER DEFAULT PRIVILEGES")?
             }
             Node::CreatedbStmt(it) => editor.create_database(it).map(|()| "CREATE DATABASE")?,
-            Node::DropdbStmt(drop) => editor.drop_database(drop).map(|()| "DROP DATABASE")?,
+            Node::DropdbStmt(drop) => editor.drop_database(drop).await.map(|()| "DROP DATABASE")?,
             Node::AlterDatabaseSetStmt(it) => {
                 editor.set_for_database(it).map(|()| "ALTER DATABASE")?
             }
@@ -181,6 +189,7 @@ impl<'a> Editor<'a> {
         if self.dropped.is_empty() && self.schema.is_same_as(&self.run.database().schema) {
             return Ok(());
         }
+        self.check_lifetimes()?;
         self.follow_row_types()?;
 
         self.run.change_schema(&self.schema, &std::mem::take(&mut self.dropped)).await

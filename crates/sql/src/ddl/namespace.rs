@@ -63,7 +63,15 @@ impl Editor<'_> {
     pub(super) fn creatable(&self, name: &str) -> Result<Oid> {
         check_not_system(name)?;
         let id = self.schema.namespace_named(name)?;
-        self.require_privilege(id, Privilege::Create).map(|()| id)
+        match self.schema.temporary == Some(id) {
+            true => self.require_temporary()?,
+            false if self.schema.is_temporary(id) => bail!(
+                INVALID_TABLE_DEFINITION,
+                "cannot create in the temporary schema of another session"
+            ),
+            false => self.require_privilege(id, Privilege::Create)?,
+        }
+        Ok(id)
     }
 }
 

@@ -41,6 +41,8 @@ pub fn checks_own_rights(statement: Node) -> bool {
             | VacuumStmt(_)
             | ReassignOwnedStmt(_)
             | DropOwnedStmt(_)
+            | SelectStmt(_)
+            | DiscardStmt(_)
             | CreatedbStmt(_)
             | DropdbStmt(_)
             | AlterDatabaseSetStmt(_)

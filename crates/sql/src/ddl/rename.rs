@@ -48,7 +48,9 @@ impl Editor<'_> {
             Err(error) => return self.object(error, alter.missing_ok).map(|()| kind.alter),
         };
         let namespace = self.creatable(alter.newschema().unwrap_or_default())?;
-        if self.schema.sequences.get(&id).is_some_and(|sequence| sequence.owner.is_some()) {
+        if self.schema.is_temporary(id) || self.schema.is_temporary(namespace) {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot move objects into or out of temporary schemas");
+        } else if self.schema.sequences.get(&id).is_some_and(|sequence| sequence.owner.is_some()) {
             bail!(FEATURE_NOT_SUPPORTED, "cannot move an owned sequence into another schema");
         } else if self.schema.index(id).is_some() {
             bail!(WRONG_OBJECT_TYPE, "cannot change schema of an index");
@@ -117,7 +119,10 @@ impl Editor<'_> {
         } else if let Some(sequence) = schema.sequences.get_mut(&id) {
             (sequence.namespace, sequence.name) = (namespace, name);
         } else {
-            let indexes = schema.tables.values_mut().flat_map(|table| &mut table.indexes);
+            let indexes = schema
+                .tables
+                .values_mut()
+                .flat_map(|table| table.indexes.iter_mut().chain(&mut table.unused_indexes));
             indexes.filter(|index| index.id == id).for_each(|index| index.name = name.clone());
         }
         Ok(())

@@ -66,7 +66,7 @@ impl Editor<'_> {
         let keys: Vec<_> = own.chain(others.map(|(child, key)| (child.id, key.id))).collect();
         for (child, key) in keys {
             self.retyped_keys.push((child, key));
-            if !is_kept {
+            if !is_kept && self.schema.tables[&child].is_valid(key) {
                 self.require(child, Consequence::CheckParents(key));
             }
         }

@@ -40,6 +40,9 @@ pub struct Pending {
 
 impl Editor<'_> {
     pub(super) fn require(&mut self, table: Oid, consequence: Consequence) {
+        if consequence == Consequence::Nothing {
+            return;
+        }
         // A table that is not installed yet has no rows.
         let Some(old) = self.run.database().schema.tables.get(&table).cloned() else { return };
         let (consequences, computed) = Default::default();
@@ -60,6 +63,12 @@ impl Editor<'_> {
         self.check_retyped_keys()?;
         let mut pending = std::mem::take(&mut self.pending);
         pending.retain(|id, _| self.schema.tables.contains_key(id));
+        // The rows need not pass the checks that are `NOT VALID`.
+        let mut suspended = Vec::new();
+        for &id in pending.keys() {
+            suspended
+                .extend(self.table(id).checks.extract_if(.., |it| !it.is_valid).map(|it| (id, it)));
+        }
         // Foreign keys come last, since their parents may have to be rewritten first.
         let is_key =
             |consequence: &Consequence| matches!(consequence, Consequence::CheckParents(_));
@@ -77,7 +86,14 @@ impl Editor<'_> {
                 }
             }
         }
-        Ok(())
+        if suspended.is_empty() {
+            return Ok(());
+        }
+        for (id, check) in suspended {
+            let checks = &mut self.table(id).checks;
+            checks.insert(checks.partition_point(|other| other.name < check.name), check);
+        }
+        self.install().await
     }
 
     async fn review(&self, table: Oid, consequence: Consequence) -> Flow<()> {
@@ -96,7 +112,8 @@ impl Editor<'_> {
                         run.check_parents(&relation, key, &rows).await?;
                     }
                 }
-                Consequence::CheckRows | Consequence::Rewrite => {
+                Consequence::Nothing | Consequence::Rewrite => {}
+                Consequence::CheckRows => {
                     for row in rows.iter() {
                         run.check_row(&frame, &relation, row)?;
                         breathe!(run);
@@ -153,7 +170,7 @@ impl Editor<'_> {
             .iter_mut()
             .for_each(|column| (column.default, column.derivation) = (None, None));
         (old.id, old.name) = (self.schema.new_oid(), String::new());
-        (old.indexes, old.checks, old.foreign_keys) = Default::default();
+        (old.indexes, old.unused_indexes, old.checks, old.foreign_keys) = Default::default();
         old.columns.iter_mut().filter(|column| column.is_derived()).for_each(Attribute::retire);
         self.schema.tables.insert(old.id, old.clone());
         self.lay_out(id);

@@ -1,14 +1,16 @@
 //! `CREATE TABLE`, and the definition of a column.
 
 use pg_raw_parse::Node;
-use pg_raw_parse::nodes::{ColumnDef, Constraint, CreateStmt, CreateTableAsStmt, DefElem};
+use pg_raw_parse::nodes::{
+    ColumnDef, Constraint, CreateStmt, CreateTableAsStmt, DefElem, IntoClause, SelectStmt,
+};
 use pg_raw_parse::raw::{ConstrType, ObjectType};
 use shardline_value::{Result, Type};
 
 use super::Editor;
 use super::deferral::{deferral_of, is_attribute};
 use crate::bind::Binder;
-use crate::catalog::{Attribute, Deferral, Distribution, Identity, Oid, Table};
+use crate::catalog::{Attribute, Deferral, Identity, Oid, Table};
 use crate::execute::Flow;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
@@ -36,16 +38,19 @@ impl Editor<'_> {
             return Ok(());
         }
         let id = self.new_table(namespace, name.name);
-        let mut constraints = Vec::new();
+        self.set_on_commit(id, create.oncommit)?;
+        let (mut constraints, mut likes) = (Vec::new(), Vec::new());
         for element in create.table_elts() {
             match element {
                 Node::ColumnDef(column) => constraints.extend(self.add_column(id, column)?),
                 Node::Constraint(constraint) => {
                     constraints.push((constraint, None, deferral_of(constraint, &[])?))
                 }
-                _ => refuse!("LIKE in CREATE TABLE"),
+                Node::TableLikeClause(like) => likes.push(self.copy_like(id, like).map(|()| like)?),
+                _ => refuse!("this part of CREATE TABLE"),
             }
         }
+        likes.into_iter().try_for_each(|like| self.finish_like(id, like))?;
         // A foreign key may refer to a key of this very table.
         constraints.sort_by_key(|(constraint, ..)| match constraint.contype {
             ConstrType::CONSTR_GENERATED | ConstrType::CONSTR_PRIMARY => 0,
@@ -61,57 +66,72 @@ impl Editor<'_> {
         let (Some(into), ObjectType::OBJECT_TABLE) = (create.into(), create.objtype) else {
             refuse!("a materialized view")
         };
-        let name = tree::relation_name(into.rel())?;
-        let namespace = self.place(name)?;
-        if !self.is_free(namespace, name.name, create.if_not_exists)? {
-            return Ok("CREATE TABLE AS".into());
-        }
         if matches!(create.query(), Node::ExecuteStmt(_)) {
             refuse!("CREATE TABLE AS EXECUTE");
         }
         let query = without_closing_clause(tree::text_after(self.text, "as"));
+        self.create_from_query(into, query, create.if_not_exists).await
+    }
+
+    pub(super) async fn select_into(&mut self, select: &SelectStmt) -> Flow<Tag> {
+        let into = tree::into_clause(select).expect("any other query has a plan");
+        let name = into.rel().map_or(0, |relation| relation.location);
+        let before = Lexer::new(self.text).take_while(|token| token.start < name as usize);
+        let start = before.filter(|token| token.is("into")).last().map_or(0, |token| token.start);
+        let mut parts = Lexer::from_location(self.text, name).peekable();
+        let mut last = parts.next();
+        while parts.next_if(|token| token.is(".")).is_some() {
+            last = parts.next();
+        }
+        let rest = &self.text[last.map_or(0, |token| token.end())..];
+        self.create_from_query(into, &format!("{} {rest}", &self.text[..start]), false).await
+    }
+
+    async fn create_from_query(
+        &mut self,
+        into: &IntoClause,
+        query: &str,
+        is_excused: bool,
+    ) -> Flow<Tag> {
+        tree::options(into.options()).try_for_each(storage_option)?;
+        let name = tree::relation_name(into.rel())?;
+        let namespace = self.place(name)?;
+        if !self.is_free(namespace, name.name, is_excused)? {
+            return Ok("CREATE TABLE AS".into());
+        }
         let planned = self.run.database().plan_text(query, &[])?;
         let (id, mut names) =
             (self.new_table(namespace, name.name), tree::names(into.col_names()).into_iter());
         for column in planned.columns.iter().flat_map(|columns| columns.iter()) {
             self.push_column(id, Attribute::new(names.next().unwrap_or(&column.name), column.ty))?;
         }
-        self.lay_out(id);
-        self.install().await?;
-        if into.skip_data {
-            return Ok("CREATE TABLE AS".into());
+        if names.next().is_some() {
+            bail!(SYNTAX_ERROR, "too many column names were specified");
         }
-        let insert = self.run.database().plan_text(
-            &format!("INSERT INTO {} {query}", self.schema.qualify(namespace, name.name)),
-            &[],
-        )?;
-        let outcome = self.run.execute(&insert, Vec::new()).await?;
-        Ok(Tag::Select(outcome.tag.count()))
+        self.set_on_commit(id, into.on_commit)?;
+        self.lay_out(id);
+        // The query is bound before the table has its name, which may hide one that the query reads.
+        self.table(id).name = format!("{} {}", name.name, id.0);
+        self.install().await?;
+        let mut tag = "CREATE TABLE AS".into();
+        if !into.skip_data {
+            let insert = format!("INSERT INTO {} ({query})", self.schema.show(id));
+            let insert = self.run.database().plan_text(&insert, &[])?;
+            tag = Tag::Select(self.run.execute(&insert, Vec::new()).await?.tag.count());
+            self.schema = self.run.database().schema.clone();
+        }
+        self.table(id).name = name.name.into();
+        self.install().await.map(|()| tag)
     }
 
-    /// It has no key until it is laid out.
     fn new_table(&mut self, namespace: Oid, name: &str) -> Oid {
         let (id, space) = (self.schema.new_oid(), self.schema.new_space());
-        let (columns, key, indexes, checks, foreign_keys) = Default::default();
-        let (name, distribution) = (name.into(), Distribution::Default);
-        let table = Table {
-            id,
-            name,
-            namespace,
-            columns,
-            space,
-            key,
-            distribution,
-            indexes,
-            checks,
-            foreign_keys,
-        };
-        self.schema.tables.insert(id, table);
+        self.schema.tables.insert(id, Table::new(id, namespace, name, space));
         self.adopt(id, self.caller);
         id
     }
 
-    fn push_column(&mut self, id: Oid, column: Attribute) -> Result<usize> {
+    pub(super) fn push_column(&mut self, id: Oid, column: Attribute) -> Result<usize> {
         self.check_storable(&column.name, column.ty)?;
         let table = self.table(id);
         if table.find_column(&column.name).is_some() {
@@ -216,7 +236,7 @@ impl Editor<'_> {
         self.give_sequence(id, position, Some(constraint))
     }
 
-    fn give_sequence(
+    pub(super) fn give_sequence(
         &mut self,
         id: Oid,
         position: usize,

@@ -9,7 +9,7 @@ use crate::bind::Binder;
 use crate::catalog::View;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
-use crate::{Column, Tag, bail, refuse};
+use crate::{Column, Severity, Tag, bail, error, refuse};
 
 impl Editor<'_> {
     pub(super) fn create_view(&mut self, create: &ViewStmt) -> Result<()> {
@@ -19,7 +19,7 @@ impl Editor<'_> {
             refuse!("a view with options");
         }
         let (name, database) = (tree::relation_name(create.view())?, self.run.database());
-        let (namespace, name) = (self.place(name)?, name.name);
+        let (written, name) = (name, name.name);
         let (mut source, context) =
             (tree::text_after(self.text, "as").to_owned(), &self.run.context());
         if Lexer::new(self.text).take_while(|word| !word.is("view")).any(|it| it.is("recursive")) {
@@ -44,6 +44,20 @@ impl Editor<'_> {
                 "views must not contain data-modifying statements in WITH"
             );
         }
+        let needs_temporary =
+            query.dependencies.iter().any(|it| self.schema.is_temporary(it.oid()));
+        let namespace = match self
+            .schema
+            .temporary
+            .filter(|_| needs_temporary && written.namespace.is_none())
+        {
+            Some(temporary) => {
+                let notice =
+                    error!(SUCCESSFUL_COMPLETION, "view \"{name}\" will be a temporary view");
+                self.run.notify(Severity::Notice, notice).map(|()| temporary)?
+            }
+            None => self.place(written)?,
+        };
         let query_names = columns.iter().map(|column| column.name.clone()).collect();
         let aliases = tree::names(create.aliases());
         if aliases.len() > columns.len() {

@@ -10,7 +10,7 @@ use super::event::Event;
 use super::{Flow, Run};
 use crate::bail;
 use crate::catalog::{Deferral, Oid, Schema};
-use crate::job;
+use crate::{ddl, job};
 
 /// Cheap to copy, since each savepoint and each step of an interactive transaction keeps a copy.
 #[derive(Clone, Default)]
@@ -82,7 +82,15 @@ impl Run {
         while self.deferred.borrow().as_ref().is_some_and(|deferred| deferred.count > 0) {
             self.set_constraints(&[], false).await?;
         }
-        Ok(())
+        if self.has_commit_actions() { ddl::before_commit(self).await } else { Ok(()) }
+    }
+
+    /// Whether a temporary table has an `ON COMMIT` clause.
+    #[inline]
+    pub(super) fn has_commit_actions(&self) -> bool {
+        self.assigned.borrow().current.temporary.is_some()
+            && !self.modes.read_only
+            && self.database().schema.tables_with_commit_actions().next().is_some()
     }
 
     /// Takes up what the earlier steps of an interactive transaction have left.

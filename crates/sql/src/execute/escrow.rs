@@ -104,6 +104,9 @@ impl Claimant<'_> {
     fn claims(&self, escrow: &Escrow, guards: &[Expr]) -> Option<Claims> {
         // The guards that involve no changed counter are settled here. The others have their limits too.
         self.frame.holds(guards, self.row).ok()?.then_some(())?;
+        let passes =
+            |check| self.frame.eval(check, self.row).is_ok_and(|it| it.as_bool() != Some(false));
+        escrow.premises.iter().all(passes).then_some(())?;
         let mut claims = Claims::new();
         for sum in &escrow.additions {
             let Line { offset: delta, min, max, .. } = self.line(sum)?;

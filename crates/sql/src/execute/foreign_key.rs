@@ -159,14 +159,13 @@ impl Run {
     ) -> Flow<bool> {
         let types = key.parent_columns.iter().map(|&column| parent.table.columns[column].ty.base());
         let types: Vec<Type> = types.cycle().take(values.len()).collect();
-        let planned = self
-            .database
-            .borrow()
-            .plan_text(&action.statement(&self.database().schema, child, key), &types)?;
-        let owner = self.database.borrow().schema.access.owner_of(child.id);
+        let _owner = self.act_as(self.database().schema.access.owner_of(child.id));
+        let database = self.database();
+        let planned =
+            database.plan_text(&action.statement(&database.schema, child, key), &types)?;
         let Some(plan) = &planned.plan else { return Ok(false) };
         let plan = if plan.operator == Operator::Command { &plan.inputs[0] } else { plan };
-        let (_owner, _snapshot) = (self.act_as(owner), self.take_snapshot()?);
+        let _snapshot = self.take_snapshot()?;
         let is_count_needed = matches!(action, Action::Find);
         Ok(self.perform(&self.frame(values), plan, is_count_needed).await? > 0)
     }

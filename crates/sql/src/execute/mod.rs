@@ -177,7 +177,7 @@ impl Run {
     #[inline]
     pub fn database(&self) -> Rc<Database> {
         let (role, assigned) = (self.current_role(), self.assigned.borrow());
-        self.database.borrow().seen_by(role, assigned.current.search_path.as_ref())
+        self.database.borrow().seen_by(role, &assigned.current)
     }
 
     pub fn frame(&self, variables: Vec<Value>) -> Frame<'_> {

@@ -173,7 +173,9 @@ impl Run {
         let travels = self.here.is_some();
         let mut size = ReplySize::up_to(if travels { LARGEST_REPLY_BYTES } else { usize::MAX });
         let is_whole = self.here.is_some() || is_only_step;
+        let mut is_frozen = false;
         if is_whole && let Some(spaces) = self.plan_reads(&steps) {
+            is_frozen = true;
             Box::pin(self.txn.freeze(&spaces)).await?;
         }
         if !is_whole {
@@ -183,7 +185,11 @@ impl Run {
         for step in steps.into_iter().map(Some).chain(end) {
             let is_end = step.is_none();
             let outcome = match step {
-                None if self.deferred.borrow().is_none() => break,
+                None if is_frozen
+                    || self.deferred.borrow().is_none() && !self.has_commit_actions() =>
+                {
+                    break;
+                }
                 None => guard_future(Box::pin(self.finish_deferred()).as_mut())
                     .await
                     .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
@@ -213,7 +219,8 @@ impl Run {
                 }
             }
         }
-        reply.has_deferred_events = !is_whole && self.suspend_deferred();
+        reply.has_deferred_events =
+            !is_whole && (self.suspend_deferred() || self.has_commit_actions());
         self.note_finality(true);
         if !is_whole && reply.error.is_none() {
             reply.cursors = self.cursors.borrow_mut().take_all();

@@ -84,7 +84,9 @@ impl Run {
         let mut assigned = self.assigned.borrow().clone();
         Rc::make_mut(&mut assigned.current).apply(&assignment);
         assigned.current.check_size()?;
-        if ["search_path", "role", "session_authorization", "all"].contains(&assignment.name()) {
+        if ["search_path", "pg_temp", "role", "session_authorization", "all"]
+            .contains(&assignment.name())
+        {
             self.scope_changes.update(|count| count + 1);
         }
         if !is_local {

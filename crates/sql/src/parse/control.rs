@@ -54,7 +54,6 @@ pub enum Control {
     DiscardAll,
     DiscardPlans,
     DiscardSequences,
-    DiscardTemp,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -96,7 +95,7 @@ impl Control {
                 DiscardMode::DISCARD_ALL => Control::DiscardAll,
                 DiscardMode::DISCARD_PLANS => Control::DiscardPlans,
                 DiscardMode::DISCARD_SEQUENCES => Control::DiscardSequences,
-                _ => Control::DiscardTemp,
+                _ => return Ok(None),
             },
             _ => return Ok(None),
         }))

@@ -51,6 +51,10 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
         let start = token.start;
         match token.kind {
             Kind::Parameter => return None,
+            // `SELECT ... INTO` is DDL, which has no parameters.
+            Kind::Word if token.is("into") && !previous.is_any(&["insert", "merge"]) => {
+                return None;
+            }
             Kind::Word if token.is_any(NEED_LITERALS) => {
                 return None;
             }

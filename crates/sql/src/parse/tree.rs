@@ -1,13 +1,14 @@
 //! PostgreSQL's parse tree, and readers for the parts of it that turn up everywhere.
 
 use pg_raw_parse::list::NodeList;
-use pg_raw_parse::nodes::{CollateClause, DefElem, RangeVar, TypeName};
+use pg_raw_parse::nodes::{CollateClause, DefElem, IntoClause, RangeVar, SelectStmt, TypeName};
 use pg_raw_parse::{ConstValue, Error, Node, Owned, ParseResult, StmtList};
 use shardline_fiber as fiber;
 use shardline_value::{Result, Type};
 
 use super::QualifiedName;
 use super::lexer::{Kind, Lexer};
+use crate::catalog::PG_TEMP;
 use crate::{bail, error, refuse};
 
 /// PostgreSQL's parser cannot be interrupted, so these bound its tree.
@@ -125,11 +126,20 @@ pub fn qualified(list: &NodeList) -> Result<QualifiedName<'_>> {
 
 pub fn relation_name(relation: Option<&RangeVar>) -> Result<QualifiedName<'_>> {
     let Some(relation) = relation else { bail!(SYNTAX_ERROR, "a relation is missing") };
-    if relation.relpersistence as u8 == b't' {
-        refuse!("a temporary relation");
-    }
-    let name = relation.relname().unwrap_or_default();
-    Ok(QualifiedName { namespace: relation.schemaname(), name })
+    let namespace = match (relation.schemaname(), relation.relpersistence as u8) {
+        (None | Some(PG_TEMP), b't') => Some(PG_TEMP),
+        (Some(_), b't') => bail!(
+            INVALID_TABLE_DEFINITION,
+            "cannot create temporary relation in non-temporary schema"
+        ),
+        (namespace, _) => namespace,
+    };
+    Ok(QualifiedName { namespace, name: relation.relname().unwrap_or_default() })
+}
+
+/// The `INTO` of a query, which the parser leaves on its leftmost part.
+pub fn into_clause(select: &SelectStmt) -> Option<&IntoClause> {
+    select.larg().map_or_else(|| select.into_clause(), into_clause)
 }
 
 pub fn type_name_parts(name: &TypeName) -> Vec<&str> {

@@ -18,6 +18,8 @@ pub struct Escrow {
     /// The new value of each counter that changes.
     pub additions: Vec<Sum>,
     pub limits: Vec<Limit>,
+    /// Checks of other columns that the row may not pass, since they have not been validated.
+    pub premises: Vec<Expr>,
 
     pub pinned: Vec<usize>,
 }
@@ -51,7 +53,8 @@ impl Escrow {
     /// For a self-contained update of rows that are named by key, and that must pass the `guards`.
     pub fn recognize(relation: &Relation, write: &Write, guards: &[Expr]) -> Option<Escrow> {
         let is_fixed = |expr: &Expr| expr.is_movable() && !write.assigns_any(&expr.columns());
-        let mut escrow = Escrow { additions: vec![], limits: vec![], pinned: vec![] };
+        let mut escrow =
+            Escrow { additions: vec![], limits: vec![], premises: vec![], pinned: vec![] };
         let mut read = write.returned.clone();
         if write.assigns_any(&read) {
             return None;
@@ -81,6 +84,11 @@ impl Escrow {
             }
             read.extend(condition.columns());
         }
+        for (condition, check) in relation.checks.iter().zip(&relation.table.checks) {
+            let parts = condition.clone().into_conjuncts().into_iter();
+            escrow.premises.extend(parts.filter(|part| !check.is_valid && is_fixed(part)));
+        }
+        read.extend(escrow.premises.iter().flat_map(Expr::columns));
         read.sort_unstable();
         read.dedup();
         // An upsert also reads the row that it would have inserted, which is nobody else's business.

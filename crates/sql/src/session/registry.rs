@@ -16,7 +16,7 @@ use super::advisory::Entry;
 use super::backend::Activity;
 use super::lease::{Keeper, Lease};
 use super::{Backend, Settings};
-use crate::{SqlEngine, job};
+use crate::{Query, Script, Session, SqlEngine, job};
 
 /// A pid is a hash of its node's id above this many bits that the node counts. So any node can tell
 /// where to look for a session, and a login needs no message.
@@ -91,6 +91,17 @@ impl Sessions {
         let backend = Rc::new(Backend::new(self.clone(), pid, settings, client));
         self.backends.borrow_mut().insert(pid, backend.clone());
         Registration(backend)
+    }
+
+    /// Drops a session's temporary objects, in the background.
+    pub fn discard_temporary(self: &Rc<Self>, session: Session) {
+        if session.settings.temporary.is_none() {
+            return;
+        }
+        let mut script = Script::new(Session { modes: Default::default(), ..session });
+        script.push(&Query::new("DISCARD TEMP", &[]));
+        let request = self.client.submit(self.client.nearby(), script.encode());
+        self.spawn(async { drop(request.await) });
     }
 
     pub fn count(&self) -> usize {

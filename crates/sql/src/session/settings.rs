@@ -14,7 +14,7 @@ use shardline_value::{Result, SqlState, TimeZone};
 use super::parameters::{self, MEANINGFUL, MESSAGE_LEVELS, on_or_off, unrecognized};
 use super::{Assigned, TransactionModes};
 use crate::access::{Access, DATABASE_ID, Role, SUPERUSER, SUPERUSER_ID, no_such_role};
-use crate::catalog::{DEFAULT_SEARCH_PATH, Oid};
+use crate::catalog::{DEFAULT_SEARCH_PATH, Oid, PG_TEMP, Temporary};
 use crate::{bail, job, refuse};
 
 /// They travel with every job, to every partition that it visits.
@@ -31,6 +31,7 @@ pub struct Identity {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Settings {
     pub(crate) database: Oid,
+    pub(crate) temporary: Option<Temporary>,
     login: Identity,
     /// From `SET SESSION AUTHORIZATION`.
     user: Option<Identity>,
@@ -65,6 +66,7 @@ pub enum Assignment {
     Value(String, Option<String>),
     Role(Option<Identity>),
     User(Option<Identity>),
+    Temporary(Option<Temporary>),
     ResetAll,
 }
 
@@ -108,6 +110,7 @@ impl Assignment {
             Assignment::Value(name, _) => name,
             Assignment::Role(_) => "role",
             Assignment::User(_) => "session_authorization",
+            Assignment::Temporary(_) => PG_TEMP,
             Assignment::ResetAll => "all",
         }
     }
@@ -131,7 +134,17 @@ impl std::ops::Deref for Settings {
 impl Settings {
     pub fn new(login: Identity) -> Settings {
         let (user, role, at_login, values, parsed, bytes) = Default::default();
-        Settings { database: DATABASE_ID, login, user, role, at_login, values, parsed, bytes }
+        Settings {
+            database: DATABASE_ID,
+            temporary: None,
+            login,
+            user,
+            role,
+            at_login,
+            values,
+            parsed,
+            bytes,
+        }
     }
 
     pub(crate) fn enter(&mut self, database: Oid) {
@@ -202,6 +215,7 @@ impl Settings {
             Assignment::Value(name, Some(value)) => _ = self.values.insert(name, value),
             Assignment::Value(name, None) => self.reset(|it| it == name),
             Assignment::ResetAll => self.reset(|_| true),
+            Assignment::Temporary(temporary) => self.temporary = temporary,
             Assignment::Role(role) => self.role = role,
             Assignment::User(user) => (self.user, self.role) = (user, None),
         }

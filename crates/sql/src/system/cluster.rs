@@ -19,6 +19,11 @@ pub fn tables() -> Vec<SystemTable> {
             distributions,
         ),
         SystemTable::new(
+            "shardline_unused_indexes",
+            "schema_name name, table_name name, index_name name, method name",
+            unused_indexes,
+        ),
+        SystemTable::new(
             "shardline_dump",
             "step text, sql text, partitions int4 null, columns text null",
             dump::rows,
@@ -63,6 +68,19 @@ fn distributions(run: &Run) -> Vec<Record> {
     let rows = database.schema.tables.values().map(|table| {
         let column = table.distribution_column().map(|column| &table.columns[column].name);
         record! { table_name: table.name, distribution_column: column }
+    });
+    rows.collect()
+}
+
+fn unused_indexes(run: &Run) -> Vec<Record> {
+    let schema = &run.database().schema;
+    let rows = schema.tables.values().flat_map(|table| {
+        table.unused_indexes.iter().map(|index| {
+            record! {
+                schema_name: schema.namespace_name(table.namespace), table_name: table.name,
+                index_name: index.name, method: index.method,
+            }
+        })
     });
     rows.collect()
 }

@@ -64,7 +64,7 @@ pub fn of_constraint(schema: &Schema, table: &Table, constraint: Constraint) -> 
         Constraint::Key(key) if key.kind == IndexKind::PrimaryKey => {
             format!("PRIMARY KEY {columns}{included}")
         }
-        Constraint::Key(_) => format!("UNIQUE {columns}{included}"),
+        Constraint::Key(key) => format!("UNIQUE{} {columns}{included}", of_nulls(key)),
         Constraint::Check(check) => format!("CHECK ({})", check.condition.expression(schema)),
         Constraint::Foreign(key) => {
             let parent = &schema.tables[&key.parent];
@@ -77,7 +77,13 @@ pub fn of_constraint(schema: &Schema, table: &Table, constraint: Constraint) -> 
             )
         }
     };
-    definition + constraint.deferral().sql()
+    definition
+        + constraint.deferral().sql()
+        + if table.is_valid(constraint.id()) { "" } else { " NOT VALID" }
+}
+
+fn of_nulls(index: &Index) -> &'static str {
+    if index.clashing_nulls > 0 { " NULLS NOT DISTINCT" } else { "" }
 }
 
 fn of_reaction(event: &str, reaction: Reaction) -> String {
@@ -118,7 +124,7 @@ pub fn of_index(schema: &Schema, table: &Table, index: &Index, qualifies: bool) 
         },
         index.method,
         columns.iter().enumerate().map(element).collect::<Vec<_>>().join(", "),
-        of_included(table, index),
+        of_included(table, index) + of_nulls(index),
         condition.map(|condition| format!(" WHERE {condition}")).unwrap_or_default(),
     )
 }

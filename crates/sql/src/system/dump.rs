@@ -24,12 +24,13 @@ use crate::catalog::{
     Attribute, Dependency, Distribution, Identity, IndexKind, Language, Object, Oid, Routine,
     Schema, SearchPath, Sequence, Table, TypeBody, UserType,
 };
+use crate::ddl;
 use crate::execute::{Flow, Run};
 use crate::parse::lexer::Lexer;
 
 pub fn rows(run: &Run) -> Vec<Record> {
     // With no search path, every name is printed with its namespace.
-    let schema = &run.database().schema.with_path(SearchPath(Vec::new()));
+    let schema = &ddl::without_temporaries(run).with_path(SearchPath(Vec::new()));
     let row = |step: &str, sql: String| record! { step: step, sql: sql };
     let mut rows: Vec<_> = before(schema).into_iter().map(|sql| row("before", sql)).collect();
     for table in schema.tables.values() {
@@ -39,10 +40,9 @@ pub fn rows(run: &Run) -> Vec<Record> {
         rows.push(record! { step: "rows", sql: schema.show(table.id), partitions: partitions, columns: columns });
     }
     for table in schema.tables.values() {
-        let keys = table.foreign_keys.iter();
-        rows.extend(
-            keys.map(|key| row("after", add_constraint(schema, table, Constraint::Foreign(key)))),
-        );
+        let checks = table.checks.iter().filter(|check| !check.is_valid).map(Constraint::Check);
+        let late = checks.chain(table.foreign_keys.iter().map(Constraint::Foreign));
+        rows.extend(late.map(|constraint| row("after", add_constraint(schema, table, constraint))));
     }
     // By name, because a restore makes those of identity columns first.
     let mut sequences: Vec<_> = schema.sequences.values().collect();
@@ -346,10 +346,10 @@ fn finish_table(schema: &Schema, table: &Table, sql: &mut Vec<String>) {
         let set = |default| format!("{alter} ALTER {} SET DEFAULT {default}", name(&column.name));
         sql.extend(definition::of_default(schema, column).map(set));
     }
-    for check in &table.checks {
+    for check in table.checks.iter().filter(|check| check.is_valid) {
         sql.push(add_constraint(schema, table, Constraint::Check(check)));
     }
-    for index in &table.indexes {
+    for index in table.all_indexes() {
         sql.push(match index.kind {
             IndexKind::PrimaryKey => continue,
             IndexKind::UniqueConstraint => add_constraint(schema, table, Constraint::Key(index)),

@@ -27,7 +27,7 @@ pub enum Scenario {
 }
 
 impl Scenario {
-    /// Half the usual rate, on 12 quiet machines, with households as busy as on 200.
+    /// Half the usual rate on 12 quiet machines, with two households of 66 transfers a second.
     pub fn experiment(self, seed: u64) -> Experiment {
         let kind = match self {
             Scenario::SlowNetwork => FaultKind::SlowNetwork,

@@ -1,0 +1,40 @@
+//! The scale simulator's share of every test run. `shardline-scale-simulator replay SEED` shows a
+//! seed that fails.
+
+use std::thread;
+
+use shardline_scale_simulator::{Experiment, Report, run_fault_seed};
+
+/// Enough for every variant and every size of cluster.
+const SEEDS: u64 = 7;
+
+#[test]
+fn payments_survive_faults_on_small_and_large_clusters() {
+    let run = |seed| run_fault_seed(seed).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    let threads = Vec::from_iter((0..SEEDS).map(|seed| thread::spawn(move || run(seed))));
+    let reports: Vec<Report> = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
+    for event in ["failover", "checkpoint", "message_aggregated"] {
+        assert!(reports.iter().any(|it| it.events().contains_key(event)), "no seed had a {event}");
+    }
+}
+
+fn small_experiment() -> Experiment {
+    let mut experiment =
+        Experiment { rate: Some(500), seconds: 2, warmup: 0, ..Experiment::default() };
+    experiment.choice.riders = Some(2000);
+    experiment
+}
+
+#[test]
+fn a_run_is_the_same_on_any_number_of_threads() {
+    let faults = vec!["kill@0.5-1".parse().unwrap()];
+    let run = |threads| Experiment { threads, faults: faults.clone(), ..small_experiment() }.run();
+    assert_eq!(run(1).unwrap().to_string(), run(2).unwrap().to_string());
+}
+
+#[test]
+fn a_check_that_finds_rows_is_a_violation() {
+    let checks = vec!["SELECT 'paid' FROM fare_ledger WHERE request_id > 0 LIMIT 1".into()];
+    let report = Experiment { nodes: 3, checks, ..small_experiment() }.run().unwrap();
+    assert_eq!(report.violations, ["paid"]);
+}

@@ -49,7 +49,7 @@ simulate: packages
 # Compares the simulation with real machines, and then runs 200 nodes on hosts as noisy as theirs.
 simulate-scale: packages
 	$(SIMULATOR) calibrate
-	$(SIMULATOR) run --nodes 200 --seconds 24 --warmup 4 --median-steal 11 --max-steal 58
+	$(SIMULATOR) run --nodes 200 --seconds 24 --warmup 4 --median-steal 15 --max-steal 50
 
 simulate-faults: packages
 	$(SIMULATOR) seeds $(ARGS)

@@ -46,11 +46,12 @@ test: packages
 simulate: packages
 	$(SIMULATOR) run $(ARGS)
 
-# Compares the simulation with real machines, and then runs 200 nodes on hosts as noisy as theirs.
+# Kestrel's peak on 200 nodes, on hosts as noisy as those that were measured.
 simulate-scale: packages
-	$(SIMULATOR) calibrate
-	$(SIMULATOR) run --nodes 200 --seconds 24 --warmup 4 --median-steal 15 --max-steal 50
+	$(SIMULATOR) run --nodes 200 --seconds 24 --warmup 4 --median-steal 15 --max-steal 50 \
+	    --progress $(ARGS)
 
+# Kestrel and its hot-row variants through random faults.
 simulate-faults: packages
 	$(SIMULATOR) seeds $(ARGS)
 

@@ -7,7 +7,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, Barrier, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::hardware::MIN_NETWORK_DELAY;
 use crate::machine::{InFlight, Machine, MachineId};
@@ -19,6 +19,8 @@ type Order = Box<dyn FnOnce(&mut Worker) + Send>;
 
 pub struct Cluster {
     pub now: Duration,
+    /// In real time. Set only if progress is printed.
+    pub started: Option<Instant>,
     orders: Vec<mpsc::Sender<Order>>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -54,14 +56,29 @@ impl Cluster {
             (sender, thread.expect("a thread can be started"))
         };
         let (orders, threads) = (0..threads).map(spawn).unzip();
-        Cluster { now: Duration::ZERO, orders, threads }
+        Cluster { now: Duration::ZERO, started: None, orders, threads }
     }
 
     pub fn run_for(&mut self, span: Duration) {
-        let (from, until) = (self.now, self.now + span);
-        let results = self.on_workers(move |worker| worker.run(from, until));
-        results.into_iter().for_each(|result| result.unwrap_or_else(|panic| resume_unwind(panic)));
-        self.now = until;
+        let end = self.now + span;
+        while self.now < end {
+            let next_second = Duration::from_secs(self.now.as_secs() + 1);
+            let (from, until) = (self.now, end.min(next_second));
+            for result in self.on_workers(move |worker| worker.run(from, until)) {
+                result.unwrap_or_else(|panic| resume_unwind(panic));
+            }
+            self.now = until;
+            if until == next_second {
+                self.log("");
+            }
+        }
+    }
+
+    pub fn log(&self, phase: &str) {
+        if let Some(started) = self.started {
+            let (simulated, real) = (self.now.as_secs_f64(), started.elapsed().as_secs());
+            eprintln!("{simulated:7.2} s simulated in {real:4} s  {phase}");
+        }
     }
 
     /// Visits every machine, and returns the results in their order.

@@ -1,7 +1,7 @@
 //! One run: bootstrap a cluster, load a workload, drive it through faults, and check it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::rngs::SmallRng;
@@ -65,6 +65,9 @@ pub struct Experiment {
     /// The result is the same with any number
     #[arg(long, default_value_t = 8)]
     pub threads: usize,
+    /// Print each phase as it ends, and each simulated second
+    #[arg(long)]
+    pub progress: bool,
 }
 
 impl Default for Experiment {
@@ -83,8 +86,11 @@ impl Experiment {
         let mut rng = SmallRng::seed_from_u64(self.seed);
         let workload = self.workload()?;
         let mut cluster = self.cluster(&mut rng);
+        cluster.started = self.progress.then(Instant::now);
         cluster.bootstrap(self.nodes)?;
+        cluster.log("bootstrapped");
         cluster.load(&workload, self.nodes)?;
+        cluster.log("rows loaded");
         let stored_before = cluster.stored(&workload)?;
         cluster.wait_until_healthy()?;
 
@@ -106,17 +112,21 @@ impl Experiment {
                 machine.start_load(shared.clone());
             }
         });
+        cluster.log("load begins");
         let usage = self.drive(&mut cluster, &load);
+        cluster.log("load ends");
         cluster.wait_until(|cluster| {
             cluster.each(|it| it.has_busy_clients()).contains(&true).then(|| "clients wait".into())
         })?;
 
+        cluster.log("clients done");
         let (samples, violations): (Vec<_>, Vec<_>) =
             cluster.each(Machine::end_load).into_iter().unzip();
         let mut report = Report::new(self.clone(), load.clone(), samples.concat(), usage);
         report.violations = violations.concat();
         cluster.each(|machine| machine.set_steal(0.0));
         cluster.wait_until_healthy()?;
+        cluster.log("healthy; checking the invariants");
         let workload = &load.workload;
         report.violations.extend(cluster.check(&workload.checks)?);
         let stored = cluster.stored(workload)?;

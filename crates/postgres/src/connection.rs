@@ -73,13 +73,13 @@ impl<'a> Connection<'a> {
         link: &'a mut Link,
         alarm: &'a Alarm,
         settings: Rc<Settings>,
-        peer: SocketAddr,
+        addresses: [SocketAddr; 2],
     ) -> Connection<'a> {
         Connection {
             frontend,
             link,
             alarm,
-            backend: frontend.sessions.register(&settings, peer),
+            backend: frontend.sessions.register(&settings, addresses),
             settings: Scopes::new(settings.clone()),
             initial_settings: settings.clone(),
             reported_settings: settings,

@@ -114,9 +114,12 @@ pub async fn serve(stream: TcpStream, frontend: Rc<Frontend>) {
 async fn converse(stream: TcpStream, frontend: Rc<Frontend>, alarm: Rc<Alarm>) {
     frontend.metrics.borrow_mut().connections_accepted += 1;
     let Ok(peer) = stream.set_nodelay(true).and_then(|()| stream.peer_addr()) else { return };
+    let Ok(own) = stream.local_addr() else { return };
     let mut link = Link::new(stream);
     let closed = match Box::pin(startup::log_in(&frontend, &mut link, peer)).await {
-        Ok(settings) => Connection::new(&frontend, &mut link, &alarm, settings, peer).serve().await,
+        Ok(settings) => {
+            Connection::new(&frontend, &mut link, &alarm, settings, [peer, own]).serve().await
+        }
         Err(closed) => closed,
     };
     if let Closed::Fatal(error) = closed {

@@ -106,14 +106,14 @@ impl Connection<'_> {
         let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let mut context = Context::new(since_epoch.as_micros() as i64, rand::random());
         context.now = self.transaction.start.get_or_insert_with(|| (Instant::now(), context.now)).1;
-        context.time_zone = self.settings.current.time_zone.clone();
+        self.settings.current.configure(&mut context);
         context
     }
 
     /// All that writing a value needs, and cheaper than reading the clock.
     pub fn display_context(&self) -> Context {
         let mut context = Context::default();
-        context.time_zone = self.settings.current.time_zone.clone();
+        self.settings.current.configure(&mut context);
         context
     }
 

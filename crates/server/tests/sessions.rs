@@ -2,10 +2,11 @@
 
 mod harness;
 
+use std::process::Command;
 use std::thread::{scope, spawn};
 use std::time::Duration;
 
-use harness::{Cluster, eventually};
+use harness::{Cluster, eventually, fail};
 use postgres::fallible_iterator::FallibleIterator;
 use postgres::{Client, Error, NoTls, SimpleQueryMessage};
 
@@ -76,6 +77,9 @@ fn sessions_are_seen_and_stopped_from_other_nodes_by_those_who_may() {
     assert_eq!(ask(&mut admin, &row), "a|till|idle in transaction|SET applicati");
     assert_eq!(ask(&mut b, &row), "a|till||<insufficient");
     assert_eq!(ask(&mut b, &format!("SELECT pg_cancel_backend({pid})")), "42501");
+    let server =
+        "SELECT inet_server_addr(), inet_server_port(), pg_postmaster_start_time() < now()";
+    assert_eq!(ask(&mut b, server), format!("127.0.0.1|{}|t", cluster.sql_port(1)));
     let own = ask(&mut admin, "SELECT pg_backend_pid()");
     assert_eq!(ask(&mut b, &format!("SELECT pg_terminate_backend({own})")), "42501");
     assert_eq!(ask(&mut b, "SELECT pg_terminate_backend(7)"), "f");
@@ -89,10 +93,16 @@ fn sessions_are_seen_and_stopped_from_other_nodes_by_those_who_may() {
     assert_eq!(ask(&mut admin, &format!("SELECT pg_terminate_backend({pid}, 60000)")), "t");
     assert_eq!(ask(&mut admin, &format!("ALTER ROLE a NOLOGIN; {row}")), "");
     assert!(a.simple_query("COMMIT").is_err() && a.is_closed());
-    assert_eq!(
-        ask(&mut b, "SELECT pg_terminate_backend(pg_backend_pid()), pg_sleep(600)"),
-        "57P01"
-    );
+
+    // This driver may report the closing and not the message before it. psql reports both.
+    let mut psql = Command::new("psql");
+    psql.args([
+        "-X",
+        "-vVERBOSITY=sqlstate",
+        &format!("postgresql://shardline@{}", cluster.sql_address(1)),
+    ]);
+    psql.args(["-c", "SELECT pg_terminate_backend(pg_backend_pid()), pg_sleep(600)"]);
+    assert!(fail(&mut psql).starts_with("FATAL:  57P01"));
 }
 
 #[test]
@@ -214,4 +224,40 @@ fn notifications_arrive_once_in_order_and_only_on_commit() {
     let all =
         Vec::from_iter(["a:own".into()].into_iter().chain((0..100).map(|it| format!("a:{it}"))));
     assert_eq!((received(&mut listener, 101), received(&mut both, 101)), (all.clone(), all));
+}
+
+/// Each number is sent with the write that sets it. A lock granted twice would repeat a number.
+#[test]
+fn a_node_that_dies_under_load_costs_no_exclusion_and_no_notification() {
+    let cluster = start(4);
+    let primary = "SELECT right(primary_node, 1) FROM shardline_partitions WHERE partition = 0";
+    let victim: u16 = ask(&mut cluster.connect(0), primary).parse().unwrap();
+    let mut listener = cluster.connect((victim + 1) % 4);
+    ask(&mut listener, "CREATE TABLE n (k int PRIMARY KEY, v int); INSERT INTO n VALUES (1, 0)");
+    ask(&mut listener, "LISTEN n");
+    let mut numbers = Vec::new();
+    scope(|threads| {
+        for mut client in (0..8).map(|it| cluster.connect(it % 4)) {
+            threads.spawn(move || {
+                while let Ok(old @ ..300) =
+                    ask(&mut client, "SELECT pg_advisory_lock(9); SELECT v FROM n WHERE k = 1")
+                        .trim()
+                        .parse::<u32>()
+                {
+                    let new = old + 1;
+                    ask(
+                        &mut client,
+                        &format!("UPDATE n SET v = {new} WHERE k = 1; NOTIFY n, '{new}'"),
+                    );
+                    ask(&mut client, "SELECT pg_advisory_unlock_all()");
+                }
+            });
+        }
+        numbers = received(&mut listener, 100);
+        cluster.kill(victim);
+    });
+    let last: usize = ask(&mut listener, "SELECT v FROM n; NOTIFY n, 'end'").parse().unwrap();
+    numbers.extend(received(&mut listener, last + 1 - 100));
+    let all = (1..=last).map(|it| format!("n:{it}")).chain(["n:end".into()]);
+    assert_eq!((last, numbers), (300, all.collect()));
 }

@@ -70,7 +70,12 @@ impl Cast {
         let [from, to] = [self.from, self.to].map(|t| t.element().unwrap_or(t).base());
         let zoned = [from, to].contains(&Type::TIMESTAMPTZ) || to == Type::TIMETZ || from.is_row();
         let parsed = to.category() == Category::DateTime && from.category() != Category::DateTime;
-        if from != to && (zoned || parsed) { Volatility::Stable } else { Volatility::Immutable }
+        let styled = from == Type::INTERVAL && to.is_string();
+        if from != to && (zoned || parsed || styled) {
+            Volatility::Stable
+        } else {
+            Volatility::Immutable
+        }
     }
 
     #[inline]

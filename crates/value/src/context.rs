@@ -16,6 +16,8 @@ pub struct Context {
     pub now: i64,
     pub statement_start: i64,
     pub time_zone: TimeZone,
+    /// Whether intervals are written in the style of ISO 8601.
+    pub has_iso_intervals: bool,
     random: Random,
     /// Whether a call that would make much work of small arguments should fail instead.
     pub(crate) is_planning: bool,
@@ -30,6 +32,7 @@ impl Context {
             now,
             statement_start: now,
             time_zone: TimeZone::default(),
+            has_iso_intervals: false,
             random,
             is_planning: false,
         }
@@ -65,20 +68,26 @@ impl Serialize for Context {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let numbers = [self.now, self.statement_start, self.random.seed as i64];
         let numbers = numbers.map(i64::to_le_bytes);
-        (Bytes::new(numbers.as_flattened()), &self.random.draws, &self.time_zone)
+        (
+            Bytes::new(numbers.as_flattened()),
+            &self.random.draws,
+            &self.time_zone,
+            self.has_iso_intervals,
+        )
             .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Context {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (numbers, draws, time_zone): (&Bytes, _, _) = Deserialize::deserialize(deserializer)?;
+        let (numbers, draws, time_zone, has_iso_intervals): (&Bytes, _, _, _) =
+            Deserialize::deserialize(deserializer)?;
         let &[now, start, seed] = numbers.as_chunks().0 else {
             return Err(de::Error::invalid_length(numbers.len(), &"three numbers"));
         };
         let [now, statement_start] = [now, start].map(i64::from_le_bytes);
         let random = Random { seed: u64::from_le_bytes(seed), draws };
-        Ok(Self { now, statement_start, time_zone, random, is_planning: false })
+        Ok(Self { now, statement_start, time_zone, has_iso_intervals, random, is_planning: false })
     }
 }
 

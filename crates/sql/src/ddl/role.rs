@@ -60,6 +60,11 @@ impl Editor<'_> {
             }
             "createdb" => self.role(name).creates_databases = tree::option_is_on(option)?,
             "inherit" => self.role(name).inherits = tree::option_is_on(option)?,
+            "rolemembers" => {
+                for member in tree::members(option.arg()) {
+                    self.add_member(name, &self.role_named(member)?)?;
+                }
+            }
             "addroleto" => {
                 for group in tree::members(option.arg()) {
                     self.add_member(&self.role_named(group)?, name)?;

@@ -116,7 +116,7 @@ impl Run {
     }
 
     pub(super) fn replace_settings(&self, assigned: Assigned) {
-        self.context.borrow_mut().time_zone = assigned.current.time_zone.clone();
+        assigned.current.configure(&mut self.context.borrow_mut());
         self.assigned.replace(assigned);
     }
 }

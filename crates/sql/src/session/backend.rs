@@ -57,13 +57,14 @@ pub(crate) struct Activity {
     pub role: Oid,
     pub application: String,
     pub client: SocketAddr,
+    pub server: SocketAddr,
     pub backend_start: i64,
     pub transaction_start: Option<i64>,
     pub query_start: Option<i64>,
     pub state_change: i64,
     pub state: State,
     pub query: String,
-    /// Its advisory locks, and whether each is granted. Filled in only when it is sent.
+    /// Its advisory locks, and whether each is granted. Filled in only when it is asked for.
     pub locks: Vec<(Lock, bool)>,
 }
 
@@ -98,7 +99,7 @@ impl Backend {
         sessions: Rc<Sessions>,
         pid: u32,
         settings: &Settings,
-        client: SocketAddr,
+        [client, server]: [SocketAddr; 2],
     ) -> Backend {
         let activity = Activity {
             pid,
@@ -106,6 +107,7 @@ impl Backend {
             role: settings.user().id,
             application: String::new(),
             client,
+            server,
             backend_start: now(),
             transaction_start: None,
             query_start: None,
@@ -131,6 +133,10 @@ impl Backend {
         };
         backend.report_settings(settings);
         backend
+    }
+
+    pub(crate) fn activity(&self) -> Activity {
+        Activity { locks: self.claims.borrow().list(), ..self.activity.borrow().clone() }
     }
 
     pub fn report_settings(&self, settings: &Settings) {

@@ -63,7 +63,11 @@ pub const MEANINGFUL: &[Parameter] = &[
     quiet("idle_session_timeout", "0", Kind::Timeout),
     reported("in_hot_standby", "off", Kind::Fixed),
     reported("integer_datetimes", "on", Kind::Fixed),
-    reported("IntervalStyle", "postgres", Kind::Limited(|it| one_of(it, &["postgres"]))),
+    reported(
+        "IntervalStyle",
+        "postgres",
+        Kind::Limited(|it| one_of(it, &["postgres", "iso_8601"])),
+    ),
     reported("is_superuser", "off", Kind::Fixed),
     quiet("lc_monetary", "C", Kind::Limited(c_locale)),
     quiet("lc_numeric", "C", Kind::Limited(c_locale)),

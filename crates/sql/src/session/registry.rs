@@ -13,7 +13,7 @@ use shardline_transaction::replication::NodeId;
 use shardline_transaction::{Client, Task};
 
 use super::advisory::Entry;
-use super::backend::Activity;
+use super::backend::{Activity, now};
 use super::lease::{Keeper, Lease};
 use super::{Backend, Settings};
 use crate::{Query, Script, Session, SqlEngine, job};
@@ -30,6 +30,7 @@ pub struct Sessions {
     spawn: Box<dyn Fn(Task<()>)>,
     backends: RefCell<FxHashMap<u32, Rc<Backend>>>,
     counter: Cell<u32>,
+    pub(crate) started_at: i64,
     pub(super) keeper: Keeper,
 }
 
@@ -73,14 +74,19 @@ impl Sessions {
             spawn: Box::new(spawn),
             backends: RefCell::default(),
             counter: Cell::new(rand::random_range(0..1 << LOCAL_BITS)),
+            started_at: now(),
             keeper: Keeper::default(),
         });
         engine.serve_sessions(&sessions);
         sessions
     }
 
-    /// There must be fewer than [`MOST_SESSIONS`].
-    pub fn register(self: &Rc<Self>, settings: &Settings, client: SocketAddr) -> Registration {
+    /// There must be fewer than [`MOST_SESSIONS`]. The addresses are the client's and this node's.
+    pub fn register(
+        self: &Rc<Self>,
+        settings: &Settings,
+        addresses: [SocketAddr; 2],
+    ) -> Registration {
         let pid = loop {
             let local = self.counter.replace((self.counter.get() + 1) % (1 << LOCAL_BITS));
             let pid = tag_of(self.client.node()) << LOCAL_BITS | local;
@@ -88,7 +94,7 @@ impl Sessions {
                 break pid;
             }
         };
-        let backend = Rc::new(Backend::new(self.clone(), pid, settings, client));
+        let backend = Rc::new(Backend::new(self.clone(), pid, settings, addresses));
         self.backends.borrow_mut().insert(pid, backend.clone());
         Registration(backend)
     }
@@ -181,11 +187,7 @@ impl Sessions {
         match request {
             Request::List(pid) => {
                 let backends = pid.map_or_else(|| self.all(), |pid| Vec::from_iter(self.find(pid)));
-                let rows = backends.iter().map(|backend| Activity {
-                    locks: backend.claims.borrow().list(),
-                    ..backend.activity.borrow().clone()
-                });
-                return job::encode(&rows.collect::<Vec<_>>());
+                return job::encode(&Vec::from_iter(backends.iter().map(|it| it.activity())));
             }
             Request::Probe(entry) => {
                 return job::encode(&self.find(entry.pid).and_then(|it| it.answer_probe(entry)));

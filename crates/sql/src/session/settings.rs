@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_value::{Result, SqlState, TimeZone};
+use shardline_value::{Context, Result, SqlState, TimeZone};
 
 use super::parameters::{self, MEANINGFUL, MESSAGE_LEVELS, on_or_off, unrecognized};
 use super::{Assigned, TransactionModes};
@@ -49,7 +49,8 @@ pub struct Settings {
 /// The values that are needed too often to be looked up.
 #[derive(Clone, Debug)]
 pub struct Parsed {
-    pub time_zone: TimeZone,
+    time_zone: TimeZone,
+    has_iso_intervals: bool,
     /// `None` if it has its default.
     pub(crate) search_path: Option<Rc<str>>,
     pub statement_timeout: Option<Duration>,
@@ -75,6 +76,14 @@ pub enum Assignment {
 pub struct Scopes {
     pub current: Rc<Settings>,
     session: Rc<Settings>,
+}
+
+impl Parsed {
+    /// Passes on those that decide how values are read and written.
+    pub fn configure(&self, context: &mut Context) {
+        context.time_zone = self.time_zone.clone();
+        context.has_iso_intervals = self.has_iso_intervals;
+    }
 }
 
 impl Identity {
@@ -298,6 +307,7 @@ impl Settings {
             search_path: Some(self.get("search_path"))
                 .filter(|&it| it != DEFAULT_SEARCH_PATH)
                 .map(Rc::from),
+            has_iso_intervals: self.get("intervalstyle") == "iso_8601",
             statement_timeout: timeout("statement_timeout"),
             lock_timeout: timeout("lock_timeout"),
             deadlock_timeout: timeout("deadlock_timeout").unwrap_or_default(),

@@ -79,10 +79,12 @@ impl Builtin {
 
     /// Whether it changes something, or sees what the same statement has changed.
     pub fn writes(self) -> bool {
+        if let Builtin::Session(function) = self {
+            return !function.is_stable();
+        }
         !matches!(
             self,
             Builtin::Lookup(_)
-                | Builtin::Session(session::Function::Pid)
                 | Builtin::CurrentUser
                 | Builtin::SessionUser
                 | Builtin::CurrentSetting

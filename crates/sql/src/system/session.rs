@@ -1,5 +1,6 @@
 //! The views and functions of sessions, which reach every node of the cluster.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,13 @@ pub enum Function {
     /// The session's, as an array.
     Channels,
     ClearSnapshot,
+    Address {
+        is_client: bool,
+    },
+    Port {
+        is_client: bool,
+    },
+    StartTime,
 }
 
 pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
@@ -59,6 +67,11 @@ pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
         "pg_advisory_unlock_shared" => (Function::Unlock { is_shared: true }, KEY, Type::BOOL),
         "pg_advisory_unlock_all" => (Function::UnlockAll, NONE, Type::VOID),
         "pg_notify" => (Function::Notify, &[&[Type::TEXT, Type::TEXT]], Type::VOID),
+        "inet_client_addr" => (Function::Address { is_client: true }, NONE, Type::INET),
+        "inet_server_addr" => (Function::Address { is_client: false }, NONE, Type::INET),
+        "inet_client_port" => (Function::Port { is_client: true }, NONE, Type::INT4),
+        "inet_server_port" => (Function::Port { is_client: false }, NONE, Type::INT4),
+        "pg_postmaster_start_time" => (Function::StartTime, NONE, Type::TIMESTAMPTZ),
         "pg_stat_clear_snapshot" => (Function::ClearSnapshot, NONE, Type::VOID),
         _ => (Function::Pid, &[], Type::VOID),
     };
@@ -67,6 +80,11 @@ pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
 }
 
 impl Function {
+    pub fn is_stable(self) -> bool {
+        use Function::*;
+        matches!(self, Pid | Address { .. } | Port { .. } | StartTime)
+    }
+
     pub async fn call(self, run: &Run, arguments: &[Value]) -> Flow<Value> {
         let int = |position: usize| arguments.get(position).and_then(Value::as_int);
         let text = |position: usize| arguments[position].as_str().unwrap_or_default();
@@ -105,10 +123,27 @@ impl Function {
                     run.backend()?.channels().into_iter().map(Value::from).collect(),
                 ));
             }
+            Function::Address { is_client } => return Ok(inet(address(run, is_client)?)),
+            Function::Port { is_client } => {
+                return Ok(Value::Int(address(run, is_client)?.port().into()));
+            }
+            Function::StartTime => {
+                return Ok(Value::TimestampTz(run.backend().and(run.sessions())?.started_at));
+            }
             Function::ClearSnapshot => {}
         }
         Ok("".into())
     }
+}
+
+fn address(run: &Run, is_client: bool) -> Result<SocketAddr> {
+    let activity = run.backend()?.activity();
+    Ok(if is_client { activity.client } else { activity.server })
+}
+
+fn inet(address: SocketAddr) -> Value {
+    let text = address.ip().to_canonical().to_string();
+    Value::from_text(&text, Type::INET, &Default::default()).unwrap_or(Value::Null)
 }
 
 fn warn(run: &Run, message: String) -> Result<()> {
@@ -176,7 +211,7 @@ pub fn tables() -> Vec<SystemTable> {
         SystemTable::remote(
             "pg_stat_activity",
             "datid oid, datname name, pid int4, leader_pid int4 null, usesysid oid, usename name,
-             application_name text, client_addr text, client_hostname text, client_port int4 null,
+             application_name text, client_addr inet, client_hostname text, client_port int4 null,
              backend_start timestamptz, xact_start timestamptz, query_start timestamptz,
              state_change timestamptz, wait_event_type text, wait_event text, state text,
              backend_xid oid null, backend_xmin oid null, query_id int8 null, query text,
@@ -227,7 +262,7 @@ fn activity(run: &Run, it: &Activity) -> Record {
     let ((wait_type, wait_event), time) = (wait.unzip(), Value::TimestampTz);
     if access.has_rights_of(run.current_role(), it.role) {
         record.extend(record! {
-            client_addr: it.client.ip().to_canonical().to_string(),
+            client_addr: inet(it.client),
             client_port: u32::from(it.client.port()), backend_start: time(it.backend_start),
             xact_start: it.transaction_start.map(time), query_start: it.query_start.map(time),
             state_change: time(it.state_change), wait_event_type: wait_type, wait_event: wait_event,

@@ -11,6 +11,7 @@ mod bytes;
 mod comparison;
 mod datetime;
 mod datetime_template;
+mod hash;
 pub(crate) mod json;
 mod jsonb;
 mod like;
@@ -92,6 +93,7 @@ static TABLE: LazyLock<Table> = LazyLock::new(|| {
     let mut table = Table::default();
     array::define(&mut table);
     bytes::define(&mut table);
+    hash::define(&mut table);
     comparison::define(&mut table);
     datetime::define(&mut table);
     datetime_template::define(&mut table);

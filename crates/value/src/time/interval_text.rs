@@ -1,4 +1,4 @@
-//! Intervals as text: PostgreSQL's own style in and out, and the SQL and ISO 8601 styles in.
+//! Intervals as text: PostgreSQL's own style and ISO 8601's in and out, and the SQL style in.
 
 use std::io::Write;
 
@@ -23,6 +23,26 @@ impl Interval {
         if self.micros != 0 || out.len() == start {
             begin_field(self.micros < 0, out);
             write_time(self.micros.unsigned_abs(), out);
+        }
+    }
+
+    pub(crate) fn write_iso(self, out: &mut Vec<u8>) {
+        let Interval { months, days, micros } = self;
+        let field = |count: i64, unit: char, out: &mut Vec<u8>| {
+            if count != 0 {
+                let _ = write!(out, "{count}{unit}");
+            }
+        };
+        out.push(b'P');
+        for (count, unit) in [(months / 12, 'Y'), (months % 12, 'M'), (days, 'D')] {
+            field(count.into(), unit, out);
+        }
+        let (is_zero, rest) = (months == 0 && days == 0 && micros == 0, micros % MINUTE);
+        out.extend((micros != 0 || is_zero).then_some(b'T'));
+        field(micros / HOUR, 'H', out);
+        field(micros % HOUR / MINUTE, 'M', out);
+        if rest != 0 || is_zero {
+            let _ = write!(out, "{}S", rest as f64 / SECOND as f64);
         }
     }
 

@@ -82,6 +82,7 @@ impl Value {
             Self::Date(days) => time::write_date(*days, out),
             Self::Timestamp(local) => time::write_timestamp(*local, None, out),
             Self::TimestampTz(utc) => time::write_timestamp(*utc, Some(&context.time_zone), out),
+            Self::Interval(interval) if context.has_iso_intervals => interval.write_iso(out),
             Self::Interval(interval) => interval.write(out),
             Self::Array(elements) => array::write(elements, context, out),
             Self::Json(text) | Self::Jsonb(text) => extend_in_parts(out, text.as_bytes()),

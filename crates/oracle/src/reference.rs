@@ -65,6 +65,11 @@ impl Reference {
         Ok(self.connect()?.batch_execute(FRESH_SCHEMA)?)
     }
 
+    /// The directory of its socket, which tools take as a host.
+    pub fn host(&self) -> &Path {
+        self.directory.path()
+    }
+
     pub fn connect(&self) -> Result<Client> {
         let mut config = Client::configure();
         config.host_path(self.directory.path()).user("shardline").dbname("postgres");

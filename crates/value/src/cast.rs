@@ -224,6 +224,7 @@ pub(crate) fn required_coercion(from: Type, to: Type) -> Option<Coercion> {
         (Int2 | Int4 | Int8 | Oid, _) if to.is_oid() => Implicit,
         (Text | Varchar, RegClass) => Implicit,
         (_, Oid) if from.is_oid() => Implicit,
+        (RegProc, RegProcedure) | (RegProcedure, RegProc) => Implicit,
         (_, Int4 | Int8) if from.is_oid() => Assignment,
         (Timestamp | TimestampTz, Date | Timestamp) | (Text | Varchar | Bpchar, Char) => Assignment,
         _ if to.is_string() => Assignment,

@@ -154,12 +154,21 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
     }
     match of.kind() {
         Kind::Int2 | Kind::Int4 | Kind::Int8 => Value::Int(decode_int(key)),
-        Kind::Oid | Kind::RegClass | Kind::RegType | Kind::RegProc | Kind::RegNamespace => {
-            Value::Int(decode_int(key))
-        }
-        Kind::Text | Kind::Varchar | Kind::Name | Kind::Char | Kind::Void | Kind::Unknown => {
-            decode_text(key).into()
-        }
+        Kind::Oid
+        | Kind::RegClass
+        | Kind::RegType
+        | Kind::RegProc
+        | Kind::RegProcedure
+        | Kind::RegOperator
+        | Kind::RegNamespace
+        | Kind::RegRole => Value::Int(decode_int(key)),
+        Kind::Text
+        | Kind::Varchar
+        | Kind::Name
+        | Kind::RefCursor
+        | Kind::Char
+        | Kind::Void
+        | Kind::Unknown => decode_text(key).into(),
         Kind::Json => Value::Json(decode_text(key).into()),
         Kind::Time => Value::Time(decode_int(key)),
         Kind::TimeTz => {

@@ -116,6 +116,10 @@ scalars! {
     Record       RECORD       "record"       "record"                      2249 2287 (-1) Row
     Composite    COMPOSITE    "record"       "record"                      0    0    (-1) Row
     Enum         ENUM         "anyenum"      "anyenum"                     0    0    (4)  Enum
+    RegProcedure REGPROCEDURE "regprocedure" "regprocedure"                2202 2207 (4)  Number
+    RegOperator  REGOPERATOR  "regoperator"  "regoperator"                 2204 2209 (4)  Number
+    RegRole      REGROLE      "regrole"      "regrole"                     4096 4097 (4)  Number
+    RefCursor    REFCURSOR    "refcursor"    "refcursor"                   1790 2201 (-1) Other
 }
 
 const NO_MODIFIER: i32 = -1;
@@ -126,7 +130,52 @@ const HEADER: i32 = 4;
 /// In an interval's modifier, the precision that keeps every digit.
 const FULL_PRECISION: i32 = 0xFFFF;
 
+/// The catalog's `int2vector` and `oidvector` are arrays with this modifier. They count from 0, and
+/// are written without braces.
+const VECTOR: i32 = -2;
+/// A vector that has been cast to a plain array still counts from 0.
+const FROM_ZERO: i32 = -3;
+
 impl Type {
+    pub const INT2VECTOR: Self = Self::INT2.array().with_modifier(VECTOR);
+    pub const OIDVECTOR: Self = Self::OID.array().with_modifier(VECTOR);
+
+    pub fn is_vector(self) -> bool {
+        self.modifier == VECTOR
+    }
+
+    pub fn counts_from_zero(self) -> bool {
+        matches!(self.modifier, VECTOR | FROM_ZERO)
+    }
+
+    /// The type of a value that was of type `from` and has been cast to this one.
+    pub fn cast_from(self, from: Self) -> Self {
+        if self.is_array && self == self.base() && from.counts_from_zero() {
+            self.with_modifier(FROM_ZERO)
+        } else {
+            self
+        }
+    }
+
+    /// `pg_type.typcategory`.
+    pub fn category_letter(self) -> &'static str {
+        match (self.category(), self.kind()) {
+            (Category::Array, _) => "A",
+            (Category::Boolean, _) => "B",
+            (Category::DateTime, _) => "D",
+            (Category::Number, _) => "N",
+            (Category::String, _) => "S",
+            (Category::Timespan, _) => "T",
+            (Category::Enum, _) => "E",
+            (Category::Network, _) => "I",
+            (_, Kind::Composite) => "C",
+            (_, Kind::Void | Kind::Record) => "P",
+            (_, Kind::Unknown) => "X",
+            (_, Kind::Char) => "Z",
+            _ => "U",
+        }
+    }
+
     /// Finds a type by its name in `pg_type`, to which the parser reduces the other spellings.
     pub fn from_name(name: &str, modifiers: &[i32]) -> Result<Self> {
         let (scalar_name, is_array) = name.strip_prefix('_').map_or((name, false), |n| (n, true));
@@ -270,7 +319,8 @@ impl Type {
     }
 
     pub fn element(self) -> Option<Self> {
-        self.is_array.then_some(Self { is_array: false, domain: None, ..self })
+        let element = if self.counts_from_zero() { self.base() } else { self };
+        self.is_array.then_some(Self { is_array: false, domain: None, ..element })
     }
 
     /// The same type without its modifier and its domain.
@@ -296,7 +346,16 @@ impl Type {
     /// Whether this is `oid`, or one of the types that give an OID a name.
     pub fn is_oid(self) -> bool {
         use Kind::*;
-        matches!(self.kind(), Oid | RegClass | RegType | RegProc | RegNamespace)
+        matches!(
+            self.kind(),
+            Oid | RegClass
+                | RegType
+                | RegProc
+                | RegProcedure
+                | RegOperator
+                | RegNamespace
+                | RegRole
+        )
     }
 
     pub fn is_string(self) -> bool {

@@ -133,6 +133,26 @@ impl Role {
 }
 
 impl Privilege {
+    /// As it is written in an ACL.
+    pub fn letter(self) -> char {
+        use Privilege::*;
+        match self {
+            Select => 'r',
+            Insert => 'a',
+            Update => 'w',
+            Delete => 'd',
+            Truncate => 'D',
+            References => 'x',
+            Trigger => 't',
+            Usage => 'U',
+            Execute => 'X',
+            Create => 'C',
+            Connect => 'c',
+            Temporary => 'T',
+            AnyChange | AnyWrite => unreachable!("these are never granted"),
+        }
+    }
+
     pub fn name(self) -> String {
         format!("{self:?}").to_ascii_uppercase()
     }

@@ -10,12 +10,13 @@ use shardline_value::{
 use super::row::{packed, unpack_row};
 use super::scope::Level;
 use super::select::sort_key;
+use super::system::prints_names;
 use super::window::is_window_function;
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Binding, Oid, Parameter, Returns, Routine, SYSTEM_NAMESPACES};
 use crate::parse::tree;
 use crate::plan::{AggregateCall, Expr, Generator, Op, Plan};
-use crate::system::Builtin;
+use crate::system::{self, Builtin};
 use crate::{Column, bail, error, refuse};
 
 const INSIDE: &str = "the arguments of an aggregate";
@@ -316,6 +317,16 @@ impl<'a> Binder<'a> {
                 let arguments = arguments.values.into_iter().map(flatten).collect();
                 Ok(Callee::Set(Set { generator: Generator::Elements, arguments, columns }))
             }
+            "array_lower" | "array_upper" | "array_position"
+                if types.first().is_some_and(|ty| ty.counts_from_zero()) =>
+            {
+                let position = self.scalar_function(name, arguments.values)?;
+                self.plus(position, -1).map(Callee::Scalar)
+            }
+            _ if let Some(columns) = system::set_columns(name) => {
+                let arguments = vec![self.scalar_function(name, arguments.values)?.expr];
+                Ok(Callee::Set(Set { generator: Generator::Rows, arguments, columns }))
+            }
             _ if is_window_function(name) => {
                 bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause")
             }
@@ -356,6 +367,11 @@ impl<'a> Binder<'a> {
             ));
         }
         match (resolve_function(name, &types), Type::from_name(name, &[])) {
+            (Ok(resolved), _) if prints_names(&resolved.arguments, resolved.result) => {
+                let values = values.into_iter().map(|value| self.as_shown(value));
+                let values = values.collect::<Result<_>>()?;
+                self.scalar_function(name, values)
+            }
             (Ok(resolved), _) => {
                 let arguments = self.cast_all(values, &resolved.arguments)?;
                 Ok(Typed::new(

@@ -114,7 +114,8 @@ impl Binder<'_> {
             }
             other => self.expression(other)?,
         };
-        Ok(Typed::new(self.cast(value, ty, Coercion::Explicit)?, ty))
+        let from = value.ty;
+        Ok(Typed::new(self.cast(value, ty, Coercion::Explicit)?, ty.cast_from(from)))
     }
 
     fn logic(&mut self, logic: &BoolExpr) -> Result<Typed> {

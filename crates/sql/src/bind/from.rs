@@ -136,12 +136,12 @@ impl Binder<'_> {
                 namespaces.find_map(|namespace| system::find_table(Some(namespace), name))
             };
             let position = system::find_table(written.namespace, name).or_else(on_path);
-            let position = position.ok_or_else(|| no_such_relation(written))?;
-            let columns = system::TABLES[position].columns.iter();
-            let columns: Vec<_> =
-                columns.map(|&(name, ty)| Column { name: name.into(), ty }).collect();
-            let plan = Plan::leaf(Operator::System(position), columns.len());
-            return Ok(Source::new(Rows { plan, columns }, Some(name)));
+            let Some(position) = position else {
+                return system::check_not_lacking(written).and(Err(no_such_relation(written)));
+            };
+            let mut source = Source::new(self.system_rows(position)?, Some(name));
+            source.names[0].origin = Some((system::TABLES[position].id, 0));
+            return Ok(source);
         };
         self.record(relation.location, Binding::Relation(id));
         self.record_item(relation.location, [id, id], name, relation.alias());
@@ -158,7 +158,7 @@ impl Binder<'_> {
             }
             Source::new(Rows { columns: view.columns.clone(), ..rows }, Some(name))
         } else if schema.sequences.contains_key(&id) {
-            refuse!("reading a sequence as a table");
+            Source::new(self.sequence_rows(id), Some(name))
         } else {
             let table = schema.table(id)?;
             self.add_lockable(id);

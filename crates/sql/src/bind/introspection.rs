@@ -43,11 +43,13 @@ impl Binder<'_> {
     }
 
     fn subscripts(&mut self, array: Typed, dimension: Typed) -> Result<Expr> {
+        let first = i32::from(!array.ty.counts_from_zero());
         let length = self.scalar_function("array_length", vec![array, dimension])?;
+        let last = self.plus(length, first - 1)?;
         let slot = self.slots.take();
-        let bounds = [Expr::constant(1), Expr::Variable(slot)];
+        let bounds = [Expr::constant(first), Expr::Variable(slot)];
         let series = self.series(bounds.map(|bound| Typed::new(bound, Type::INT4)).into())?;
         let numbers = Plan::row(vec![]).expand(series.generator, series.arguments, 1);
-        Ok(subquery(SubqueryKind::Array, numbers, vec![(slot, length.expr)]))
+        Ok(subquery(SubqueryKind::Array, numbers, vec![(slot, last.expr)]))
     }
 }

@@ -20,6 +20,7 @@ mod shared;
 mod statement;
 mod subquery;
 mod subscript;
+mod system;
 mod types;
 mod window;
 mod with;
@@ -35,6 +36,7 @@ use shardline_value::{Cast, Coercion, Result, RowType, SqlError, Type, Value};
 use statement::Reading;
 pub use statement::{Bound, Planned, count_parameters, plan_statement};
 pub use subscript::WITH_PART;
+use system::has_names;
 use with::CommonTable;
 
 use crate::access::Need;
@@ -215,13 +217,8 @@ impl<'a> Binder<'a> {
         }
         self.settle_literal(&mut value, to)?;
         let Some(cast) = Cast::find(value.ty, to, coercion) else { return Ok(None) };
-        if let Some(function) = naming_function(value.ty, to) {
-            let named = self.scalar_function(&function, vec![value])?;
-            return if to.is_string() {
-                self.try_cast(named, to, coercion)
-            } else {
-                Ok(Some(named.expr))
-            };
+        if let Some(expr) = self.system_cast(&value, to)? {
+            return Ok(Some(expr));
         }
         let expr = match value.expr {
             expr if cast.is_identity() => expr,
@@ -241,6 +238,7 @@ impl<'a> Binder<'a> {
     fn read_parameter(&mut self, parameter: Slot, wanted: Type) -> Typed {
         let ty = match wanted {
             _ if has_names(wanted) => Type::TEXT,
+            _ if wanted.element().is_some_and(has_names) => Type::TEXT.array(),
             _ if wanted.has_reading_modifier() => wanted,
             _ => wanted.base(),
         };
@@ -311,18 +309,5 @@ impl<'a> Binder<'a> {
                 _ => error,
             }
         })
-    }
-}
-
-fn has_names(ty: Type) -> bool {
-    ty.is_oid() && ty != Type::OID
-}
-
-/// A cast between text and a type such as `regclass` needs the schema, and so is a function.
-fn naming_function(from: Type, to: Type) -> Option<String> {
-    if has_names(to) && (from.is_string() || from == Type::UNKNOWN) {
-        Some(format!("{}in", to.name()))
-    } else {
-        (has_names(from) && to.is_string()).then(|| format!("{}out", from.name()))
     }
 }

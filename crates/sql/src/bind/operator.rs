@@ -8,6 +8,7 @@ use shardline_value::{Coercion, Result, Type, Value, common_type, resolve_operat
 
 use super::expression::all_of;
 use super::shared::Shared;
+use super::system::has_names;
 use super::{Binder, Typed};
 use crate::parse::tree;
 use crate::plan::{Comparison, Expr, Op};
@@ -147,6 +148,12 @@ impl Binder<'_> {
     }
 
     pub(super) fn binary(&mut self, symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
+        let is_printed =
+            |it: &Typed, other: &Typed| has_names(it.ty) && other.ty.element().is_none();
+        if symbol == "||" && (is_printed(&left, &right) || is_printed(&right, &left)) {
+            let (left, right) = (self.as_shown(left)?, self.as_shown(right)?);
+            return self.binary(symbol, left, right);
+        }
         let mut sides = vec![left, right];
         if Comparison::from_symbol(symbol).is_some() {
             self.align_rows(&mut sides)?;

@@ -7,11 +7,12 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::ColumnRef;
 use shardline_value::{Result, Type};
 
+use super::system::{SYSTEM_COLUMNS, table_oid};
 use super::{Binder, Typed};
 use crate::catalog::{Oid, Table};
 use crate::parse::tree;
 use crate::plan::{Expr, Op, Slot};
-use crate::{Column, bail, error, job};
+use crate::{Column, bail, error, job, refuse};
 
 /// One query, while it is being bound.
 #[derive(Default)]
@@ -230,6 +231,12 @@ impl Binder<'_> {
             }
             (Some(column), _) => Ok(column),
             (None, Some(variable)) => variable,
+            (None, None)
+                if SYSTEM_COLUMNS.contains(&name)
+                    && self.levels.iter().any(|it| !it.names.is_empty()) =>
+            {
+                refuse!("the system column {name}")
+            }
             (None, None) => match table {
                 None if self.level_with(name).is_some() => self.row_named(name),
                 None => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
@@ -288,6 +295,12 @@ impl Binder<'_> {
                 }
                 (Some(_), Some(_)) => {
                     bail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
+                }
+                (None, _) if name == "tableoid" => {
+                    let mut names = self.levels[depth].names.iter().filter(|it| it.is_in(table));
+                    if let Some(value) = names.find_map(table_oid) {
+                        return Ok(Some(self.taken_from(depth, value)));
+                    }
                 }
                 (None, _) => {}
             }

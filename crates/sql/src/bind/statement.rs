@@ -7,9 +7,9 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{CopyStmt, ExplainStmt, LockStmt};
 use pg_raw_parse::raw::OverridingKind;
 use shardline_transaction::Mode;
-use shardline_value::{Coercion, Context, Result, Type, Value};
+use shardline_value::{Context, Result, Type, Value};
 
-use super::{Binder, Rows, has_names};
+use super::{Binder, Rows};
 use crate::access::{Need, Privilege};
 use crate::catalog::{Database, Table};
 use crate::parse::lexer::{Kind, Lexer};
@@ -92,7 +92,7 @@ pub fn plan_statement(database: &Database, text: &str, declared: Vec<Type>) -> R
     let (mut plan, mut tag, mut columns, mut copied) = (None, Tag::from(""), None, None);
     match binder.statement(tree.root())? {
         Some(mut bound) => {
-            bound.rows = binder.for_client(bound.rows)?;
+            bound.rows = binder.rows_as_shown(bound.rows)?;
             let optimized = binder.optimize(bound.rows.plan)?;
             match bound.returns_rows {
                 true => footprint.add_plan(database, &optimized),
@@ -147,20 +147,6 @@ impl Binder<'_> {
         };
         let returns_rows = !rows.columns.is_empty() || tag == Tag::Select(0);
         Ok(Some(Bound { rows: rows.settled(), tag, returns_rows, copied: None }))
-    }
-
-    /// A connection has no schema, so a `regclass` and its like are given their names here.
-    fn for_client(&mut self, rows: Rows) -> Result<Rows> {
-        let mut columns = rows.columns.clone();
-        let named = columns.iter_mut().filter(|column| has_names(column.ty));
-        named.for_each(|column| column.ty = Type::TEXT);
-        if columns == rows.columns {
-            return Ok(rows);
-        }
-        let values = rows.outputs().zip(&columns);
-        let exprs = values.map(|(value, column)| self.cast(value, column.ty, Coercion::Explicit));
-        let exprs = exprs.collect::<Result<_>>()?;
-        Ok(Rows { plan: rows.plan.project(exprs), columns })
     }
 
     /// Starts a scan of each table, which locks all of it. The modes weaker than `SHARE` only keep

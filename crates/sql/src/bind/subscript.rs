@@ -79,6 +79,9 @@ impl Binder<'_> {
                 }
                 Node::String(name) => self.field_of(value, name.sval().unwrap_or_default())?,
                 Node::A_Star(_) => value,
+                Node::A_Indices(at) if value.ty == Type::NAME && !at.is_slice => {
+                    self.letter_of(value, at.uidx())?
+                }
                 _ if subscripts.iter().any(|it| it.is_slice) => self.slice(value, &subscripts)?,
                 _ => {
                     let subscripts = self.subscripts_of(value.ty, &subscripts)?;
@@ -107,8 +110,9 @@ impl Binder<'_> {
             {
                 bail!(DATATYPE_MISMATCH, "subscript type {} is not supported", value.ty.base());
             }
-            let ty = if is_key { Type::TEXT } else { Type::INT4 };
-            Ok(Typed::new(self.require(value, ty, "a subscript")?, ty))
+            let wanted = if is_key { Type::TEXT } else { Type::INT4 };
+            let value = Typed::new(self.require(value, wanted, "a subscript")?, wanted);
+            if ty.counts_from_zero() { self.plus(value, 1) } else { Ok(value) }
         });
         subscripts.collect()
     }
@@ -133,12 +137,19 @@ impl Binder<'_> {
             subscripts.iter().flat_map(|it| [(it.lidx(), 1), (it.uidx(), i32::MAX)])
         {
             let bound = match tree::present(bound) {
+                Some(node) if ty.counts_from_zero() => {
+                    let bound = self.expression(node)?;
+                    self.plus(bound, 1)?
+                }
                 Some(node) => self.expression(node)?,
                 None => Typed::new(Expr::constant(open), Type::INT4),
             };
             arguments.push(Typed::new(self.require(bound, Type::INT4, "a subscript")?, Type::INT4));
         }
-        Ok(Typed::new(self.scalar_function("[:]", arguments)?.expr, ty))
+        Ok(Typed::new(
+            self.scalar_function("[:]", arguments)?.expr,
+            if ty.counts_from_zero() { ty.base() } else { ty },
+        ))
     }
 
     /// The whole of `value`, with `new` in place of the part that `steps` lead to.

@@ -14,6 +14,7 @@ use super::{Oid, Relation, Schema, Scope, Stamp};
 use crate::access::Rights;
 use crate::bind::{self, Planned};
 use crate::cache::Cache;
+use crate::execute::Row;
 use crate::plan::Piece;
 use crate::plpgsql::Function;
 use crate::{Settings, bail, job, parse};
@@ -41,6 +42,7 @@ pub struct Database {
     statements: Cache<Rc<Planned>>,
     pieces: Cache<Rc<Piece>>,
     rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
+    system_rows: RefCell<FxHashMap<Oid, Rc<[Row]>>>,
 }
 
 impl Database {
@@ -60,6 +62,7 @@ impl Database {
             statements,
             pieces,
             rights,
+            system_rows: RefCell::default(),
         }
     }
 
@@ -134,6 +137,15 @@ impl Database {
     pub fn rights(&self, role: Oid) -> Rc<Rights> {
         let mut known = self.rights.borrow_mut();
         known.entry(role).or_insert_with(|| Rc::new(self.schema.access.rights_of(role))).clone()
+    }
+
+    /// The rows of a system table that depends on nothing but the schema.
+    pub fn system_rows(&self, table: Oid, make: impl FnOnce(&Schema) -> Rc<[Row]>) -> Rc<[Row]> {
+        if let Some(rows) = self.system_rows.borrow().get(&table) {
+            return rows.clone();
+        }
+        let rows = make(&self.schema);
+        self.system_rows.borrow_mut().entry(table).or_insert(rows).clone()
     }
 
     pub fn relation(&self, table: Oid) -> Result<Rc<Relation>> {

@@ -26,7 +26,7 @@ pub use dependency::{Dependency, Object};
 pub use namespace::*;
 pub use relation::Relation;
 pub use routine::{Language, Parameter, Returns, Routine};
-pub use scope::{DEFAULT_SEARCH_PATH, Scope, Temporary};
+pub use scope::{DEFAULT_SEARCH_PATH, Scope, Temporary, names_in};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_store::{Batch, Space};
@@ -105,6 +105,8 @@ pub struct Sequence {
     /// Counters cannot be set back, so a restart takes a new one.
     pub counter: u64,
     pub first: i128,
+    /// Whether the number before `first` counts as used, as after `setval`.
+    pub is_called: bool,
     pub start: i64,
     pub increment: i64,
     pub min: i64,
@@ -113,6 +115,12 @@ pub struct Sequence {
     pub cycles: bool,
     /// The table and column that it is dropped with.
     pub owner: Option<(Oid, usize)>,
+}
+
+impl Oid {
+    pub fn is_built_in(self) -> bool {
+        self.0 < FIRST_OID
+    }
 }
 
 impl Schema {

@@ -21,6 +21,9 @@ pub struct Routine {
     pub is_strict: bool,
     /// It was declared `STABLE` or `IMMUTABLE`, so it may not write.
     pub is_stable: bool,
+    /// These two are only shown.
+    pub is_immutable: bool,
+    pub returns_table: bool,
     /// It runs with its owner's rights, which are a superuser's, and not with its caller's.
     pub is_definer: bool,
     /// Its `SET` clauses, with names in lower case.

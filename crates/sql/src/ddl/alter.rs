@@ -131,6 +131,9 @@ impl Editor<'_> {
             },
             // These tune PostgreSQL's pages and statistics, and change no answer.
             (Command::AT_SetStatistics | Command::AT_SetStorage, _) => _ = column?,
+            (Command::AT_SetOptions | Command::AT_ResetOptions, options) => {
+                self.set_column_options(id, column?, options)?
+            }
             (Command::AT_SetRelOptions | Command::AT_ResetRelOptions, options) => options
                 .as_node_list()
                 .into_iter()

@@ -9,6 +9,7 @@ mod comment;
 mod constraint;
 mod database;
 mod deferral;
+mod distribution;
 mod domain;
 mod drop;
 mod generated;
@@ -32,9 +33,9 @@ mod view;
 
 use std::collections::BTreeMap;
 
+pub use distribution::{distribute, distribution_hint};
 use pg_raw_parse::Node;
 use pg_raw_parse::raw::ObjectType;
-pub use rewrite::distribute;
 pub use sequence::set_sequence;
 use shardline_store::Space;
 use shardline_value::{Result, SqlError, SqlState};

@@ -10,24 +10,11 @@ use super::Editor;
 use super::constraint::Consequence;
 use crate::bind::Binder;
 use crate::catalog::{Attribute, Distribution, IndexKind, Oid, Presence, Table};
-use crate::execute::{Buffer, Change, Flow, Run, Stop, breathe};
+use crate::execute::{Buffer, Change, Flow, Stop, breathe};
 use crate::plan::{Credit, Expr, Gather, Route, Scan};
 
 /// A table is read this many partitions at a time, so that all of it need not fit on one node.
 const PARTITIONS_AT_ONCE: usize = 32;
-
-/// Distributes a table by a column, or with none makes it a reference table.
-pub async fn distribute(run: &Run, table: Oid, column: Option<&str>) -> Flow<()> {
-    let mut editor = Editor::new(run, "");
-    let table = editor.schema.table(editor.owned(table)?)?;
-    let column = column.map(|column| table.column_named(column)).transpose()?;
-    let (id, moves) = (table.id, table.distribution_column() != column);
-    editor.table(id).distribution = column.map_or(Distribution::Reference, Distribution::By);
-    if moves {
-        editor.require(id, Consequence::Rewrite);
-    }
-    editor.finish().await
-}
 
 /// What a statement has yet to do to the rows of one table.
 pub struct Pending {

@@ -43,6 +43,8 @@ fn blank(id: Oid, name: &str) -> Routine {
         is_procedure: false,
         is_strict: false,
         is_stable: false,
+        is_immutable: false,
+        returns_table: false,
         is_definer: false,
         settings: Vec::new(),
         language: Language::PlPgSql,
@@ -60,7 +62,10 @@ fn configure(run: &Run, routine: &mut Routine, option: &DefElem) -> Result<()> {
         ("language", "sql") => routine.language = Language::Sql,
         ("language", other) => refuse!("the language {other}"),
         ("strict", _) => routine.is_strict = tree::option_is_on(option)?,
-        ("volatility", volatility) => routine.is_stable = volatility != "volatile",
+        ("volatility", volatility) => {
+            routine.is_stable = volatility != "volatile";
+            routine.is_immutable = volatility == "immutable";
+        }
         ("security", _) => routine.is_definer = tree::option_is_on(option)?,
         // These are hints to PostgreSQL's planner, or say what is so anyway.
         ("parallel" | "cost" | "rows" | "leakproof", _) => {}
@@ -98,6 +103,7 @@ impl Editor<'_> {
                 "VARIADIC parameter must be the last input parameter"
             );
         }
+        routine.returns_table = create.parameters().iter().any(|it| it.mode == FUNC_PARAM_TABLE);
         routine.returns_set = create.return_type().is_some_and(|name| name.setof);
         routine.returns_rows_of = self.relation_as_type(create.return_type());
         routine.returns = self.returns(&routine, create.return_type())?;

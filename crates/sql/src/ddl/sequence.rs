@@ -15,7 +15,7 @@ impl Sequence {
     /// The counter is random because a rollback does not set one back: a number from the schema
     /// would be handed out again, and its counter would have been used.
     pub(super) fn restart(&mut self, run: &Run, first: i128) {
-        (self.counter, self.first) = (run.unused_counter(), first);
+        (self.counter, self.first, self.is_called) = (run.unused_counter(), first, false);
     }
 
     /// A bound that was the old type's becomes the new one's.
@@ -40,6 +40,7 @@ pub async fn set_sequence(run: &Run, id: Oid, value: i64, is_used: bool) -> Flow
         );
     }
     sequence.restart(run, i128::from(value) + if is_used { increment.into() } else { 0 });
+    sequence.is_called = is_used;
     if is_used {
         run.remember(sequence, value);
     }
@@ -79,6 +80,7 @@ impl Editor<'_> {
             max: 1,
             cache: 1,
             cycles: false,
+            is_called: false,
             owner,
         };
         self.configure(&mut sequence, options, true)?;

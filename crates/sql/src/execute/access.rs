@@ -79,6 +79,8 @@ pub enum Verb {
     },
     /// Fails if several keys start with this one.
     Alone,
+    /// Asks how many bytes the space holds.
+    Size,
     /// Fails if the key is absent.
     Require(Mode),
     /// Fails if the key is present.
@@ -93,6 +95,7 @@ pub enum Answer {
     Failed,
     Rows(Vec<ByteBuf>),
     ChangedBy(CommandId),
+    Size(usize),
 }
 
 impl Answer {
@@ -108,7 +111,7 @@ impl Answer {
     pub fn into_rows(self) -> impl Iterator<Item = Vec<u8>> {
         let rows = match self {
             Answer::Rows(rows) => rows,
-            Answer::Done | Answer::Failed | Answer::ChangedBy(_) => Vec::new(),
+            Answer::Done | Answer::Failed | Answer::ChangedBy(_) | Answer::Size(_) => Vec::new(),
         };
         rows.into_iter().map(ByteBuf::into_vec)
     }
@@ -265,6 +268,12 @@ impl Run {
                     answers.push(Answer::alone(&tree, &key));
                     continue;
                 }
+                // A range after all keys, whose lock holds up no writer of a row.
+                Verb::Size => {
+                    let tree = self.lock_range(space, &[0xFF], &[0xFF, 0], Mode::Shared).await?;
+                    answers.push(Answer::Size(tree.bytes()));
+                    continue;
+                }
                 Verb::Get(mode) | Verb::Read(mode) | Verb::Require(mode) => *mode,
                 Verb::ChangedBy | Verb::Insert(_) | Verb::Put(_) | Verb::Delete => Mode::Exclusive,
             };
@@ -314,6 +323,7 @@ impl Run {
                     Answer::rows(visible.rows.tree(space).range(&key, Some(to)).map(|(_, row)| row))
                 }
                 Verb::Alone => Answer::alone(rows.tree(space), &key),
+                Verb::Size => Answer::Size(rows.tree(space).bytes()),
                 Verb::Read(_) => verb.answer(visible.rows.get(space, &key)),
                 Verb::ChangedBy => {
                     self.reference_changed_by(space, &key).map_or(Answer::Done, Answer::ChangedBy)

@@ -28,6 +28,7 @@ mod scan;
 mod sequence;
 mod serve;
 mod session;
+mod size;
 mod snapshot;
 mod update;
 mod upsert;
@@ -48,6 +49,7 @@ pub use serve::run_job;
 use shardline_store::{Batch, Space};
 use shardline_transaction::{Abort, PartitionId, Savepoint, Txn};
 use shardline_value::{Context, Result, SqlError, Value, key};
+pub use size::Extent;
 pub use write::Change;
 
 use crate::catalog::{Database, Oid, Relation, Schema};

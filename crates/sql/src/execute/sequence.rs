@@ -58,6 +58,18 @@ impl Sequence {
 }
 
 impl Run {
+    /// The last number that any node may have handed out, or else the next one, and which it is.
+    pub async fn sequence_state(&self, sequence: &Sequence) -> Flow<(i64, bool)> {
+        let end = if sequence.increment > 0 { sequence.max } else { sequence.min };
+        Ok(match self.txn.reserve(sequence.counter, 0).await?.checked_sub(1) {
+            Some(last) => (sequence.number(last).unwrap_or(end), true),
+            None if sequence.is_called => {
+                ((sequence.first - i128::from(sequence.increment)) as i64, true)
+            }
+            None => sequence.number(0).map_or((end, true), |next| (next, false)),
+        })
+    }
+
     /// A second attempt at a transaction draws the same random numbers, but must not get the counter
     /// that the first has drawn from.
     pub fn unused_counter(&self) -> u64 {

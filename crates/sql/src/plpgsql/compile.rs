@@ -242,6 +242,7 @@ impl<'a> Compiler<'a> {
         let (mut rows, mut stores) = (bound.rows, Vec::new());
         match (&fragment.purpose, tree.root()) {
             (Purpose::Value(ty), _) => rows = converted(&mut binder, rows, &[*ty])?,
+            (Purpose::Shown, _) => rows = binder.rows_as_shown(rows)?,
             (Purpose::Result, _) => {
                 let types: Vec<Type> =
                     self.routine.columns().iter().map(|column| column.ty).collect();

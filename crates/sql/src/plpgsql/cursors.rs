@@ -22,7 +22,7 @@ impl Parser<'_> {
     pub(super) fn cursor_declaration(&mut self, name: &str) -> Result<Kind> {
         let is_forward_only = self.scroll_option()?;
         self.tokens.expect("cursor")?;
-        let variable = self.declare(name, Declared::As(Type::TEXT));
+        let variable = self.declare(name, Declared::As(Type::REFCURSOR));
         let bound = self.scoped(|parser| {
             let mut parameters = Vec::new();
             while parser.tokens.takes(if parameters.is_empty() { "(" } else { "," }) {

@@ -56,6 +56,8 @@ pub enum Purpose {
     Value(Type),
     /// Values of whatever types they have.
     Values,
+    /// The same, to be written into a message.
+    Shown,
     /// Rows to put into variables.
     Store(Vec<Target>),
     /// It has no SQL, and stands for rows whose columns are known only when they come.

@@ -298,7 +298,7 @@ impl Parser<'_> {
                 let amount = if arguments.len() < raise.pieces.len() { "few" } else { "many" };
                 bail!(SYNTAX_ERROR, "too {amount} parameters specified for RAISE");
             }
-            raise.arguments = Some(self.select(&arguments.join(", "), Purpose::Values)?);
+            raise.arguments = Some(self.select(&arguments.join(", "), Purpose::Shown)?);
         } else if !self.tokens.sees(&["using"]) {
             raise.code = Some(self.condition()?);
         }

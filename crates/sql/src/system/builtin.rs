@@ -5,17 +5,17 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Type, Value};
 
-use super::lookup::{Call, LOOKUPS, Lookup};
+use super::lookup::{self, Call, Lookup};
 use super::session;
 use crate::access::Privilege;
 use crate::catalog::Oid;
 use crate::ddl;
-use crate::execute::{Flow, Run};
+use crate::execute::{Extent, Flow, Run};
 use crate::parse::QualifiedName;
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Builtin {
-    /// One of `LOOKUPS`.
+    /// By its position among them all.
     Lookup(usize),
     Session(session::Function),
     CurrentUser,
@@ -27,6 +27,10 @@ pub enum Builtin {
     LastValue,
     SetValue,
     SerialSequence,
+    /// The row that a sequence reads as.
+    SequenceState,
+    SequenceLastValue,
+    Size(Extent),
     Sleep,
     CreateDistributedTable,
     CreateReferenceTable,
@@ -42,9 +46,9 @@ pub struct Signature {
 }
 
 macro_rules! signatures {
-    ($($name:ident($($argument:ident),*) -> $result:ident = $builtin:ident;)*) => {&[$(Signature {
+    ($($name:ident($($argument:ident),*) -> $result:ident = $builtin:ident$(($detail:expr))?;)*) => {&[$(Signature {
         name: stringify!($name),
-        builtin: Builtin::$builtin,
+        builtin: Builtin::$builtin$(($detail))?,
         arguments: &[$(Type::$argument),*],
         result: Type::$result,
     }),*]};
@@ -61,6 +65,13 @@ static SIGNATURES: &[Signature] = signatures! {
     setval(REGCLASS, INT8) -> INT8 = SetValue;
     setval(REGCLASS, INT8, BOOL) -> INT8 = SetValue;
     pg_get_serial_sequence(TEXT, TEXT) -> TEXT = SerialSequence;
+    pg_sequence_last_value(REGCLASS) -> INT8 = SequenceLastValue;
+    pg_relation_size(REGCLASS) -> INT8 = Size(Extent::Rows);
+    pg_table_size(REGCLASS) -> INT8 = Size(Extent::Rows);
+    pg_indexes_size(REGCLASS) -> INT8 = Size(Extent::Indexes);
+    pg_total_relation_size(REGCLASS) -> INT8 = Size(Extent::Total);
+    pg_database_size(OID) -> INT8 = Size(Extent::Database);
+    pg_database_size(NAME) -> INT8 = Size(Extent::Database);
     pg_sleep(FLOAT8) -> VOID = Sleep;
     create_distributed_table(REGCLASS, TEXT) -> VOID = CreateDistributedTable;
     create_reference_table(REGCLASS) -> VOID = CreateReferenceTable;
@@ -69,7 +80,7 @@ static SIGNATURES: &[Signature] = signatures! {
 
 impl Builtin {
     pub fn named(name: &str) -> Vec<Signature> {
-        let lookups = LOOKUPS.iter().enumerate().map(|(position, lookup)| {
+        let lookups = lookup::all().enumerate().map(|(position, lookup)| {
             let Lookup { name, arguments, result, .. } = *lookup;
             Signature { name, builtin: Builtin::Lookup(position), arguments, result }
         });
@@ -89,6 +100,7 @@ impl Builtin {
                 | Builtin::SessionUser
                 | Builtin::CurrentSetting
                 | Builtin::SerialSequence
+                | Builtin::SequenceState
                 | Builtin::DumpSequence
         )
     }
@@ -110,9 +122,24 @@ impl Builtin {
         let sequence = || database.schema.sequence(relation());
         Ok(match self {
             Builtin::Lookup(position) => {
-                let database = &database;
-                let role = database.schema.access.role(run.current_role()).map_or("", |it| it.0);
-                (LOOKUPS[position].body)(&Call { database, role, arguments })?
+                let lookup = lookup::get(position);
+                let call = |arguments| {
+                    (lookup.body)(&Call {
+                        database: &database,
+                        role: run.current_role(),
+                        arguments,
+                    })
+                };
+                match arguments {
+                    // This is how an array of a type such as `regclass` is read and written.
+                    [Value::Array(elements)] if lookup.arguments[0].element().is_none() => {
+                        let each = elements
+                            .chunks(1)
+                            .map(|it| if it[0].is_null() { Ok(Value::Null) } else { call(it) });
+                        Value::Array(each.collect::<Result<_, _>>()?)
+                    }
+                    _ => call(arguments)?,
+                }
             }
             Builtin::Session(function) => Box::pin(function.call(run, arguments)).await?,
             Builtin::CurrentUser => run.role_name(run.current_role())?.into(),
@@ -144,6 +171,20 @@ impl Builtin {
                 sequence
                     .map(|sequence| database.schema.qualify(sequence.namespace, &sequence.name))
                     .into()
+            }
+            Builtin::SequenceState => {
+                let (last, is_called) = run.sequence_state(sequence()?).await?;
+                Value::Array([last.into(), 0.into(), is_called.into()].into())
+            }
+            Builtin::SequenceLastValue => {
+                run.require_on_sequence(sequence()?.id, &[Privilege::Select, Privilege::Usage])?;
+                let (last, is_called) = run.sequence_state(sequence()?).await?;
+                is_called.then_some(last).into()
+            }
+            Builtin::Size(extent) => {
+                let named =
+                    arguments[0].as_str().map(|it| database.schema.access.database_named(it));
+                run.size_of(named.transpose()?.unwrap_or_else(relation), extent).await?.into()
             }
             Builtin::DumpSequence => {
                 run.require_superuser("dump a sequence")?;

@@ -1,12 +1,13 @@
 //! Parts of the schema as SQL, spelled as PostgreSQL spells them, since clients parse that text.
 //! Expressions are the exception: they are shown as their author wrote them.
 
-use shardline_value::quote_identifier;
+use shardline_value::{quote_identifier, quote_literal};
 
 use crate::catalog::{
-    Attribute, Check, Deferral, ForeignKey, Index, IndexKind, Oid, Parameter, Reaction, Returns,
-    Routine, Schema, Table, View,
+    Attribute, Check, Deferral, ForeignKey, Index, IndexKind, Language, Oid, Parameter, Reaction,
+    Returns, Routine, Schema, Table, TypeBody, UserType, names_in,
 };
+use crate::parse::lexer::Lexer;
 
 #[derive(Clone, Copy)]
 pub enum Constraint<'a> {
@@ -21,6 +22,13 @@ pub fn constraints(schema: &Schema) -> impl Iterator<Item = (&Table, Constraint<
         let checks = table.checks.iter().map(Constraint::Check);
         let foreign_keys = table.foreign_keys.iter().map(Constraint::Foreign);
         keys.chain(checks).chain(foreign_keys).map(move |constraint| (table, constraint))
+    })
+}
+
+pub fn domain_checks(schema: &Schema) -> impl Iterator<Item = (&UserType, &Check)> {
+    schema.types.values().flat_map(|ty| {
+        let checks = if let TypeBody::Domain(domain) = &ty.body { &domain.checks[..] } else { &[] };
+        checks.iter().map(move |check| (ty, check))
     })
 }
 
@@ -54,7 +62,12 @@ impl<'a> Constraint<'a> {
     }
 }
 
-pub fn of_constraint(schema: &Schema, table: &Table, constraint: Constraint) -> String {
+pub fn of_constraint(
+    schema: &Schema,
+    table: &Table,
+    constraint: Constraint,
+    is_pretty: bool,
+) -> String {
     let columns = column_list(table, constraint.columns());
     let included = match constraint {
         Constraint::Key(key) => of_included(table, key),
@@ -65,7 +78,7 @@ pub fn of_constraint(schema: &Schema, table: &Table, constraint: Constraint) -> 
             format!("PRIMARY KEY {columns}{included}")
         }
         Constraint::Key(key) => format!("UNIQUE{} {columns}{included}", of_nulls(key)),
-        Constraint::Check(check) => format!("CHECK ({})", check.condition.expression(schema)),
+        Constraint::Check(check) => of_check(schema, check, is_pretty),
         Constraint::Foreign(key) => {
             let parent = &schema.tables[&key.parent];
             format!(
@@ -86,6 +99,30 @@ fn of_nulls(index: &Index) -> &'static str {
     if index.clashing_nulls > 0 { " NULLS NOT DISTINCT" } else { "" }
 }
 
+pub fn of_check(schema: &Schema, check: &Check, is_pretty: bool) -> String {
+    format!("CHECK ({})", of_condition(&check.condition.expression(schema), is_pretty))
+}
+
+/// A condition has one pair of parentheses around it, unless it is one name or call, or is to be pretty.
+pub fn of_condition(sql: &str, is_pretty: bool) -> String {
+    let bare = without_parentheses(sql);
+    let after_name = Lexer::new(bare).nth(1).map(|token| &bare[token.start..]);
+    let is_operation = after_name.is_some_and(|rest| without_parentheses(rest) == rest);
+    if is_pretty || !is_operation { bare.into() } else { format!("({bare})") }
+}
+
+pub fn without_parentheses(sql: &str) -> &str {
+    let mut depth = 0;
+    let closing = Lexer::new(sql).find(|token| {
+        depth += token.nesting();
+        depth == 0
+    });
+    match closing {
+        Some(last) if last.is(")") && last.end() == sql.len() => sql[1..last.start].trim_start(),
+        _ => sql,
+    }
+}
+
 fn of_reaction(event: &str, reaction: Reaction) -> String {
     let action = match reaction {
         Reaction::NoAction => return String::new(),
@@ -97,8 +134,8 @@ fn of_reaction(event: &str, reaction: Reaction) -> String {
     format!(" ON {event} {action}")
 }
 
-/// `qualifies` is whether the table gets its namespace even where it does not need that.
-pub fn of_index(schema: &Schema, table: &Table, index: &Index, qualifies: bool) -> String {
+/// Unless it is to be pretty, the table gets its namespace even where it does not need that.
+pub fn of_index(schema: &Schema, table: &Table, index: &Index, is_pretty: bool) -> String {
     let (columns, condition) = table.index_parts(index);
     let element = |(at, &column): (usize, &usize)| {
         let mut sql = of_element(schema, &table.columns[column]);
@@ -117,7 +154,7 @@ pub fn of_index(schema: &Schema, table: &Table, index: &Index, qualifies: bool) 
         "CREATE {}INDEX {} ON {} USING {} ({}){}{}",
         if index.kind != IndexKind::Plain { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
-        if qualifies {
+        if !is_pretty {
             schema.qualify(table.namespace, &table.name)
         } else {
             schema.show(table.id)
@@ -125,7 +162,9 @@ pub fn of_index(schema: &Schema, table: &Table, index: &Index, qualifies: bool) 
         index.method,
         columns.iter().enumerate().map(element).collect::<Vec<_>>().join(", "),
         of_included(table, index) + of_nulls(index),
-        condition.map(|condition| format!(" WHERE {condition}")).unwrap_or_default(),
+        condition
+            .map(|condition| format!(" WHERE {}", of_condition(&condition, is_pretty)))
+            .unwrap_or_default(),
     )
 }
 
@@ -166,7 +205,8 @@ pub fn of_arguments(schema: &Schema, routine: &Routine, with_defaults: bool) -> 
             default.map(|it| format!(" DEFAULT {}", it.expression(schema))).unwrap_or_default();
         format!("{mode}{}{default}", named_type(&parameter.name, schema.type_name(parameter.ty)))
     };
-    routine.parameters.iter().map(argument).collect::<Vec<_>>().join(", ")
+    let listed = routine.parameters.iter().filter(|it| it.is_input || !routine.returns_table);
+    listed.map(argument).collect::<Vec<_>>().join(", ")
 }
 
 fn named_type(name: &str, ty: String) -> String {
@@ -179,6 +219,13 @@ fn named_type(name: &str, ty: String) -> String {
 pub fn of_result(schema: &Schema, routine: &Routine) -> Option<String> {
     let result = match &routine.returns {
         _ if routine.is_procedure => return None,
+        _ if routine.returns_table => {
+            let columns = routine
+                .columns()
+                .into_iter()
+                .map(|it| named_type(&it.name, schema.type_name(it.ty)));
+            return Some(format!("TABLE({})", columns.collect::<Vec<_>>().join(", ")));
+        }
         Returns::Nothing => "void".to_owned(),
         Returns::Scalar(ty) => schema.type_name(*ty),
         Returns::Row(_) => routine.returns_rows_of.map_or("record".into(), |id| schema.show(id)),
@@ -186,6 +233,44 @@ pub fn of_result(schema: &Schema, routine: &Routine) -> Option<String> {
     Some(if routine.returns_set { format!("SETOF {result}") } else { result })
 }
 
-pub fn columns_of_view(view: &View) -> Vec<Attribute> {
-    view.columns.iter().map(|column| Attribute::new(&column.name, column.ty)).collect()
+/// A body that was not written in quotes.
+pub fn of_bound_body(schema: &Schema, routine: &Routine) -> Option<String> {
+    Some(format!("RETURN {}", routine.bound_body.as_ref()?.expression(schema)))
+}
+
+pub fn of_routine(schema: &Schema, routine: &Routine) -> String {
+    let kind = if routine.is_procedure { "procedure" } else { "function" };
+    let mut lines = vec![format!(
+        "CREATE OR REPLACE {} {}({})",
+        kind.to_uppercase(),
+        schema.qualify(routine.namespace, &routine.name),
+        of_arguments(schema, routine, true)
+    )];
+    lines.extend(of_result(schema, routine).map(|result| format!(" RETURNS {result}")));
+    lines.push(format!(
+        " LANGUAGE {}",
+        if routine.language == Language::Sql { "sql" } else { "plpgsql" }
+    ));
+    let options = [
+        (routine.is_immutable, " IMMUTABLE"),
+        (routine.is_stable && !routine.is_immutable, " STABLE"),
+        (routine.is_strict, " STRICT"),
+        (routine.is_definer, " SECURITY DEFINER"),
+    ];
+    let options =
+        String::from_iter(options.into_iter().filter_map(|(is_on, it)| is_on.then_some(it)));
+    lines.extend(Some(options).filter(|options| !options.is_empty()));
+    for (name, value) in &routine.settings {
+        let parts = if name == "search_path" { names_in(value) } else { vec![value.clone()] };
+        let parts: Vec<_> = parts.iter().map(|part| quote_literal(part)).collect();
+        let value = if parts.is_empty() { "''".into() } else { parts.join(", ") };
+        lines.push(format!(" SET {name} TO {value}"));
+    }
+    let mut tag = format!("${kind}");
+    while routine.body.contains(&tag) {
+        tag.push('x');
+    }
+    let quoted = || format!("AS {tag}${}{tag}$", routine.body);
+    lines.push(of_bound_body(schema, routine).unwrap_or_else(quoted));
+    lines.join("\n") + "\n"
 }

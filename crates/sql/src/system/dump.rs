@@ -354,7 +354,7 @@ fn finish_table(schema: &Schema, table: &Table, sql: &mut Vec<String>) {
             IndexKind::PrimaryKey => continue,
             IndexKind::UniqueConstraint => add_constraint(schema, table, Constraint::Key(index)),
             IndexKind::Unique | IndexKind::Plain => {
-                definition::of_index(schema, table, index, true)
+                definition::of_index(schema, table, index, false)
             }
         });
     }
@@ -364,7 +364,7 @@ fn constraint(schema: &Schema, table: &Table, constraint: Constraint) -> String 
     format!(
         "CONSTRAINT {} {}",
         name(constraint.name()),
-        definition::of_constraint(schema, table, constraint)
+        definition::of_constraint(schema, table, constraint, true)
     )
 }
 

@@ -5,17 +5,27 @@ mod builtin;
 mod cluster;
 mod definition;
 mod dump;
-mod information_schema;
 mod lookup;
 mod pg_catalog;
+mod postgres;
 mod session;
 mod table;
 
 use std::sync::LazyLock;
 
 pub use builtin::Builtin;
+pub use lookup::set_columns;
+use postgres::PostgresRelation;
 pub use session::Function as SessionFunction;
-use table::SystemTable;
+use shardline_value::{Result, SqlError};
+pub use table::SystemTable;
+
+use crate::catalog::Oid;
+use crate::parse::lexer::Lexer;
+use crate::parse::{self, QualifiedName, tree};
+
+/// A table that PostgreSQL does not have gets this OID plus its position.
+const FIRST_OWN_OID: u32 = 14_000;
 
 pub static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
     shardline_fiber::unbroken(|| {
@@ -23,16 +33,45 @@ pub static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
             cluster::tables(),
             session::tables(),
             pg_catalog::tables(),
-            information_schema::tables(),
+            views(include_str!("pg_catalog/views.sql")),
+            views(include_str!("information_schema.sql")),
         ];
-        all.into_iter().flatten().collect()
+        let mut tables: Vec<_> = all.into_iter().flatten().collect();
+        for (table, id) in tables.iter_mut().zip(FIRST_OWN_OID..) {
+            if table.id == Oid::default() {
+                table.id = Oid(id);
+            }
+        }
+        tables
     })
 });
+
+/// Reads statements of the form `CREATE VIEW name AS query`.
+fn views(script: &'static str) -> Vec<SystemTable> {
+    let view = |statement: &'static str| {
+        let start = Lexer::new(statement).nth(2)?.start;
+        let name = statement[start..].split_whitespace().next()?;
+        Some(SystemTable::view(name, tree::text_after(statement, "as")))
+    };
+    parse::split(script).filter_map(view).collect()
+}
 
 /// The position of a table in [`TABLES`].
 pub fn find_table(schema: Option<&str>, name: &str) -> Option<usize> {
     let schema = schema.unwrap_or("pg_catalog");
     TABLES.iter().position(|table| table.schema == schema && table.name == name)
+}
+
+fn table_with_oid(id: Oid) -> Option<&'static SystemTable> {
+    TABLES.iter().find(|table| table.id == id)
+}
+
+/// Fails if a name that we do not know is one of PostgreSQL's system relations.
+pub fn check_not_lacking(name: QualifiedName) -> Result<()> {
+    match PostgresRelation::find(name.namespace.unwrap_or("pg_catalog"), name.name) {
+        Some(_) => Err(SqlError::unsupported(format!("the system relation {name}"))),
+        None => Ok(()),
+    }
 }
 
 /// Whether some built-in function has this name.

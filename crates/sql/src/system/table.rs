@@ -1,57 +1,90 @@
-//! How a system table is written down: its columns in a line of text, and its rows by column name.
+//! How a system table is written down: its columns, and a function or a query for its rows.
 //!
 //! PostgreSQL's catalog has many columns for features that this engine lacks. Clients ask for them
 //! all the same, so a row names only the columns that matter, and the rest take their defaults.
 
+use std::rc::Rc;
+
 use shardline_value::{Context, Interval, Type, Value};
 
-use crate::catalog::Oid;
-use crate::execute::{Boxed, Flow, Run};
+use super::postgres::PostgresRelation;
+use crate::catalog::{Oid, Schema};
+use crate::execute::{Boxed, Flow, Row, Run};
 
 pub struct SystemTable {
     pub schema: &'static str,
     pub name: &'static str,
+    pub id: Oid,
+    /// Empty for a view that only other views use, whose query gives its columns.
     pub columns: Vec<(&'static str, Type)>,
     /// Whether every partition is asked for rows, and not just the coordinator.
     pub is_per_partition: bool,
     /// Whether only superusers may read it, since it shows keys or password verifiers.
-    is_restricted: bool,
+    pub(super) is_restricted: bool,
     defaults: Vec<Value>,
     source: Source,
-    remote_source: Option<RemoteSource>,
 }
 
 pub type Record = Vec<(&'static str, Value)>;
-type Source = fn(&Run) -> Vec<Record>;
 type RemoteSource = for<'a> fn(&'a Run) -> Boxed<'a, Vec<Record>>;
 
+enum Source {
+    /// Its rows are kept until the schema changes.
+    Schema(fn(&Schema) -> Vec<Record>),
+    Run(fn(&Run) -> Vec<Record>),
+    Remote(RemoteSource),
+    /// It is bound in place of the table. The columns that it does not name are NULL.
+    Query(&'static str),
+}
+
 impl SystemTable {
+    /// Those that a sequence has when it is read as a table.
+    pub const SEQUENCE_COLUMNS: [(&str, Type); 3] =
+        [("last_value", Type::INT8), ("log_cnt", Type::INT8), ("is_called", Type::BOOL)];
+
     /// `columns` is a list of `name type` or `name type default`. Without a default, a boolean is
     /// false, a number 0, a `char` empty, and anything else NULL.
-    pub fn new(name: &'static str, columns: &'static str, source: Source) -> SystemTable {
-        let (schema, name) = name.split_once('.').unwrap_or(("pg_catalog", name));
+    pub fn new(name: &'static str, columns: &'static str, source: fn(&Run) -> Vec<Record>) -> Self {
         let (columns, defaults) = columns.split(',').map(column).unzip();
-        let (is_per_partition, is_restricted) = (false, false);
-        SystemTable {
-            schema,
-            name,
-            columns,
-            is_per_partition,
-            is_restricted,
-            defaults,
-            source,
-            remote_source: None,
-        }
-    }
-
-    /// One for something that cannot exist here.
-    pub fn empty(name: &'static str, columns: &'static str) -> SystemTable {
-        SystemTable::new(name, columns, |_| Vec::new())
+        SystemTable { columns, defaults, ..SystemTable::named(name, Source::Run(source)) }
     }
 
     /// One whose rows must be asked of other nodes.
-    pub fn remote(name: &'static str, columns: &'static str, source: RemoteSource) -> SystemTable {
-        SystemTable { remote_source: Some(source), ..SystemTable::empty(name, columns) }
+    pub fn remote(name: &'static str, columns: &'static str, source: RemoteSource) -> Self {
+        SystemTable {
+            source: Source::Remote(source),
+            ..SystemTable::new(name, columns, |_| vec![])
+        }
+    }
+
+    /// One with PostgreSQL's columns. `defaults` is a list of `name=value`.
+    pub fn catalog(name: &'static str, defaults: &str, source: fn(&Schema) -> Vec<Record>) -> Self {
+        let mut table = SystemTable::named(name, Source::Schema(source));
+        for (name, text) in defaults.split_whitespace().filter_map(|pair| pair.split_once('=')) {
+            let position = table.position(name);
+            table.defaults[position] = default_value(table.columns[position].1, Some(text));
+        }
+        table
+    }
+
+    pub fn view(name: &'static str, query: &'static str) -> Self {
+        SystemTable::named(name, Source::Query(query))
+    }
+
+    fn named(name: &'static str, source: Source) -> Self {
+        let (schema, name) = name.split_once('.').unwrap_or(("pg_catalog", name));
+        let known = PostgresRelation::find(schema, name);
+        let columns: Vec<_> = known.into_iter().flat_map(PostgresRelation::columns).collect();
+        SystemTable {
+            schema,
+            name,
+            id: known.map(|it| it.id).unwrap_or_default(),
+            defaults: columns.iter().map(|&(_, ty)| default_value(ty, None)).collect(),
+            columns,
+            is_per_partition: false,
+            is_restricted: false,
+            source,
+        }
     }
 
     pub fn per_partition(self) -> SystemTable {
@@ -62,23 +95,38 @@ impl SystemTable {
         SystemTable { is_restricted: true, ..self }
     }
 
-    pub async fn rows(&self, run: &Run) -> Flow<Vec<Vec<Value>>> {
+    pub fn query(&self) -> Option<&'static str> {
+        let Source::Query(query) = self.source else { return None };
+        Some(query)
+    }
+
+    pub async fn rows(&self, run: &Run) -> Flow<Rc<[Row]>> {
         if self.is_restricted {
             run.require_superuser(&format!("read {}", self.name))?;
         }
-        let records = match self.remote_source {
-            Some(source) => source(run).await?,
-            None => (self.source)(run),
-        };
-        let rows = records.into_iter().map(|record| {
-            let mut row = self.defaults.clone();
-            for (name, value) in record {
-                let position = self.columns.iter().position(|(column, _)| *column == name);
-                row[position.expect("a record names only its table's columns")] = value;
+        Ok(match self.source {
+            Source::Schema(source) => {
+                run.database().system_rows(self.id, |schema| self.filled(source(schema)))
             }
+            Source::Run(source) => self.filled(source(run)),
+            Source::Remote(source) => self.filled(source(run).await?),
+            Source::Query(_) => unreachable!("a view is bound as its query"),
+        })
+    }
+
+    fn filled(&self, records: Vec<Record>) -> Rc<[Row]> {
+        let rows = records.into_iter().map(|record| {
+            shardline_fiber::step(size_of_val(&self.defaults[..]));
+            let mut row = self.defaults.clone();
+            record.into_iter().for_each(|(name, value)| row[self.position(name)] = value);
             row
         });
-        Ok(rows.collect())
+        rows.collect()
+    }
+
+    fn position(&self, name: &str) -> usize {
+        let position = self.columns.iter().position(|(column, _)| *column == name);
+        position.unwrap_or_else(|| panic!("{} has no column {name}", self.name))
     }
 }
 
@@ -86,15 +134,19 @@ fn column(definition: &'static str) -> ((&'static str, Type), Value) {
     let mut words = definition.split_whitespace();
     let (name, type_name) = words.next().zip(words.next()).expect("a column has a name and a type");
     let ty = Type::from_name(type_name, &[]).expect("the type is one of ours");
-    let default = words.next().or(match ty {
+    ((name, ty), default_value(ty, words.next()))
+}
+
+fn default_value(ty: Type, text: Option<&str>) -> Value {
+    let text = text.or(match ty {
         Type::BOOL => Some("false"),
         Type::CHAR => Some(""),
         _ => (ty.is_integer() || ty.is_oid()).then_some("0"),
     });
-    let default = default.filter(|&text| text != "null").map(|text| {
+    let value = text.filter(|&text| text != "null").map(|text| {
         Value::from_text(text, ty, &Context::default()).expect("the default is of its type")
     });
-    ((name, ty), default.into())
+    value.into()
 }
 
 /// Builds a [`Record`] from `column: value` pairs.
@@ -103,7 +155,7 @@ macro_rules! record {
         vec![$((stringify!($column), $crate::system::table::Cell::value(&$value))),*]
     };
 }
-pub(super) use record;
+pub(in crate::system) use record;
 
 /// What may stand for a value in a record.
 pub trait Cell {

@@ -29,11 +29,16 @@ impl Value {
             Kind::Int2 => Self::Int(i16::from_be_bytes(take(input)?).into()),
             Kind::Int4 => i32::from_be_bytes(take(input)?).into(),
             Kind::Int8 => i64::from_be_bytes(take(input)?).into(),
-            Kind::Oid | Kind::RegClass | Kind::RegType | Kind::RegProc | Kind::RegNamespace => {
-                u32::from_be_bytes(take(input)?).into()
-            }
+            Kind::Oid
+            | Kind::RegClass
+            | Kind::RegType
+            | Kind::RegProc
+            | Kind::RegProcedure
+            | Kind::RegOperator
+            | Kind::RegNamespace
+            | Kind::RegRole => u32::from_be_bytes(take(input)?).into(),
             Kind::Char => super::single_byte(u8::from_be_bytes(take(input)?)),
-            Kind::Text | Kind::Varchar | Kind::Bpchar | Kind::Name => {
+            Kind::Text | Kind::Varchar | Kind::Bpchar | Kind::Name | Kind::RefCursor => {
                 return Self::from_text(utf8(input)?, of, context);
             }
             Kind::Void | Kind::Unknown | Kind::Json | Kind::Enum => {

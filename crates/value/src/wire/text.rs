@@ -20,7 +20,7 @@ impl Value {
         step(VALUE_STEPS + text.len());
         let value = match of.kind() {
             Kind::Int2 | Kind::Int4 | Kind::Int8 => return parse_int(text, of),
-            Kind::Text | Kind::Varchar | Kind::Unknown => text.into(),
+            Kind::Text | Kind::Varchar | Kind::RefCursor | Kind::Unknown => text.into(),
             Kind::Bpchar => Self::Char(text.into()),
             Kind::Name => text[..text.floor_char_boundary(NAME_LENGTH)].into(),
             Kind::Char => single_byte(parse_single_byte(text)),
@@ -51,9 +51,14 @@ impl Value {
             Kind::Timestamp => Self::Timestamp(time::parse_timestamp(text, context)?),
             Kind::TimestampTz => Self::TimestampTz(time::parse_timestamptz(text, context)?),
             Kind::Interval => Interval::parse(text, of)?.into(),
-            Kind::Oid | Kind::RegClass | Kind::RegType | Kind::RegProc | Kind::RegNamespace => {
-                parse_int(text, Type::OID)?
-            }
+            Kind::Oid
+            | Kind::RegClass
+            | Kind::RegType
+            | Kind::RegProc
+            | Kind::RegProcedure
+            | Kind::RegOperator
+            | Kind::RegNamespace
+            | Kind::RegRole => parse_int(text, Type::OID)?,
             Kind::Array => array::parse(text, of.element().unwrap_or(of), context)?,
         };
         enforce(value, of, false)

@@ -1,0 +1,172 @@
+//! PostgreSQL's own tools read our catalog as they read PostgreSQL's, and move databases in and out.
+
+mod harness;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::process::Command;
+
+use harness::{Cluster, Payments, succeed};
+use shardline_oracle::Reference;
+
+const SCHEMA: &str = "tests/catalog/schema.sql";
+const ROLES: &str = "CREATE ROLE gate LOGIN; CREATE ROLE clerks; GRANT clerks TO gate";
+
+/// A database on a server of either kind.
+struct Database {
+    host: String,
+    port: u16,
+    name: &'static str,
+}
+
+impl Database {
+    fn of_cluster(cluster: &Cluster) -> Database {
+        Database { host: "127.0.0.1".into(), port: cluster.sql_port(0), name: "shardline" }
+    }
+
+    fn of_postgres(postgres: &Reference) -> Database {
+        let host = postgres.host().display().to_string();
+        Database { host, port: 5432, name: "postgres" }.create("shardline")
+    }
+
+    fn create(&self, name: &'static str) -> Database {
+        self.ask(&format!("CREATE DATABASE {name}"));
+        Database { host: self.host.clone(), port: self.port, name }
+    }
+
+    fn tool(&self, program: &str) -> Command {
+        let mut command = Command::new(program);
+        command.args(["-h", &self.host, "-p", &self.port.to_string()]);
+        command.args(["-U", "shardline", "-d", self.name]);
+        command
+    }
+
+    #[track_caller]
+    fn ask(&self, sql: &str) -> String {
+        succeed(self.tool("psql").args(["-XAqt", "-c", sql]))
+    }
+
+    #[track_caller]
+    fn run(&self, script: impl AsRef<Path>) {
+        succeed(
+            self.tool("psql").args(["-Xq", "-v", "ON_ERROR_STOP=1", "-f"]).arg(script.as_ref()),
+        );
+    }
+
+    /// By way of an archive or of a plain script. No error may be ignored.
+    #[track_caller]
+    fn copy_to(&self, target: &Database, format: &str) {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        succeed(self.tool("pg_dump").args(["--format", format, "--file"]).arg(file.path()));
+        match format {
+            "plain" => target.run(file.path()),
+            _ => _ = succeed(target.tool("pg_restore").arg("--exit-on-error").arg(file.path())),
+        }
+    }
+
+    /// The lines of a dump. Rows come in no order.
+    fn contents(&self) -> BTreeSet<String> {
+        let dump = succeed(&mut self.tool("pg_dump"));
+        let is_noise = |line: &str| line.starts_with("--") || line.contains("restrict ");
+        let lines =
+            dump.lines().filter(|line| !is_noise(line) && !line.contains("SCHEMA public OWNER"));
+        lines.map(String::from).collect()
+    }
+}
+
+#[track_caller]
+fn assert_same(left: &Database, right: &Database) {
+    let (left, right) = (left.contents(), right.contents());
+    assert_eq!(Vec::from_iter(left.symmetric_difference(&right)), Vec::<&String>::new());
+}
+
+#[test]
+fn psql_and_drivers_get_postgresqls_answers() {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let cluster = Cluster::start_with(3, &["--partitions", "8"]);
+    let [theirs, ours] =
+        [Database::of_postgres(&postgres), Database::of_cluster(&cluster)].map(|it| {
+            it.ask(ROLES);
+            it.run(SCHEMA);
+            let output =
+                it.tool("psql").args(["-XAe", "-f", "tests/catalog/questions.sql"]).output();
+            let output = output.unwrap();
+            String::from_utf8([output.stderr, output.stdout].concat()).unwrap()
+        });
+    for (number, (theirs, ours)) in theirs.lines().zip(ours.lines()).enumerate() {
+        assert_eq!(ours, theirs, "in line {number}");
+    }
+    assert_eq!(ours, theirs);
+}
+
+#[test]
+fn a_database_moves_in_and_out_unchanged() {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let cluster = Cluster::start_with(3, &["--partitions", "8"]);
+    let (original, ours) = (Database::of_postgres(&postgres), Database::of_cluster(&cluster));
+    original.ask(ROLES);
+    original.run(SCHEMA);
+    ours.ask(ROLES);
+    for format in ["plain", "custom"] {
+        let (moved, returned) = (ours.create(format), original.create(format));
+        original.copy_to(&moved, format);
+        moved.copy_to(&returned, format);
+        assert_same(&original, &returned);
+    }
+    // What was written here, and not printed by PostgreSQL, means the same there.
+    let returned = original.create("returned");
+    ours.run(SCHEMA);
+    ours.copy_to(&returned, "plain");
+    assert_same(&original, &returned);
+}
+
+#[test]
+fn a_dump_under_load_is_consistent_and_keeps_the_distribution() {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let cluster = Cluster::start_with(3, &["--partitions", "8"]);
+    let source = Database::of_cluster(&cluster);
+    Payments::create_tables(&cluster);
+    source.ask(
+        "CREATE TABLE fares (id int PRIMARY KEY, fare int); SELECT create_reference_table('fares');
+         CREATE TABLE trips (id int PRIMARY KEY, rider int); SELECT create_distributed_table('trips', 'rider');
+         INSERT INTO fares VALUES (1, 150); INSERT INTO trips VALUES (1, 7), (2, 8)",
+    );
+    let (ours, theirs) = (source.create("copy"), Database::of_postgres(&postgres));
+    let payments = Payments::start(&cluster, &[1, 2]);
+    source.copy_to(&ours, "custom");
+    payments.await_more();
+    payments.finish().check_none_failed(&cluster, 0);
+    ours.copy_to(&theirs, "plain");
+
+    let wrong_balances = "SELECT count(*) FROM accounts a WHERE balance <>
+        (SELECT count(*) FILTER (WHERE l.id * 7919 % 97 = a.id) - count(*) FILTER (WHERE l.id % 100 = a.id)
+         FROM ledger l)";
+    assert_eq!(theirs.ask(wrong_balances), "0\n");
+    let all = "SELECT count(*) > 0, count(*), sum(id) FROM ledger; TABLE fares; SELECT sum(rider) FROM trips";
+    assert!(ours.ask(all).starts_with("t|"));
+    assert_eq!(ours.ask(all), theirs.ask(all));
+    let distribution = "SELECT * FROM shardline_tables ORDER BY 1";
+    assert_eq!(ours.ask(distribution), source.ask(distribution));
+}
+
+#[test]
+fn every_system_relation_is_there_or_is_refused_by_name() {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let relations = include_str!("../../sql/src/system/postgres/relations.txt");
+    assert_eq!(
+        Database::of_postgres(&postgres).ask(include_str!("catalog/relations.sql")),
+        relations
+    );
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    for (head, columns) in relations.lines().filter_map(|line| line.split_once(": ")) {
+        let (name, kind) = head.split_once(' ').unwrap();
+        let columns = columns.split(", ").filter_map(|column| column.split(' ').next());
+        let columns = Vec::from_iter(columns.map(|column| format!("\"{column}\""))).join(", ");
+        if let Err(error) = client.batch_execute(&format!("SELECT {columns} FROM {name}")) {
+            let message = error.as_db_error().unwrap().message();
+            let is_catalog_table = kind.starts_with('r') && name.starts_with("pg_catalog");
+            assert!(!is_catalog_table && message.contains("system relation"), "{name}: {message}");
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The system's relations, and what is peculiar to the types of their columns.
+
+use pg_raw_parse::Node;
+use shardline_value::{Coercion, Result, Type};
+
+use super::scope::Name;
+use super::{Binder, Rows, Typed};
+use crate::Column;
+use crate::catalog::{Definition, Oid};
+use crate::plan::{Expr, Op, Operator, Plan};
+use crate::system::{Builtin, SystemTable, TABLES};
+
+/// The columns that every table has in PostgreSQL.
+pub const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
+
+impl Binder<'_> {
+    pub(super) fn system_rows(&mut self, position: usize) -> Result<Rows> {
+        let table = &TABLES[position];
+        let columns = table.columns.iter().map(|&(name, ty)| Column { name: name.into(), ty });
+        let columns: Vec<_> = columns.collect();
+        let Some(query) = table.query() else {
+            return Ok(Rows {
+                plan: Plan::leaf(Operator::System(position), columns.len()),
+                columns,
+            });
+        };
+        let definition = Definition { source: query.into(), ..Definition::default() };
+        let rows = self.apart(&definition, |binder, root| binder.query(root, &[]))?;
+        if columns.is_empty() {
+            return Ok(rows);
+        }
+        let values = columns.iter().map(|column| {
+            let given =
+                rows.columns.iter().zip(rows.outputs()).find(|(it, _)| it.name == column.name);
+            match given.map(|(_, value)| value) {
+                None => Ok(Expr::NULL),
+                // The standard has words for true and false.
+                Some(value) if value.ty == Type::BOOL && column.ty != Type::BOOL => {
+                    let choices = [true.into(), "YES".into(), false.into(), "NO".into()];
+                    let choices = choices.map(Expr::Constant).into_iter().chain([Expr::NULL]);
+                    Ok(Expr::Apply(Op::Switch, [value.expr].into_iter().chain(choices).collect()))
+                }
+                Some(value) => self.cast(value, column.ty, Coercion::Explicit),
+            }
+        });
+        let values = values.collect::<Result<_>>()?;
+        Ok(Rows { plan: rows.plan.project(values), columns })
+    }
+
+    /// A sequence reads as a table of one row.
+    pub(super) fn sequence_rows(&mut self, id: Oid) -> Rows {
+        let state = Expr::Apply(Op::Builtin(Builtin::SequenceState), vec![Expr::constant(id)]);
+        let columns =
+            SystemTable::SEQUENCE_COLUMNS.map(|(name, ty)| Column { name: name.into(), ty });
+        Rows {
+            plan: Plan::unpack(Expr::Apply(Op::Array, vec![state]), columns.len()),
+            columns: columns.into(),
+        }
+    }
+
+    /// `name[n]`, which counts from 0.
+    pub(super) fn letter_of(&mut self, name: Typed, position: Node) -> Result<Typed> {
+        let position = self.expression(position)?;
+        let parts = vec![name, self.plus(position, 1)?, Typed::new(Expr::constant(1), Type::INT4)];
+        let letter = self.scalar_function("substr", parts)?;
+        Ok(Typed::new(self.cast(letter, Type::CHAR, Coercion::Explicit)?, Type::CHAR))
+    }
+
+    pub(super) fn plus(&mut self, value: Typed, amount: i32) -> Result<Typed> {
+        self.binary("+", value, Typed::new(Expr::constant(amount), Type::INT4))
+    }
+
+    /// The same value, or its text if that cannot be written without the schema.
+    pub(super) fn as_shown(&mut self, value: Typed) -> Result<Typed> {
+        match shown_type(value.ty) {
+            ty if ty == value.ty => Ok(value),
+            ty => Ok(Typed::new(self.cast(value, ty, Coercion::Explicit)?, ty)),
+        }
+    }
+
+    /// The same for rows that are about to be written out, to a client or in a message.
+    pub fn rows_as_shown(&mut self, mut rows: Rows) -> Result<Rows> {
+        if rows.columns.iter().all(|column| shown_type(column.ty) == column.ty) {
+            return Ok(rows);
+        }
+        let values = rows.outputs().map(|value| Ok(self.as_shown(value)?.expr));
+        let values = values.collect::<Result<_>>()?;
+        rows.columns.iter_mut().for_each(|column| column.ty = shown_type(column.ty));
+        Ok(Rows { plan: rows.plan.project(values), ..rows })
+    }
+
+    /// A cast that needs the schema, as between text and `regclass`, or one from a vector to text.
+    pub(super) fn system_cast(&mut self, value: &Typed, to: Type) -> Result<Option<Expr>> {
+        let ([from_one, to_one], from) =
+            ([value.ty, to].map(|it| it.element().unwrap_or(it)), value.ty);
+        if from.is_vector() && to.is_string() {
+            let parts = vec![value.clone(), Typed::new(Expr::constant(" "), Type::TEXT)];
+            return Ok(Some(self.scalar_function("array_to_string", parts)?.expr));
+        }
+        let (name, taken) = if has_names(to_one) && (from_one.is_string() || from == Type::UNKNOWN)
+        {
+            (format!("{}in", to_one.name()), Type::TEXT)
+        } else if has_names(from_one) && to_one.is_string() {
+            (format!("{}out", from_one.name()), from_one)
+        } else {
+            return Ok(None);
+        };
+        let Some(function) = Builtin::named(&name).pop() else {
+            crate::refuse!("reading the type {to_one} from text")
+        };
+        // Such a function is applied to each element of an array.
+        let is_array = if taken == Type::TEXT { to } else { from }.element().is_some();
+        let shaped = |ty: Type| if is_array { ty.array() } else { ty };
+        let argument = self.cast(value.clone(), shaped(taken), Coercion::Explicit)?;
+        let call = Expr::Apply(Op::Builtin(function.builtin), vec![argument]);
+        self.cast(Typed::new(call, shaped(function.result)), to, Coercion::Explicit).map(Some)
+    }
+}
+
+/// Whether it is a type such as `regclass`, whose values are OIDs and whose text is names.
+pub fn has_names(ty: Type) -> bool {
+    ty.is_oid() && ty != Type::OID
+}
+
+/// Whether a function that takes any type, as `format` does, would print an OID in place of a name.
+pub fn prints_names(parameters: &[Type], result: Type) -> bool {
+    let prints = result.is_string() || [Type::JSON, Type::JSONB].contains(&result);
+    prints && parameters.iter().any(|&ty| has_names(ty.element().unwrap_or(ty)))
+}
+
+fn shown_type(ty: Type) -> Type {
+    match ty.element() {
+        _ if has_names(ty) || ty.is_vector() => Type::TEXT,
+        Some(element) if has_names(element) => Type::TEXT.array(),
+        _ => ty,
+    }
+}
+
+/// `tableoid`, if this is the first column of a system table. It is NULL where the row is missing.
+pub fn table_oid(first: &Name) -> Option<Typed> {
+    let (table, _) = first.origin.filter(|&(table, at)| table.is_built_in() && at == 0)?;
+    let is_missing = Expr::Apply(Op::IsNull, vec![first.value.expr.clone()]);
+    let oid = Expr::Apply(Op::Case, vec![is_missing, Expr::NULL, Expr::constant(table)]);
+    Some(Typed::new(oid, Type::OID))
+}

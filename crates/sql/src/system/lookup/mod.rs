@@ -1,0 +1,216 @@
+//! The functions by which clients look things up in the catalog.
+
+mod describe;
+mod names;
+mod privileges;
+
+use std::sync::LazyLock;
+
+use shardline_value::{Result, Type, Value};
+
+use super::definition;
+use super::pg_catalog::object_in;
+use crate::Column;
+use crate::catalog::{Database, Oid, Routine, Schema};
+
+/// A function of its arguments and the schema. It gives NULL for an object that does not exist.
+pub struct Lookup {
+    pub name: &'static str,
+    pub arguments: &'static [Type],
+    pub result: Type,
+    pub body: fn(&Call) -> Result<Value>,
+}
+
+pub struct Call<'a> {
+    pub database: &'a Database,
+    pub role: Oid,
+    pub arguments: &'a [Value],
+}
+
+const TEXTS: Type = Type::TEXT.array();
+const NAMES: Type = Type::NAME.array();
+/// Stands for an array of rows, whose columns are in [`set_columns`].
+const ROWS: Type = Type::VOID.array();
+
+macro_rules! lookups {
+    ($call:ident; $($($name:ident($($argument:ident),*))|+ -> $result:ident = $body:expr;)*) => {&[$($(Lookup {
+        name: stringify!($name),
+        arguments: &[$(types::$argument),*],
+        result: types::$result,
+        body: |#[allow(unused_variables)] $call| Ok(Value::from($body)),
+    }),+),*]};
+}
+
+mod types {
+    pub(super) use super::{NAMES, ROWS, TEXTS};
+
+    macro_rules! scalars {
+        ($($name:ident)*) => {$(pub const $name: super::Type = super::Type::$name;)*};
+    }
+    scalars!(BOOL CHAR INT2 INT4 INT8 NAME NUMERIC OID OIDVECTOR TEXT);
+    scalars!(REGCLASS REGNAMESPACE REGPROC REGPROCEDURE REGROLE REGTYPE);
+}
+
+static LOOKUPS: &[Lookup] = lookups! {
+    call;
+    version() -> TEXT = concat!("PostgreSQL 15.0 (Shardline ", env!("CARGO_PKG_VERSION"), ")");
+    current_database() -> NAME = call.schema().database_name();
+    current_schema() -> NAME = call.schema().current_namespace().map(|id| call.schema().namespace_name(id));
+    current_schemas(BOOL) -> NAMES = call.current_schemas();
+    pg_encoding_to_char(INT4) | pg_client_encoding() | getdatabaseencoding() -> NAME = "UTF8";
+    pg_char_to_encoding(NAME) -> INT4 = if call.text(0).eq_ignore_ascii_case("utf8") { 6 } else { -1 };
+    pg_is_in_recovery() | pg_relation_is_publishable(OID) -> BOOL = false;
+    pg_is_other_temp_schema(OID) -> BOOL =
+        call.schema().temporaries.contains_key(&call.oid()) && call.schema().temporary != Some(call.oid());
+    pg_my_temp_schema() -> OID = call.schema().temporary.unwrap_or_default();
+    pg_tablespace_location(OID) -> TEXT = "";
+    pg_tablespace_size(OID) -> INT8 = Value::Null;
+    pg_partition_tree(REGCLASS) -> ROWS = Value::Null;
+    pg_get_keywords() -> ROWS = describe::keywords();
+    pg_options_to_table(TEXTS) -> ROWS = call.options();
+    pg_size_pretty(INT8) | pg_size_pretty(NUMERIC) -> TEXT = call.pretty_size();
+
+    pg_table_is_visible(OID) | pg_function_is_visible(OID) | pg_type_is_visible(OID) -> BOOL = call.is_visible();
+    pg_collation_is_visible(OID) | pg_opclass_is_visible(OID) | pg_opfamily_is_visible(OID)
+        | pg_operator_is_visible(OID) | pg_conversion_is_visible(OID) | pg_statistics_obj_is_visible(OID)
+        | pg_ts_config_is_visible(OID) | pg_ts_dict_is_visible(OID) | pg_ts_parser_is_visible(OID)
+        | pg_ts_template_is_visible(OID) -> BOOL = true;
+
+    regclassin(TEXT) -> REGCLASS = call.relation(0)?;
+    regtypein(TEXT) -> REGTYPE = call.type_oid(0)?;
+    regprocin(TEXT) -> REGPROC = call.routine_by_name()?;
+    regprocedurein(TEXT) -> REGPROCEDURE = call.routine_by_signature(0)?;
+    regnamespacein(TEXT) -> REGNAMESPACE = call.namespace_oid()?;
+    regrolein(TEXT) -> REGROLE = call.role_oid()?;
+    to_regclass(TEXT) -> REGCLASS = call.relation(0).ok();
+    to_regtype(TEXT) -> REGTYPE = call.type_oid(0).ok();
+    to_regproc(TEXT) -> REGPROC = call.routine_by_name().ok();
+    to_regprocedure(TEXT) -> REGPROCEDURE = call.routine_by_signature(0).ok();
+    to_regnamespace(TEXT) -> REGNAMESPACE = call.namespace_oid().ok();
+    to_regrole(TEXT) -> REGROLE = call.role_oid().ok();
+    regclassout(OID) -> TEXT = call.named(call.relation_name());
+    regtypeout(OID) -> TEXT = call.named(call.ty().map(|ty| call.type_name(ty)));
+    regprocout(OID) -> TEXT = call.named(call.routine_name());
+    regprocedureout(OID) -> TEXT = call.named(call.routine_signature());
+    regnamespaceout(OID) -> TEXT = call.named(call.namespace_name());
+    regroleout(OID) -> TEXT = call.named(call.role_name().map(|it| shardline_value::quote_identifier(it).into()));
+    regoperatorout(OID) -> TEXT = call.named(None);
+    format_type(OID, INT4) -> TEXT = call.formatted_type();
+    oidvectortypes(OIDVECTOR) -> TEXT = call.type_list();
+    pg_get_userbyid(OID) -> NAME =
+        call.role_name().map_or_else(|| format!("unknown (OID={})", call.oid().0), String::from);
+    pg_describe_object(OID, OID, INT4) -> TEXT =
+        object_in(call.schema(), call.oid(), call.oid_at(1), call.int(2).unwrap_or_default())
+            .and_then(|object| call.schema().describe(object));
+
+    obj_description(OID) | obj_description(OID, NAME) | shobj_description(OID, NAME)
+        | col_description(OID, INT4) -> TEXT = call.comment();
+    pg_get_expr(TEXT, OID) | pg_get_expr(TEXT, OID, BOOL) -> TEXT = call.expression();
+    pg_get_triggerdef(OID) | pg_get_triggerdef(OID, BOOL) | pg_get_partkeydef(OID)
+        | pg_get_partition_constraintdef(OID) | pg_get_statisticsobjdef(OID)
+        | pg_get_statisticsobjdef_columns(OID) -> TEXT = Value::Null;
+    pg_get_indexdef(OID) | pg_get_indexdef(OID, INT4, BOOL) -> TEXT = call.index_definition();
+    pg_get_constraintdef(OID) | pg_get_constraintdef(OID, BOOL) -> TEXT = call.constraint_definition();
+    pg_get_viewdef(OID) | pg_get_viewdef(OID, BOOL) | pg_get_viewdef(OID, INT4) | pg_get_viewdef(TEXT)
+        | pg_get_viewdef(TEXT, BOOL) -> TEXT = call.view_definition()?;
+    pg_get_ruledef(OID) | pg_get_ruledef(OID, BOOL) -> TEXT = call.rule_definition()?;
+    pg_get_functiondef(OID) -> TEXT = call.of_routine(|schema, it| Some(definition::of_routine(schema, it)));
+    pg_get_function_sqlbody(OID) -> TEXT = call.of_routine(definition::of_bound_body);
+    pg_get_function_result(OID) -> TEXT = call.of_routine(definition::of_result);
+    pg_get_function_arguments(OID) -> TEXT =
+        call.of_routine(|schema, it| Some(definition::of_arguments(schema, it, true)));
+    pg_get_function_identity_arguments(OID) -> TEXT =
+        call.of_routine(|schema, it| Some(definition::of_arguments(schema, it, false)));
+    pg_get_function_arg_default(OID, INT4) -> TEXT = call.parameter_default();
+    pg_index_column_has_property(REGCLASS, INT4, TEXT) -> BOOL = call.element_property();
+    pg_relation_is_updatable(REGCLASS, BOOL) -> INT4 = if call.is_table() { 4 | 8 | 16 } else { 0 };
+    pg_column_is_updatable(REGCLASS, INT2, BOOL) -> BOOL = call.is_table();
+
+    _pg_char_max_length(OID, INT4) -> INT4 = call.length_limit();
+    _pg_char_octet_length(OID, INT4) -> INT4 = call.octet_limit();
+    _pg_numeric_precision(OID, INT4) -> INT4 = call.digits().and_then(|it| it.precision);
+    _pg_numeric_precision_radix(OID, INT4) -> INT4 = call.digits().map(|it| it.radix);
+    _pg_numeric_scale(OID, INT4) -> INT4 = call.digits().and_then(|it| it.scale);
+    _pg_datetime_precision(OID, INT4) -> INT4 = call.second_digits();
+    _pg_interval_type(OID, INT4) -> TEXT = call.interval_fields();
+
+    acldefault(CHAR, OID) -> TEXTS = call.default_acl();
+    aclexplode(TEXTS) -> ROWS = call.exploded_acl();
+    pg_has_role(NAME, TEXT) | pg_has_role(OID, TEXT) | pg_has_role(NAME, NAME, TEXT)
+        | pg_has_role(NAME, OID, TEXT) | pg_has_role(OID, NAME, TEXT) | pg_has_role(OID, OID, TEXT)
+        -> BOOL = call.has_role()?;
+};
+
+/// The `has_…_privilege` functions. Each takes a role or not, and names or OIDs.
+static PRIVILEGE_LOOKUPS: LazyLock<Vec<Lookup>> = LazyLock::new(privileges::lookups);
+
+pub fn all() -> impl Iterator<Item = &'static Lookup> {
+    LOOKUPS.iter().chain(&*PRIVILEGE_LOOKUPS)
+}
+
+pub fn get(position: usize) -> &'static Lookup {
+    LOOKUPS.get(position).unwrap_or_else(|| &PRIVILEGE_LOOKUPS[position - LOOKUPS.len()])
+}
+
+/// The columns of a lookup that returns rows.
+pub fn set_columns(name: &str) -> Option<Vec<Column>> {
+    use types::*;
+    let columns: &[(&str, Type)] = match name {
+        "pg_get_keywords" => &[
+            ("word", TEXT),
+            ("catcode", CHAR),
+            ("barelabel", BOOL),
+            ("catdesc", TEXT),
+            ("baredesc", TEXT),
+        ],
+        "pg_options_to_table" => &[("option_name", TEXT), ("option_value", TEXT)],
+        "pg_partition_tree" => {
+            &[("relid", REGCLASS), ("parentrelid", REGCLASS), ("isleaf", BOOL), ("level", INT4)]
+        }
+        "aclexplode" => {
+            &[("grantor", OID), ("grantee", OID), ("privilege_type", TEXT), ("is_grantable", BOOL)]
+        }
+        _ => return None,
+    };
+    Some(columns.iter().map(|&(name, ty)| Column { name: name.into(), ty }).collect())
+}
+
+fn array<T: Into<Value>>(values: impl IntoIterator<Item = T>) -> Value {
+    Value::Array(values.into_iter().map(Into::into).collect())
+}
+
+impl From<Oid> for Value {
+    fn from(id: Oid) -> Value {
+        Value::Int(id.0.into())
+    }
+}
+
+impl Call<'_> {
+    fn schema(&self) -> &Schema {
+        &self.database.schema
+    }
+
+    fn text(&self, position: usize) -> &str {
+        self.arguments[position].as_str().unwrap_or_default()
+    }
+
+    fn texts(&self) -> impl Iterator<Item = &str> {
+        self.arguments[0].as_array().unwrap_or_default().iter().filter_map(Value::as_str)
+    }
+
+    fn int(&self, position: usize) -> Option<i64> {
+        self.arguments.get(position)?.as_int()
+    }
+
+    fn oid_at(&self, position: usize) -> Oid {
+        Oid(self.int(position).unwrap_or_default() as u32)
+    }
+
+    fn oid(&self) -> Oid {
+        self.oid_at(0)
+    }
+
+    fn of_routine(&self, part: fn(&Schema, &Routine) -> Option<String>) -> Option<String> {
+        part(self.schema(), self.schema().routines.get(&self.oid())?)
+    }
+}

@@ -1,0 +1,189 @@
+//! From names to OIDs and back, as the `reg` types do.
+
+use shardline_value::{PostgresRoutine, Result, Type, Value, quote_identifier};
+
+use super::{Call, array};
+use crate::access::no_such_role;
+use crate::bind::Binder;
+use crate::catalog::{Oid, PG_CATALOG, named_by};
+use crate::parse::QualifiedName;
+use crate::parse::lexer::Lexer;
+use crate::system::{TABLES, find_table, table_with_oid};
+use crate::{bail, error};
+
+impl Call<'_> {
+    /// The object that an argument means: by its OID, by that as text, or by a name for `find`.
+    pub(super) fn object(&self, at: usize, find: impl FnOnce(&str) -> Result<Oid>) -> Result<Oid> {
+        match self.arguments[at].as_str() {
+            None => Ok(self.oid_at(at)),
+            Some("-") => Ok(Oid(0)),
+            Some(text) => text.parse().map(Oid).or_else(|_| find(text)),
+        }
+    }
+
+    /// An OID that names nothing is shown as its number.
+    pub(super) fn named(&self, name: Option<String>) -> String {
+        name.unwrap_or_else(|| match self.oid().0 {
+            0 => "-".into(),
+            number => number.to_string(),
+        })
+    }
+
+    pub(super) fn current_schemas(&self) -> Value {
+        let path = self.schema().path.0.iter().map(String::as_str);
+        let adds_implicit = self.arguments[0].as_bool() == Some(true);
+        let implicit =
+            (adds_implicit && path.clone().all(|it| it != PG_CATALOG)).then_some(PG_CATALOG);
+        array(implicit.into_iter().chain(path))
+    }
+
+    pub(super) fn is_visible(&self) -> Option<bool> {
+        let (schema, id) = (self.schema(), self.oid());
+        if let Some(table) = table_with_oid(id) {
+            let is_on_path = schema.path.0.iter().any(|name| name == table.schema);
+            return Some(table.schema == PG_CATALOG || is_on_path);
+        }
+        if let Some(named) =
+            self.ty().and_then(named_by).filter(|_| schema.relation_name(id).is_none())
+        {
+            return Some(schema.find_type(schema.kind_and_name(named).1.into()) == Some(named));
+        }
+        let is_built_in = || self.ty().is_some() || PostgresRoutine::with_oid(id.0).is_some();
+        let own = schema.namespace_of(id).map(|_| schema.is_visible(id));
+        own.or_else(|| is_built_in().then_some(true))
+    }
+
+    pub(super) fn relation(&self, at: usize) -> Result<Oid> {
+        let find = |name: QualifiedName| match find_table(name.namespace, name.name) {
+            Some(position) => Ok(TABLES[position].id),
+            None => self.schema().relation_named(name),
+        };
+        self.object(at, |text| QualifiedName::within(text, find))
+    }
+
+    pub(super) fn relation_name(&self) -> Option<String> {
+        match table_with_oid(self.oid()) {
+            Some(table) if self.is_visible() == Some(true) => Some(table.name.into()),
+            Some(table) => Some(format!("{}.{}", table.schema, table.name)),
+            None => self.schema().relation_name(self.oid()).map(|_| self.schema().show(self.oid())),
+        }
+    }
+
+    fn type_named(&self, text: &str) -> Result<Type> {
+        Binder::new(self.database, Vec::new()).type_in(text)
+    }
+
+    pub(super) fn type_oid(&self, at: usize) -> Result<Oid> {
+        self.object(at, |text| Ok(Oid(self.type_named(text)?.declared_oid())))
+    }
+
+    fn type_with_oid(&self, id: i64) -> Option<Type> {
+        self.schema().type_with_oid(id as u32)
+    }
+
+    /// The type with the first argument's OID, and with the second as its modifier.
+    pub(super) fn ty(&self) -> Option<Type> {
+        let modifier = self.int(1).map_or(-1, |modifier| modifier.max(-1) as i32);
+        let ty = self.type_with_oid(self.int(0)?)?;
+        Some(if ty.domain().is_some() { ty } else { ty.with_modifier(modifier) })
+    }
+
+    pub(super) fn type_name(&self, ty: Type) -> String {
+        self.schema().type_name(ty)
+    }
+
+    pub(super) fn formatted_type(&self) -> String {
+        match self.ty() {
+            // Plain `character` would be read back as `character(1)`.
+            Some(Type::BPCHAR) if self.int(1).is_some() => "bpchar".into(),
+            Some(ty) if ty == Type::BPCHAR.array() && self.int(1).is_some() => "bpchar[]".into(),
+            Some(ty) => self.type_name(ty),
+            None if self.oid().0 == 0 => "-".into(),
+            None => "???".into(),
+        }
+    }
+
+    pub(super) fn type_list(&self) -> String {
+        let oids =
+            self.arguments[0].as_array().unwrap_or_default().iter().filter_map(Value::as_int);
+        let names =
+            oids.map(|id| self.type_with_oid(id).map_or("???".into(), |ty| self.type_name(ty)));
+        names.collect::<Vec<_>>().join(", ")
+    }
+
+    pub(super) fn routine_by_name(&self) -> Result<Oid> {
+        self.object(0, |text| {
+            let (own, built_in) = QualifiedName::within(text, |name| {
+                Ok((self.schema().routines_named(name), PostgresRoutine::named(name.name)))
+            })?;
+            match (&own[..], built_in) {
+                ([only], None) => Ok(only.id),
+                ([], Some(builtin)) if !builtin.is_overloaded() => Ok(Oid(builtin.oid)),
+                ([], None) => bail!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"),
+                _ => bail!(AMBIGUOUS_FUNCTION, "more than one function named \"{text}\""),
+            }
+        })
+    }
+
+    /// Reads `name(type, …)`.
+    pub(super) fn routine_by_signature(&self, at: usize) -> Result<Oid> {
+        self.object(at, |text| {
+            let (mut depth, mut cuts) = (0, Vec::new());
+            for token in Lexer::new(text) {
+                let was = depth;
+                depth += token.nesting();
+                if was.min(depth) == 0 && was != depth || depth == 1 && token.is(",") {
+                    cuts.push(token.start);
+                }
+            }
+            let [open, _, ..] = cuts[..] else {
+                bail!(INVALID_TEXT_REPRESENTATION, "expected a list of types in parentheses")
+            };
+            let names = cuts.windows(2).map(|cut| text[cut[0] + 1..cut[1]].trim());
+            let types = names.filter(|name| !name.is_empty()).map(|name| self.type_named(name));
+            let types = types.map(|ty| ty.map(Type::as_parameter)).collect::<Result<Vec<_>>>()?;
+            QualifiedName::within(&text[..open], |name| {
+                let mut own = self.schema().routines_named(name).into_iter();
+                let own = own.find(|routine| routine.signature() == types).map(|it| it.id);
+                own.or(PostgresRoutine::named(name.name).map(|built_in| Oid(built_in.oid)))
+                    .ok_or_else(|| error!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"))
+            })
+        })
+    }
+
+    pub(super) fn routine_name(&self) -> Option<String> {
+        match self.schema().routines.get(&self.oid()) {
+            Some(routine) => Some(self.schema().show(routine.id)),
+            None => Some(quote_identifier(PostgresRoutine::with_oid(self.oid().0)?.name).into()),
+        }
+    }
+
+    pub(super) fn routine_signature(&self) -> Option<String> {
+        let types = self.schema().routines.get(&self.oid())?.signature();
+        let types: Vec<_> = types.into_iter().map(|ty| self.type_name(ty)).collect();
+        Some(format!("{}({})", self.routine_name()?, types.join(",")))
+    }
+
+    pub(super) fn namespace_oid(&self) -> Result<Oid> {
+        self.object(0, |text| {
+            QualifiedName::within(text, |it| self.schema().namespace_named(it.name))
+        })
+    }
+
+    pub(super) fn namespace_name(&self) -> Option<String> {
+        let name = Some(self.schema().namespace_name(self.oid())).filter(|name| !name.is_empty());
+        name.map(|name| quote_identifier(name).into())
+    }
+
+    pub(super) fn role_named(&self, name: &str) -> Result<Oid> {
+        self.schema().access.roles.get(name).map(|role| role.id).ok_or_else(|| no_such_role(name))
+    }
+
+    pub(super) fn role_oid(&self) -> Result<Oid> {
+        self.object(0, |text| QualifiedName::within(text, |it| self.role_named(it.name)))
+    }
+
+    pub(super) fn role_name(&self) -> Option<&str> {
+        Some(self.schema().access.role(self.oid())?.0)
+    }
+}

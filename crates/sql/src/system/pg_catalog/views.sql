@@ -1,0 +1,58 @@
+-- PostgreSQL's views over its catalog. Each has PostgreSQL's columns; those not named here are NULL.
+
+CREATE VIEW pg_tables AS
+SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner,
+    relhasindex AS hasindexes, relhasrules AS hasrules, relhastriggers AS hastriggers,
+    relrowsecurity AS rowsecurity
+FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
+WHERE relkind IN ('r', 'p');
+
+CREATE VIEW pg_views AS
+SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
+    pg_get_viewdef(c.oid) AS definition
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+WHERE relkind = 'v';
+
+CREATE VIEW pg_indexes AS
+SELECT nspname AS schemaname, t.relname AS tablename, i.relname AS indexname,
+    pg_get_indexdef(indexrelid) AS indexdef
+FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class t ON t.oid = indrelid
+    JOIN pg_namespace n ON n.oid = t.relnamespace;
+
+CREATE VIEW pg_sequences AS
+SELECT nspname AS schemaname, relname AS sequencename, pg_get_userbyid(relowner) AS sequenceowner,
+    seqtypid AS data_type, seqstart AS start_value, seqmin AS min_value, seqmax AS max_value,
+    seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size,
+    CASE WHEN has_sequence_privilege(seqrelid, 'SELECT, USAGE')
+        THEN pg_sequence_last_value(seqrelid) END AS last_value
+FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = relnamespace;
+
+CREATE VIEW pg_user AS
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
+    rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd,
+    rolconfig AS useconfig
+FROM pg_roles
+WHERE rolcanlogin;
+
+CREATE VIEW pg_shadow AS
+SELECT usename, usesysid, usecreatedb, usesuper, userepl, usebypassrls, rolpassword AS passwd, useconfig
+FROM pg_user JOIN pg_authid ON oid = usesysid;
+
+CREATE VIEW pg_group AS
+SELECT rolname AS groname, oid AS grosysid,
+    ARRAY(SELECT member FROM pg_auth_members WHERE roleid = oid) AS grolist
+FROM pg_roles
+WHERE NOT rolcanlogin;
+
+-- No statistics are gathered, so these only list the tables and the indexes.
+CREATE VIEW pg_stat_user_tables AS
+SELECT c.oid AS relid, nspname AS schemaname, relname
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+WHERE relkind = 'r' AND nspname <> 'pg_catalog';
+
+CREATE VIEW pg_statio_user_tables AS
+SELECT relid, schemaname, relname FROM pg_stat_user_tables;
+
+CREATE VIEW pg_stat_user_indexes AS
+SELECT relid, indexrelid, schemaname, t.relname, i.relname AS indexrelname
+FROM pg_stat_user_tables t JOIN pg_index ON indrelid = relid JOIN pg_class i ON i.oid = indexrelid;

@@ -31,6 +31,8 @@ needs neither ([`budget.rs`](../crates/fiber/src/budget.rs)).
 
 - **Within the budget is not enough.** A text of a gigabyte is copied in one piece, which held a node for 1.0 s, and freeing a plan
   of a gigabyte held it for 0.44 s. So one call's result has a limit, and planning has its own share of the budget.
+- **Small allowances add up.** With 8 MiB each unchecked, the pieces of one query in 256 partitions could take 2 GiB. Now only
+  256 KiB goes unchecked.
 - **The plan cache was a way round it.** It weighed a plan by its text, and `TABLE v` can stand for any amount. It now weighs what
   the budget measured.
 - **A fiber may yield while it unwinds**, to free its rows in slices. `thread::panicking` is then true for everybody, so each

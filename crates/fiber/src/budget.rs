@@ -9,8 +9,11 @@ use std::cell::Cell;
 
 use crate::{guard, meter};
 
-/// Allowed even on a full node, so that its rows can still be read and deleted.
-const ALLOWANCE: isize = 8 << 20;
+/// Always allowed, and so never looked into.
+const ALLOWANCE: isize = 256 << 10;
+/// Asking for the headroom is a system call. A statement asks when it has grown by its allowance,
+/// and after so many checkpoints, since memory that it has reserved is taken only when touched.
+const CHECKPOINTS_BETWEEN_LOOKS: u32 = 32;
 /// Allowed on any node. Copying or freeing much more would stall it.
 const CEILING: isize = 2 << 30;
 
@@ -56,6 +59,8 @@ pub struct Budget {
     cap: Option<isize>,
     /// The most headroom that there has been since it passed its allowance.
     best_headroom: Option<isize>,
+    held_at_last_look: isize,
+    checkpoints_since_look: u32,
 }
 
 impl Budget {
@@ -73,6 +78,13 @@ impl Budget {
             self.best_headroom = None;
             return None;
         }
+        self.checkpoints_since_look += 1;
+        if self.held < self.held_at_last_look + ALLOWANCE
+            && self.checkpoints_since_look < CHECKPOINTS_BETWEEN_LOOKS
+        {
+            return None;
+        }
+        (self.held_at_last_look, self.checkpoints_since_look) = (self.held, 0);
         let (mut held, mut limit) = (self.held, CEILING);
         if let Some(headroom) = HEADROOM.get().map(|headroom| headroom()) {
             let best = self.best_headroom.map_or(headroom, |best| best.max(headroom));

@@ -18,7 +18,8 @@ use shardline_fiber::{
 #[global_allocator]
 static ALLOCATOR: Metered<System> = Metered(System);
 
-const MIB: usize = 1 << 20;
+/// Five fit in the allowance, and ten do not.
+const BLOCK: usize = 32 << 10;
 
 fn poll<F: Future>(future: Pin<&mut F>) -> Poll<F::Output> {
     future.poll(&mut Context::from_waker(Waker::noop()))
@@ -52,8 +53,8 @@ fn spin() {
     }
 }
 
-fn hold(mebibytes: usize) -> Vec<Vec<u8>> {
-    (0..mebibytes).map(|_| black_box(vec![0; MIB])).inspect(|_| step(1)).collect()
+fn hold(blocks: usize) -> Vec<Vec<u8>> {
+    (0..blocks).map(|_| black_box(vec![0; BLOCK])).inspect(|_| step(BLOCK)).collect()
 }
 
 fn is_out_of_memory<T>(result: Result<T, Failure>) -> bool {
@@ -86,7 +87,7 @@ fn a_call_on_a_worker_does_not_block_the_thread() {
 
 #[test]
 fn an_interrupt_unwinds_only_the_innermost_guard() {
-    let work = async { (guard(spin), step(MIB)).0 };
+    let work = async { (guard(spin), step(BLOCK)).0 };
     let result = finish(run(Box::pin(work), async |_| Some(Interrupt::TimedOut)));
     assert_eq!(result, Ok(Err(Failure::Interrupted(Interrupt::TimedOut))));
 }
@@ -139,9 +140,9 @@ fn workers_and_nested_fibers_draw_on_one_budget() {
 
 #[test]
 fn a_part_of_a_statement_can_be_measured_and_capped() {
-    let kept = guarded(|| (measure(3 * MIB, || (drop(hold(2)), hold(1))).1, hold(5))).unwrap().0;
-    assert_eq!(kept / MIB, 1);
-    assert!(is_out_of_memory(guarded(|| measure(3 * MIB, || measure(9 * MIB, || hold(5))))));
+    let kept = guarded(|| (measure(3 * BLOCK, || (drop(hold(2)), hold(1))).1, hold(5))).unwrap().0;
+    assert_eq!(kept / BLOCK, 1);
+    assert!(is_out_of_memory(guarded(|| measure(3 * BLOCK, || measure(9 * BLOCK, || hold(5))))));
 }
 
 #[test]

@@ -68,7 +68,8 @@ fn a_greedy_statement_stays_within_the_memory_limit_and_gives_it_back() {
     let limit = format!("{MEMORY_LIMIT_MIB}MiB");
     let cluster = Cluster::start_with(1, &["--", "--memory-limit", &limit]);
     let mut client = cluster.connect(0);
-    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, filler text); INSERT INTO t SELECT generate_series(100, 2000)";
+    client.batch_execute(setup).unwrap();
     let views =
         (1..40).map(|n| format!("v{n}(x) AS NOT MATERIALIZED (SELECT x || x FROM v{})", n - 1));
     let views = views.collect::<Vec<_>>().join(",");
@@ -78,14 +79,26 @@ fn a_greedy_statement_stays_within_the_memory_limit_and_gives_it_back() {
         "SELECT n FROM generate_series(1, 1e9::int) n ORDER BY -n".into(),
         "SELECT array_agg(n) FROM generate_series(1, 1e9::int) n".into(),
         "SELECT repeat(n::text, 1000000) FROM generate_series(1, 1e9::int) n".into(),
+        "SELECT repeat('x', 700000 + id) FROM t".into(),
+        "SELECT count(DISTINCT repeat('x', 700000 + id)) FROM t".into(),
+        "UPDATE t SET filler = repeat('x', 700000 + id)".into(),
         "DO $$ BEGIN LOOP RAISE NOTICE '%', repeat('x', 10000); END LOOP; END $$".into(),
     ];
     for (number, sql) in greedy.iter().enumerate() {
         let code = code_of(&mut client, sql);
         assert!(["53200", "54000"].contains(&code.as_str()), "{code} for {sql:.80}");
-        assert!(memory(&cluster, 0, "VmHWM") <= MEMORY_LIMIT_MIB, "{sql:.80}");
+        let peak = memory(&cluster, 0, "VmHWM");
+        assert!(peak <= MEMORY_LIMIT_MIB, "{peak} MiB for {sql:.80}");
         client.batch_execute(&format!("INSERT INTO t VALUES ({number})")).unwrap();
     }
+    std::thread::scope(|scope| {
+        for mut client in (0..50).map(|_| cluster.connect(0)) {
+            let sql = &greedy[4];
+            scope.spawn(move || assert_eq!(code_of(&mut client, sql), "53200"));
+        }
+    });
+    let peak = memory(&cluster, 0, "VmHWM");
+    assert!(peak <= MEMORY_LIMIT_MIB, "{peak} MiB for many at once");
     eventually("the memory is given back", || memory(&cluster, 0, "VmRSS") < MEMORY_LIMIT_MIB / 3);
 }
 

@@ -28,6 +28,9 @@ const CALM_AGAIN: u32 = 25;
 /// One that has been busy waits longer, since its next burst would pay for every page again.
 const CALM_ONCE_GROWN: u32 = 50;
 const LARGE: u64 = 512 << 20;
+/// What statements may share even on a node that is full of rows, so that those can be read and
+/// deleted. One that takes more is big.
+const WORKING_BYTES: u64 = 16 << 20;
 /// How many checks after a big statement its memory is returned. Its result may outlive it.
 const PURGE_AFTER_CHECKS: [u32; 3] = [1, 5, 25];
 
@@ -45,9 +48,10 @@ pub struct MemoryWatch {
 #[derive(Default)]
 struct Gauge {
     statm: Option<File>,
-    /// What has been freed by deleting rows while over the limit, and can be used again.
-    holes: AtomicU64,
+    /// Resident memory, when last no statement was asking.
+    at_rest: AtomicU64,
     checks_since_asked: AtomicU32,
+    checks_since_big: AtomicU32,
     is_purging: AtomicBool,
 }
 
@@ -64,7 +68,8 @@ impl MemoryWatch {
     pub fn new(limit: Option<u64>) -> MemoryWatch {
         let limit = limit.or_else(|| Some(available()? / 5 * 4)).unwrap_or(u64::MAX);
         let statm = File::open("/proc/self/statm").ok();
-        let gauge = Gauge { statm, checks_since_asked: u32::MAX.into(), ..Gauge::default() };
+        let (checks_since_asked, checks_since_big) = (u32::MAX.into(), u32::MAX.into());
+        let gauge = Gauge { statm, checks_since_asked, checks_since_big, ..Gauge::default() };
         let gauge: &Gauge = Box::leak(Box::new(gauge));
         if gauge.resident().is_some() {
             shardline_fiber::set_headroom(Box::leak(Box::new(move || gauge.headroom(limit))));
@@ -82,13 +87,11 @@ impl MemoryWatch {
     pub fn check(&self, node: &Node, written: WriteNumber) {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         self.stay_small(resident, written);
-        self.gauge.purge_if_due();
-        self.gauge.holes.store(0, Relaxed);
+        self.gauge.tick(resident);
         let short = if resident > limit {
             let rows: u64 = node.status().copies.iter().map(|copy| copy.bytes).sum();
             let rows_at_limit = self.rows_at_limit.get().unwrap_or(rows);
             self.rows_at_limit.set(Some(rows_at_limit));
-            self.gauge.holes.store(rows_at_limit.saturating_sub(rows), Relaxed);
             rows >= rows_at_limit / 10 * 9
         } else {
             self.rows_at_limit.set(None);
@@ -135,14 +138,24 @@ impl MemoryWatch {
 impl Gauge {
     fn headroom(&self, limit: u64) -> isize {
         self.checks_since_asked.store(0, Relaxed);
-        let used = self.resident().unwrap_or(0).saturating_sub(self.holes.load(Relaxed));
-        isize::try_from(limit).unwrap_or(isize::MAX) - used as isize
+        let used = self.resident().unwrap_or(0);
+        let working_limit = self.at_rest.load(Relaxed) + WORKING_BYTES;
+        if used > working_limit {
+            self.checks_since_big.store(0, Relaxed);
+        }
+        // Statements stop short of the limit, so that they do not cause others' writes to be refused.
+        isize::try_from((limit - limit / 8).max(working_limit)).unwrap_or(isize::MAX)
+            - used as isize
     }
 
-    /// Returning a gigabyte takes too long for the node's own thread.
-    fn purge_if_due(&'static self) {
-        let checks = self.checks_since_asked.load(Relaxed);
-        self.checks_since_asked.store(checks.saturating_add(1), Relaxed);
+    fn tick(&'static self, resident: u64) {
+        let count =
+            |checks: &AtomicU32| checks.swap(checks.load(Relaxed).saturating_add(1), Relaxed);
+        if count(&self.checks_since_asked) > PURGE_AFTER_CHECKS[0] {
+            self.at_rest.store(resident, Relaxed);
+        }
+        // Returning a gigabyte takes too long for the node's own thread.
+        let checks = count(&self.checks_since_big);
         if PURGE_AFTER_CHECKS.contains(&checks) && !self.is_purging.swap(true, Relaxed) {
             let purge = || {
                 mimalloc::collect(true);

@@ -50,6 +50,8 @@ struct Gauge {
     statm: Option<File>,
     /// Resident memory, when last no statement was asking.
     at_rest: AtomicU64,
+    /// Resident memory, following a rise only over several seconds.
+    settled: AtomicU64,
     checks_since_asked: AtomicU32,
     checks_since_big: AtomicU32,
     is_purging: AtomicBool,
@@ -144,8 +146,10 @@ impl Gauge {
             self.checks_since_big.store(0, Relaxed);
         }
         // Statements stop short of the limit, so that they do not cause others' writes to be refused.
-        isize::try_from((limit - limit / 8).max(working_limit)).unwrap_or(isize::MAX)
-            - used as isize
+        // Recent growth counts twice: many small pieces of one query may yet be copied all at once.
+        let recent_growth = used.saturating_sub(self.settled.load(Relaxed));
+        let ceiling = (limit - limit / 8).saturating_sub(recent_growth).max(working_limit);
+        isize::try_from(ceiling).unwrap_or(isize::MAX) - used as isize
     }
 
     fn tick(&'static self, resident: u64) {
@@ -154,6 +158,8 @@ impl Gauge {
         if count(&self.checks_since_asked) > PURGE_AFTER_CHECKS[0] {
             self.at_rest.store(resident, Relaxed);
         }
+        let settled = self.settled.load(Relaxed).min(resident);
+        self.settled.store(settled + (resident - settled) / 16, Relaxed);
         // Returning a gigabyte takes too long for the node's own thread.
         let checks = count(&self.checks_since_big);
         if PURGE_AFTER_CHECKS.contains(&checks) && !self.is_purging.swap(true, Relaxed) {

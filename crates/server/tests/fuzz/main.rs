@@ -87,7 +87,7 @@ impl Session<'_> {
         // Prepared statements keep their literals, and give results in binary.
         let result = match self.rng.random() {
             true => self.client.batch_execute(sql),
-            false => self.client.query_typed(sql, &[]).map(drop),
+            false => self.client.query(sql, &[]).map(drop),
         };
         self.findings.statements += 1;
         self.findings.succeeded += usize::from(result.is_ok());

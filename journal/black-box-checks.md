@@ -101,7 +101,7 @@ misses it. No fault did that, since a kill on one machine loses nothing that was
 
 ## Shared commits
 
-Transactions that queue for a row now [commit together](../crates/transaction/src/passengers.rs). The old loads seldom
+Transactions that queue for a row now commit together. The old loads seldom
 queue in that way, so `--beside transfers` sets six clients a node on four rows
 ([`transfers.rs`](../crates/checker/src/transfers.rs)). Each call leaves its turn in both its rows, so the order needs no search. About
 one call in seven fails, is canceled, or repeats a request that may be in the same queue.

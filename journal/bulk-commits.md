@@ -8,7 +8,7 @@ committed: each try stalled its node, failed over, and started again.
 |---|---|---|
 | One record each | 40001 after 15 s, and 425 takeovers | |
 | Applied in slices from the one prepare record; one lock a table | 6.0 s; longest wait 175 ms (debug build) | 40001: the prepare record alone took 370 ms, and then 200 |
-| **Prepared in slices too** ([`bulk.rs`](../crates/transaction/src/bulk.rs)) | 2.4 s; 16 ms | 7.7 s; 58 ms |
+| **Prepared in slices too** (`bulk.rs`) | 2.4 s; 16 ms | 7.7 s; 58 ms |
 
 We also thought of refusing such transactions. But nobody chooses how rows fall: an index on a column with few
 values puts most of its entries in one partition.

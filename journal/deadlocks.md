@@ -100,6 +100,6 @@ with a switch for each rule.
 | If it is waiting for any partition | 59 / 153 | 18 / 82 | 12 / 61 | 20 / 74 |
 | The same, with a third of the grace | 63 / 146 | 21 / 69 | 4 / 26 | 21 / 74 |
 
-We kept the one rule that was never worse ([`deadlock.rs`](../crates/transaction/src/deadlock.rs)). The last rows show what is left to gain where
+We kept the one rule that was never worse (`deadlock.rs`). The last rows show what is left to gain where
 rows are few and the network is quick, and that a grace is the wrong tool there. **A wrong guess:** that a transaction which has
 prepared its only participant waits for nobody. With a crowded row it prepares first and locks its home last.

@@ -16,7 +16,7 @@ about 10,000 fares a second, or 100 machines, while the work on the row itself t
 We had expected to build the shares. What decided against them was the read, ten times a second: recalling the shares
 and granting them again would have left the row unsplit for a fifth of the time. They were not built.
 
-**What we do** ([`funnel.rs`](../crates/replication/src/funnel.rs)). A node that gets more than 14,000 packets a second
+**What we do** ([`funnel.rs`](../crates/replication/src/net/aggregation.rs)). A node that gets more than 14,000 packets a second
 from two dozen others invites them to come through eight hubs. A caller accepts only if it is less than half as busy,
 so a cluster that is evenly loaded never funnels. Messages may be lost or overtaken on any path, so none of this can
 affect an answer.

@@ -15,8 +15,8 @@ any lived to be that old.
 |---|---|
 | Moves wait for every read | Alone, that allows four moves a report, and then ends the reports that began later. |
 | Save a read's locks, as for a prepare | A sync in every partition for each report. |
-| **Leave the pinned trees where they are** ([`view.rs`](../crates/transaction/src/view.rs)) | They never change, so they need no primary. |
-| **The elder goes first** ([`closing.rs`](../crates/transaction/src/closing.rs)) | For all that does hold locks. It makes moves slower. |
+| **Leave the pinned trees where they are** (`view.rs`) | They never change, so they need no primary. |
+| **The elder goes first** (`closing.rs`) | For all that does hold locks. It makes moves slower. |
 
 We took the last two. At first only long reads counted as elders, but a sum inside `BEGIN` takes locks, and starved
 just as before.
@@ -62,7 +62,7 @@ changes taking turns there was no gap. The moves only made each try likelier to 
 | A lock for each table's definition | Avoids most of these conflicts. But every cached plan would have to say what it read. Not built. |
 | The change ends younger transactions in its way | It would fail a long `COPY` that had done nothing wrong. Not built. |
 | Give way at once to one that has run for long, and rest after each try | Built first. Each try still disturbed every partition, and two seeds waited over a second. |
-| **The same without the rests, and begin the next try where the last gave way** ([`everywhere.rs`](../crates/transaction/src/everywhere.rs)) | Until the way is clear, only one partition notices. |
+| **The same without the rests, and begin the next try where the last gave way** (`everywhere.rs`) | Until the way is clear, only one partition notices. |
 
 With both, a transaction that holds nothing keeps its place in the catalog's queue, and a retry waits longer for a partition that is moving.
 The same load on one busy machine, for 30 s, with Kestrel at 1,000 a second beside it; one run each, the first two at the same time:

@@ -39,7 +39,7 @@ huge pages, but only 4 of its 77 MB were: they are allowed from 48 MB on, and th
 Now the heap is moved. Side by side, that took user time from 78 to 68 µs, and from 75 to 67.
 
 The first touch of a huge page was seen to stop a node for 4 to 5 ms, so another thread keeps ahead of the allocator
-([`huge_pages.rs`](../crates/server/src/huge_pages.rs)). The node's own samples in that code fell from 65 to 17, and a
+([`huge_pages.rs`](../crates/server/src/tuning/huge_pages.rs)). The node's own samples in that code fell from 65 to 17, and a
 node of 90 MB grew by 28.
 
 ## Fewer cold lines

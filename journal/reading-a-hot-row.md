@@ -40,7 +40,7 @@ count of moments, so the home knows a moment that each participant had reached b
 before that, `a` might as well have had them all then, and the outcome says so. A read that meets any other commit
 starts again, which holds nobody up, and after eight tries takes the lock, or [later if that would stop thousands](storms.md). No clock is
 involved. The argument is in
-[`glimpse.rs`](../crates/transaction/src/glimpse.rs).
+`glimpse.rs`.
 
 Payments gained no message, hop or record: eight bytes a packet, a moment in the vote and a bit in the outcome.
 

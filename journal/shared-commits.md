@@ -19,7 +19,7 @@ slowest machine of 200 is worse than the usual one by more than that.
 
 Only the last was built. It is group commit again, one level up: what is slow is a round of messages, and a round can carry any number.
 
-**What we do** ([`passengers.rs`](../crates/transaction/src/passengers.rs)). Transfers from one wallet all have its partition as their home,
+**What we do** (`passengers.rs`). Transfers from one wallet all have its partition as their home,
 so they wait in one queue. The one that gets the lock runs its job, and then, before it prepares, runs theirs in the same attempt. To
 the locks and to two-phase commit that is one larger transaction, so neither changed. Each passenger's reply is saved in the decision's
 record under its own request, so sending it again is as safe as before. With no queue there is nobody to pick up, and it costs a look.

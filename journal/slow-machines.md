@@ -9,7 +9,7 @@ rows, and a cluster that is slow all over would only bury itself.
 
 ## Choices
 
-**Each node judges itself** ([`pace.rs`](../crates/replication/src/pace.rs)), and says *quick*, *middling*
+**Each node judges itself** ([`pace.rs`](../crates/replication/src/net/health.rs)), and says *quick*, *middling*
 or *slow* in every echo and report. If peers judged, each would need a history of its own, and the lossy
 node would find all of *them* slow. Its disk is slow when syncs average over 100 ms. Its network is slow when
 echoes average 40 ms more than their best on *every* way to another machine, so distance and one bad peer
@@ -21,7 +21,7 @@ timers run late puts its delays down to being busy: moving a hot row would only 
 
 **By takeover, not by planned moves.** Moves go four at a time and each step waits for the slow node.
 
-**Probation** ([`probation.rs`](../crates/replication/src/probation.rs)). A node without roles looks well.
+**Probation** ([`probation.rs`](../crates/replication/src/cluster/hold_down.rs)). A node without roles looks well.
 So it keeps trying its disk and pinging, and the balancer plans as if it were down until it has been quick
 for 4 s. That doubles with each relapse, up to 32 s. Nobody is put on probation unless most machines are quick.
 
@@ -35,7 +35,7 @@ fifth of each second is left.
 waiter on a quick node ends such a branch unless it has prepared. Refusing its blocks outright would fail those that
 are in nobody's way too.
 
-**One slow link gets a detour** ([`detour.rs`](../crates/replication/src/detour.rs)), since neither end deserves a takeover.
+**One slow link gets a detour** ([`detour.rs`](../crates/replication/src/net/relay.rs)), since neither end deserves a takeover.
 After a late echo, pings are raced by scouts through a third node. After three wins, records and transactions go that way.
 
 ## Measured

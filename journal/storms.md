@@ -25,12 +25,12 @@ One rule is behind all of it: **being late must not make more work.** The waiter
 
 | Change | |
 |---|---|
-| **A turn is bounded** ([`tasks.rs`](../crates/transaction/src/tasks.rs)) | At most 256 new jobs begin in one. An overloaded node echoes, says that it is working, and has a queue instead of a failover. |
-| **Looks are rationed** ([`curiosity.rs`](../crates/replication/src/curiosity.rs)) | A node begins to watch at most 40 others a second, the longest silent first. |
+| **A turn is bounded** (`tasks.rs`) | At most 256 new jobs begin in one. An overloaded node echoes, says that it is working, and has a queue instead of a failover. |
+| **Looks are rationed** ([`curiosity.rs`](../crates/replication/src/net/probe_limiter.rs)) | A node begins to watch at most 40 others a second, the longest silent first. |
 | **So are questions** | None to a node that owes an echo, and eight to a partition in a tenth of a second. Whoever is asked where a partition is remembers it, and tells when that changes. |
 | **A detour needs a clear winner** | The third node's ping must have left in the later half of the time that one's own has been owed. A slow node keeps all equally waiting, so it gets none. |
 | **Callers keep the funnel up** | They watch their own hub, leave it only if the direct way proves better by that same test, and take it along to the successor. |
-| **A reader spares a crowded row** ([`glimpse.rs`](../crates/transaction/src/glimpse.rs)) | With over 500 additions pending it goes on glimpsing, for up to 2 s (8 in the runs below). One that locks shows the row to the others, and later ones wait until it has caught up. |
+| **A reader spares a crowded row** (`glimpse.rs`) | With over 500 additions pending it goes on glimpsing, for up to 2 s (8 in the runs below). One that locks shows the row to the others, and later ones wait until it has caught up. |
 
 That replaced the skipped chases, their threshold of 100 nodes, and the swamped node's list of whom it had invited.
 

@@ -35,7 +35,7 @@ worst tenth of a second, usually 7 to 13.
 All three were needed. With eight partners and eight a turn, the whole cluster drained its backlog as fast as it could, and that was worse.
 The ring with two partners is on main up to `369e08f`.
 
-**The backlog** ([`backlog.rs`](../crates/transaction/src/backlog.rs)) is kept by the node that took over, since only it knows how busy it
+**The backlog** (`backlog.rs`) is kept by the node that took over, since only it knows how busy it
 is. A window at each sender would do nothing on 200 nodes, where each has less than one transaction waiting for a partition. A schedule that
 replays the outage would make everybody wait 0.6 s even in an idle cluster. Neither was built. But a fixed pace is too slow for a hot
 partition, so that schedule is the floor: nobody is kept more than a quarter longer than the oldest was.
@@ -60,7 +60,7 @@ A node that has just been added is idle, and gets rows as fast as before.
 Slowing the copy made us look at what depends on its length, and there was a worse trouble. The [floor](the-floor.md) stands still until a
 partition is copied. The sender undid all the records since in one turn, and the receiver applied them again in one. By our reckoning the
 settlement row's partition, last in a queue of minutes, would have stalled both for seconds and caused the next failover. So the busiest
-partition goes first, and both ends work in slices ([`transfer.rs`](../crates/replication/src/transfer.rs)).
+partition goes first, and both ends work in slices ([`transfer.rs`](../crates/replication/src/replica/transfer.rs)).
 
 **What failed.** On four saturated nodes the gentle pace fell to 4 MB/s, little more than the partitions were writing, and memory grew by 25 MB/s for
 as long as the copy lasted. It is now gentle only until the records that wait come to a sixteenth of the rows.

@@ -100,7 +100,7 @@ became busy during the second round, which spoilt its last runs.
 
 **The allocator** was a surprise, because the profile gave it only 7%. mimalloc goes through all the free blocks of a page before
 it reuses one, so short-lived blocks walk through megabytes and push everything else out of the cache. A stack of freed blocks in
-front of it ([`allocator.rs`](../crates/server/src/allocator.rs)) is the one place where we preferred our own code to a library's.
+front of it ([`allocator.rs`](../crates/server/src/tuning/allocator.rs)) is the one place where we preferred our own code to a library's.
 What was added at the same time (glimpses, fibers, more watchful liveness) has since spent that gain: timed in turn
 with the older commit, the peak has not moved.
 

@@ -1,7 +1,7 @@
 //! Statements that wait to run together, as one job.
 //!
 //! A statement is put off until the client needs an answer. If by then the whole transaction is
-//! here, it goes to its home in one message and is retried there, so its client never sees a
+//! here, it goes to its coordinator in one message and is retried there, so its client never sees a
 //! conflict. Otherwise the statements are one step of a block, driven from this node.
 //!
 //! Messages that follow a waiting statement are answered at once, and its own answer is slipped in
@@ -154,10 +154,10 @@ impl Connection<'_> {
         // A block that holds locks never waits here, since others may be waiting for it.
         let first = !self.transaction.has_run;
         let (client, is_whole) = (&frontend.client, first && then == Then::Commit);
-        let find_home =
-            || frontend.engine.home(&client.catalog(), client.partition_count(), script);
-        let home = is_whole.then(|| self.alarm.during(limit, find_home)).flatten();
-        let queue = home.map(|home| frontend.partition_queues.queue(home));
+        let find_coordinator =
+            || frontend.engine.coordinator(&client.catalog(), client.partition_count(), script);
+        let coordinator = is_whole.then(|| self.alarm.during(limit, find_coordinator)).flatten();
+        let queue = coordinator.map(|coordinator| frontend.partition_queues.queue(coordinator));
         let mut slots = [None, None];
         for (slot, queue) in
             slots.iter_mut().zip([queue.as_deref(), first.then_some(&frontend.admission)])
@@ -175,7 +175,7 @@ impl Connection<'_> {
         if is_whole && !self.backend.holds_locks() {
             self.transaction.block = None;
             let mut request =
-                client.submit(home.unwrap_or_else(|| client.nearby()), script.encode());
+                client.submit(coordinator.unwrap_or_else(|| client.nearby()), script.encode());
             let result = match watch.over(&mut request).await {
                 Ok(result) => result,
                 Err(interruption) => {
@@ -193,7 +193,7 @@ impl Connection<'_> {
                 return Ok(reply);
             }
         }
-        // It may wait for an advisory lock, which says nothing about its home.
+        // It may wait for an advisory lock, which says nothing about its coordinator.
         slots[0] = None;
         let job = if is_whole { script.encode_as_only_step() } else { script.encode() };
         let block = self.transaction.open_block(client, &mut self.inherited_age);

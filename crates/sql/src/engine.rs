@@ -89,16 +89,16 @@ impl SqlEngine {
 
     /// The partition of the first row that a script must wait for, or else of one that it writes.
     /// The catalog may be stale.
-    pub fn home(
+    pub fn coordinator(
         &self,
         catalog: &Catalog,
         partition_count: u32,
         script: &Script,
     ) -> Option<PartitionId> {
-        guard(|| self.find_home(catalog, partition_count, script)).ok()?
+        guard(|| self.find_coordinator(catalog, partition_count, script)).ok()?
     }
 
-    fn find_home(
+    fn find_coordinator(
         &self,
         catalog: &Catalog,
         partition_count: u32,
@@ -110,8 +110,10 @@ impl SqlEngine {
         for entry in &script.entries {
             let Entry::Statement { query, values, .. } = entry else { continue };
             let Ok(planned) = database.plan(&query.source.key) else { break };
-            let better =
-                planned.footprint.home().filter(|(_, stake)| best.is_none_or(|(b, _)| *stake < b));
+            let better = planned
+                .footprint
+                .coordinator()
+                .filter(|(_, stake)| best.is_none_or(|(b, _)| *stake < b));
             if let Some((place, stake)) = better {
                 let frame =
                     Frame::new(context, planned.arguments(values.clone(), &context.borrow()).ok()?);

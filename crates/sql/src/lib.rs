@@ -1,7 +1,7 @@
 //! The SQL engine: what gives the transaction layer's bytes a meaning.
 //!
 //! A connection turns text into [`Statement`]s and packs them into a [`Script`], which travels as
-//! one job to the partition that [`SqlEngine::home`] names. There each statement passes through:
+//! one job to the partition that [`SqlEngine::coordinator`] names. There each statement passes through:
 //!
 //! - `parse`: PostgreSQL's own grammar;
 //! - `bind`: names and types, against the schema in `catalog`;

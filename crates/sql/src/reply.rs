@@ -1,4 +1,4 @@
-//! What a job answers. The reply of a transaction that wrote is saved with it, so it is kept small.
+//! What a job answers. The reply of a transaction that wrote is stored with it, so it is kept small.
 
 use std::fmt;
 use std::rc::Rc;

@@ -222,8 +222,9 @@ impl Session {
             return rows(reply(block.step(script.encode()).await)?);
         }
         let Shared { client, engine, .. } = &*self.shared;
-        let home = engine.home(&client.catalog(), client.partition_count(), &script);
-        let mut request = client.submit(home.unwrap_or_else(|| client.nearby()), script.encode());
+        let coordinator = engine.coordinator(&client.catalog(), client.partition_count(), &script);
+        let mut request =
+            client.submit(coordinator.unwrap_or_else(|| client.nearby()), script.encode());
         // A client sends nothing while it waits, so the next thing to come is its hanging up.
         let result = match select(&mut request, self.commands.next()).await {
             Either::Left((result, _)) => result,

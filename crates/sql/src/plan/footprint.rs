@@ -1,7 +1,7 @@
 //! What a statement or a function may touch, worked out before it runs.
 //!
-//! That tells which partition should be a transaction's home, whether a call can be sent whole to
-//! one partition, and whether a read can be served from a frozen view. It errs only by claiming more.
+//! That tells which partition should be a transaction's coordinator, whether a call can be sent whole to
+//! one partition, and whether a read can be served from a snapshot. It errs only by claiming more.
 
 use shardline_store::Space;
 use shardline_transaction::Mode;
@@ -35,7 +35,7 @@ pub struct Footprint {
     pub tables: Vec<Oid>,
 }
 
-/// How much a transaction gains by having its home where it does something, the most first.
+/// How much a transaction gains by having its coordinator where it does something, the most first.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Stake {
     /// It must wait for the answer, which from anywhere else takes a round trip.
@@ -54,8 +54,8 @@ pub enum Reach<'a> {
 }
 
 impl Footprint {
-    /// The distribution value of the best home.
-    pub fn home(&self) -> Option<(&Expr, Stake)> {
+    /// The distribution value of the best coordinator.
+    pub fn coordinator(&self) -> Option<(&Expr, Stake)> {
         self.places.iter().map(|(place, stake)| (place, *stake)).min_by_key(|(_, stake)| *stake)
     }
 
@@ -166,7 +166,7 @@ impl Footprint {
             Operator::Scan(scan) => {
                 self.add_table(scan.table);
                 let table = &database.schema.tables[&scan.table];
-                // `FOR UPDATE` must keep its locks, which a frozen view would not.
+                // `FOR UPDATE` must keep its locks, which a snapshot would not.
                 self.writes |= scan.mode != Mode::Shared;
                 if !is_sent && !table.is_reference() {
                     self.add_route(&scan.route_by(table, scan.key_columns(table)[0]));

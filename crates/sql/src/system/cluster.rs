@@ -49,7 +49,7 @@ pub fn tables() -> Vec<SystemTable> {
         .restricted(),
         SystemTable::new(
             "shardline_in_doubt",
-            "partition int4, attempt text, home int4, waited interval",
+            "partition int4, attempt text, coordinator int4, waited interval",
             in_doubt,
         )
         .per_partition(),
@@ -133,7 +133,7 @@ fn in_doubt(run: &Run) -> Vec<Record> {
     let activity = run.txn.activity();
     let rows = activity.in_doubt.iter().map(|doubt| {
         record! {
-            partition: activity.partition.0, attempt: doubt.attempt, home: doubt.coordinator.0,
+            partition: activity.partition.0, attempt: doubt.attempt, coordinator: doubt.coordinator.0,
             waited: interval(doubt.waited_micros),
         }
     });

@@ -136,8 +136,9 @@ impl TestNode {
 
     pub fn submit(&self, script: &Script) -> Request {
         let client = self.node.client();
-        let home = self.engine.home(&client.catalog(), client.partition_count(), script);
-        client.submit(home.unwrap_or_else(|| client.nearby()), script.encode())
+        let coordinator =
+            self.engine.coordinator(&client.catalog(), client.partition_count(), script);
+        client.submit(coordinator.unwrap_or_else(|| client.nearby()), script.encode())
     }
 
     /// Runs statements as one transaction.

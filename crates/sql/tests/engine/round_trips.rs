@@ -1,6 +1,6 @@
 //! How many round trips between nodes a transaction waits for, one after another.
 //!
-//! The least for a write is two: from the gateway to the home, and from the home to its backup.
+//! The least for a write is two: from the gateway to the coordinator, and from the coordinator to its backup.
 //! Other partitions add two more, for the prepare and for its backup, however many they are.
 
 use std::time::Duration;
@@ -90,7 +90,7 @@ fn payments_wait_for_nothing_before_they_prepare() {
 #[test]
 fn independent_reads_take_no_longer_than_one() {
     let node = cluster();
-    // To the home, the reads, their confirmation by two hops, and the home's own.
+    // To the coordinator, the reads, their confirmation by two hops, and the coordinator's own.
     assert_eq!(most_round_trips(&node, "SELECT total(#, 20 + #, 40 + #, 60 + #)"), 5);
     // The read that would fail is sent, but its turn never comes.
     assert_eq!(node.run("SELECT total(1, -1, -2, 4)").error, None);

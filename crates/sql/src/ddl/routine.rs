@@ -105,7 +105,9 @@ impl Editor<'_> {
         }
         routine.returns_table = create.parameters().iter().any(|it| it.mode == FUNC_PARAM_TABLE);
         routine.returns_set = create.return_type().is_some_and(|name| name.setof);
-        routine.returns_rows_of = self.relation_as_type(create.return_type());
+        let has_outputs = routine.parameters.iter().any(|parameter| parameter.is_output);
+        routine.returns_rows_of =
+            self.relation_as_type(create.return_type()).filter(|_| !has_outputs);
         routine.returns = self.returns(&routine, create.return_type())?;
         if let Node::ReturnStmt(_) = create.sql_body() {
             routine.bound_body = Some(self.define_body(&routine)?);
@@ -242,6 +244,17 @@ impl Editor<'_> {
         let outputs: Vec<Column> = outputs.collect();
         let last_name =
             declared.and_then(|name| tree::type_name_parts(name).pop()).unwrap_or_default();
+        let (wanted, is_as_declared) = match &outputs[..] {
+            [] => (Type::RECORD, true),
+            [only] => (only.ty, declared.is_none() || self.scalar_type(declared)? == only.ty),
+            _ => (Type::RECORD, declared.is_none() || last_name == "record"),
+        };
+        if !is_as_declared {
+            bail!(
+                INVALID_FUNCTION_DEFINITION,
+                "function result type must be {wanted} because of OUT parameters"
+            );
+        }
         Ok(match &outputs[..] {
             [] if routine.is_procedure => Returns::Nothing,
             [] if declared.is_none() => {

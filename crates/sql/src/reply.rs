@@ -60,6 +60,7 @@ pub enum Tag {
     Insert(u64),
     Update(u64),
     Delete(u64),
+    Merge(u64),
     Copy(u64),
     Other(String),
 }
@@ -67,7 +68,12 @@ pub enum Tag {
 impl Tag {
     pub fn count(&self) -> u64 {
         match *self {
-            Tag::Select(n) | Tag::Insert(n) | Tag::Update(n) | Tag::Delete(n) | Tag::Copy(n) => n,
+            Tag::Select(n)
+            | Tag::Insert(n)
+            | Tag::Update(n)
+            | Tag::Delete(n)
+            | Tag::Merge(n)
+            | Tag::Copy(n) => n,
             Tag::Other(_) => 0,
         }
     }
@@ -78,6 +84,7 @@ impl Tag {
             Tag::Insert(_) => Tag::Insert(count),
             Tag::Update(_) => Tag::Update(count),
             Tag::Delete(_) => Tag::Delete(count),
+            Tag::Merge(_) => Tag::Merge(count),
             Tag::Copy(_) => Tag::Copy(count),
             Tag::Other(_) => self.clone(),
         }
@@ -97,6 +104,7 @@ impl fmt::Display for Tag {
             Tag::Insert(count) => write!(f, "INSERT 0 {count}"),
             Tag::Update(count) => write!(f, "UPDATE {count}"),
             Tag::Delete(count) => write!(f, "DELETE {count}"),
+            Tag::Merge(count) => write!(f, "MERGE {count}"),
             Tag::Copy(count) => write!(f, "COPY {count}"),
             Tag::Other(name) => f.write_str(name),
         }

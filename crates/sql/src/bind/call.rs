@@ -473,6 +473,9 @@ impl<'a> Binder<'a> {
                 let (arguments, columns) = (vec![call], routine.columns());
                 Callee::Set(Set { generator: Generator::Rows, arguments, columns })
             }
+            Returns::Trigger => {
+                bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers")
+            }
             Returns::Nothing => Callee::Scalar(Typed::new(call, Type::VOID)),
             Returns::Scalar(ty) => Callee::Scalar(Typed::new(call, *ty)),
             Returns::Row(columns) => Callee::Row(call, columns.clone()),

@@ -6,17 +6,21 @@ use pg_raw_parse::raw::OnConflictAction;
 use shardline_value::Result;
 
 use super::Binder;
-use super::scope::{Name, table_names};
+use super::scope::Name;
+use super::target::Target;
 use crate::bail;
-use crate::catalog::{Index, IndexKind, Table};
+use crate::catalog::{Index, IndexKind};
 use crate::plan::{Action, Expr, Write};
 
 impl Binder<'_> {
     pub(super) fn on_conflict(
         &mut self,
-        table: &Table,
+        table: &Target,
         clause: &OnConflictClause,
     ) -> Result<Write> {
+        if table.is_view {
+            crate::refuse!("ON CONFLICT on a view with INSTEAD OF triggers");
+        }
         let mut arbiters: Vec<usize> = (0..table.indexes.len())
             .filter(|&index| table.indexes[index].kind != IndexKind::Plain)
             .collect();
@@ -38,7 +42,7 @@ impl Binder<'_> {
                 "ON CONFLICT DO UPDATE requires inference specification or constraint name"
             )
         };
-        let refused = table_names(table, "excluded").into_iter();
+        let refused = table.names(Some("excluded")).into_iter();
         let refused = refused.map(|name| name.shifted(table.columns.len()));
         let names: Vec<Name> = self.level().names.iter().cloned().chain(refused).collect();
         self.seeing(&names, |binder| {
@@ -50,7 +54,7 @@ impl Binder<'_> {
 
     fn keep_meant(
         &mut self,
-        table: &Table,
+        table: &Target,
         target: &InferClause,
         indexes: &mut Vec<usize>,
     ) -> Result<()> {

@@ -122,7 +122,12 @@ impl<'a> Binder<'a> {
         let node = select.target_list().first().map_or(Node::None, |target| target.val());
         let names = table.map(|table| {
             let name = self.layout(table.id).map_or(&table.name, |layout| &layout.name);
-            self.as_defined(table.id, scope::table_names(table, name))
+            let names = self.as_defined(table.id, scope::table_names(table, name));
+            if clause == super::TRIGGER_CONDITION {
+                Binder::old_and_new(table, names)
+            } else {
+                names
+            }
         });
         let (typed, _) = self.in_level(|binder| {
             binder.level().names = names.unwrap_or_default();

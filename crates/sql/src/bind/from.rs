@@ -12,7 +12,7 @@ use shardline_value::{Coercion, Result, Type};
 use super::scope::{Name, table_names};
 use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
-use crate::catalog::{Binding, no_such_relation};
+use crate::catalog::{Binding, View, no_such_relation};
 use crate::parse::tree;
 use crate::plan::{Expr, Join, JoinKind, Op, Operator, Plan, Scan, Slot, Window};
 use crate::{Column, bail, refuse, system};
@@ -83,7 +83,7 @@ impl Binder<'_> {
         self.seeing(visible, |binder| binder.capturing(|binder| binder.source(item)))
     }
 
-    fn source(&mut self, item: Node) -> Result<Source> {
+    pub(super) fn source(&mut self, item: Node) -> Result<Source> {
         let first_lockable = self.lockables.len();
         let source = self.item(item)?;
         if !matches!(item, Node::JoinExpr(_)) {
@@ -148,15 +148,7 @@ impl Binder<'_> {
         self.reads.push(id);
         self.needs.push((id, Privilege::Select));
         let source = if let Some(view) = schema.views.get(&id) {
-            let (rows, needs, lockables) = self.apart(&view.query, |binder, root| {
-                Ok((binder.query(root, &[])?, take(&mut binder.needs), take(&mut binder.lockables)))
-            })?;
-            self.add_lockable_view(id, lockables);
-            // A plan lasts only as long as the grants do, so the owner's can be checked now.
-            if !self.is_defining() {
-                self.database.rights(schema.access.owner_of(id)).require(schema, &needs)?;
-            }
-            Source::new(Rows { columns: view.columns.clone(), ..rows }, Some(name))
+            Source::new(self.view_rows(view)?, Some(name))
         } else if schema.sequences.contains_key(&id) {
             Source::new(self.sequence_rows(id), Some(name))
         } else {
@@ -165,6 +157,19 @@ impl Binder<'_> {
             Source { plan: Scan::whole(table, Mode::Shared), names: table_names(table, name) }
         };
         Ok(Source { names: self.as_defined(id, source.names), ..source })
+    }
+
+    pub(super) fn view_rows(&mut self, view: &View) -> Result<Rows> {
+        let schema = &self.database.schema;
+        let (rows, needs, lockables) = self.apart(&view.query, |binder, root| {
+            Ok((binder.query(root, &[])?, take(&mut binder.needs), take(&mut binder.lockables)))
+        })?;
+        self.add_lockable_view(view.id, lockables);
+        // A plan lasts only as long as the grants do, so the owner's can be checked now.
+        if !self.is_defining() {
+            self.database.rights(schema.access.owner_of(view.id)).require(schema, &needs)?;
+        }
+        Ok(Rows { columns: view.columns.clone(), ..rows })
     }
 
     /// `TABLESAMPLE partition(n)`, by which a client reads a huge table a piece at a time.
@@ -273,7 +278,7 @@ impl Binder<'_> {
     }
 }
 
-fn right_join(left: Plan, conditions: Vec<Expr>, right: Plan) -> Plan {
+pub(super) fn right_join(left: Plan, conditions: Vec<Expr>, right: Plan) -> Plan {
     let (before, after) = (left.width, right.width);
     let moved =
         |column| Expr::Column(if column < before { column + after } else { column - before });

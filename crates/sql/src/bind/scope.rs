@@ -72,6 +72,8 @@ pub enum Shape {
     Scalar(Type),
     /// Its fields are those of the last query above that was put into it, if there is one.
     Record(Option<Rc<[Column]>>),
+    /// A trigger's transition table: an array of rows, which only `FROM` can name.
+    Table(Rc<[Column]>),
 }
 
 /// Which is meant when a name is both a column and a variable.
@@ -144,7 +146,7 @@ impl Variable {
     fn value(&self) -> Result<Typed> {
         Ok(match self.shape {
             Shape::Scalar(ty) => Typed::new(Expr::Variable(self.slot), ty),
-            Shape::Record(_) => super::row::record(self.fields()?),
+            Shape::Record(_) | Shape::Table(_) => super::row::record(self.fields()?),
         })
     }
 
@@ -327,7 +329,8 @@ impl Binder<'_> {
     }
 
     fn find_variable(&self, label: Option<&str>, name: &str) -> Option<&Variable> {
-        let mut innermost_first = self.variables.iter().rev();
+        let mut innermost_first =
+            self.variables.iter().rev().filter(|it| !matches!(it.shape, Shape::Table(_)));
         innermost_first.find(|v| v.name == name && (label.is_none() || v.label.as_deref() == label))
     }
 

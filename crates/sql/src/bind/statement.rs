@@ -9,9 +9,10 @@ use pg_raw_parse::raw::OverridingKind;
 use shardline_transaction::Mode;
 use shardline_value::{Context, Result, Type, Value};
 
+use super::target::Target;
 use super::{Binder, Rows};
 use crate::access::{Need, Privilege};
-use crate::catalog::{Database, Table};
+use crate::catalog::{Database, Operation, Table};
 use crate::parse::lexer::{Kind, Lexer};
 use crate::parse::tree::{self, Tree};
 use crate::plan::{self, Action, Expr, Footprint, Operator, Order, Plan, Scan, Slot, Write};
@@ -134,6 +135,7 @@ impl Binder<'_> {
             Node::SelectStmt(_) => (self.query(node, &[])?, Tag::Select(0)),
             Node::InsertStmt(_) => (self.write(node)?, Tag::Insert(0)),
             Node::UpdateStmt(_) => (self.write(node)?, Tag::Update(0)),
+            Node::MergeStmt(merge) => (self.merge(merge)?, Tag::Merge(0)),
             Node::DeleteStmt(_) => (self.write(node)?, Tag::Delete(0)),
             Node::CallStmt(statement) => {
                 let Some(call) = statement.funccall() else { return Ok(None) };
@@ -168,7 +170,11 @@ impl Binder<'_> {
         let mut plan = Plan::row(Vec::new());
         for relation in lock.relations() {
             let Node::RangeVar(relation) = relation else { continue };
-            let table = self.written_table(Some(relation))?;
+            let id = self.written_relation(Some(relation))?;
+            if self.database.schema.views.contains_key(&id) {
+                refuse!("locking a view");
+            }
+            let table = self.database.schema.table(id)?;
             self.needs.push((table.id, privilege));
             let (count, offset) = (Expr::constant(i64::from(lock.mode >= SHARE)), Expr::NULL);
             let first = Order { keys: Vec::new(), count, offset, is_partial: false };
@@ -205,8 +211,11 @@ impl Binder<'_> {
     }
 
     fn copy_from(&mut self, copy: &CopyStmt) -> Result<Bound> {
-        let table = self.written_table(copy.relation())?;
-        self.needs.push((table.id, Privilege::Insert));
+        let table = &self.target(self.written_relation(copy.relation())?, Operation::Insert)?;
+        if table.relations.len() > 1 {
+            bail!(WRONG_OBJECT_TYPE, "cannot copy to a view that has no INSTEAD OF INSERT trigger");
+        }
+        self.need(table, &[Privilege::Insert])?;
         let overriding = OverridingKind::OVERRIDING_SYSTEM_VALUE;
         let mut filler = self.filler(table, copied_columns(table, copy)?, overriding)?;
         let copied = filler.columns.iter().map(|&position| &table.columns[position]);
@@ -220,8 +229,9 @@ impl Binder<'_> {
             .map(|(i, it)| self.read_input(Expr::Column(i), it.ty).map(Some));
         let values = values.collect::<Result<_>>()?;
         let row = self.fill(&mut filler, values)?;
-        let write = Operator::Write(Box::new(Write::new(table.id, Action::Insert, Vec::new())));
-        let plan = Plan::unpack(Expr::Variable(Slot(0)), copied.len()).project(row).then(write);
+        let rows = Plan::unpack(Expr::Variable(Slot(0)), copied.len()).project(row);
+        let plan =
+            self.whole_write(table, rows, Write::new(table.id, Action::Insert, Vec::new()))?;
         let rows = Rows { plan: plan.project(Vec::new()), columns: Vec::new() };
         Ok(Bound { rows, tag: Tag::Copy(0), returns_rows: false, copied: Some(copied) })
     }
@@ -236,7 +246,9 @@ impl Binder<'_> {
         let table = self.database.schema.table_named(tree::relation_name(copy.relation())?)?;
         self.needs.push((table.id, Privilege::Select));
         let overriding = OverridingKind::OVERRIDING_NOT_SET;
-        let positions = self.filler(table, copied_columns(table, copy)?, overriding)?.columns;
+        let positions = self
+            .filler(&Target::of_table(table), copied_columns(table, copy)?, overriding)?
+            .columns;
         let columns = positions.iter().map(|&position| &table.columns[position]);
         let columns =
             columns.map(|column| Column { name: column.name.clone(), ty: column.ty }).collect();

@@ -72,7 +72,7 @@ impl Binder<'_> {
 
     pub(super) fn common_table(&mut self, name: &str) -> Result<Option<Rows>> {
         let Some(table) = self.common_tables.iter_mut().rfind(|table| table.name == name) else {
-            return Ok(None);
+            return Ok(self.transition_table(name));
         };
         let reference = format_args!("recursive reference to query \"{name}\" must not appear");
         match table.recursion {

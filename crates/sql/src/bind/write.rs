@@ -1,35 +1,39 @@
 //! `INSERT`, `UPDATE` and `DELETE`.
 
 use pg_raw_parse::Node;
-use pg_raw_parse::list::{CastNodeList, NodeList};
+use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::{InsertStmt, RangeVar, ResTarget, ReturningClause};
 use pg_raw_parse::raw::OverridingKind;
-use shardline_transaction::Mode;
 use shardline_value::{Result, SqlError};
 
 use super::from::Source;
-use super::scope::{Name, table_names};
+use super::scope::Name;
+use super::target::Target;
 use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
-use crate::catalog::{Attribute, Identity, Table, no_such_relation};
+use crate::catalog::{Attribute, Identity, Operation, Table};
 use crate::parse::tree;
-use crate::plan::{Action, Expr, Operator, Plan, Scan, Write};
-use crate::{Column, bail, error, refuse, system};
+use crate::plan::{Action, Expr, Operator, Plan, StatementTriggers, Write};
+use crate::{Column, bail, error, refuse};
 
-impl<'a> Binder<'a> {
+impl Binder<'_> {
     /// Gives one row for each that is written, with the columns of `RETURNING`.
     pub(super) fn write(&mut self, node: Node) -> Result<Rows> {
-        let (with, relation, returning) = match node {
-            Node::InsertStmt(s) => (s.with_clause(), s.relation(), s.returning_clause()),
-            Node::UpdateStmt(s) => (s.with_clause(), s.relation(), s.returning_clause()),
-            Node::DeleteStmt(s) => (s.with_clause(), s.relation(), s.returning_clause()),
+        let (operation, with, relation, returning) = match node {
+            Node::InsertStmt(s) => {
+                (Operation::Insert, s.with_clause(), s.relation(), s.returning_clause())
+            }
+            Node::UpdateStmt(s) => {
+                (Operation::Update, s.with_clause(), s.relation(), s.returning_clause())
+            }
+            Node::DeleteStmt(s) => {
+                (Operation::Delete, s.with_clause(), s.relation(), s.returning_clause())
+            }
             _ => refuse!("this kind of statement in a query"),
         };
-        let table = self.written_table(relation)?;
-        let alias = relation.and_then(RangeVar::alias).and_then(|alias| alias.aliasname());
-        let names = table_names(table, alias.unwrap_or(&table.name));
+        let table = &self.target(self.written_relation(relation)?, operation)?;
+        let names = table.names(relation.and_then(RangeVar::alias).and_then(|it| it.aliasname()));
         self.with(with, |binder| {
-            binder.reads.push(table.id);
             binder.level().has_rows = true;
             let (input, write) = match node {
                 Node::InsertStmt(insert) => binder.insert(insert, table, names)?,
@@ -54,29 +58,26 @@ impl<'a> Binder<'a> {
                 }
                 _ => refuse!("this kind of statement in a query"),
             };
-            binder.needs.extend(privileges(node, &write).iter().map(|&it| (table.id, it)));
-            let rows = binder.returning(input.then(Operator::Write(Box::new(write))), returning)?;
+            binder.need(table, privileges(node, &write))?;
+            let written = binder.whole_write(table, input, write)?;
+            let rows = binder.returning(written, returning)?;
             if binder.level().first_named.is_some_and(|column| column < table.columns.len()) {
-                binder.needs.push((table.id, Privilege::Select));
+                binder.need(table, &[Privilege::Select])?;
             }
             Ok(rows)
         })
     }
 
-    pub(super) fn written_table(&self, relation: Option<&RangeVar>) -> Result<&'a Table> {
-        let name = tree::relation_name(relation)?;
-        self.database.schema.check_usage(name)?;
-        if self.database.schema.find_view(name).is_some() {
-            refuse!("writing through a view");
-        }
-        let table = match self.database.schema.find_relation(name) {
-            Some(id) => self.database.schema.table(id),
-            None if system::find_table(name.namespace, name.name).is_some() => {
-                bail!(INSUFFICIENT_PRIVILEGE, "permission denied for table {}", name.name)
-            }
-            None => Err(no_such_relation(name)),
-        };
-        self.at(relation.map_or(-1, |relation| relation.location), table)
+    /// A statement's one write, with its triggers and its views' checks.
+    pub(super) fn whole_write(
+        &mut self,
+        target: &Target,
+        input: Plan,
+        write: Write,
+    ) -> Result<Plan> {
+        let mut triggers = StatementTriggers::on(target.id);
+        let written = self.written(target, input, write, &mut triggers)?;
+        Ok(triggers.around(target.checked(written)))
     }
 
     fn returning(&mut self, plan: Plan, clause: Option<&ReturningClause>) -> Result<Rows> {
@@ -93,21 +94,21 @@ impl<'a> Binder<'a> {
     /// The rows to update or delete, each followed by the rows that it is joined with.
     fn victims(
         &mut self,
-        table: &Table,
+        table: &Target,
         names: Vec<Name>,
         others: &NodeList,
         filter: Node,
     ) -> Result<Plan> {
-        let target = Source { plan: Scan::whole(table, Mode::Exclusive), names };
+        let target = Source { plan: self.rows_of(table)?, names };
         let source = self.sources(Some(target), others)?;
         self.level().names = source.names;
         Ok(source.plan.filter(self.conditions("WHERE", filter)?))
     }
 
-    pub(super) fn assignments(
+    pub(super) fn assignments<'n>(
         &mut self,
-        table: &Table,
-        list: &CastNodeList<ResTarget>,
+        table: &Target,
+        list: impl IntoIterator<Item = &'n ResTarget>,
     ) -> Result<Vec<(usize, Expr)>> {
         let mut assignments: Vec<(usize, Expr)> = Vec::new();
         for target in list {
@@ -142,6 +143,10 @@ impl<'a> Binder<'a> {
                 node => node,
             };
             let value = match node {
+                // As in PostgreSQL, it means the view's own default.
+                Node::SetToDefault(_) if table.relations.len() > 1 && !column.is_generated() => {
+                    Expr::NULL
+                }
                 Node::SetToDefault(_) => self.default_of(column)?,
                 _ if column.identity == Some(Identity::Always) || column.is_generated() => {
                     let message =
@@ -155,19 +160,13 @@ impl<'a> Binder<'a> {
             };
             assignments.push((position, value));
         }
-        // These are worked out from the new row. They are listed so that the planner knows they change.
-        for (column, expr) in &self.database.relation(table.id)?.derived {
-            if !expr.uses_only(|used| assignments.iter().all(|(assigned, _)| *assigned != used)) {
-                assignments.push((*column, Expr::NULL));
-            }
-        }
         Ok(assignments)
     }
 
     /// `SET a[1] = …`, which builds on any earlier assignment to a part of the same column.
     fn assign_part(
         &mut self,
-        table: &Table,
+        table: &Target,
         target: &ResTarget,
         assignments: &mut Vec<(usize, Expr)>,
     ) -> Result<()> {
@@ -181,7 +180,7 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
-    fn target_column(&self, table: &Table, target: &ResTarget) -> Result<usize> {
+    pub(super) fn target_column(&self, table: &Target, target: &ResTarget) -> Result<usize> {
         let position =
             self.at(target.location, table.column_named(target.name().unwrap_or_default()))?;
         if !target.indirection().is_empty() {
@@ -193,7 +192,7 @@ impl<'a> Binder<'a> {
     fn insert(
         &mut self,
         insert: &InsertStmt,
-        table: &Table,
+        table: &Target,
         names: Vec<Name>,
     ) -> Result<(Plan, Write)> {
         let listed = insert.cols().iter().filter_map(as_target);
@@ -230,7 +229,7 @@ impl<'a> Binder<'a> {
 
     pub(super) fn filler<'t>(
         &mut self,
-        table: &'t Table,
+        table: &'t Target,
         listed: Vec<usize>,
         overriding: OverridingKind::Type,
     ) -> Result<Filler<'t>> {
@@ -243,8 +242,7 @@ impl<'a> Binder<'a> {
             );
         }
         let is_listed = !listed.is_empty();
-        let all = || table.visible_columns().map(|(position, _)| position).collect();
-        let columns = if is_listed { listed } else { all() };
+        let columns = if is_listed { listed } else { table.first_columns() };
         Ok(Filler {
             table,
             columns,
@@ -321,7 +319,7 @@ pub struct Filler<'t> {
     defaults: Vec<Option<Expr>>,
 }
 
-fn as_target(node: Node<'_>) -> Option<&ResTarget> {
+pub(super) fn as_target(node: Node<'_>) -> Option<&ResTarget> {
     match node {
         Node::ResTarget(target) => Some(target),
         _ => None,

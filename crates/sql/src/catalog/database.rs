@@ -157,12 +157,15 @@ impl Database {
         Ok(self.relations.borrow_mut().entry(table).or_insert(relation).clone())
     }
 
+    /// A routine, or the function of a trigger.
     /// Fails if it is asked for while it is being compiled, which is how recursion shows.
     pub fn function(&self, routine: Oid) -> Result<Rc<Function>> {
         if let Some(function) = self.functions.borrow().get(&routine) {
             return Ok(function.clone());
         }
-        let definition = self.schema.routines.get(&routine).ok_or_else(|| unknown(routine))?;
+        let trigger = self.schema.triggers.get(&routine);
+        let definition = self.schema.routines.get(&trigger.map_or(routine, |it| it.routine));
+        let definition = definition.ok_or_else(|| unknown(routine))?;
         // Its body sees what its own `SET search_path` and `SECURITY DEFINER` make it see.
         let mut scope = self.scope.clone();
         if let Some((_, path)) = definition.settings.iter().find(|(name, _)| name == "search_path")
@@ -170,7 +173,7 @@ impl Database {
             scope.search_path = Some(path.as_str().into());
         }
         if definition.is_definer {
-            scope.role = self.schema.owner_of(routine);
+            scope.role = self.schema.owner_of(definition.id);
         }
         if let Some(database) = self.in_other_scope(scope) {
             let function = database.function(routine)?;
@@ -183,7 +186,10 @@ impl Database {
         }
         self.compiling.borrow_mut().push(mine);
         scopeguard::defer!(self.compiling.borrow_mut().retain(|entry| *entry != mine));
-        let function = Rc::new(Function::compile(self, definition)?);
+        let function = Rc::new(match trigger {
+            Some(trigger) => Function::compile_trigger(self, definition, trigger)?,
+            None => Function::compile(self, definition)?,
+        });
         Ok(self.functions.borrow_mut().entry(routine).or_insert(function).clone())
     }
 }

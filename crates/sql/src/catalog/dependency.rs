@@ -147,6 +147,13 @@ impl Schema {
             let defaults = routine.parameters.iter().flat_map(|parameter| &parameter.default);
             defaults.chain(&routine.bound_body).for_each(|it| edges.is_defined_by(object, it));
         }
+        for trigger in self.triggers.values() {
+            let object = Whole(trigger.id);
+            edges.belongs_to(object, Whole(trigger.relation));
+            edges.uses(object, Whole(trigger.routine));
+            trigger.columns.iter().for_each(|&it| edges.uses(object, Column(trigger.relation, it)));
+            trigger.condition.iter().for_each(|condition| edges.is_defined_by(object, condition));
+        }
         edges.0
     }
 
@@ -203,6 +210,10 @@ impl Schema {
                     ("function", self.name_types(&self.routines[&id].describe()))
                 }
                 _ if self.types.contains_key(&id) => ("type", self.show_type(id)?),
+                _ if let Some(trigger) = self.triggers.get(&id) => {
+                    let relation = self.describe(Object::Whole(trigger.relation))?;
+                    ("trigger", format!("{} on {relation}", trigger.name))
+                }
                 (_, (kind, _)) if self.namespace_of(id).is_some() => (kind, self.show(id)),
                 (_, (kind, name)) => (kind, name.into()),
             },
@@ -219,6 +230,7 @@ impl Schema {
             (Some(routine), _) => ("function", &routine.name),
             (_, Some((name, _))) => ("database", name),
             _ if let Some(ty) = self.types.get(&id) => ("type", &ty.name),
+            _ if let Some(trigger) = self.triggers.get(&id) => ("trigger", &trigger.name),
             _ if self.tables.contains_key(&id) => relation("table"),
             _ if self.views.contains_key(&id) => relation("view"),
             _ if self.sequences.contains_key(&id) => relation("sequence"),

@@ -14,6 +14,7 @@ mod relation;
 mod routine;
 mod scope;
 mod table;
+mod trigger;
 mod types;
 
 use std::collections::BTreeMap;
@@ -33,6 +34,7 @@ use shardline_store::{Batch, Space};
 use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
 use shardline_value::{Context, Result, Type, key};
 pub use table::*;
+pub use trigger::{Operation, Timing, Trigger, TriggerState};
 pub use types::{Domain, TypeBody, UserType, named_by};
 
 use crate::access::Access;
@@ -74,6 +76,7 @@ pub struct Schema {
     pub views: BTreeMap<Oid, View>,
     pub sequences: BTreeMap<Oid, Sequence>,
     pub routines: BTreeMap<Oid, Routine>,
+    pub triggers: BTreeMap<Oid, Trigger>,
     pub types: BTreeMap<Oid, UserType>,
     /// On an object, or on one of a relation's columns.
     pub comments: BTreeMap<(Oid, Option<usize>), String>,
@@ -93,6 +96,20 @@ pub struct View {
     pub query: Definition,
     /// What the query itself calls the columns.
     pub query_names: Vec<String>,
+    pub check_option: Option<CheckOption>,
+}
+
+/// Whose conditions a row that is written through a view must meet: its own, or those beneath too.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum CheckOption {
+    Local,
+    Cascaded,
+}
+
+impl CheckOption {
+    pub fn sql(self) -> &'static str {
+        if self == CheckOption::Local { "LOCAL" } else { "CASCADED" }
+    }
 }
 
 /// Its `n`th number is `first + n * increment`, where `n` comes from a counter of the cluster.
@@ -196,6 +213,9 @@ impl Schema {
     }
 
     pub fn deferral_of(&self, constraint: Oid) -> Deferral {
+        if let Some(trigger) = self.triggers.get(&constraint) {
+            return trigger.deferral.unwrap_or_default();
+        }
         let of_key = self.foreign_key(constraint).map(|(_, key)| key.deferral);
         of_key.or_else(|| Some(self.index(constraint)?.1.deferral)).unwrap_or_default()
     }

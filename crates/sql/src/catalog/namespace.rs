@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, quote_identifier};
 
-use super::{Index, Oid, Routine, Schema, Sequence, Table, View};
+use super::{Index, Oid, Routine, Schema, Sequence, Table};
 use crate::parse::QualifiedName;
 use crate::{bail, error};
 
@@ -133,10 +133,6 @@ impl Schema {
         let name = name.into();
         self.check_namespace(name)?;
         self.find_relation(name).ok_or_else(|| no_such_relation(name))
-    }
-
-    pub fn find_view<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Option<&View> {
-        self.views.get(&self.find_relation(name)?)
     }
 
     pub fn table_named<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Result<&Table> {

@@ -53,12 +53,27 @@ pub enum Returns {
     Nothing,
     Scalar(Type),
     Row(Vec<Column>),
+    /// It runs only as a trigger, and is compiled for each.
+    Trigger,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Language {
     Sql,
     PlPgSql,
+}
+
+impl Parameter {
+    pub fn input(name: &str, ty: Type) -> Parameter {
+        Parameter {
+            name: name.into(),
+            ty,
+            is_input: true,
+            is_output: false,
+            is_variadic: false,
+            default: None,
+        }
+    }
 }
 
 impl Routine {
@@ -78,7 +93,7 @@ impl Routine {
         let output = self.parameters.iter().find(|p| p.is_output && !p.name.is_empty());
         let name = output.map_or(&self.name, |output| &output.name).clone();
         match &self.returns {
-            Returns::Nothing => vec![Column { name, ty: Type::VOID }],
+            Returns::Nothing | Returns::Trigger => vec![Column { name, ty: Type::VOID }],
             Returns::Scalar(ty) => vec![Column { name, ty: *ty }],
             Returns::Row(columns) => columns.clone(),
         }

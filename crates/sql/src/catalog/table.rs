@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardline_store::Space;
 use shardline_value::{Result, Type, Value};
 
-use super::{Definition, Oid};
+use super::{Definition, Oid, View};
 use crate::{Column, error};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -26,6 +26,8 @@ pub struct Table {
     pub checks: Vec<Check>,
     pub foreign_keys: Vec<ForeignKey>,
     pub on_commit: OnCommit,
+    /// After `DISABLE TRIGGER ALL`, its writes neither check foreign keys nor set off their actions.
+    pub ignores_foreign_keys: bool,
 }
 
 /// What becomes of a temporary table at the end of each transaction.
@@ -252,7 +254,14 @@ impl Table {
             checks: Vec::new(),
             foreign_keys: Vec::new(),
             on_commit: OnCommit::default(),
+            ignores_foreign_keys: false,
         }
+    }
+
+    /// A view's columns, for binding a write that its triggers carry out. Nothing is stored in it.
+    pub fn standing_for(view: &View) -> Table {
+        let columns = view.columns.iter().map(|it| Attribute::new(&it.name, it.ty)).collect();
+        Table { columns, ..Table::new(view.id, view.namespace, &view.name, Space(0)) }
     }
 
     pub fn all_indexes(&self) -> impl Iterator<Item = &Index> {

@@ -80,6 +80,17 @@ impl Editor<'_> {
             (Command::AT_AlterConstraint, Node::ATAlterConstraint(change)) => {
                 self.alter_constraint(id, change)?
             }
+            (
+                Command::AT_EnableTrig
+                | Command::AT_EnableAlwaysTrig
+                | Command::AT_EnableReplicaTrig
+                | Command::AT_EnableTrigAll
+                | Command::AT_EnableTrigUser
+                | Command::AT_DisableTrig
+                | Command::AT_DisableTrigAll
+                | Command::AT_DisableTrigUser,
+                _,
+            ) => self.switch_triggers(id, command)?,
             (Command::AT_DropExpression, _) => {
                 self.drop_expression(id, column?, command.missing_ok)?
             }

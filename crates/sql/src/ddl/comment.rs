@@ -22,7 +22,11 @@ impl Editor<'_> {
                 self.owned(table.id)?;
                 (table.constraint_named(name)?, None)
             }
-            (other, _) => (self.owned(self.find(self.kind(other)?, statement.object())?)?, None),
+            (other, _) => {
+                let id = self.find(self.kind(other)?, statement.object())?;
+                self.owned(self.schema.triggers.get(&id).map_or(id, |trigger| trigger.relation))?;
+                (id, None)
+            }
         };
         match statement.comment().filter(|text| !text.is_empty()) {
             Some(text) => self.schema.comments.insert(subject, text.into()),

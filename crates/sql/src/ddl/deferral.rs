@@ -36,7 +36,14 @@ fn constraints_named(schema: &Schema, name: QualifiedName) -> Result<Vec<(Oid, D
     for namespace in namespaces {
         let tables = schema.tables.values().filter(|table| table.namespace == namespace);
         let found = tables.filter_map(|table| table.constraint_named(name.name).ok());
-        let found = Vec::from_iter(found.map(|id| (id, schema.deferral_of(id))));
+        let triggers = schema.triggers.values().filter(|it| {
+            it.deferral.is_some()
+                && it.name == name.name
+                && schema.namespace_of(it.relation) == Some(namespace)
+        });
+        let found = Vec::from_iter(
+            found.chain(triggers.map(|it| it.id)).map(|id| (id, schema.deferral_of(id))),
+        );
         if !found.is_empty() {
             return Ok(found);
         }

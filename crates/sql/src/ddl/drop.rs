@@ -8,15 +8,22 @@ use shardline_value::Result;
 use super::Editor;
 use super::constraint::Consequence;
 use crate::access::Privilege;
-use crate::catalog::{Distribution, IndexKind, Object, Oid, SYSTEM_NAMESPACES, Table};
+use crate::catalog::{
+    Distribution, IndexKind, Object, Oid, Operation, SYSTEM_NAMESPACES, Table, Timing,
+};
+use crate::execute::Flow;
 use crate::parse::tree;
-use crate::{Severity, bail, error};
+use crate::plan::StatementTriggers;
+use crate::{Severity, Tag, bail, error};
 
 impl Editor<'_> {
     pub(super) fn drop(&mut self, statement: &DropStmt) -> Result<&'static str> {
         let (kind, mut targets) = (self.kind(statement.remove_type)?, Vec::new());
         for object in statement.objects() {
             match self.find(kind, object) {
+                Ok(id) if let Some(trigger) = self.schema.triggers.get(&id) => {
+                    targets.push(self.owned(trigger.relation).map(|_| Object::Whole(id))?);
+                }
                 Ok(id) => {
                     // The owner of a namespace may drop anything in it.
                     let namespace = self.schema.namespace_of(id);
@@ -120,6 +127,7 @@ impl Editor<'_> {
                 schema.views.remove(&id);
                 schema.sequences.remove(&id);
                 schema.routines.remove(&id);
+                schema.triggers.remove(&id);
                 schema.types.remove(&id);
                 self.dropped.extend(schema.tables.remove(&id).iter().flat_map(|it| it.spaces()));
                 for table in schema.tables.values_mut() {
@@ -153,13 +161,37 @@ impl Editor<'_> {
         }
     }
 
-    /// A table is emptied by giving it new spaces.
-    pub(super) fn empty(&mut self, table: Oid) {
-        self.dropped.extend(self.schema.tables[&table].spaces());
-        self.lay_out(table);
+    pub(super) async fn truncate(self, statement: &TruncateStmt) -> Flow<Tag> {
+        const TAG: &str = "TRUNCATE TABLE";
+        let (run, tables) = (self.run, self.truncated(statement)?);
+        run.check_writable(TAG)?;
+        let triggers = tables.iter().map(|&table| {
+            let mut own = StatementTriggers::on(table);
+            for trigger in self.schema.triggers_for(table, Operation::Truncate, |_| false) {
+                let list =
+                    if trigger.timing == Timing::Before { &mut own.before } else { &mut own.after };
+                list.push((Operation::Truncate, trigger.id));
+            }
+            own
+        });
+        let triggers = Vec::from_iter(triggers);
+        run.with_events(async || {
+            for triggers in &triggers {
+                run.before_statement(triggers).await?;
+            }
+            // A trigger may have changed the schema.
+            let mut editor = Editor::new(run, self.text);
+            editor.empty_all(&tables, statement)?;
+            editor.finish().await?;
+            for triggers in &triggers {
+                run.after_statement(triggers).await?;
+            }
+            Ok(TAG.into())
+        })
+        .await
     }
 
-    pub(super) fn truncate(&mut self, statement: &TruncateStmt) -> Result<()> {
+    fn truncated(&self, statement: &TruncateStmt) -> Result<Vec<Oid>> {
         let mut tables = Vec::new();
         for relation in statement.relations() {
             if let Node::RangeVar(relation) = relation {
@@ -183,8 +215,19 @@ impl Editor<'_> {
             }
             tables.push(child.id);
         }
-        for table in tables {
-            self.require_privilege(table, Privilege::Truncate)?;
+        tables.iter().try_for_each(|&table| self.require_privilege(table, Privilege::Truncate))?;
+        Ok(tables)
+    }
+
+    /// A table is emptied by giving it new spaces.
+    pub(super) fn empty(&mut self, table: Oid) {
+        self.dropped.extend(self.schema.tables[&table].spaces());
+        self.lay_out(table);
+    }
+
+    fn empty_all(&mut self, tables: &[Oid], statement: &TruncateStmt) -> Result<()> {
+        for &table in tables {
+            self.schema.table(table)?;
             if statement.restart_seqs
                 && self
                     .schema

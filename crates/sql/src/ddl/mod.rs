@@ -28,6 +28,7 @@ mod sequence;
 mod session;
 mod table;
 mod temporary;
+mod trigger;
 mod types;
 mod view;
 
@@ -116,6 +117,9 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
             Node::AlterDatabaseSetStmt(it) => {
                 editor.set_for_database(it).map(|()| "ALTER DATABASE")?
             }
+            Node::CreateTrigStmt(create) => {
+                editor.create_trigger(create).map(|()| "CREATE TRIGGER")?
+            }
             Node::ViewStmt(create) => editor.create_view(create).map(|()| "CREATE VIEW")?,
             Node::CreateSeqStmt(create) => {
                 editor.create_sequence(create).map(|()| "CREATE SEQUENCE")?
@@ -133,7 +137,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
             Node::GrantRoleStmt(grant) => editor.grant_role(grant)?,
             Node::CommentStmt(comment) => editor.comment(comment).map(|()| "COMMENT")?,
             Node::DropStmt(drop) => editor.drop(drop)?,
-            Node::TruncateStmt(truncate) => editor.truncate(truncate).map(|()| "TRUNCATE TABLE")?,
+            Node::TruncateStmt(truncate) => return editor.truncate(truncate).await,
             _ => refuse!("{}", tree::leading_words(text)),
         };
         run.check_writable(tag)?;

@@ -36,6 +36,7 @@ static KINDS: &[ObjectKind] = kinds! {
     OBJECT_ROUTINE "routine" "ROUTINE",
     OBJECT_TYPE "type" "TYPE",
     OBJECT_DOMAIN "type" "DOMAIN",
+    OBJECT_TRIGGER "trigger" "TRIGGER",
     OBJECT_SCHEMA "schema" "SCHEMA",
     OBJECT_DATABASE "database" "DATABASE",
 };
@@ -55,6 +56,10 @@ impl Editor<'_> {
                 self.schema.access.database_named(name.sval().unwrap_or_default())
             }
             Node::String(name) => self.schema.namespace_named(name.sval().unwrap_or_default()),
+            _ if let (OBJECT_TRIGGER, [relation @ .., name]) = (kind.ty, &words(object)[..]) => {
+                let relation = self.schema.relation_named(QualifiedName::new(relation)?)?;
+                Ok(self.schema.trigger_named(relation, name)?.id)
+            }
             _ if matches!(kind.ty, OBJECT_TYPE | OBJECT_DOMAIN) => {
                 let parts = match object {
                     Node::TypeName(name) => tree::type_name_parts(name),

@@ -20,6 +20,7 @@ pub fn checks_own_rights(statement: Node) -> bool {
             | CreateTableAsStmt(_)
             | IndexStmt(_)
             | ViewStmt(_)
+            | CreateTrigStmt(_)
             | CreateSeqStmt(_)
             | CreateFunctionStmt(_)
             | CreateEnumStmt(_)

@@ -18,6 +18,11 @@ impl Editor<'_> {
             let ty = tree::relation_name(rename.relation())?;
             return self.rename_field(ty, part, new).map(|()| "ALTER TYPE");
         }
+        if rename.rename_type == OBJECT_TRIGGER {
+            let relation =
+                self.owned(self.schema.relation_named(tree::relation_name(rename.relation())?)?)?;
+            return self.rename_trigger(relation, part, new).map(|()| "ALTER TRIGGER");
+        }
         let kind = self.kind(match rename.rename_type {
             OBJECT_COLUMN => rename.relation_type,
             OBJECT_TABCONSTRAINT => OBJECT_TABLE,

@@ -139,6 +139,8 @@ impl Editor<'_> {
         let tag = if create.is_procedure { "CREATE PROCEDURE" } else { "CREATE FUNCTION" };
         if self.run.settings().get("check_function_bodies") == "off" {
             return Ok(tag);
+        } else if routine.returns == Returns::Trigger {
+            return plpgsql::check_trigger_syntax(&routine).map(|()| tag);
         }
         // PL/pgSQL may name tables that are yet to come. But what is not supported never will be,
         // so it is refused now and not in the middle of a payment.
@@ -260,7 +262,19 @@ impl Editor<'_> {
             [] if declared.is_none() => {
                 bail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified")
             }
-            [] if ["record", "trigger"].contains(&last_name) => {
+            [] if last_name == "trigger" => match routine {
+                Routine { language: Language::Sql, .. } => {
+                    bail!(INVALID_FUNCTION_DEFINITION, "SQL functions cannot return type trigger")
+                }
+                _ if !routine.parameters.is_empty() || routine.returns_set => {
+                    bail!(
+                        INVALID_FUNCTION_DEFINITION,
+                        "trigger functions cannot have declared arguments"
+                    )
+                }
+                _ => Returns::Trigger,
+            },
+            [] if ["record", "event_trigger"].contains(&last_name) => {
                 refuse!("a function that returns {last_name}")
             }
             [] => match (self.scalar_type(declared), routine.returns_rows_of) {

@@ -6,22 +6,20 @@ use shardline_value::{Result, quote_identifier};
 
 use super::Editor;
 use crate::bind::Binder;
-use crate::catalog::View;
+use crate::catalog::{CheckOption, View};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
 use crate::{Column, Severity, Tag, bail, error, refuse};
 
 impl Editor<'_> {
     pub(super) fn create_view(&mut self, create: &ViewStmt) -> Result<()> {
-        if create.with_check_option != ViewCheckOption::NO_CHECK_OPTION
-            || !create.options().is_empty()
-        {
-            refuse!("a view with options");
-        }
+        let check_option = check_option(create)?;
         let (name, database) = (tree::relation_name(create.view())?, self.run.database());
         let (written, name) = (name, name.name);
-        let (mut source, context) =
-            (tree::text_after(self.text, "as").to_owned(), &self.run.context());
+        let (mut source, context) = (
+            without_check_option(tree::text_after(self.text, "as")).to_owned(),
+            &self.run.context(),
+        );
         if Lexer::new(self.text).take_while(|word| !word.is("view")).any(|it| it.is("recursive")) {
             let columns: Vec<_> =
                 tree::names(create.aliases()).into_iter().map(quote_identifier).collect();
@@ -80,7 +78,14 @@ impl Editor<'_> {
                 None => self.schema.is_not("a view", id)?,
             },
         };
-        let view = View { id, name: name.into(), namespace, columns, query, query_names };
+        let view =
+            View { id, name: name.into(), namespace, columns, query, query_names, check_option };
+        if check_option.is_some() && !Binder::new(&database, Vec::new()).is_simple(&view)? {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "WITH CHECK OPTION is supported only on automatically updatable views"
+            );
+        }
         if self.schema.views.insert(id, view).is_none() {
             self.adopt(id, self.caller);
         }
@@ -93,4 +98,32 @@ fn writes_in_with(create: &ViewStmt) -> bool {
     let SelectStmt(select) = create.query() else { return false };
     let mut tables = select.with_clause().into_iter().flat_map(|clause| clause.ctes());
     tables.any(|table| !matches!(table.ctequery(), SelectStmt(_)))
+}
+
+fn check_option(create: &ViewStmt) -> Result<Option<CheckOption>> {
+    let mut check_option = match create.with_check_option {
+        ViewCheckOption::NO_CHECK_OPTION => None,
+        ViewCheckOption::LOCAL_CHECK_OPTION => Some(CheckOption::Local),
+        _ => Some(CheckOption::Cascaded),
+    };
+    for option in tree::options(create.options()) {
+        check_option =
+            Some(match (tree::option_name(option), tree::scalar_text(option.arg()).as_deref()) {
+                ("check_option", Some("local")) => CheckOption::Local,
+                ("check_option", Some("cascaded")) => CheckOption::Cascaded,
+                (other, _) => refuse!("the view option {other}"),
+            });
+    }
+    Ok(check_option)
+}
+
+fn without_check_option(query: &str) -> &str {
+    let tokens = Vec::from_iter(Lexer::new(query));
+    match &tokens[..] {
+        [before @ .., check, option] if check.is("check") && option.is("option") => before
+            .iter()
+            .rfind(|token| token.is("with"))
+            .map_or(query, |with| query[..with.start].trim_end()),
+        _ => query,
+    }
 }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use shardline_value::Result;
 
-use super::event::Event;
+use super::event::{Cause, Event};
 use super::{Flow, Run};
 use crate::bail;
 use crate::catalog::{Deferral, Oid, Schema};
@@ -109,7 +109,9 @@ impl Run {
 
     /// An event holds values in the layout that its table had when it was queued.
     pub(super) fn check_no_events(&self, new: &Schema) -> Result<()> {
-        let mut tables = Vec::from_iter(self.events.borrow().iter().map(|event| event.table));
+        let has_rows = |event: &&Event| !matches!(event.cause, Cause::Fired { .. });
+        let mut tables =
+            Vec::from_iter(self.events.borrow().iter().filter(has_rows).map(|it| it.table));
         if let Some(deferred) = &*self.deferred.borrow() {
             tables.extend(deferred.log.borrow()[..deferred.count].iter().map(|event| event.table));
         }

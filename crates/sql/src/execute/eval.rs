@@ -178,6 +178,11 @@ impl<'a> Frame<'a> {
             (Op::Compare(_), [Value::Null, _] | [_, Value::Null]) => Value::Null,
             (Op::Compare(comparison), [left, right]) => comparison.holds(left.cmp(right)).into(),
             (Op::Cast(cast), [value]) => cast.apply(value.clone(), &self.context.borrow())?,
+            (Op::CheckOption(_), [Value::Bool(true)]) => true.into(),
+            (Op::CheckOption(view), _) => bail!(
+                WITH_CHECK_OPTION_VIOLATION,
+                "new row violates check option for view \"{view}\""
+            ),
             (Op::Assign(slot), [value]) => {
                 self.set(*slot, value.clone());
                 value.clone()

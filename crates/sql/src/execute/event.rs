@@ -1,11 +1,14 @@
 //! What a write leaves to be done at the end of its statement, as PostgreSQL's queue of AFTER
 //! triggers does. The events of work that was sent to a partition come back with its reply.
 
+use std::rc::Rc;
+
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, Value};
 
+use super::trigger::TransitionTables;
 use super::{Boxed, Flow, Frame, Row, Run, Sink, breathe};
-use crate::catalog::{Deferral, Oid, Reaction, Schema};
+use crate::catalog::{Deferral, Oid, Operation, Reaction, Schema};
 use crate::job;
 use crate::plan::Plan;
 
@@ -16,7 +19,7 @@ pub struct Event {
     pub cause: Cause,
 }
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub enum Cause {
     /// A row refers to a key that was not there when the row was written.
     MissingParent { foreign_key: Oid, key: Row },
@@ -24,6 +27,17 @@ pub enum Cause {
     LostParent { foreign_key: Oid, key: Row, new: Option<Row> },
     /// A deferrable unique index has had this row's values twice.
     Duplicate { index: Oid, row: Row },
+    /// An `AFTER` trigger is due. One for a statement has no rows.
+    Trigger {
+        trigger: Oid,
+        operation: Operation,
+        old: Option<Rc<[Value]>>,
+        new: Option<Rc<[Value]>>,
+    },
+    /// A row for the transition tables.
+    Transition { operation: Operation, old: Option<Rc<[Value]>>, new: Option<Rc<[Value]>> },
+    /// A `BEFORE` trigger for a statement has run.
+    Fired { trigger: Oid, operation: Operation },
 }
 
 impl Cause {
@@ -33,24 +47,14 @@ impl Cause {
             Cause::MissingParent { foreign_key: id, .. } | Cause::Duplicate { index: id, .. } => {
                 *id
             }
+            Cause::Trigger { trigger, .. } => *trigger,
+            Cause::Transition { .. } | Cause::Fired { .. } => return None,
             Cause::LostParent { foreign_key, new, .. } => {
                 let (_, key) = schema.foreign_key(*foreign_key)?;
                 (key.reaction(new.is_none()) == Reaction::NoAction).then_some(key.id)?
             }
         };
         Some((constraint, schema.deferral_of(constraint)))
-    }
-}
-
-/// Drops the events of a statement that has failed.
-struct Queued<'a> {
-    run: &'a Run,
-    start: usize,
-}
-
-impl Drop for Queued<'_> {
-    fn drop(&mut self) {
-        self.run.events.borrow_mut().truncate(self.start);
     }
 }
 
@@ -69,11 +73,22 @@ impl Run {
     }
 
     /// Does some work, and then handles the events that it has queued.
-    pub(super) async fn with_events<T>(&self, work: impl AsyncFnOnce() -> Flow<T>) -> Flow<T> {
-        let queued = Queued { run: self, start: self.events.borrow().len() };
+    pub async fn with_events<T>(&self, work: impl AsyncFnOnce() -> Flow<T>) -> Flow<T> {
+        let start = self.events.borrow().len();
+        let outer = self.first_event.replace(start);
+        scopeguard::defer! {
+            self.events.borrow_mut().truncate(start);
+            self.first_event.set(outer);
+        }
         let result = work().await?;
-        self.handle_events(queued.start).await?;
+        if self.events.borrow().len() > start {
+            self.handle_events(start).await?;
+        }
         Ok(result)
+    }
+
+    pub(super) fn has_event_from(&self, start: usize, cause: &Cause) -> bool {
+        self.events.borrow()[start..].iter().any(|event| event.cause == *cause)
     }
 
     pub(super) async fn command(
@@ -95,18 +110,22 @@ impl Run {
     /// Takes the events from `start` on in order, and then those that they have caused.
     fn handle_events(&self, start: usize) -> Boxed<'_, ()> {
         Box::pin(async move {
-            while self.events.borrow().len() > start {
-                let events = self.events.borrow_mut().split_off(start);
-                for event in events {
-                    self.handle(event).await?;
-                    breathe!(self, 8);
-                }
+            let mut tables = None;
+            for position in start.. {
+                let Some(event) = self.events.borrow().get(position).cloned() else { break };
+                self.handle(event, position, &mut tables).await?;
+                breathe!(self, 8);
             }
             Ok(())
         })
     }
 
-    async fn handle(&self, event: Event) -> Flow<()> {
+    async fn handle(
+        &self,
+        event: Event,
+        position: usize,
+        tables: &mut TransitionTables,
+    ) -> Flow<()> {
         let database = self.database();
         if let Some((constraint, deferral)) = event.cause.deferral(&database.schema)
             && self.is_deferred(constraint, deferral)
@@ -120,6 +139,8 @@ impl Run {
                 self.lose_parent(*foreign_key, key, new.as_deref()).await
             }
             Cause::Duplicate { index, row } => self.check_unique(*index, row).await,
+            Cause::Trigger { .. } => self.fire_queued(&event, position, tables).await,
+            Cause::Transition { .. } | Cause::Fired { .. } => Ok(()),
         }
     }
 

@@ -255,9 +255,13 @@ impl Run {
         arguments: Vec<Value>,
         is_result_needed: bool,
     ) -> Flow<Value> {
-        self.require(&[(routine, Privilege::Execute)])?;
         let function = self.database().function(routine)?;
-        let owner = || self.database.borrow().schema.access.owner_of(routine);
+        // The right to a trigger's function is checked when the trigger is made.
+        let _in_trigger = function.firing.as_ref().map(|_| self.enter_trigger());
+        if function.firing.is_none() {
+            self.require(&[(routine, Privilege::Execute)])?;
+        }
+        let owner = || self.database.borrow().schema.access.owner_of(function.routine.id);
         let _acting = function.routine.is_definer.then(|| self.act_as(owner()));
         if function.routine.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);

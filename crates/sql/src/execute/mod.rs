@@ -30,6 +30,7 @@ mod serve;
 mod session;
 mod size;
 mod snapshot;
+mod trigger;
 mod update;
 mod upsert;
 mod wait;
@@ -132,6 +133,10 @@ pub struct Run {
     references: RefCell<Vec<snapshot::References>>,
     /// Those of the statements that are running, the innermost's last.
     events: RefCell<Vec<event::Event>>,
+    /// Where the innermost statement's events start.
+    first_event: Cell<usize>,
+    /// How many triggers are running.
+    pub trigger_depth: Cell<u32>,
     deferred: RefCell<Option<deferred::Deferred>>,
     demand: Cell<lazy::Demand>,
     /// Lent to each statement for its key and its row.

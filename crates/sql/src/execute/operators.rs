@@ -62,6 +62,9 @@ impl Run {
                 Box::pin(self.recurse(frame, inputs, *slot, *all, sink))
             }
             Operator::Command => Box::pin(self.command(frame, &inputs[0], sink)),
+            Operator::Triggers(triggers) => {
+                Box::pin(self.between_triggers(frame, triggers, &inputs[0], sink))
+            }
             Operator::With(slot) => Box::pin(self.with(frame, *slot, inputs, sink)),
             Operator::CommonTable(slot) => Box::pin(self.read_common_table(frame, *slot, sink)),
             Operator::Measure(slot) => Box::pin(self.measure(frame, *slot, &inputs[0], sink)),
@@ -73,7 +76,9 @@ impl Run {
                 (Action::UpdateInPlace, Operator::Scan(scan)) => {
                     Box::pin(self.update_in_place(frame, write, scan, sink))
                 }
-                (Action::Insert, Operator::Values(rows)) if rows.len() == 1 => {
+                (Action::Insert, Operator::Values(rows))
+                    if rows.len() == 1 && write.triggers.is_empty() =>
+                {
                     Box::pin(self.insert_one(frame, write, &rows[0], sink))
                 }
                 _ => Box::pin(self.write(frame, write, &inputs[0], sink)),

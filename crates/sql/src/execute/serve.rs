@@ -52,6 +52,8 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         references: RefCell::default(),
         events: RefCell::default(),
         deferred: RefCell::default(),
+        first_event: Cell::default(),
+        trigger_depth: Cell::default(),
         demand: Cell::default(),
         scratch: Cell::default(),
         work: Cell::default(),

@@ -16,13 +16,14 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use shardline_store::Space;
 use shardline_transaction::{Catalog, CommandId, Row, Txn};
-use shardline_value::Result;
+use shardline_value::{Result, SqlError, Value};
 
 use super::access::{Answer, Spot, Verb};
-use super::{Change, Flow, Run};
+use super::write::{Batch, affected_twice};
+use super::{Flow, Run};
 use crate::catalog::Relation;
 use crate::error;
-use crate::plan::{Expr, Gather, Operator, Plan};
+use crate::plan::{Expr, Gather, Operator, Plan, Write};
 
 /// Keeps a snapshot open, and the job in the command that reads it.
 pub struct Snapshot<'a> {
@@ -163,7 +164,7 @@ impl Run {
     pub(super) async fn changed_by<'r>(
         &self,
         relation: &Relation,
-        rows: impl Iterator<Item = &'r [shardline_value::Value]>,
+        rows: impl Iterator<Item = &'r [Value]>,
     ) -> Flow<Vec<Option<CommandId>>> {
         let probes = rows.map(|row| Spot::of_row(self, relation, row).access(Verb::ChangedBy));
         let commands =
@@ -177,31 +178,35 @@ impl Run {
     /// Drops the changes to rows that the statement has changed already.
     pub(super) async fn skip_changed(
         &self,
+        write: &Write,
         relation: &Relation,
-        changes: &mut Vec<Change<'_>>,
+        batch: &mut Batch,
     ) -> Flow<()> {
-        let commands = self.changed_by(relation, changes.iter().filter_map(|it| it.old)).await?;
-        let (mut commands, mut kept) = (commands.into_iter(), Vec::new());
-        for change in changes.drain(..) {
-            match change.old.and_then(|_| commands.next().flatten()) {
-                Some(command) => self.check_own(command, change.new.is_none())?,
-                None => kept.push(change),
-            }
-        }
-        *changes = kept;
-        Ok(())
-    }
-
-    /// Fails unless the command that has changed a row is the current one.
-    pub(super) fn check_own(&self, command: CommandId, deletes: bool) -> Result<()> {
-        if command == self.txn.command() {
+        if !write.is_shared {
             return Ok(());
         }
-        let verb = if deletes { "deleted" } else { "updated" };
-        Err(error!(
-            TRIGGERED_DATA_CHANGE_VIOLATION,
-            "tuple to be {verb} was already modified by an operation triggered by the current command"
-        )
-        .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows."))
+        let commands =
+            self.changed_by(relation, batch.iter().filter_map(|[old, _]| old.as_deref())).await?;
+        let mut commands = commands.into_iter();
+        for [old, new] in batch.take() {
+            match old.as_ref().and_then(|_| commands.next().flatten()) {
+                None => batch.push([old, new]),
+                Some(command) if command != self.txn.command() => {
+                    return Err(changed_first(new.is_none()).into());
+                }
+                Some(_) if write.is_merge => return Err(affected_twice(write).into()),
+                Some(_) => {}
+            }
+        }
+        Ok(())
     }
+}
+
+fn changed_first(deletes: bool) -> SqlError {
+    let verb = if deletes { "deleted" } else { "updated" };
+    error!(
+        TRIGGERED_DATA_CHANGE_VIOLATION,
+        "tuple to be {verb} was already modified by an operation triggered by the current command"
+    )
+    .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.")
 }

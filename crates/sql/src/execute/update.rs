@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::access::{ROWS_AN_ACCESS, check_size};
 use super::escrow::Tried;
 use super::scan::append_key;
-use super::{Flow, Frame, Run, Sink, breathe, nulls};
+use super::{Change, Flow, Frame, Run, Sink, breathe, nulls};
 use crate::catalog::Relation;
 use crate::plan::{Scan, Write};
 
@@ -81,6 +81,11 @@ impl Run {
                 .add_in_escrow(frame, relation, (escrow, &scan.conditions), bytes, wanted, &mut row)
                 .await?
             {
+                // No trigger reads the columns that have changed.
+                Tried::Done(()) if write.triggers.queue_events() => {
+                    Box::pin(self.after_update(write, relation, &row, &row)).await?;
+                    return Ok(sink(&row)?);
+                }
                 Tried::Done(()) => return Ok(sink(&row)?),
                 Tried::Absent => return Ok(true),
                 Tried::Refused => {}
@@ -93,6 +98,7 @@ impl Run {
         if !frame.holds(&scan.conditions, &row)? {
             return Ok(true);
         }
+        let old = write.triggers.queue_events().then(|| row.to_vec());
         let is_allowed = assign(frame, relation, write, &mut row)?;
         let key_length = bytes.len();
         relation.append_changed(&stored, |column| write.assigns_any(&[column]), &row, bytes);
@@ -102,7 +108,20 @@ impl Run {
             self.check_row(frame, relation, &relation.decode_whole(key, updated))?;
         }
         self.txn.put(space, key, updated);
+        if let Some(old) = old {
+            Box::pin(self.after_update(write, relation, &old, &row)).await?;
+        }
         Ok(sink(&row)?)
+    }
+
+    async fn after_update(
+        &self,
+        write: &Write,
+        relation: &Relation,
+        old: &[Value],
+        new: &[Value],
+    ) -> Flow<()> {
+        self.after_rows(write, relation, &[Change { old: Some(old), new: Some(new) }]).await
     }
 }
 

@@ -3,26 +3,27 @@
 use std::collections::BTreeSet;
 
 use shardline_transaction::Mode;
-use shardline_value::{SqlError, Value};
+use shardline_value::Value;
 
 use super::access::{ROWS_AN_ACCESS, Spot, Verb};
 use super::escrow::Tried;
-use super::{Buffer, Change, Flow, Frame, Row, Run, Sink, breathe};
+use super::write::{Batch, affected_twice};
+use super::{Bulk, Flow, Frame, Row, Run, breathe};
 use crate::catalog::{Index, Relation};
-use crate::error;
 use crate::plan::{Action, Write};
 
 impl Run {
+    /// Takes the rows that are proposed, and gives the changes that were made.
     pub(super) async fn upsert(
         &self,
         frame: &Frame<'_>,
         write: &Write,
         arbiters: &[usize],
-        rows: &[Row],
-        sink: Sink<'_>,
-    ) -> Flow<bool> {
+        mut proposed: Batch,
+    ) -> Flow<Batch> {
         let relation = self.relation(frame, write.table)?;
-        if let (Some(escrow), [new]) = (&write.escrow, rows) {
+        let rows = Bulk(Vec::from_iter(proposed.take().into_iter().filter_map(|[_, new]| new)));
+        if let (Some(escrow), [new]) = (&write.escrow, &rows[..]) {
             self.check_row(frame, &relation, new)?;
             let (key, mut both) = (relation.key(new), [&new[..], new].concat());
             let tried = self
@@ -36,7 +37,8 @@ impl Run {
                 )
                 .await?;
             if let Tried::Done(()) = tried {
-                return Ok(sink(&both[..relation.width()])?);
+                both.truncate(relation.width());
+                return Ok(Bulk(vec![[None, Some(both)]]));
             }
         }
         let arbiters: Vec<&Index> =
@@ -44,21 +46,18 @@ impl Run {
         // An update that moves a row out of the way, or into it, changes what the next row meets.
         let mut unique = relation.table.indexes.iter().filter(|index| index.is_unique());
         let moves_rows = unique.any(|index| write.assigns_any(&index.columns));
-        let (mut taken, mut written) = (BTreeSet::new(), Vec::new());
+        let (mut taken, mut written) = (BTreeSet::new(), Batch::default());
         for rows in rows.chunks(if moves_rows { 1 } else { usize::MAX }) {
-            written.push(
-                self.upsert_batch(frame, write, &relation, &arbiters, rows, &mut taken).await?,
+            written.append(
+                &mut *self
+                    .upsert_batch(frame, write, &relation, &arbiters, rows, &mut taken)
+                    .await?,
             );
         }
-        for rows in written {
-            if !self.emit(&rows, sink).await? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        Ok(written)
     }
 
-    /// Gives the rows as written. `taken` holds the spots of all that the statement has written.
+    /// `taken` holds the spots of all that the statement has written.
     async fn upsert_batch(
         &self,
         frame: &Frame<'_>,
@@ -67,7 +66,7 @@ impl Run {
         arbiters: &[&Index],
         rows: &[Row],
         taken: &mut BTreeSet<Spot>,
-    ) -> Flow<Buffer> {
+    ) -> Flow<Batch> {
         let spots_of = |row: &[Value]| -> Vec<Spot> {
             let unique = arbiters.iter().filter(|index| Relation::must_be_unique(index, row));
             unique.map(|index| Spot::of_entry(self, relation, index, row)).collect()
@@ -84,42 +83,37 @@ impl Run {
             let commands =
                 self.changed_by(relation, found.iter().flatten().map(|row| &row[..])).await?;
             if commands.iter().any(Option::is_some) {
-                return Err(affected_twice().into());
+                return Err(affected_twice(write).into());
             }
         }
         let mut found = found.into_iter();
 
-        let (mut olds, mut news) = (Vec::new(), Buffer::default());
+        let mut batch = Batch::default();
         for (row, spots) in rows.iter().zip(&spots) {
             breathe!(self, ROWS_AN_ACCESS);
             let occupant = found.by_ref().take(spots.len()).fold(None, Option::or);
             let is_repeat = spots.iter().any(|spot| taken.contains(spot));
-            let new = match &occupant {
-                _ if is_repeat && updates => return Err(affected_twice().into()),
-                None if !is_repeat => row.clone(),
+            let mut change = match occupant {
+                _ if is_repeat && updates => return Err(affected_twice(write).into()),
+                None if !is_repeat => Bulk(vec![[None, Some(row.clone())]]),
                 Some(old) if updates => {
                     let both = [&old[..], row].concat();
                     if !self.holds(frame, &write.conditions, &both).await? {
                         continue;
                     }
-                    let mut new = self.assign(frame, write, relation, &both).await?;
+                    let mut new = self.assign(frame, write, &both).await?;
                     new.truncate(relation.width());
-                    new
+                    let mut change = Bulk(vec![[Some(old), Some(new)]]);
+                    self.complete(frame, write, relation, &mut change).await?;
+                    change
                 }
                 _ => continue,
             };
-            taken.extend(spots_of(&new));
-            olds.push(occupant);
-            news.push(new);
+            taken.extend(change.iter().flat_map(|[_, new]| new).flat_map(|new| spots_of(new)));
+            batch.append(&mut change);
         }
-        let changes = olds.iter().zip(news.iter());
-        let mut changes: Vec<_> =
-            changes.map(|(old, new)| Change { old: old.as_deref(), new: Some(new) }).collect();
-        if write.is_shared {
-            self.skip_changed(relation, &mut changes).await?;
-        }
-        self.make_changes(frame, relation, &changes, &write.credit).await?;
-        Ok(news)
+        self.store(frame, write, relation, &mut batch).await?;
+        Ok(batch)
     }
 
     /// The row that has each spot, if any does. It is left empty unless `needs_values`.
@@ -155,8 +149,4 @@ impl Run {
         }
         Ok(occupants)
     }
-}
-
-fn affected_twice() -> SqlError {
-    error!(CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
 }

@@ -9,11 +9,14 @@ use shardline_value::{Result, SqlError, Value};
 use super::access::{Access, Answer, Place, ROWS_AN_ACCESS, Spot, Verb, check_size};
 use super::event::Cause;
 use super::operators::Seen;
-use super::{Buffer, Flow, Frame, Row, Run, ShortRow, Sink, breathe};
+use super::{Buffer, Bulk, Flow, Frame, Row, Run, ShortRow, Sink, breathe};
 use crate::access::Privilege;
 use crate::catalog::{ForeignKey, Index, Oid, Relation};
 use crate::error;
 use crate::plan::{Action, Credit, Expr, Plan, Write};
+
+/// Rows before and after.
+pub(super) type Batch = Bulk<Vec<[Option<Row>; 2]>>;
 
 /// A row before and after. Each may have more columns behind the table's.
 #[derive(Clone, Copy)]
@@ -65,7 +68,7 @@ impl Run {
         input: &Plan,
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        self.check_writable(write.verb())?;
+        self.check_writable(write.operations()[0].sql())?;
         if !write.is_row_by_row {
             let rows = self.collect(frame, input).await?;
             return self.write_batch(frame, write, rows, sink).await;
@@ -92,41 +95,78 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let relation = self.relation(frame, write.table)?;
-        if write.inserts() {
-            rows.rows.iter_mut().try_for_each(|row| relation.derive(frame, row))?;
-        } else if rows.first().is_some_and(|row| row.len() > relation.width()) {
-            rows = once_each(&relation, rows);
+        if !write.inserts() && rows.first().is_some_and(|row| row.len() > relation.width()) {
+            rows = once_each(&relation, write, rows)?;
         }
-        let mut updated = Buffer::default();
-        let mut changes: Vec<Change> = match &write.action {
+        let mut batch = Batch::default();
+        for row in rows.into_rows() {
+            batch.push(match write.action {
+                _ if write.inserts() => [None, Some(row)],
+                Action::Delete => [Some(row), None],
+                _ => {
+                    let new = self.assign(frame, write, &row).await?;
+                    [Some(row), Some(new)]
+                }
+            });
+            breathe!(self);
+        }
+        self.complete(frame, write, &relation, &mut batch).await?;
+        match &write.action {
             Action::InsertOrSkip(arbiters) => {
-                return self.upsert(frame, write, arbiters, &rows, sink).await;
+                batch = self.upsert(frame, write, arbiters, batch).await?
             }
             Action::Upsert(arbiter) => {
-                return self.upsert(frame, write, &[*arbiter], &rows, sink).await;
+                batch = self.upsert(frame, write, &[*arbiter], batch).await?
             }
-            Action::Insert => rows.iter().map(Change::insert).collect(),
-            Action::Delete => rows.iter().map(|row| Change { old: Some(row), new: None }).collect(),
-            Action::Update | Action::UpdateInPlace => {
-                for row in rows.iter() {
-                    updated.push(self.assign(frame, write, &relation, row).await?);
-                    breathe!(self);
-                }
-                let pairs = rows.iter().zip(updated.iter());
-                pairs.map(|(old, new)| Change { old: Some(old), new: Some(new) }).collect()
-            }
-        };
-        if write.is_shared {
-            self.skip_changed(&relation, &mut changes).await?;
+            _ => self.store(frame, write, &relation, &mut batch).await?,
         }
-        self.make_changes(frame, &relation, &changes, &write.credit).await?;
-        for row in changes.iter().filter_map(|change| change.new.or(change.old)) {
+        for row in batch.iter().filter_map(|[old, new]| new.as_ref().or(old.as_ref())) {
             if !sink(row)? {
                 return Ok(false);
             }
             breathe!(self);
         }
         Ok(true)
+    }
+
+    /// Puts a batch through the `BEFORE` triggers, and works out the new rows' derived columns.
+    pub(super) async fn complete(
+        &self,
+        frame: &Frame<'_>,
+        write: &Write,
+        relation: &Relation,
+        batch: &mut Batch,
+    ) -> Flow<()> {
+        if !write.triggers.before.is_empty() {
+            self.skip_changed(write, relation, batch).await?;
+            for [old, mut new] in batch.take() {
+                if self.before_row(write, relation.width(), old.as_deref(), new.as_mut()).await? {
+                    batch.push([old, new]);
+                }
+                breathe!(self);
+            }
+        }
+        let mut new_rows = batch.iter_mut().filter_map(|[_, new]| new.as_mut());
+        Ok(new_rows.try_for_each(|row| relation.derive(frame, row))?)
+    }
+
+    /// Leaves in the batch the changes that were made.
+    pub(super) async fn store(
+        &self,
+        frame: &Frame<'_>,
+        write: &Write,
+        relation: &Relation,
+        batch: &mut Batch,
+    ) -> Flow<()> {
+        self.skip_changed(write, relation, batch).await?;
+        let changes =
+            batch.iter().map(|[old, new]| Change { old: old.as_deref(), new: new.as_deref() });
+        let changes = Vec::from_iter(changes);
+        self.make_changes(frame, relation, &changes, &write.credit).await?;
+        if write.triggers.queue_events() {
+            self.after_rows(write, relation, &changes).await?;
+        }
+        Ok(())
     }
 
     /// The commonest insert needs no lists: one row, on this partition, with nothing else to keep in step.
@@ -177,14 +217,12 @@ impl Run {
         &self,
         frame: &Frame<'_>,
         write: &Write,
-        relation: &Relation,
         old: &[Value],
     ) -> Flow<Row> {
         let mut new = old.to_vec();
         for (column, value) in &write.assignments {
             new[*column] = self.evaluate(frame, value, old).await?;
         }
-        relation.derive(frame, &mut new)?;
         Ok(new)
     }
 
@@ -197,11 +235,12 @@ impl Run {
     ) -> Flow<()> {
         self.check_current(frame)?;
         let mut edits = self.edits_for(frame, relation, changes).await?;
-        for key in &relation.table.foreign_keys {
+        let keeps_references = !relation.table.ignores_foreign_keys;
+        for key in relation.table.foreign_keys.iter().filter(|_| keeps_references) {
             self.require_parents(key, changes, &mut edits).await?;
         }
         self.carry_out(relation, edits, credit).await?;
-        if relation.is_referenced {
+        if relation.is_referenced && keeps_references {
             self.queue_lost_parents(relation, changes)?;
         }
         Ok(())
@@ -420,11 +459,16 @@ impl Run {
 }
 
 /// A row that a join has matched several times is changed only once.
-fn once_each(relation: &Relation, mut rows: Buffer) -> Buffer {
-    let mut seen = Seen::default();
+fn once_each(relation: &Relation, write: &Write, mut rows: Buffer) -> Result<Buffer> {
+    let (mut seen, count) = (Seen::default(), rows.len());
     rows.rows.retain(|row| {
         let key: Row = relation.table.key.iter().map(|&column| row[column].clone()).collect();
         seen.is_new(&key)
     });
-    rows
+    if write.is_merge && rows.len() < count { Err(affected_twice(write)) } else { Ok(rows) }
+}
+
+pub(super) fn affected_twice(write: &Write) -> SqlError {
+    let command = if write.is_merge { "MERGE" } else { "ON CONFLICT DO UPDATE" };
+    error!(CARDINALITY_VIOLATION, "{command} command cannot affect row a second time")
 }

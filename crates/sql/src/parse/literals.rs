@@ -13,7 +13,7 @@ use super::lexer::{Kind, Lexer, Token};
 /// Longer statements are bulk loads, which rarely have a like.
 const LONGEST_TEXT: usize = 4096;
 
-const VERBS: &[&str] = &["select", "insert", "update", "delete", "call", "with"];
+const VERBS: &[&str] = &["select", "insert", "update", "delete", "merge", "call", "with"];
 const BEFORE_A_VALUE: &[&str] =
     &["(", ",", "=", "<", ">", "<=", ">=", "<>", "!=", "+", "-", "*", "/", "and", "between"];
 const NEED_LITERALS: &[&str] = &["group", "distinct", "union", "intersect", "except"];

@@ -5,8 +5,11 @@
 //! events. Where a function could tell, its rows are also written one by one, and the queries of its
 //! `WITH` run only when they are read.
 
+use std::rc::Rc;
+
 use super::{Expr, Op, Operator, Plan, Slot, Subquery, SubqueryKind};
 use crate::catalog::{Database, Oid};
+use crate::plpgsql::Function;
 
 /// What a plan does, in its subqueries and functions too.
 #[derive(Default)]
@@ -46,13 +49,27 @@ impl Effects {
             Operator::Write(write) => {
                 self.written.push(write.table);
                 self.queues_events |= write.queues_events(&database.schema);
+                write.triggers.before.iter().for_each(|&(_, it)| self.add_trigger(database, it));
+            }
+            Operator::Triggers(triggers) => {
+                self.written.extend(triggers.is_on_view.then_some(triggers.relation));
+                self.queues_events = true;
+                triggers.before.iter().for_each(|&(_, it)| self.add_trigger(database, it));
             }
             _ => {}
         }
     }
 
+    /// One that only looks at its row cannot tell when it runs.
+    fn add_trigger(&mut self, database: &Database, trigger: Oid) {
+        let is_pure = |it: Rc<Function>| it.footprint.tables.is_empty() && !it.footprint.writes;
+        if !database.function(trigger).is_ok_and(is_pure) {
+            self.add_op(database, &Op::Routine(trigger));
+        }
+    }
+
     fn add_op(&mut self, database: &Database, op: &Op) {
-        self.has_parts |= matches!(op, Op::Subquery(_) | Op::Routine(_));
+        self.has_parts |= matches!(op, Op::Subquery(_) | Op::Routine(_) | Op::CheckOption(_));
         match op {
             Op::Builtin(builtin) => self.calls_have_effects |= builtin.writes(),
             Op::Routine(routine) => match database.function(*routine) {
@@ -85,7 +102,7 @@ impl Effects {
 
     fn needs_command(&self) -> bool {
         match self.written.is_empty() {
-            true => self.reads && self.calls_change_rows,
+            true => self.reads && self.calls_change_rows || self.queues_events,
             false => self.has_parts || self.queues_events,
         }
     }

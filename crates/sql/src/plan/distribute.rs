@@ -108,10 +108,13 @@ fn place(database: &Database, mut top: Plan) -> Result<Placed> {
                 Placed { plan: top, locus }
             }
         },
-        Operator::Write(write) if write.is_row_by_row => at_coordinator(top, inputs),
+        Operator::Write(write) if write.is_row_by_row || write.triggers.need_coordinator => {
+            at_coordinator(top, inputs)
+        }
         Operator::Write(write) => place_write(database, (**write).clone(), inputs.remove(0))?,
         Operator::System(_)
         | Operator::Window(_)
+        | Operator::Triggers(_)
         | Operator::Command
         | Operator::With(_)
         | Operator::CommonTable(_)
@@ -259,6 +262,7 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
     let table = &relation.table;
     if let (Action::Update, Operator::Scan(scan)) = (&write.action, &mut input.plan.operator)
         && scan.lists_keys(table)
+        && write.triggers.before.is_empty()
         && write.is_self_contained(table)
         && !table.is_reference()
     {
@@ -283,6 +287,7 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
     if let Action::Upsert(arbiter) = write.action
         && is_with_rows
         && !write.is_shared
+        && write.triggers.is_empty()
         && input.plan.as_row().is_some()
         && table.indexes[arbiter].space.is_none()
         && write.is_self_contained(table)

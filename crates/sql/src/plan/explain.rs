@@ -65,6 +65,7 @@ impl Explainer<'_> {
             _ => plan.inputs.iter().for_each(|input| self.plan(input, depth + 1)),
         }
         plan.operator.exprs().into_iter().for_each(|expr| self.expr(expr, depth + 1));
+        plan.operator.triggers().for_each(|trigger| self.function(trigger, depth + 1));
     }
 
     fn expr(&mut self, expr: &Expr, depth: usize) {
@@ -130,6 +131,7 @@ impl Explainer<'_> {
             Operator::Values(_) => "Values",
             Operator::Measure(_) | Operator::Report { .. } => "Analyze",
             Operator::Window(_) => "Window",
+            Operator::Triggers(_) => "Statement Triggers",
             Operator::Command => "Snapshot",
             Operator::With(_) => "Evaluate on Demand",
             Operator::CommonTable(_) => "CTE Scan",

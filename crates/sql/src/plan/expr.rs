@@ -90,6 +90,8 @@ pub enum Op {
     /// A value, then as for `Case`, with values to compare it with in place of conditions.
     Switch,
 
+    /// Fails unless its argument is true, for the `CHECK OPTION` of this view.
+    CheckOption(String),
     /// Its argument, which it also puts in a variable for the expressions that follow.
     Assign(Slot),
 
@@ -210,7 +212,7 @@ impl Op {
             Op::Quantified { test, .. } => test.volatility(),
             Op::Aggregate(_) | Op::Window(_) | Op::Set(_) => Volatility::Stable,
             Op::Once(_) => Volatility::Stable,
-            Op::Assign(_) => Volatility::Volatile,
+            Op::Assign(_) | Op::CheckOption(_) => Volatility::Volatile,
             Op::Subquery(subquery) if subquery.plan.is_repeatable() => Volatility::Stable,
             Op::Builtin(builtin) if !builtin.writes() => Volatility::Stable,
             Op::Subquery(_) | Op::Routine(_) | Op::Builtin(_) => Volatility::Volatile,

@@ -67,6 +67,11 @@ impl Footprint {
         }
     }
 
+    /// Whether it can run on any partition, and has no effect.
+    pub fn is_self_contained(&self) -> bool {
+        matches!(self.reach(), Reach::Nowhere) && !self.writes
+    }
+
     /// Whether it seems to touch one row, and nothing else.
     pub fn is_one_row(&self) -> bool {
         matches!((self.reach(), &self.touches[..], &self.tables[..]), (Reach::One(_), [_], [_]))
@@ -162,6 +167,13 @@ impl Footprint {
             }
         }
         plan.operator.exprs().into_iter().for_each(|expr| self.add_expr(database, expr));
+        for trigger in plan.operator.triggers() {
+            match database.function(trigger) {
+                // Where it goes depends on the rows.
+                Ok(function) => self.add_other(&function.footprint, |_| None),
+                Err(_) => self.add_anything(),
+            }
+        }
         match &plan.operator {
             Operator::Scan(scan) => {
                 self.add_table(scan.table);
@@ -186,6 +198,7 @@ impl Footprint {
                 }
             }
             Operator::System(_) => self.roams = true,
+            Operator::Triggers(_) => (self.roams, self.writes) = (true, true),
             _ => {}
         }
     }

@@ -24,6 +24,7 @@ mod pushdown;
 mod range;
 mod scan;
 mod simplify;
+mod trigger;
 mod window;
 mod write;
 
@@ -40,6 +41,7 @@ pub use scan::{Intent, KeyPart, Scan};
 use serde::{Deserialize, Serialize};
 use shardline_transaction::Mode;
 use shardline_value::{Function, Result, Value};
+pub use trigger::{RowTriggers, StatementTriggers};
 pub use window::{Edge, Window, WindowFunction};
 pub use write::*;
 
@@ -88,6 +90,8 @@ pub enum Operator {
     },
     Gather(Box<Gather>),
     Write(Box<Write>),
+    /// Fires statement triggers before and after its input.
+    Triggers(Box<StatementTriggers>),
     /// Runs a whole statement under a snapshot, then handles the events that its writes have queued.
     Command,
     /// Runs its second input, and its first as far as the `CommonTable`s with this slot read it.
@@ -295,7 +299,7 @@ impl Plan {
     }
 
     pub fn writes(&self) -> bool {
-        self.contains(&|plan| matches!(plan.operator, Operator::Write(_)))
+        self.contains(&|plan| plan.operator.writes())
     }
 
     /// Visits it and every plan within it, in subqueries too.
@@ -327,7 +331,7 @@ impl Plan {
     pub fn writes_or_locks(&self) -> bool {
         let mut found = false;
         self.visit_plans(&mut |plan| match &plan.operator {
-            Operator::Write(_) => found = true,
+            operator if operator.writes() => found = true,
             Operator::Scan(scan) => found |= scan.mode != Mode::Shared,
             _ => {}
         });
@@ -337,7 +341,7 @@ impl Plan {
     /// The same for writes alone.
     pub fn writes_anywhere(&self) -> bool {
         let mut found = false;
-        self.visit_plans(&mut |plan| found |= matches!(plan.operator, Operator::Write(_)));
+        self.visit_plans(&mut |plan| found |= plan.operator.writes());
         found
     }
 
@@ -387,7 +391,8 @@ macro_rules! list_exprs {
                 | Operator::Window(_)
                 | Operator::Distinct(_)
                 | Operator::Append
-                | Operator::Command
+                | Operator::Triggers(_)
+| Operator::Command
  | Operator::With(_)
  | Operator::CommonTable(_)
                 | Operator::Measure(_)
@@ -401,6 +406,10 @@ macro_rules! list_exprs {
 }
 
 impl Operator {
+    fn writes(&self) -> bool {
+        matches!(self, Operator::Write(_) | Operator::Triggers(_))
+    }
+
     list_exprs!(exprs, iter);
     list_exprs!(exprs_mut, iter_mut, mut);
 }

@@ -39,6 +39,7 @@ pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
         }
         Operator::Write(write) => {
             write.returned = (0..wanted.len()).filter(|&column| wanted[column]).collect();
+            write.returned.extend(&write.triggers.columns_read);
             wanted = vec![true; width];
         }
         Operator::With(_) => {
@@ -46,7 +47,11 @@ pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
             prune(&mut plan.inputs[0], whole);
             return prune(&mut plan.inputs[1], wanted);
         }
-        Operator::Append | Operator::Command | Operator::Let(_) | Operator::Gather(_) => {}
+        Operator::Append
+        | Operator::Triggers(_)
+        | Operator::Command
+        | Operator::Let(_)
+        | Operator::Gather(_) => {}
         Operator::Values(_)
         | Operator::CommonTable(_)
         | Operator::System(_)

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Credit, Escrow, Expr};
-use crate::catalog::{Deferral, ForeignKey, Oid, Schema, Table};
+use super::{Credit, Escrow, Expr, RowTriggers};
+use crate::catalog::{Deferral, ForeignKey, Oid, Operation, Schema, Table};
 
 /// Changes one row of a table for each input row, which starts with the table's columns: the new
 /// ones for an insert, else the old ones. It yields the input rows as they are after the change.
@@ -21,6 +21,9 @@ pub struct Write {
     pub is_shared: bool,
     /// Whether each row is written before the next is worked out, because a function could tell.
     pub is_row_by_row: bool,
+    /// In a `MERGE`, meeting a row twice is an error.
+    pub is_merge: bool,
+    pub triggers: RowTriggers,
     /// For an update in place or an upsert, how to make it if it commutes.
     pub escrow: Option<Escrow>,
     #[serde(skip)]
@@ -51,6 +54,8 @@ impl Write {
             returned,
             is_shared: false,
             is_row_by_row: false,
+            is_merge: false,
+            triggers: RowTriggers::default(),
             escrow: None,
             credit,
         }
@@ -60,11 +65,12 @@ impl Write {
         matches!(self.action, Action::Insert | Action::InsertOrSkip(_) | Action::Upsert(_))
     }
 
-    pub fn verb(&self) -> &'static str {
+    pub fn operations(&self) -> &'static [Operation] {
         match self.action {
-            Action::Insert | Action::InsertOrSkip(_) | Action::Upsert(_) => "INSERT",
-            Action::Update | Action::UpdateInPlace => "UPDATE",
-            Action::Delete => "DELETE",
+            Action::Insert | Action::InsertOrSkip(_) => &[Operation::Insert],
+            Action::Upsert(_) => &[Operation::Insert, Operation::Update],
+            Action::Update | Action::UpdateInPlace => &[Operation::Update],
+            Action::Delete => &[Operation::Delete],
         }
     }
 
@@ -84,7 +90,8 @@ impl Write {
     pub fn queues_events(&self, schema: &Schema) -> bool {
         let table = &schema.tables[&self.table];
         let may_wait = |deferral, columns| deferral != Deferral::Never && self.adds(columns);
-        schema.references_to(self.table).any(|(_, key)| self.removes(&key.parent_columns))
+        self.triggers.queue_events()
+            || schema.references_to(self.table).any(|(_, key)| self.removes(&key.parent_columns))
             || table.foreign_keys.iter().any(|key| may_wait(key.deferral, &key.columns))
             || table.indexes.iter().any(|index| {
                 may_wait(index.deferral, &index.columns) || may_wait(index.deferral, &table.key)

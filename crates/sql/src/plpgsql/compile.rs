@@ -10,6 +10,7 @@ use shardline_value::{Cast, Coercion, Kind, Result, SqlError, Type, Value};
 use super::ahead::opening_reads;
 use super::parser;
 use super::program::{Declared, Fragment, FragmentId, Program, Purpose, Target};
+use super::trigger::Firing;
 use crate::access::Need;
 use crate::bind::{Binder, Bound, Rows, Shape, Typed, Variable, shape_digest};
 use crate::catalog::{Database, Language, Returns, Routine};
@@ -21,6 +22,8 @@ use crate::{Column, Tag, bail, error, refuse};
 
 pub struct Function {
     pub routine: Routine,
+    /// If it has been compiled for a trigger.
+    pub firing: Option<Rc<Firing>>,
     pub footprint: Footprint,
     /// How calls that were sent to another partition have gone.
     pub credit: Credit,
@@ -54,11 +57,11 @@ pub(super) struct Unit {
 
 impl Function {
     pub fn compile(database: &Database, routine: &Routine) -> Result<Function> {
-        Function::compile_for(database, routine, Received::new())
+        Function::compile_for(database, routine, None, Received::new())
     }
 
     pub(super) fn compiled_again(&self, database: &Database) -> Result<Function> {
-        Function::compile_for(database, &self.routine, self.received.clone())
+        Function::compile_for(database, &self.routine, self.firing.clone(), self.received.clone())
     }
 
     /// The version of the function in which a fragment receives these columns.
@@ -73,7 +76,8 @@ impl Function {
         if let Some(known) = self.successor.borrow().as_ref().filter(|it| it.received == received) {
             return Ok(known.clone());
         }
-        let version = Rc::new(Function::compile_for(database, &self.routine, received)?);
+        let version =
+            Rc::new(Function::compile_for(database, &self.routine, self.firing.clone(), received)?);
         // A chain of versions would grow for as long as the columns kept changing.
         if !self.received.contains_key(&fragment.0) {
             self.successor.replace(Some(version.clone()));
@@ -81,7 +85,12 @@ impl Function {
         Ok(version)
     }
 
-    fn compile_for(database: &Database, routine: &Routine, received: Received) -> Result<Function> {
+    pub(super) fn compile_for(
+        database: &Database,
+        routine: &Routine,
+        firing: Option<Rc<Firing>>,
+        received: Received,
+    ) -> Result<Function> {
         let program = parser::parse(routine)?;
         let mut variables: Vec<Variable> = Vec::new();
         for (position, declaration) in program.declarations.iter().enumerate() {
@@ -95,6 +104,7 @@ impl Function {
             let (name, label) = (declaration.name.clone(), declaration.label.clone());
             variables.push(Variable { name, label, slot: Slot(position), shape });
         }
+        firing.iter().for_each(|firing| firing.declare_tables(&mut variables));
         let mut initial_values: Vec<Value> = variables.iter().map(initial_value).collect();
         if let Some((found, row_count)) = program.counters {
             (initial_values[found.0], initial_values[row_count.0]) = (false.into(), Value::Int(0));
@@ -113,6 +123,7 @@ impl Function {
         let (routine, variables, credit) = (routine.clone(), compiler.variables, Credit::default());
         Ok(Function {
             routine,
+            firing,
             footprint,
             credit,
             finality: Rc::default(),
@@ -483,7 +494,9 @@ pub(super) fn stores(
                 record(fields, values.collect::<Result<_>>()?)
             }
             (Shape::Record(None), Some(name)) => variable.field(name)?.expr,
-            (Shape::Record(_), _) => refuse!("putting this into the record \"{}\"", variable.name),
+            (Shape::Record(_) | Shape::Table(_), _) => {
+                refuse!("putting this into the record \"{}\"", variable.name)
+            }
         };
         Ok((*slot, value))
     });

@@ -304,7 +304,7 @@ impl Interpreter<'_> {
     fn result(&self, mut row: FewValues) -> Value {
         match self.function.borrow().routine.returns {
             Returns::Row(_) => Value::Array(row.into_iter().collect()),
-            Returns::Scalar(_) | Returns::Nothing => row.pop().unwrap_or(Value::Null),
+            _ => row.pop().unwrap_or(Value::Null),
         }
     }
 

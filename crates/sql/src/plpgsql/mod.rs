@@ -15,6 +15,8 @@ mod program;
 mod raise;
 mod statements;
 mod tokens;
+mod trigger;
 
 pub use compile::Function;
 pub use interpreter::invoke;
+pub use trigger::{Firing, check_trigger_syntax};

@@ -94,7 +94,7 @@ impl Parser<'_> {
 
     fn sql(&mut self) -> Result<Kind> {
         let mut sql = self.tokens.until(&["into"])?.to_string();
-        while Lexer::new(&sql).last().is_some_and(|last| last.is("insert"))
+        while Lexer::new(&sql).last().is_some_and(|last| last.is("insert") || last.is("merge"))
             && self.tokens.takes("into")
         {
             sql = format!("{sql} INTO {}", self.tokens.until(&["into"])?);

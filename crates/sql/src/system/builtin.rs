@@ -32,6 +32,7 @@ pub enum Builtin {
     SequenceLastValue,
     Size(Extent),
     Sleep,
+    TriggerDepth,
     CreateDistributedTable,
     CreateReferenceTable,
     DumpSequence,
@@ -72,6 +73,7 @@ static SIGNATURES: &[Signature] = signatures! {
     pg_total_relation_size(REGCLASS) -> INT8 = Size(Extent::Total);
     pg_database_size(OID) -> INT8 = Size(Extent::Database);
     pg_database_size(NAME) -> INT8 = Size(Extent::Database);
+    pg_trigger_depth() -> INT4 = TriggerDepth;
     pg_sleep(FLOAT8) -> VOID = Sleep;
     create_distributed_table(REGCLASS, TEXT) -> VOID = CreateDistributedTable;
     create_reference_table(REGCLASS) -> VOID = CreateReferenceTable;
@@ -101,6 +103,7 @@ impl Builtin {
                 | Builtin::CurrentSetting
                 | Builtin::SerialSequence
                 | Builtin::SequenceState
+                | Builtin::TriggerDepth
                 | Builtin::DumpSequence
         )
     }
@@ -192,6 +195,7 @@ impl Builtin {
                     .await?
                     .into()
             }
+            Builtin::TriggerDepth => Value::Int(run.trigger_depth.get().into()),
             Builtin::Sleep => {
                 if let Value::Float(seconds @ 0.0..) = arguments[0] {
                     run.txn.verify_assumptions().await?;

@@ -4,8 +4,8 @@
 use shardline_value::{quote_identifier, quote_literal};
 
 use crate::catalog::{
-    Attribute, Check, Deferral, ForeignKey, Index, IndexKind, Language, Oid, Parameter, Reaction,
-    Returns, Routine, Schema, Table, TypeBody, UserType, names_in,
+    Attribute, Check, Deferral, ForeignKey, Index, IndexKind, Language, Oid, Operation, Parameter,
+    Reaction, Returns, Routine, Schema, Table, Trigger, TypeBody, UserType, names_in,
 };
 use crate::parse::lexer::Lexer;
 
@@ -186,6 +186,47 @@ fn column_list(table: &Table, columns: &[usize]) -> String {
     format!("({})", names.join(", "))
 }
 
+pub fn of_trigger(schema: &Schema, trigger: &Trigger, qualifies: bool) -> String {
+    let operation = |operation: &Operation| match (operation, schema.tables.get(&trigger.relation))
+    {
+        (Operation::Update, Some(table)) if !trigger.columns.is_empty() => {
+            format!("UPDATE OF {}", column_list(table, &trigger.columns).trim_matches(['(', ')']))
+        }
+        _ => operation.sql().to_owned(),
+    };
+    let relation =
+        match (schema.namespace_of(trigger.relation), schema.relation_name(trigger.relation)) {
+            (Some(namespace), Some(name)) if qualifies => schema.qualify(namespace, name),
+            _ => schema.show(trigger.relation),
+        };
+    let mut sql = format!(
+        "CREATE {}TRIGGER {} {} {} ON {relation}",
+        if trigger.deferral.is_some() { "CONSTRAINT " } else { "" },
+        quote_identifier(&trigger.name),
+        trigger.timing.sql(),
+        trigger.operations.iter().map(operation).collect::<Vec<_>>().join(" OR "),
+    );
+    sql += match trigger.deferral {
+        None => "",
+        Some(Deferral::Never) => " NOT DEFERRABLE INITIALLY IMMEDIATE",
+        Some(Deferral::InitiallyImmediate) => " DEFERRABLE INITIALLY IMMEDIATE",
+        Some(deferred) => deferred.sql(),
+    };
+    sql.extend(trigger.has_transition_tables().then_some(" REFERENCING"));
+    for (side, name) in ["OLD", "NEW"].iter().zip(&trigger.transition_tables) {
+        sql.extend(name.iter().map(|name| format!(" {side} TABLE AS {}", quote_identifier(name))));
+    }
+    let condition =
+        trigger.condition.as_ref().map(|it| format!(" WHEN ({})", it.expression(schema)));
+    let arguments = Vec::from_iter(trigger.arguments.iter().map(|it| quote_literal(it)));
+    let (level, function) = (trigger.level(), schema.show(trigger.routine));
+    format!(
+        "{sql} FOR EACH {level}{} EXECUTE FUNCTION {function}({})",
+        condition.unwrap_or_default(),
+        arguments.join(", ")
+    )
+}
+
 /// An identity column has a default here, but not in PostgreSQL.
 pub fn of_default(schema: &Schema, column: &Attribute) -> Option<String> {
     column.default.as_ref().filter(|_| column.identity.is_none()).map(|it| it.expression(schema))
@@ -227,6 +268,7 @@ pub fn of_result(schema: &Schema, routine: &Routine) -> Option<String> {
             return Some(format!("TABLE({})", columns.collect::<Vec<_>>().join(", ")));
         }
         Returns::Nothing => "void".to_owned(),
+        Returns::Trigger => "trigger".to_owned(),
         Returns::Scalar(ty) => schema.type_name(*ty),
         Returns::Row(_) => routine.returns_rows_of.map_or("record".into(), |id| schema.show(id)),
     };

@@ -22,7 +22,7 @@ use crate::access::{
 };
 use crate::catalog::{
     Attribute, Dependency, Distribution, Identity, IndexKind, Language, Object, Oid, Routine,
-    Schema, SearchPath, Sequence, Table, TypeBody, UserType,
+    Schema, SearchPath, Sequence, Table, TriggerState, TypeBody, UserType,
 };
 use crate::ddl;
 use crate::execute::{Flow, Run};
@@ -44,6 +44,7 @@ pub fn rows(run: &Run) -> Vec<Record> {
         let late = checks.chain(table.foreign_keys.iter().map(Constraint::Foreign));
         rows.extend(late.map(|constraint| row("after", add_constraint(schema, table, constraint))));
     }
+    rows.extend(triggers(schema).into_iter().map(|sql| row("after", sql)));
     // By name, because a restore makes those of identity columns first.
     let mut sequences: Vec<_> = schema.sequences.values().collect();
     sequences.sort_by_key(|sequence| schema.show(sequence.id));
@@ -67,6 +68,30 @@ pub fn rows(run: &Run) -> Vec<Record> {
     // Last of all, since until then the restore logs in with the new cluster's own password.
     rows.push(row("after", role("ALTER", SUPERUSER, &schema.access.roles[SUPERUSER])));
     rows
+}
+
+/// They come after the rows, which must not fire them.
+fn triggers(schema: &Schema) -> Vec<String> {
+    let mut sql = Vec::new();
+    for table in schema.tables.values().filter(|table| table.ignores_foreign_keys) {
+        sql.push(format!("ALTER TABLE {} DISABLE TRIGGER ALL", schema.show(table.id)));
+    }
+    for trigger in schema.triggers.values() {
+        let (own, relation) = (name(&trigger.name), schema.show(trigger.relation));
+        sql.push(definition::of_trigger(schema, trigger, true));
+        let change = match trigger.state {
+            TriggerState::Enabled => None,
+            TriggerState::Always => Some("ENABLE ALWAYS"),
+            TriggerState::Replica => Some("ENABLE REPLICA"),
+            TriggerState::Disabled => Some("DISABLE"),
+        };
+        sql.extend(change.map(|change| format!("ALTER TABLE {relation} {change} TRIGGER {own}")));
+        let comment = schema.comments.get(&(trigger.id, None));
+        sql.extend(
+            comment.map(|it| format!("COMMENT ON TRIGGER {own} ON {relation} IS {}", literal(it))),
+        );
+    }
+    sql
 }
 
 /// The statement that moves a sequence past every number that any node may have drawn from it.
@@ -96,7 +121,8 @@ fn before(schema: &Schema) -> Vec<String> {
     sql.extend(quoted.map(|it| routine(schema, it, it.language, &it.body)));
     schema.tables.values().for_each(|table| finish_table(schema, table, &mut sql));
     // Sorted, because a restore gives the subjects other numbers.
-    let comments = schema.comments.iter().map(|(&subject, text)| comment(schema, subject, text));
+    let comments = schema.comments.iter().filter(|((id, _), _)| !schema.triggers.contains_key(id));
+    let comments = comments.map(|(&subject, text)| comment(schema, subject, text));
     sql.extend(comments.collect::<BTreeSet<_>>());
     if schema.database == DATABASE_ID {
         roles(schema, &mut sql);
@@ -153,8 +179,10 @@ fn create(
         sql.push(format!("CREATE SEQUENCE {name} AS {} {options}{owned_by}", sequence.ty));
     } else if let Some(view) = schema.views.get(&id) {
         let columns = list(view.columns.iter().map(|column| &*column.name));
+        let option = view.check_option.map(|it| format!(" WITH {} CHECK OPTION", it.sql()));
+        let option = option.unwrap_or_default();
         sql.push(format!(
-            "CREATE VIEW {} ({columns}) AS {}",
+            "CREATE VIEW {} ({columns}) AS {}{option}",
             schema.show(id),
             view.query.sql(schema)
         ));

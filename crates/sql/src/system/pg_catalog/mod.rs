@@ -17,7 +17,7 @@ pub use roles::default_acl;
 
 use super::postgres::PostgresRelation;
 use super::table::{Record, SystemTable, record};
-use crate::catalog::Schema;
+use crate::catalog::{Oid, Schema};
 
 const HEAP: u32 = 2;
 const BTREE: u32 = 403;
@@ -34,6 +34,8 @@ const INTERNAL: u32 = 12;
 const SQL: u32 = 14;
 const PLPGSQL: u32 = 13_001;
 const PLPGSQL_EXTENSION: u32 = 13_002;
+
+pub const TRIGGER_TYPE: Oid = Oid(2279);
 
 const DEFAULT_COLLATION: u32 = 100;
 const C_COLLATION: u32 = 950;

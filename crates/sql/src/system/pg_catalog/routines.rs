@@ -3,7 +3,7 @@
 use shardline_value::{PostgresRoutine, Type};
 
 use super::roles::{acl, spell_settings};
-use super::{INTERNAL, PLPGSQL, SQL};
+use super::{INTERNAL, PLPGSQL, SQL, TRIGGER_TYPE};
 use crate::access::GrantKind;
 use crate::catalog::{Language, Parameter, Returns, Routine, Schema};
 use crate::system::table::{Record, record};
@@ -57,6 +57,7 @@ fn routine(schema: &Schema, routine: &Routine) -> Record {
         proconfig: spell_settings(&routine.settings),
         prorettype: match routine.returns {
             Returns::Nothing => Type::VOID.oid(),
+            Returns::Trigger => TRIGGER_TYPE.0,
             Returns::Scalar(ty) => ty.declared_oid(),
             Returns::Row(_) => routine.returns_rows_of.map_or(Type::RECORD.oid(), |id| id.0),
         },

@@ -1,0 +1,233 @@
+//! What a write is aimed at: a table, a view with `INSTEAD OF` triggers, or a simple view of either.
+//!
+//! A write through a simple view is bound as one of the relation beneath it, whose columns go by the
+//! view's names and whose rows must meet the view's conditions.
+
+use std::borrow::Cow;
+use std::ops::Deref;
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::{RangeVar, SelectStmt};
+use pg_raw_parse::raw::SetOperation;
+use shardline_transaction::Mode;
+use shardline_value::Result;
+
+use super::grouping::has_aggregate;
+use super::scope::{Name, table_names};
+use super::sets::has_set;
+use super::window::has_window;
+use super::{Binder, Typed};
+use crate::access::Privilege;
+use crate::catalog::{CheckOption, Oid, Operation, Table, Timing, View, no_such_relation};
+use crate::parse::tree;
+use crate::plan::{Expr, Op, Plan, Scan};
+use crate::{bail, error, system};
+
+/// It dereferences to the relation that is really written.
+pub struct Target<'a> {
+    /// For a view with `INSTEAD OF` triggers, a table with its columns.
+    table: Cow<'a, Table>,
+    pub is_view: bool,
+    /// The relation that the statement names, and then each one beneath it.
+    pub relations: Vec<Oid>,
+    /// The columns of the one that it names, over the row of the last.
+    exposed: Vec<Name>,
+    /// Of each view on the way, the innermost first.
+    conditions: Vec<Expr>,
+    /// Those that a new row must meet, each with its view.
+    checks: Vec<(String, Expr)>,
+}
+
+/// A simple view, over the row of the one relation in its `FROM`.
+struct Projection {
+    base: Oid,
+    columns: Vec<Expr>,
+    conditions: Vec<Expr>,
+}
+
+impl Deref for Target<'_> {
+    type Target = Table;
+
+    fn deref(&self) -> &Table {
+        &self.table
+    }
+}
+
+impl<'a> Target<'a> {
+    fn new(table: Cow<'a, Table>, is_view: bool) -> Target<'a> {
+        let (relations, exposed) = (vec![table.id], table_names(&table, &table.name));
+        Target { table, is_view, relations, exposed, conditions: Vec::new(), checks: Vec::new() }
+    }
+
+    pub fn of_table(table: &'a Table) -> Target<'a> {
+        Target::new(Cow::Borrowed(table), false)
+    }
+
+    pub fn names(&self, alias: Option<&str>) -> Vec<Name> {
+        let renamed = |name: &Name| Name {
+            table: alias.map(Into::into).or(name.table.clone()),
+            ..name.clone()
+        };
+        self.exposed.iter().map(renamed).collect()
+    }
+
+    /// The position that a value for this column goes to.
+    pub fn column_named(&self, name: &str) -> Result<usize> {
+        let Some(column) = self.exposed.iter().find(|column| column.name == name) else {
+            let relation =
+                self.exposed.first().and_then(|it| it.table.as_ref()).unwrap_or(&self.name);
+            bail!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{relation}\" does not exist")
+        };
+        column.value.expr.as_column().ok_or_else(|| {
+            error!(FEATURE_NOT_SUPPORTED, "cannot write to column \"{name}\" of a view")
+                .with_detail(
+                    "View columns that are not columns of their base relation are not updatable.",
+                )
+        })
+    }
+
+    /// Those that values go to if none are listed.
+    pub fn first_columns(&self) -> Vec<usize> {
+        self.exposed.iter().map_while(|column| column.value.expr.as_column()).collect()
+    }
+
+    /// Has the rows that a write yields pass the views' `CHECK OPTION`s.
+    pub fn checked(&self, written: Plan) -> Plan {
+        let checks = self
+            .checks
+            .iter()
+            .map(|(view, it)| Expr::Apply(Op::CheckOption(view.clone()), vec![it.clone()]));
+        written.filter(checks.collect())
+    }
+}
+
+impl<'a> Binder<'a> {
+    pub(super) fn written_relation(&self, relation: Option<&RangeVar>) -> Result<Oid> {
+        let (name, schema) = (tree::relation_name(relation)?, &self.database.schema);
+        schema.check_usage(name)?;
+        let found = match schema.find_relation(name) {
+            None if system::find_table(name.namespace, name.name).is_some() => {
+                bail!(INSUFFICIENT_PRIVILEGE, "permission denied for table {}", name.name)
+            }
+            found => found.ok_or_else(|| no_such_relation(name)),
+        };
+        self.at(relation.map_or(-1, |relation| relation.location), found)
+    }
+
+    pub(super) fn target(&mut self, id: Oid, operation: Operation) -> Result<Target<'a>> {
+        self.target_beneath(id, operation, false)
+    }
+
+    fn target_beneath(
+        &mut self,
+        id: Oid,
+        operation: Operation,
+        is_checked: bool,
+    ) -> Result<Target<'a>> {
+        let schema = &self.database.schema;
+        let Some(view) = schema.views.get(&id) else {
+            return Ok(Target::of_table(schema.table(id)?));
+        };
+        if schema
+            .triggers_for(id, operation, |_| true)
+            .iter()
+            .any(|it| it.timing == Timing::InsteadOf)
+        {
+            return Ok(Target::new(Cow::Owned(Table::standing_for(view)), true));
+        }
+        let Some(Projection { base, columns, conditions }) = self.projection(view)? else {
+            let verb = operation.sql();
+            return Err(error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot {} view \"{}\"",
+                verb.to_lowercase(),
+                view.name
+            )
+            .with_detail(
+                "Only views that select rows of one table or view are automatically updatable.",
+            )
+            .with_hint(format!("Provide an INSTEAD OF {verb} trigger.")));
+        };
+        let cascades = is_checked || view.check_option == Some(CheckOption::Cascaded);
+        let mut target = self.nested(|binder| binder.target_beneath(base, operation, cascades))?;
+        let beneath = std::mem::take(&mut target.exposed);
+        let lowered = |expr: Expr| match schema.views.contains_key(&base) {
+            true => expr.with_columns(|column| beneath[column].value.expr.clone()),
+            false => expr,
+        };
+        for (column, value) in view.columns.iter().zip(columns) {
+            target.exposed.push(Name::new(
+                Some(&view.name),
+                &column.name,
+                Typed::new(lowered(value), column.ty),
+            ));
+        }
+        for condition in conditions.into_iter().map(lowered) {
+            if (is_checked || view.check_option.is_some()) && operation != Operation::Delete {
+                target.checks.push((view.name.clone(), condition.clone()));
+            }
+            target.conditions.push(condition);
+        }
+        target.relations.insert(0, id);
+        Ok(target)
+    }
+
+    pub fn is_simple(&mut self, view: &View) -> Result<bool> {
+        Ok(self.projection(view)?.is_some())
+    }
+
+    /// `None` unless each of the view's rows stands for one row of one relation.
+    fn projection(&mut self, view: &View) -> Result<Option<Projection>> {
+        let (projection, needs) = self.apart(&view.query, |binder, root| {
+            let Node::SelectStmt(select) = root else { return Ok((None, Vec::new())) };
+            let (projection, _) = binder.in_level(|binder| binder.project(select))?;
+            Ok((projection, std::mem::take(&mut binder.needs)))
+        })?;
+        let schema = &self.database.schema;
+        self.database.rights(schema.access.owner_of(view.id)).require(schema, &needs)?;
+        Ok(projection)
+    }
+
+    fn project(&mut self, select: &SelectStmt) -> Result<Option<Projection>> {
+        let is_plain = select.op == SetOperation::SETOP_NONE
+            && select.with_clause().is_none()
+            && select.distinct_clause().is_empty()
+            && select.group_clause().is_empty()
+            && select.window_clause().is_empty()
+            && [select.having_clause(), select.limit_count(), select.limit_offset()]
+                .into_iter()
+                .all(tree::is_absent);
+        if !is_plain || !matches!(Vec::from_iter(select.from_clause())[..], [Node::RangeVar(_)]) {
+            return Ok(None);
+        }
+        self.level().names = self.sources(None, select.from_clause())?.names;
+        // What the owner needs of the relation itself depends on the write.
+        let Some((base, _)) = self.needs.pop() else { return Ok(None) };
+        let conditions = self.conditions("WHERE", select.where_clause())?;
+        let columns = self.targets(select.target_list(), &[])?.into_iter();
+        let columns = Vec::from_iter(columns.map(|(_, value)| value.expr));
+        let is_by_row =
+            !columns.iter().any(|it| has_aggregate(it) || has_window(it) || has_set(it));
+        Ok(is_by_row.then_some(Projection { base, columns, conditions }))
+    }
+
+    /// The rows that an update or a delete can reach.
+    pub(super) fn rows_of(&mut self, target: &Target) -> Result<Plan> {
+        let rows = match self.database.schema.views.get(&target.id) {
+            Some(view) => self.view_rows(view)?.plan,
+            None => Scan::whole(target, Mode::Exclusive),
+        };
+        Ok(rows.filter(target.conditions.clone()))
+    }
+
+    /// The caller needs these on the relation that it names, and each view's owner on the next.
+    pub(super) fn need(&mut self, target: &Target, privileges: &[Privilege]) -> Result<()> {
+        let (schema, on) =
+            (&self.database.schema, |id| Vec::from_iter(privileges.iter().map(|&it| (id, it))));
+        self.needs.extend(on(target.relations[0]));
+        for pair in target.relations.windows(2) {
+            self.database.rights(schema.access.owner_of(pair[0])).require(schema, &on(pair[1]))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,244 @@
+//! `CREATE TRIGGER`, and what changes one.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::{AlterTableCmd, CreateTrigStmt};
+use pg_raw_parse::raw::AlterTableType as Change;
+use shardline_value::Result;
+
+use super::Editor;
+use crate::access::Privilege;
+use crate::bind::{self, Binder};
+use crate::catalog::{
+    Binding, Deferral, Definition, Object, Oid, Operation, Returns, Timing, Trigger, TriggerState,
+};
+use crate::parse::lexer::Lexer;
+use crate::parse::tree;
+use crate::{bail, refuse};
+
+impl Editor<'_> {
+    pub(super) fn create_trigger(&mut self, create: &CreateTrigStmt) -> Result<()> {
+        let relation = self.schema.relation_named(tree::relation_name(create.relation())?)?;
+        self.schema.row_type(relation)?;
+        self.require_privilege(relation, Privilege::Trigger)?;
+        if create.constrrel().is_some() {
+            refuse!("FROM in a constraint trigger");
+        }
+        let columns =
+            tree::names(create.columns()).into_iter().map(|name| self.column_of(relation, name));
+        let mut trigger = Trigger {
+            columns: columns.collect::<Result<_>>()?,
+            id: self.schema.new_oid(),
+            name: create.trigname().unwrap_or_default().into(),
+            relation,
+            routine: self.trigger_function(create)?,
+            arguments: create
+                .args()
+                .iter()
+                .map(|it| it.sval().unwrap_or_default().into())
+                .collect(),
+            timing: Timing::ALL
+                .into_iter()
+                .find(|it| it.bit() == create.timing)
+                .unwrap_or(Timing::After),
+            operations: Operation::ALL
+                .into_iter()
+                .filter(|it| it.bit() & create.events != 0)
+                .collect(),
+            is_for_each_row: create.row,
+            condition: None,
+            deferral: create
+                .isconstraint
+                .then(|| Deferral::new(create.deferrable, create.initdeferred)),
+            transition_tables: [None, None],
+            state: TriggerState::Enabled,
+        };
+        for node in create.transition_rels() {
+            let Node::TriggerTransition(table) = node else { continue };
+            let name = &mut trigger.transition_tables[usize::from(table.is_new)];
+            if !table.is_table {
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "ROW variable naming in the REFERENCING clause is not supported"
+                );
+            } else if name.replace(table.name().unwrap_or_default().into()).is_some() {
+                bail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "a transition table cannot be specified multiple times"
+                );
+            }
+        }
+        self.check_trigger(&trigger, !tree::is_absent(create.when_clause()))?;
+        if !tree::is_absent(create.when_clause()) {
+            trigger.condition = Some(self.trigger_condition(&trigger)?);
+        }
+        let name = &trigger.name;
+        match self.schema.trigger_named(relation, name) {
+            _ if create.replace && create.isconstraint => {
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "CREATE OR REPLACE CONSTRAINT TRIGGER is not supported"
+                )
+            }
+            Ok(old) if create.replace && old.deferral.is_none() => trigger.id = old.id,
+            Ok(_) => {
+                let relation = self.schema.relation_name(relation).unwrap_or_default();
+                bail!(
+                    DUPLICATE_OBJECT,
+                    "trigger \"{name}\" for relation \"{relation}\" already exists"
+                )
+            }
+            Err(_) => {}
+        }
+        self.schema.triggers.insert(trigger.id, trigger);
+        Ok(())
+    }
+
+    fn trigger_function(&self, create: &CreateTrigStmt) -> Result<Oid> {
+        let name = tree::qualified(create.funcname())?;
+        self.schema.check_usage(name)?;
+        let routines = self.schema.routines_named(name);
+        let Some(routine) = routines.into_iter().find(|it| it.signature().is_empty()) else {
+            if shardline_value::PostgresRoutine::named(name.name).is_some() {
+                refuse!("the trigger function {name}");
+            }
+            bail!(UNDEFINED_FUNCTION, "function {name}() does not exist")
+        };
+        if routine.returns != Returns::Trigger {
+            bail!(INVALID_OBJECT_DEFINITION, "function {name} must return type trigger");
+        }
+        self.require_privilege(routine.id, Privilege::Execute).map(|()| routine.id)
+    }
+
+    fn check_trigger(&self, trigger: &Trigger, has_condition: bool) -> Result<()> {
+        let has = |operation| trigger.operations.contains(&operation);
+        let (is_instead, [old, new]) =
+            (trigger.timing == Timing::InsteadOf, &trigger.transition_tables);
+        let name = self.schema.relation_name(trigger.relation).unwrap_or_default();
+        if self.schema.views.contains_key(&trigger.relation) {
+            if trigger.is_for_each_row && !is_instead
+                || has(Operation::Truncate)
+                || trigger.has_transition_tables()
+            {
+                bail!(WRONG_OBJECT_TYPE, "\"{name}\" is a view");
+            }
+        } else if is_instead {
+            bail!(WRONG_OBJECT_TYPE, "\"{name}\" is a table");
+        }
+        if trigger.is_for_each_row && has(Operation::Truncate) {
+            bail!(FEATURE_NOT_SUPPORTED, "TRUNCATE FOR EACH ROW triggers are not supported");
+        } else if is_instead
+            && (!trigger.is_for_each_row || has_condition || !trigger.columns.is_empty())
+        {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "INSTEAD OF triggers must be FOR EACH ROW, without WHEN or a list of columns"
+            );
+        } else if !trigger.has_transition_tables() {
+            return Ok(());
+        } else if trigger.timing != Timing::After {
+            bail!(
+                INVALID_OBJECT_DEFINITION,
+                "transition table name can only be specified for an AFTER trigger"
+            );
+        } else if trigger.operations.len() > 1
+            || has(Operation::Truncate)
+            || !trigger.columns.is_empty()
+        {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "transition tables need one of INSERT, UPDATE and DELETE, without a list of columns"
+            );
+        } else if old == new
+            || old.is_some() && has(Operation::Insert)
+            || new.is_some() && has(Operation::Delete)
+        {
+            bail!(
+                INVALID_OBJECT_DEFINITION,
+                "these transition tables cannot be specified for this trigger"
+            );
+        }
+        Ok(())
+    }
+
+    fn trigger_condition(&self, trigger: &Trigger) -> Result<Definition> {
+        let Some(table) = self.schema.tables.get(&trigger.relation) else {
+            refuse!("WHEN in a trigger on a view")
+        };
+        let word = Lexer::new(self.text).find(|token| token.is("when"));
+        let text = self.expression_after("(", word.map_or(0, |word| word.start as i32), usize::MAX);
+        let coerce = |binder: &mut Binder, value| binder.as_condition(value);
+        let (mut definition, condition) =
+            self.define(&text, Some(table), bind::TRIGGER_CONDITION, coerce)?;
+        for column in condition.columns() {
+            let (row, lacking) = match column < table.columns.len() {
+                true => ("OLD", Operation::Insert),
+                false => ("NEW", Operation::Delete),
+            };
+            if !trigger.is_for_each_row || trigger.operations.contains(&lacking) {
+                bail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "this trigger's WHEN condition cannot reference {row} values"
+                );
+            } else if row == "NEW"
+                && trigger.timing == Timing::Before
+                && table.columns[column - table.columns.len()].is_generated()
+            {
+                bail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "BEFORE trigger's WHEN condition cannot reference NEW generated columns"
+                );
+            }
+        }
+        // `OLD.*` is the whole row, whichever columns that has later.
+        let Definition { bindings, dependencies, .. } = &mut definition;
+        bindings.retain(|_, binding| !matches!(binding, Binding::Star(_)));
+        dependencies.retain(|object| match *object {
+            Object::Column(table, column) => {
+                bindings.values().any(|it| *it == Binding::Column(table, column))
+            }
+            _ => true,
+        });
+        Ok(definition)
+    }
+
+    /// `ENABLE TRIGGER` and `DISABLE TRIGGER`. In PostgreSQL, `ALL` includes those of foreign keys.
+    pub(super) fn switch_triggers(&mut self, table: Oid, command: &AlterTableCmd) -> Result<()> {
+        let state = match command.subtype {
+            Change::AT_EnableAlwaysTrig => TriggerState::Always,
+            Change::AT_EnableReplicaTrig => TriggerState::Replica,
+            Change::AT_DisableTrig | Change::AT_DisableTrigAll | Change::AT_DisableTrigUser => {
+                TriggerState::Disabled
+            }
+            _ => TriggerState::Enabled,
+        };
+        let named = command
+            .name()
+            .map(|name| self.schema.trigger_named(table, name).map(|it| it.id))
+            .transpose()?;
+        let triggers = self.schema.triggers.values_mut().filter(|it| it.relation == table);
+        triggers.filter(|it| named.is_none_or(|id| id == it.id)).for_each(|it| it.state = state);
+        if matches!(command.subtype, Change::AT_EnableTrigAll | Change::AT_DisableTrigAll) {
+            if !self.table(table).foreign_keys.is_empty()
+                || self.schema.references_to(table).next().is_some()
+            {
+                self.run.require_superuser("enable or disable the triggers of foreign keys")?;
+            }
+            self.table(table).ignores_foreign_keys = state == TriggerState::Disabled;
+        }
+        Ok(())
+    }
+
+    pub(super) fn rename_trigger(
+        &mut self,
+        relation: Oid,
+        name: &str,
+        new_name: &str,
+    ) -> Result<()> {
+        let id = self.schema.trigger_named(relation, name)?.id;
+        if self.schema.trigger_named(relation, new_name).is_ok() {
+            bail!(DUPLICATE_OBJECT, "trigger \"{new_name}\" already exists");
+        }
+        self.schema.triggers.entry(id).and_modify(|trigger| trigger.name = new_name.into());
+        Ok(())
+    }
+}

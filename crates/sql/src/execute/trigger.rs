@@ -1,0 +1,210 @@
+//! Firing triggers. `BEFORE` triggers run as their rows come, and `AFTER` triggers are queued as events.
+
+use std::rc::Rc;
+
+use shardline_value::{Result, SqlError, Value};
+
+use super::event::{Cause, Event};
+use super::{Change, Flow, Frame, Row, Run, Sink, breathe};
+use crate::catalog::{Oid, Operation, Relation};
+use crate::plan::{Plan, StatementTriggers, Write};
+use crate::plpgsql::Firing;
+
+/// The transition tables that were last made, and from which of the queue's events.
+pub(super) type TransitionTables = Option<((Oid, Operation, usize), [Value; 2])>;
+
+impl Change<'_> {
+    fn operation(&self) -> Operation {
+        match (self.old, self.new) {
+            (None, _) => Operation::Insert,
+            (_, None) => Operation::Delete,
+            _ => Operation::Update,
+        }
+    }
+}
+
+impl Run {
+    fn trigger(&self, id: Oid) -> Result<Rc<Firing>> {
+        self.database()
+            .function(id)?
+            .firing
+            .clone()
+            .ok_or_else(|| SqlError::internal("not a trigger"))
+    }
+
+    /// Counts one more level of triggers for as long as the result lives.
+    pub(super) fn enter_trigger(&self) -> impl Drop {
+        self.trigger_depth.update(|depth| depth + 1);
+        scopeguard::guard((), |()| self.trigger_depth.update(|depth| depth - 1))
+    }
+
+    async fn is_wanted(&self, firing: &Firing, width: usize, change: Change<'_>) -> Flow<bool> {
+        let Some(condition) = &firing.condition else { return Ok(true) };
+        let side = |row: Option<&[Value]>| {
+            row.map_or(vec![Value::Null; width], |row| row[..width].to_vec())
+        };
+        let both = [side(change.old), side(change.new)].concat();
+        Ok(self.evaluate(&self.frame(Vec::new()), condition, &both).await?.as_bool() == Some(true))
+    }
+
+    async fn fire(
+        &self,
+        firing: &Firing,
+        operation: Operation,
+        change: Change<'_>,
+        tables: [Value; 2],
+        is_result_needed: bool,
+    ) -> Flow<Value> {
+        let rows = [firing.record(change.new)?, firing.record(change.old)?];
+        let arguments = rows.into_iter().chain(firing.variables(operation, tables)).collect();
+        Box::pin(self.call(firing.trigger.id, arguments, is_result_needed)).await
+    }
+
+    /// Lets the `BEFORE` triggers change a new row. Says whether the change is to be made at all.
+    pub(super) async fn before_row(
+        &self,
+        write: &Write,
+        width: usize,
+        old: Option<&[Value]>,
+        mut new: Option<&mut Row>,
+    ) -> Flow<bool> {
+        for &(operation, trigger) in &write.triggers.before {
+            let (change, firing) =
+                (Change { old, new: new.as_deref().map(|it| &it[..]) }, self.trigger(trigger)?);
+            if operation != change.operation() || !self.is_wanted(&firing, width, change).await? {
+                continue;
+            }
+            let Value::Record(record) =
+                self.fire(&firing, operation, change, NO_TABLES, true).await?
+            else {
+                return Ok(false);
+            };
+            new.iter_mut().try_for_each(|row| firing.unpack(&record, row))?;
+        }
+        Ok(true)
+    }
+
+    pub(super) async fn after_rows(
+        &self,
+        write: &Write,
+        relation: &Relation,
+        changes: &[Change<'_>],
+    ) -> Flow<()> {
+        for &change in changes {
+            let [old, new] =
+                [change.old, change.new].map(|row| row.map(|it| Rc::from(&it[..relation.width()])));
+            let operation = change.operation();
+            if write.triggers.has_transition_tables {
+                self.queue(
+                    write.table,
+                    Cause::Transition { operation, old: old.clone(), new: new.clone() },
+                );
+            }
+            for &(_, trigger) in write.triggers.after.iter().filter(|(its, _)| *its == operation) {
+                if self.is_wanted(&*self.trigger(trigger)?, relation.width(), change).await? {
+                    self.queue(
+                        write.table,
+                        Cause::Trigger { trigger, operation, old: old.clone(), new: new.clone() },
+                    );
+                }
+            }
+            breathe!(self, 4);
+        }
+        Ok(())
+    }
+
+    /// Runs a write between its statement triggers.
+    pub(super) async fn between_triggers(
+        &self,
+        frame: &Frame<'_>,
+        triggers: &StatementTriggers,
+        input: &Plan,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        self.check_writable("a write")?;
+        self.before_statement(triggers).await?;
+        let wants_more = self.stream(frame, input, sink).await?;
+        self.after_statement(triggers).await?;
+        Ok(wants_more)
+    }
+
+    /// All the cascades of one statement fire a trigger once.
+    pub async fn before_statement(&self, triggers: &StatementTriggers) -> Flow<()> {
+        for &(operation, trigger) in &triggers.before {
+            let fired = Cause::Fired { trigger, operation };
+            if self.has_event_from(self.first_event.get(), &fired) {
+                continue;
+            }
+            self.queue(triggers.relation, fired);
+            if let Some(firing) = self.wanted_for_statement(trigger).await? {
+                self.fire(&firing, operation, NO_ROWS, NO_TABLES, true).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn after_statement(&self, triggers: &StatementTriggers) -> Flow<()> {
+        for &(operation, trigger) in &triggers.after {
+            if self.wanted_for_statement(trigger).await?.is_some() {
+                self.queue(
+                    triggers.relation,
+                    Cause::Trigger { trigger, operation, old: None, new: None },
+                );
+            }
+        }
+        Ok(())
+    }
+
+    async fn wanted_for_statement(&self, trigger: Oid) -> Flow<Option<Rc<Firing>>> {
+        let firing = self.trigger(trigger)?;
+        Ok(self.is_wanted(&firing, 0, NO_ROWS).await?.then_some(firing))
+    }
+
+    /// Fires an `AFTER` trigger, for the event at `position` in the queue.
+    pub(super) async fn fire_queued(
+        &self,
+        event: &Event,
+        position: usize,
+        known: &mut TransitionTables,
+    ) -> Flow<()> {
+        let Cause::Trigger { trigger, operation, old, new } = &event.cause else { return Ok(()) };
+        if !self.database.borrow().schema.triggers.contains_key(trigger) {
+            return Ok(());
+        }
+        let firing = self.trigger(*trigger)?;
+        // If cascades have queued a statement trigger again, it waits for the last of them.
+        if !firing.trigger.is_for_each_row && self.has_event_from(position + 1, &event.cause) {
+            return Ok(());
+        }
+        let mut tables = NO_TABLES;
+        if firing.trigger.has_transition_tables() {
+            let source = (event.table, *operation, self.events.borrow().len());
+            known.take_if(|(its, _)| *its != source);
+            tables = known
+                .get_or_insert_with(|| (source, self.transition_tables(&firing, *operation)))
+                .1
+                .clone();
+        }
+        let change = Change { old: old.as_deref(), new: new.as_deref() };
+        self.fire(&firing, *operation, change, tables, false).await.map(drop)
+    }
+
+    fn transition_tables(&self, firing: &Firing, wanted: Operation) -> [Value; 2] {
+        let events = self.events.borrow();
+        let events = events[self.first_event.get()..]
+            .iter()
+            .filter(|it| it.table == firing.trigger.relation);
+        [0, 1].map(|side| {
+            let rows = events.clone().filter_map(|event| match &event.cause {
+                Cause::Transition { operation, old, new } if *operation == wanted => {
+                    [old, new][side].as_ref()
+                }
+                _ => None,
+            });
+            Value::Array(rows.map(|row| Value::Array(firing.fields(row))).collect())
+        })
+    }
+}
+
+const NO_TABLES: [Value; 2] = [Value::Null, Value::Null];
+const NO_ROWS: Change = Change { old: None, new: None };

@@ -1,0 +1,69 @@
+//! The triggers of a write, as its plan knows them.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Operator, Plan};
+use crate::catalog::{Oid, Operation};
+
+/// Triggers in the order in which they fire, each with the operation that it fires for.
+pub type Triggers = Vec<(Operation, Oid)>;
+
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct RowTriggers {
+    pub before: Triggers,
+    pub after: Triggers,
+    /// Whether any trigger is given all the rows that were written.
+    pub has_transition_tables: bool,
+    /// The columns that those which come after the write may look at.
+    pub columns_read: Vec<usize>,
+    /// Whether any that runs as the row is written may need more than the row's own partition.
+    pub need_coordinator: bool,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct StatementTriggers {
+    pub relation: Oid,
+    pub before: Triggers,
+    pub after: Triggers,
+    /// A view's triggers do its writing, so the plan has no `Write` for it.
+    pub is_on_view: bool,
+}
+
+impl RowTriggers {
+    pub fn queue_events(&self) -> bool {
+        self.has_transition_tables || !self.after.is_empty()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.before.is_empty() && !self.queue_events()
+    }
+}
+
+impl StatementTriggers {
+    pub fn on(relation: Oid) -> StatementTriggers {
+        StatementTriggers { relation, before: Vec::new(), after: Vec::new(), is_on_view: false }
+    }
+
+    pub fn around(mut self, write: Plan) -> Plan {
+        if self.before.is_empty() && self.after.is_empty() && !self.is_on_view {
+            return write;
+        }
+        // PostgreSQL's order, for a statement with several operations.
+        let rank = |&(it, _): &(Operation, Oid)| (it != Operation::Insert, it != Operation::Update);
+        self.before.sort_by_key(rank);
+        self.after.sort_by_key(|it| std::cmp::Reverse(rank(it)));
+        write.then(Operator::Triggers(Box::new(self)))
+    }
+}
+
+impl Operator {
+    /// All that it may fire.
+    pub fn triggers(&self) -> impl Iterator<Item = Oid> {
+        let lists = match self {
+            Operator::Write(write) => [&write.triggers.before[..], &write.triggers.after],
+            Operator::Triggers(triggers) => [&triggers.before[..], &triggers.after],
+            _ => [&[][..]; 2],
+        };
+        lists.into_iter().flatten().map(|&(_, trigger)| trigger)
+    }
+}

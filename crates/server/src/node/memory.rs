@@ -146,10 +146,12 @@ impl Gauge {
             self.checks_since_big.store(0, Relaxed);
         }
         // Statements stop short of the limit, so that they do not cause others' writes to be refused.
-        // Recent growth counts twice: many small pieces of one query may yet be copied all at once.
-        let recent_growth = used.saturating_sub(self.settled.load(Relaxed));
-        let ceiling = (limit - limit / 8).saturating_sub(recent_growth).max(working_limit);
-        isize::try_from(ceiling).unwrap_or(isize::MAX) - used as isize
+        let free_below = |ceiling| isize::try_from(ceiling).unwrap_or(isize::MAX) - used as isize;
+        let free = free_below(limit - limit / 8);
+        // What holds for one statement holds for all together, since the many small pieces of one
+        // query may be copied at once: they may not have grown by more than is left.
+        let recent_growth = used.saturating_sub(self.settled.load(Relaxed)) as isize;
+        (if recent_growth > free { free.min(0) } else { free }).max(free_below(working_limit))
     }
 
     fn tick(&'static self, resident: u64) {

@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytes::BytesMut;
 use postgres::fallible_iterator::FallibleIterator;
-use postgres::types::{Format, FromSql, IsNull, ToSql, Type, to_sql_checked};
+use postgres::types::{Format, FromSql, IsNull, Kind, ToSql, Type, to_sql_checked};
 use postgres::{Client, SimpleQueryMessage};
 
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
@@ -98,8 +98,44 @@ struct Untyped(String);
 
 type Conversion<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
+/// Rows and arrays carry the OIDs of their parts' types, and a user's type has another on each server.
+fn hide_user_oids(of: &Type, raw: &mut [u8]) {
+    let word = |raw: &[u8], at: usize| i32::from_be_bytes(std::array::from_fn(|i| raw[at + i]));
+    let hide = |part: &Type, oid: &mut [u8]| {
+        if Type::from_oid(part.oid()).is_none() {
+            oid[..4].fill(0);
+        }
+    };
+    // A value after its length. Gives where it ends.
+    let pass = |part: &Type, raw: &mut [u8], at: usize| {
+        let end = at + 4 + word(raw, at).max(0) as usize;
+        if end > at + 4 {
+            hide_user_oids(part, &mut raw[at + 4..end]);
+        }
+        end
+    };
+    match of.kind() {
+        Kind::Composite(fields) => {
+            fields.iter().fold(4, |at, field| {
+                hide(field.type_(), &mut raw[at..]);
+                pass(field.type_(), raw, at + 4)
+            });
+        }
+        Kind::Array(element) => {
+            hide(element, &mut raw[8..]);
+            let mut at = 12 + 8 * word(raw, 0) as usize;
+            while at < raw.len() {
+                at = pass(element, raw, at);
+            }
+        }
+        _ => {}
+    }
+}
+
 impl FromSql<'_> for Untyped {
-    fn from_sql(_: &Type, raw: &[u8]) -> Conversion<Self> {
+    fn from_sql(of: &Type, raw: &[u8]) -> Conversion<Self> {
+        let mut raw = raw.to_vec();
+        hide_user_oids(of, &mut raw);
         Ok(Self(raw.escape_ascii().to_string()))
     }
 

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::bits::combine as combine_bits;
 use crate::cast::{check_float, narrow};
 use crate::function::json::{check_keys, json, jsonb};
 use crate::json::{write_object, write_value};
@@ -116,7 +117,9 @@ fn overloads(name: &str, operation: Operation) -> Vec<(Vec<Parameter>, Parameter
             overloads
         }
         Operation::Min | Operation::Max => each(&[&[Type::BOOL]], |of| of),
-        Operation::BitAnd | Operation::BitOr | Operation::BitXor => each(&[&INTEGERS], |of| of),
+        Operation::BitAnd | Operation::BitOr | Operation::BitXor => {
+            each(&[&INTEGERS, &[Type::BIT]], |of| of)
+        }
         Operation::Join => [Type::TEXT, Type::BYTEA].map(|of| (vec![Of(of); 2], Of(of))).into(),
         Operation::Collect => vec![(vec![Parameter::Element], Parameter::Array)],
         Operation::Stack => vec![(vec![Parameter::Array], Parameter::Array)],
@@ -336,10 +339,21 @@ fn combine(operation: Operation, running: &mut Value, next: Value) -> Result<()>
     *running = match (operation, &*running, next) {
         (Operation::Min, least, next) if next > *least => return Ok(()),
         (Operation::Max, greatest, next) if next < *greatest => return Ok(()),
+        // Of two that are equal, PostgreSQL keeps the later, except for this one type.
+        (_, kept @ Value::Char(_), next) if next == *kept => return Ok(()),
         (Operation::Min | Operation::Max, _, next) => next,
         (Operation::BitAnd, Value::Int(a), Value::Int(b)) => (a & b).into(),
         (Operation::BitOr, Value::Int(a), Value::Int(b)) => (a | b).into(),
         (Operation::BitXor, Value::Int(a), Value::Int(b)) => (a ^ b).into(),
+        (Operation::BitAnd, Value::Text(a), Value::Text(b)) => {
+            combine_bits(a, &b, |a, b| a & b)?.into()
+        }
+        (Operation::BitOr, Value::Text(a), Value::Text(b)) => {
+            combine_bits(a, &b, |a, b| a | b)?.into()
+        }
+        (Operation::BitXor, Value::Text(a), Value::Text(b)) => {
+            combine_bits(a, &b, |a, b| a ^ b)?.into()
+        }
         (_, Value::Numeric(a), Value::Numeric(b)) => a.add(&b)?.into(),
         (_, &Value::Float(a), Value::Float(b)) => sum(a, b, a + b)?.into(),
         (_, &Value::Real(a), Value::Real(b)) => {

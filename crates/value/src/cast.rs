@@ -8,7 +8,7 @@ use crate::value::unpadded;
 use crate::wire::{parse_float, parse_single_byte, single_byte};
 use crate::{
     Context, Interval, Kind, Numeric, Result, SqlError, SqlState, Text, TimeZone, Type, Value,
-    Volatility, array, time, work,
+    Volatility, array, bits, time, work,
 };
 
 /// How plainly the user asked for a conversion. Each level allows all that the ones before it do.
@@ -118,6 +118,10 @@ impl Cast {
             // It takes a `Layout` to give a row another type.
             (row @ Value::Record(_), Kind::Record | Kind::Composite) => row,
             (Value::Text(text), Kind::Text | Kind::Varchar) => Value::Text(text),
+            (Value::Text(text), Kind::Int4 | Kind::Int8) if from.is_bit_string() => {
+                bits::to_int(&text, to)?
+            }
+            (Value::Int(int), Kind::Bit) => bits::from_int(int, to),
             (Value::Text(text), Kind::Int4) if from == Type::CHAR => {
                 Value::Int((parse_single_byte(&text) as i8).into())
             }
@@ -215,7 +219,8 @@ pub(crate) fn required_coercion(from: Type, to: Type) -> Option<Coercion> {
         (Unknown, _) => Implicit,
         _ if from.base() == to.base() => Implicit,
         (Record, Composite) | (Composite, Record) => Implicit,
-        (Time, TimeTz | Interval) | (Cidr, Inet) => Implicit,
+        (Int4 | Int8, Bit) | (Bit, Int4 | Int8) => Explicit,
+        (Bit, VarBit) | (VarBit, Bit) | (Time, TimeTz | Interval) | (Cidr, Inet) => Implicit,
         (Timestamp | TimestampTz | TimeTz | Interval, Time) | (TimestampTz, TimeTz) => Assignment,
         (Json, Jsonb) | (Jsonb, Json) | (Inet, Cidr) => Assignment,
         (Jsonb, _) if to.kind() == Bool || width(to).is_some() => Explicit,
@@ -318,6 +323,7 @@ pub(crate) fn enforce(value: Value, to: Type, truncate: bool) -> Result<Value> {
             Some((precision, scale)) => number.constrain(precision, scale)?.into(),
             None => value,
         },
+        Value::Text(text) if to.is_bit_string() => bits::enforce(&text, to, truncate)?,
         Value::Text(text) if text.len() > length => clipped(&text, length, to, truncate)?.into(),
         Value::Char(text) => padded(clipped(&text, length, to, truncate)?, length),
         Value::Timestamp(micros) => Value::Timestamp(time::round_seconds(micros, to)),

@@ -167,6 +167,8 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
         | Kind::Name
         | Kind::RefCursor
         | Kind::Char
+        | Kind::Bit
+        | Kind::VarBit
         | Kind::Void
         | Kind::Unknown => decode_text(key).into(),
         Kind::Json => Value::Json(decode_text(key).into()),

@@ -13,6 +13,7 @@
 
 mod aggregate;
 pub mod array;
+mod bits;
 mod cast;
 mod context;
 pub mod copy;
@@ -39,8 +40,8 @@ pub use cast::{Cast, Coercion};
 pub use context::Context;
 pub use error::{ErrorFields, Result, SqlError};
 pub use function::{
-    Function, Volatility, function_signatures, is_function, quote_identifier, quote_literal,
-    resolve_function, resolve_operator,
+    EXTENSIONS, Extension, Function, Volatility, function_signatures, is_function,
+    quote_identifier, quote_literal, resolve_function, resolve_operator,
 };
 pub use inet::Inet;
 pub use layout::{Label, Layout};

@@ -25,6 +25,7 @@ pub struct Type {
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum Category {
     Array,
+    BitString,
     Boolean,
     DateTime,
     Enum,
@@ -113,6 +114,8 @@ scalars! {
     TimeTz       TIMETZ       "timetz"       "time with time zone"         1266 1270 (12) DateTime
     Inet         INET         "inet"         "inet"                        869  1041 (-1) Network
     Cidr         CIDR         "cidr"         "cidr"                        650  651  (-1) Network
+    Bit          BIT          "bit"          "bit"                         1560 1561 (-1) BitString
+    VarBit       VARBIT       "varbit"       "bit varying"                 1562 1563 (-1) BitString
     Record       RECORD       "record"       "record"                      2249 2287 (-1) Row
     Composite    COMPOSITE    "record"       "record"                      0    0    (-1) Row
     Enum         ENUM         "anyenum"      "anyenum"                     0    0    (4)  Enum
@@ -219,6 +222,8 @@ impl Type {
             (Kind::Interval, &[fields @ 0..=0x7FFF, digits @ (0..)]) => {
                 Ok(fields << 16 | digits.min(6))
             }
+            (Kind::Bit | Kind::VarBit, &[length @ 1..=10_485_760]) => Ok(length),
+            (Kind::Bit | Kind::VarBit, _) => invalid("invalid length for a bit string".into()),
             (Kind::Numeric, _) => invalid("invalid NUMERIC type modifier".into()),
             (
                 Kind::Varchar
@@ -292,6 +297,10 @@ impl Type {
     /// The type of a routine's parameter that is declared so. A domain keeps its modifier.
     pub fn as_parameter(self) -> Self {
         if self.domain.is_some() { self } else { self.base() }
+    }
+
+    pub(crate) fn is_bit_string(self) -> bool {
+        self.category() == Category::BitString
     }
 
     pub fn is_row(self) -> bool {
@@ -410,7 +419,7 @@ impl Type {
     /// Whether this type wins ties within its category.
     pub(crate) fn is_preferred(self) -> bool {
         use Kind::*;
-        matches!(self.kind(), Bool | Float8 | Oid | Text | TimestampTz | Interval | Inet)
+        matches!(self.kind(), Bool | Float8 | Oid | Text | TimestampTz | Interval | Inet | VarBit)
     }
 }
 
@@ -426,6 +435,8 @@ impl fmt::Display for Type {
             write!(f, "{name}({precision},{scale})")?;
         } else if let Some(length) = self.length_limit() {
             write!(f, "{name}({length})")?;
+        } else if matches!(self.scalar, Kind::Bit | Kind::VarBit) && self.modifier > 0 {
+            write!(f, "{name}({})", self.modifier)?;
         } else {
             let (first_word, rest) = name.split_at(name.find(' ').unwrap_or(name.len()));
             f.write_str(first_word)?;

@@ -18,6 +18,11 @@ pub enum Class {
     Interval,
     Uuid,
     Bytes,
+    Json,
+    Enum,
+    Time,
+    Inet,
+    Composite,
 }
 
 /// A column that is in scope.
@@ -50,6 +55,11 @@ impl Class {
             Self::Interval => "interval",
             Self::Uuid => "uuid",
             Self::Bytes => "bytea",
+            Self::Json => "jsonb",
+            Self::Enum => "mood",
+            Self::Time => "time",
+            Self::Inet => "inet",
+            Self::Composite => "pair",
         }
     }
 
@@ -69,6 +79,8 @@ impl Class {
             Self::Numeric => format!("round(({sql}) % 40, 3)"),
             Self::Text => format!("left({sql}, 8)"),
             Self::Bytes => format!("substr({sql}, 1, 8)"),
+            Self::Json => format!("(({sql}) #> '{{a}}')"),
+            Self::Composite => format!("ROW(({sql}).n, 'sad')::pair"),
             _ => sql.into(),
         }
     }
@@ -92,6 +104,10 @@ impl Class {
                 "position('a' IN {T})",
                 "(({D} - {D}) % 100)",
                 "({I})::bigint",
+                "({P}).n",
+                "masklen({A})",
+                "(ARRAY[[{I}, 1], [2, {I}]])[2][({I} % 3)::int]",
+                "cardinality((ARRAY[{I}, {I}, 3])[({I} % 3)::int:])",
             ],
             Self::Numeric => &[
                 "({N} + {N})",
@@ -121,6 +137,11 @@ impl Class {
                 "to_char({S}, 'YYYY-MM')",
                 "({D})::text",
                 "trim(BOTH 'a' FROM {T})",
+                "({J} ->> 'a')",
+                "jsonb_typeof({J})",
+                "({E})::text",
+                "({P})::text",
+                "host({A})",
             ],
             Self::Bool => &[
                 "({T} LIKE 'a%')",
@@ -134,18 +155,34 @@ impl Class {
                 "(({I}, {T}) < ({I}, {T}))",
                 "({I} = ANY (ARRAY[{I}, {I}]))",
                 "({I} <> ALL ('{1,2}'))",
+                "({J} @> {J})",
+                "({J} ? {T})",
+                "({A} <<= {A})",
             ],
             Self::Date => &["({D} + ({I} % 30)::int)", "({S})::date"],
             Self::Timestamp => &["({S} + {V})", "date_trunc('month', {S})", "({D} - {V})"],
             Self::Interval => &["({V} + {V})", "({S} - {S})", "(- {V})"],
             Self::Uuid => &["md5({T})::uuid"],
             Self::Bytes => &["({Y} || {Y})", "convert_to({T}, 'UTF8')"],
+            Self::Json => &[
+                "({J} -> 'a')",
+                "({J} -> ({I} % 2)::int)",
+                "({J} || {J})",
+                "jsonb_build_object('a', {J}, 'bb', {T})",
+                "jsonb_build_array({I}, {E}, {B})",
+                "to_jsonb({P})",
+                "jsonb_strip_nulls({J})",
+            ],
+            Self::Enum => &["({P}).mood", "({E})::text::mood", "(enum_range({E}, NULL))[2]"],
+            Self::Time => &["({H} + {V})", "({S})::time"],
+            Self::Inet => &["set_masklen({A}, 16)", "broadcast({A})"],
+            Self::Composite => &["ROW(({I} % 5)::int, {E})::pair", "({P})::text::pair"],
         }
     }
 }
 
 /// The letters of the templates.
-const CLASSES: [(&str, Class); 10] = [
+const CLASSES: [(&str, Class); 15] = [
     ("I}", Class::Int),
     ("N}", Class::Numeric),
     ("F}", Class::Float),
@@ -156,6 +193,11 @@ const CLASSES: [(&str, Class); 10] = [
     ("V}", Class::Interval),
     ("U}", Class::Uuid),
     ("Y}", Class::Bytes),
+    ("J}", Class::Json),
+    ("E}", Class::Enum),
+    ("H}", Class::Time),
+    ("A}", Class::Inet),
+    ("P}", Class::Composite),
 ];
 
 const COMPARISONS: [&str; 8] = ["=", "=", "=", "<>", "<", "<=", ">", ">="];
@@ -180,6 +222,16 @@ impl Generator {
                 .pick(&["0", "1 day", "24 hours", "1 mon", "30 days", "-90 min", "1 year"])
                 .into(),
             Class::Uuid => format!("{:x}0000000-0000-4000-8000-000000000000", self.rng.u8(6..16)),
+            Class::Json => {
+                let scalars = ["null", "1", "2.5", r#""a""#, "true"];
+                let others =
+                    ["[]", r#"[1, "a"]"#, "{}", r#"{"a": 1}"#, r#"{"bb": null, "a": {"a": [1]}}"#];
+                self.pick(&[scalars, others].concat()).into()
+            }
+            Class::Enum => self.pick(&["sad", "fine", "so so", "happy"]).into(),
+            Class::Time => self.pick(&["00:00", "09:30", "12:30:00.5", "24:00"]).into(),
+            Class::Inet => self.pick(&["10.0.0.1", "10.0.0.1/8", "10.1.0.0/16", "::1"]).into(),
+            Class::Composite => self.pick(&["(1,sad)", "(1,happy)", "(2,)", "(,so so)"]).into(),
             Class::Bytes => {
                 self.pick(&["", "\\x00", "\\x0001", "\\x01", "\\xff", "a", "ab"]).into()
             }
@@ -193,10 +245,13 @@ impl Generator {
             && self.rng.bool()
         {
             parameters.push(value);
-            return format!("${}", parameters.len());
+            let cast = if class == Class::Composite { "::pair" } else { "" };
+            return format!("${}{cast}", parameters.len());
         }
         match class {
             Class::Int | Class::Numeric | Class::Float | Class::Bool => value,
+            // Compared with a row, a bare string would be read as one of no particular type.
+            Class::Composite => format!("'{value}'::pair"),
             _ => format!("'{value}'"),
         }
     }
@@ -313,9 +368,11 @@ impl Generator {
             2 => format!("({sql} BETWEEN {} AND {})", constant(self), constant(self)),
             3 => format!("({} {operator} {sql})", constant(self)),
             4 => {
-                let values = self
-                    .several(0..=3, |g| format!("\"{}\"", g.value(*class).replace('\\', "\\\\")));
-                format!("({sql} = ANY ('{{{}}}'))", values.join(","))
+                let values = self.several(0..=3, |g| {
+                    format!("\"{}\"", g.value(*class).replace('\\', "\\\\").replace('"', "\\\""))
+                });
+                let cast = if *class == Class::Composite { "::pair[]" } else { "" };
+                format!("({sql} = ANY ('{{{}}}'{cast}))", values.join(","))
             }
             _ => format!("({sql} {operator} {})", constant(self)),
         }

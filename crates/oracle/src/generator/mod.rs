@@ -71,6 +71,7 @@ impl Generator {
 
     fn run(&mut self) {
         self.clean_up();
+        schema::USER_TYPES.into_iter().for_each(|sql| self.emit(sql).writes = true);
         for _ in 0..self.rng.usize(2..=4) {
             self.create_table();
         }
@@ -143,6 +144,7 @@ impl Generator {
             self.emit(sql).cleans_up = true;
         }
         dependents::CLEAN_UP.into_iter().for_each(|sql| self.emit(sql).cleans_up = true);
+        self.emit("DROP TYPE IF EXISTS modest, pair, mood").cleans_up = true;
     }
 
     fn emit(&mut self, sql: impl Into<String>) -> &mut Statement {

@@ -21,7 +21,7 @@ pub struct Column {
 }
 
 /// Repeated to make the commoner types commoner.
-const TYPES: [(&str, Class); 22] = [
+const TYPES: [(&str, Class); 28] = [
     ("smallint", Class::Int),
     ("int", Class::Int),
     ("int", Class::Int),
@@ -44,6 +44,20 @@ const TYPES: [(&str, Class); 22] = [
     ("interval", Class::Interval),
     ("uuid", Class::Uuid),
     ("bytea", Class::Bytes),
+    ("jsonb", Class::Json),
+    ("mood", Class::Enum),
+    ("time", Class::Time),
+    ("inet", Class::Inet),
+    ("pair", Class::Composite),
+    ("modest", Class::Int),
+];
+
+/// One label is added in the middle, so that the order is not that of creation.
+pub const USER_TYPES: [&str; 4] = [
+    "CREATE TYPE mood AS ENUM ('sad', 'fine', 'happy')",
+    "ALTER TYPE mood ADD VALUE 'so so' BEFORE 'fine'",
+    "CREATE TYPE pair AS (n int, mood mood)",
+    "CREATE DOMAIN modest AS int DEFAULT 3 CHECK (VALUE <> 11)",
 ];
 
 impl Table {

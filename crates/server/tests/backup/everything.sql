@@ -99,3 +99,24 @@ CREATE TABLE lenient (id int PRIMARY KEY, n int UNIQUE NULLS NOT DISTINCT, tags 
 INSERT INTO lenient VALUES (1, -1), (2, NULL);
 ALTER TABLE lenient ADD CHECK (n > 0) NOT VALID, ADD FOREIGN KEY (n) REFERENCES lenient NOT VALID;
 CREATE INDEX ON lenient USING gin (tags array_ops);
+
+-- Users' types, and extensions.
+CREATE EXTENSION "uuid-ossp";
+COMMENT ON EXTENSION "uuid-ossp" IS 'For keys';
+CREATE TYPE stage AS ENUM ('open', 'shut');
+ALTER TYPE stage ADD VALUE 'it''s ajar' BEFORE 'shut';
+CREATE TYPE leg AS (amount numeric(8, 2), stage stage, notes text[]);
+CREATE DOMAIN positive AS bigint DEFAULT 1 NOT NULL CHECK (VALUE > 0);
+COMMENT ON TYPE leg IS 'One side';
+ALTER TYPE leg OWNER TO tenant;
+CREATE TABLE typed (
+    stage stage PRIMARY KEY DEFAULT 'open', id uuid DEFAULT uuid_generate_v4(), legs leg[] DEFAULT '{"(1,open,)"}',
+    n positive, body jsonb, raw json, at time(2), zoned timetz, host inet, net cidr, grid int[][], flags bit(3),
+    CHECK (stage <> 'shut'::stage OR n > 1)
+);
+INSERT INTO typed VALUES ('it''s ajar', DEFAULT, ARRAY[(1.5, 'shut', ARRAY[E'a"\t\\'])::leg, NULL], 5,
+    '{"b": "\n", "a": 1.50}', E'{"b" :\n 1}', '1:02:03.456', '4:05+05:30', '::1/64', '10/8', '{{1},{2}}', B'101');
+INSERT INTO typed DEFAULT VALUES;
+CREATE FUNCTION first_leg(t typed, VARIADIC ns int[]) RETURNS leg LANGUAGE sql AS 'SELECT (t.legs[ns[1]]).*';
+ALTER TYPE stage RENAME VALUE 'open' TO 'wide';
+ALTER TYPE stage RENAME TO "Stage";

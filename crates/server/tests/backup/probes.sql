@@ -37,3 +37,8 @@ UPDATE priced SET price = price + 1 WHERE id = 2 RETURNING total
 TABLE shardline_unused_indexes
 /* fails */ INSERT INTO lenient VALUES (3, NULL)
 /* fails */ INSERT INTO lenient VALUES (3, -3)
+SELECT t::text, first_leg(t, 1)::text FROM typed t ORDER BY stage
+SELECT enum_range(NULL::"Stage")::text, uuid_nil()::text
+/* fails */ INSERT INTO typed (stage, n) VALUES ('shut', 0)
+/* fails */ INSERT INTO typed (stage) VALUES ('shut')
+/* fails */ INSERT INTO typed DEFAULT VALUES

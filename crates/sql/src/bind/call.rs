@@ -3,8 +3,8 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::FuncCall;
 use shardline_value::{
-    Coercion, NoOverload, Result, Type, choose_overload, is_aggregate, resolve_aggregate,
-    resolve_function, resolve_operator,
+    Coercion, Extension, NoOverload, PostgresRoutine, Result, Type, choose_overload, is_aggregate,
+    is_function, resolve_aggregate, resolve_function, resolve_operator,
 };
 
 use super::row::{packed, unpack_row};
@@ -13,8 +13,10 @@ use super::select::sort_key;
 use super::system::prints_names;
 use super::window::is_window_function;
 use super::{Binder, Rows, Typed};
-use crate::catalog::{Binding, Oid, Parameter, Returns, Routine, SYSTEM_NAMESPACES};
-use crate::parse::tree;
+use crate::catalog::{
+    Binding, Object, Oid, PG_CATALOG, Parameter, Returns, Routine, SYSTEM_NAMESPACES,
+};
+use crate::parse::{QualifiedName, tree};
 use crate::plan::{AggregateCall, Expr, Generator, Op, Plan};
 use crate::system::{self, Builtin};
 use crate::{Column, bail, error, refuse};
@@ -227,11 +229,15 @@ impl<'a> Binder<'a> {
                 .namespace
                 .is_none_or(|it| SYSTEM_NAMESPACES.iter().any(|(_, own)| *own == it)),
         };
+        let extension = self.extension_with(written, call.location);
+        let is_hidden =
+            Extension::with_function(name).is_some() && PostgresRoutine::named(name).is_none();
+        let may_be_built_in = extension.is_some() || may_be_built_in && !is_hidden;
         if written.namespace.is_none() {
             self.record(call.location, Binding::BuiltIn);
         }
         if call.agg_within_group {
-            refuse!("an ordered-set aggregate");
+            return self.ordered_set(name, call).map(Callee::Scalar);
         }
         if let Some(over) = call.over() {
             return self.window_call(name, call, over).map(Callee::Scalar);
@@ -262,6 +268,12 @@ impl<'a> Binder<'a> {
         }
         if !may_be_built_in {
             return Err(NoOverload::Missing.for_function(&written.to_string(), &types));
+        }
+        if let Some(extension) = extension.filter(|_| is_hidden) {
+            self.depend_on(Object::Whole(extension));
+            if !is_function(name) {
+                refuse!("function {name}");
+            }
         }
         if name == "make_interval" {
             arguments = interval_arguments(arguments);
@@ -332,6 +344,30 @@ impl<'a> Binder<'a> {
             }
             _ => self.scalar_function(name, arguments.values).map(Callee::Scalar),
         }
+    }
+
+    /// The extension that a call may be for. Once created it is visible on any search path.
+    fn extension_with(&self, function: QualifiedName, location: i32) -> Option<Oid> {
+        let schema = &self.database.schema;
+        let id = schema.find_extension(Extension::with_function(function.name)?.name)?;
+        let is_meant = match self.recall(location) {
+            Some(binding) => !matches!(binding, Some(Binding::Routine(_))),
+            None => function.namespace.is_none_or(|it| {
+                it == PG_CATALOG || schema.find_namespace(it) == schema.namespace_of(id)
+            }),
+        };
+        is_meant.then_some(id)
+    }
+
+    /// `mode` or a percentile, which is a function of the array of its values in their order.
+    fn ordered_set(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
+        let function = format!("[{name}]");
+        if !is_function(&function) || call.agg_order().len() != 1 || call.over().is_some() {
+            refuse!("this use of {name} as an ordered-set aggregate");
+        }
+        let mut values = vec![self.aggregate("array_agg", call)?];
+        values.extend(self.expressions(call.args())?);
+        self.scalar_function(&function, values)
     }
 
     /// A call of a built-in function whose last arguments are the elements of an array.
@@ -538,8 +574,15 @@ impl<'a> Binder<'a> {
     }
 
     fn aggregate_here(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
-        let values = call.args().iter().map(|node| self.in_clause(INSIDE, node));
+        let nodes: Vec<Node> = match call.agg_within_group {
+            true => call.agg_order().iter().map(|item| item.node()).collect(),
+            false => call.args().iter().collect(),
+        };
+        let values = nodes.into_iter().map(|node| self.in_clause(INSIDE, node));
         let values = values.collect::<Result<Vec<_>>>()?;
+        if call.agg_within_group && values[0].ty.element().is_some() {
+            refuse!("an ordered-set aggregate of arrays");
+        }
         let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
         if values.is_empty() && !call.agg_star {
             bail!(

@@ -267,7 +267,9 @@ fn literal(constant: &A_Const) -> Result<Typed> {
         Some(ConstValue::Float(digits)) => Value::number_literal(digits)?,
         Some(ConstValue::Boolean(boolean)) => (boolean.into(), Type::BOOL),
         Some(ConstValue::String(text)) => (text.into(), Type::UNKNOWN),
-        Some(_) => refuse!("a bit string"),
+        Some(bits) => {
+            (Value::from_text(&bits.to_string(), Type::BIT, &Default::default())?, Type::BIT)
+        }
     };
     let location = (ty == Type::UNKNOWN).then_some(constant.location);
     Ok(Typed { expr: Expr::Constant(value), ty, location })

@@ -213,7 +213,7 @@ impl Printer<'_> {
                 let (from, to) = (self.tokens[start].start, self.tokens[end].start);
                 let cast = parameter
                     .filter(|it| !it.is_variadic)
-                    .map(|it| format!(" AS {})", self.type_name(it.ty)));
+                    .map(|it| format!(" AS {})", self.schema.type_name(it.ty)));
                 let is_cast = |cast: &String| {
                     self.is(start, "cast")
                         && self.closing(start + 1) + 1 == end
@@ -242,15 +242,7 @@ impl Printer<'_> {
         if follows_type || ty == Type::UNKNOWN || self.is(position + 1, "::") {
             return literal;
         }
-        format!("{literal}::{}", self.type_name(ty))
-    }
-
-    fn type_name(&self, ty: Type) -> String {
-        // Without a length, `character` means `character(1)`.
-        match ty.element().unwrap_or(ty) {
-            Type::BPCHAR => ty.to_string().replace("character", "bpchar"),
-            _ => self.schema.type_name(ty),
-        }
+        format!("{literal}::{}", self.schema.type_name(ty))
     }
 }
 

@@ -125,6 +125,7 @@ impl Schema {
         use Object::{Column, Whole};
         let mut edges = Edges::default();
         self.tables.values().for_each(|table| edges.add_table(table));
+        self.extensions.iter().for_each(|(&id, it)| edges.uses(Whole(id), Whole(it.namespace)));
         self.types.values().for_each(|ty| edges.add_type(ty));
         for view in self.views.values() {
             edges.uses(Whole(view.id), Whole(view.namespace));
@@ -214,7 +215,9 @@ impl Schema {
                     let relation = self.describe(Object::Whole(trigger.relation))?;
                     ("trigger", format!("{} on {relation}", trigger.name))
                 }
-                (_, (kind, _)) if self.namespace_of(id).is_some() => (kind, self.show(id)),
+                (_, (kind, _)) if kind != "extension" && self.namespace_of(id).is_some() => {
+                    (kind, self.show(id))
+                }
                 (_, (kind, name)) => (kind, name.into()),
             },
         };
@@ -229,6 +232,9 @@ impl Schema {
             (Some(routine), _) if routine.is_procedure => ("procedure", &routine.name),
             (Some(routine), _) => ("function", &routine.name),
             (_, Some((name, _))) => ("database", name),
+            _ if let Some((_, name, _)) = self.all_extensions().find(|it| it.0 == id) => {
+                ("extension", name)
+            }
             _ if let Some(ty) = self.types.get(&id) => ("type", &ty.name),
             _ if let Some(trigger) = self.triggers.get(&id) => ("trigger", &trigger.name),
             _ if self.tables.contains_key(&id) => relation("table"),

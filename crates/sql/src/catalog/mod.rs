@@ -9,6 +9,7 @@ mod database;
 mod definition;
 mod deparse;
 mod dependency;
+mod extension;
 mod namespace;
 mod relation;
 mod routine;
@@ -24,6 +25,7 @@ use std::rc::Rc;
 pub use database::Database;
 pub use definition::*;
 pub use dependency::{Dependency, Object};
+pub use extension::{Installed, PLPGSQL};
 pub use namespace::*;
 pub use relation::Relation;
 pub use routine::{Language, Parameter, Returns, Routine};
@@ -78,6 +80,8 @@ pub struct Schema {
     pub routines: BTreeMap<Oid, Routine>,
     pub triggers: BTreeMap<Oid, Trigger>,
     pub types: BTreeMap<Oid, UserType>,
+    /// Besides `plpgsql`, which is always there.
+    pub extensions: BTreeMap<Oid, Installed>,
     /// On an object, or on one of a relation's columns.
     pub comments: BTreeMap<(Oid, Option<usize>), String>,
     pub access: Access,

@@ -170,6 +170,7 @@ impl Schema {
             .map(|(_, namespace, _)| namespace)
             .or_else(routine)
             .or_else(|| self.types.get(&id).map(|ty| ty.namespace))
+            .or_else(|| self.all_extensions().find(|it| it.0 == id).map(|it| it.2))
     }
 
     /// One routine hides another, later on the path, that takes the same types.

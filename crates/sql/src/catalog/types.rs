@@ -103,7 +103,12 @@ impl Schema {
 
     /// A type as it is written in SQL.
     pub fn type_name(&self, ty: Type) -> String {
-        self.name_types(&ty.to_string())
+        // Without a length, `character` and `bit` would be read back with a length of 1.
+        match ty.element().unwrap_or(ty) {
+            Type::BPCHAR => ty.to_string().replace("character", "bpchar"),
+            Type::BIT => ty.to_string().replace("bit", "\"bit\""),
+            _ => self.name_types(&ty.to_string()),
+        }
     }
 
     /// Puts names in for the users' types in some text, which display as `type#OID`.

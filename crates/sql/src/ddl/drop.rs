@@ -9,7 +9,7 @@ use super::Editor;
 use super::constraint::Consequence;
 use crate::access::Privilege;
 use crate::catalog::{
-    Distribution, IndexKind, Object, Oid, Operation, SYSTEM_NAMESPACES, Table, Timing,
+    Distribution, IndexKind, Object, Oid, Operation, PLPGSQL, SYSTEM_NAMESPACES, Table, Timing,
 };
 use crate::execute::Flow;
 use crate::parse::tree;
@@ -51,7 +51,7 @@ impl Editor<'_> {
             {
                 schema.describe(Object::Column(table, column))
             }
-            _ if SYSTEM_NAMESPACES.iter().any(|&(system, _)| system == id) => {
+            _ if id == PLPGSQL || SYSTEM_NAMESPACES.iter().any(|&(system, _)| system == id) => {
                 Some("the database system".into())
             }
             _ => None,
@@ -129,6 +129,7 @@ impl Editor<'_> {
                 schema.routines.remove(&id);
                 schema.triggers.remove(&id);
                 schema.types.remove(&id);
+                schema.extensions.remove(&id);
                 self.dropped.extend(schema.tables.remove(&id).iter().flat_map(|it| it.spaces()));
                 for table in schema.tables.values_mut() {
                     table.checks.retain(|check| check.id != id);

@@ -12,6 +12,7 @@ mod deferral;
 mod distribution;
 mod domain;
 mod drop;
+mod extension;
 mod generated;
 mod grant;
 mod index;
@@ -86,6 +87,9 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
             Node::CreateTableAsStmt(create) => return editor.create_table_as(create).await,
             Node::CreateStmt(create) => editor.create_table(create).map(|()| "CREATE TABLE")?,
             Node::IndexStmt(create) => editor.create_index(create).map(|()| "CREATE INDEX")?,
+            Node::CreateExtensionStmt(it) => {
+                editor.create_extension(it).map(|()| "CREATE EXTENSION")?
+            }
             Node::CreateEnumStmt(create) => editor.create_enum(create).map(|()| "CREATE TYPE")?,
             Node::AlterEnumStmt(alter) => editor.alter_enum(alter).map(|()| "ALTER TYPE")?,
             Node::CompositeTypeStmt(create) => {

@@ -34,6 +34,7 @@ static KINDS: &[ObjectKind] = kinds! {
     OBJECT_FUNCTION "function" "FUNCTION",
     OBJECT_PROCEDURE "procedure" "PROCEDURE",
     OBJECT_ROUTINE "routine" "ROUTINE",
+    OBJECT_EXTENSION "extension" "EXTENSION",
     OBJECT_TYPE "type" "TYPE",
     OBJECT_DOMAIN "type" "DOMAIN",
     OBJECT_TRIGGER "trigger" "TRIGGER",
@@ -52,6 +53,11 @@ impl Editor<'_> {
     pub(super) fn find(&self, kind: &ObjectKind, object: Node) -> Result<Oid> {
         match object {
             Node::ObjectWithArgs(routine) => self.find_routine(kind.noun, routine),
+            Node::String(name) if kind.ty == OBJECT_EXTENSION => {
+                let name = name.sval().unwrap_or_default();
+                let missing = || error!(UNDEFINED_OBJECT, "extension \"{name}\" does not exist");
+                self.schema.find_extension(name).ok_or_else(missing)
+            }
             Node::String(name) if kind.ty == OBJECT_DATABASE => {
                 self.schema.access.database_named(name.sval().unwrap_or_default())
             }

@@ -24,6 +24,7 @@ pub fn checks_own_rights(statement: Node) -> bool {
             | CreateSeqStmt(_)
             | CreateFunctionStmt(_)
             | CreateEnumStmt(_)
+            | CreateExtensionStmt(_)
             | CompositeTypeStmt(_)
             | CreateDomainStmt(_)
             | AlterEnumStmt(_)

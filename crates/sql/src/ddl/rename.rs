@@ -7,7 +7,7 @@ use shardline_value::Result;
 use super::Editor;
 use super::object::ObjectKind;
 use crate::bail;
-use crate::catalog::{Oid, Table};
+use crate::catalog::{Oid, PLPGSQL, Table};
 use crate::parse::tree;
 
 impl Editor<'_> {
@@ -101,7 +101,9 @@ impl Editor<'_> {
             (routine.namespace, routine.name) = (namespace, name);
             return Ok(());
         }
-        if let Some(ty) = schema.types.get(&id) {
+        if id == PLPGSQL || schema.extensions.contains_key(&id) {
+            crate::refuse!("moving an extension");
+        } else if let Some(ty) = schema.types.get(&id) {
             let name = name.unwrap_or(&ty.name).to_owned();
             self.check_type_name(namespace, &name)?;
             let ty = self.schema.types.get_mut(&id).expect("it was just found");

@@ -114,8 +114,13 @@ fn before(schema: &Schema) -> Vec<String> {
     let namespaces = schema.namespaces.0.keys().filter(|&namespace| namespace != "public");
     sql.extend(namespaces.map(|namespace| format!("CREATE SCHEMA {}", name(namespace))));
     let (dependencies, mut made) = (schema.dependencies(), BTreeSet::new());
-    let all = (schema.types.keys().chain(schema.tables.keys()).chain(schema.sequences.keys()))
-        .chain(schema.routines.keys().chain(schema.views.keys()));
+    let all = (schema
+        .extensions
+        .keys()
+        .chain(schema.types.keys())
+        .chain(schema.tables.keys())
+        .chain(schema.sequences.keys()))
+    .chain(schema.routines.keys().chain(schema.views.keys()));
     all.for_each(|&id| create(schema, &dependencies, id, &mut made, &mut sql));
     let quoted = schema.routines.values().filter(|routine| routine.bound_body.is_none());
     sql.extend(quoted.map(|it| routine(schema, it, it.language, &it.body)));
@@ -188,6 +193,9 @@ fn create(
         ));
     } else if let Some(function) = schema.routines.get(&id) {
         sql.push(routine(schema, function, Language::PlPgSql, "BEGIN END"));
+    } else if let Some(extension) = schema.extensions.get(&id) {
+        let namespace = name(schema.namespace_name(extension.namespace));
+        sql.push(format!("CREATE EXTENSION {} SCHEMA {namespace}", name(&extension.name)));
     } else if let Some(ty) = schema.types.get(&id) {
         sql.push(user_type(schema, ty));
     }
@@ -266,8 +274,11 @@ fn grants(schema: &Schema, sql: &mut Vec<String>) {
     let role_name = |role| name(access.role(role).map_or("", |(name, _)| name));
     let grantee =
         |role: &str| if role == PUBLIC { "PUBLIC".into() } else { name(role).into_owned() };
-    let objects = (schema.namespaces.0.values().chain(schema.tables.keys()))
-        .chain(schema.views.keys().chain(schema.sequences.keys()).chain(schema.routines.keys()));
+    let objects =
+        (schema.namespaces.0.values().chain(schema.tables.keys()).chain(schema.types.keys()))
+            .chain(
+                schema.views.keys().chain(schema.sequences.keys()).chain(schema.routines.keys()),
+            );
     // Sorted by name, because a restore gives the objects other numbers.
     let objects: BTreeMap<_, _> = objects.map(|&id| (subject(schema, id), id)).collect();
     let databases = access.databases.values().filter(|_| schema.database == DATABASE_ID);
@@ -278,6 +289,9 @@ fn grants(schema: &Schema, sql: &mut Vec<String>) {
             (schema.owner_of(id), schema.sequences.get(&id).is_some_and(|it| it.owner.is_some()));
         if !is_part && (owner != SUPERUSER_ID || schema.find_namespace("public") == Some(id)) {
             sql.push(format!("ALTER {object} OWNER TO {}", role_name(owner)));
+        }
+        if schema.types.contains_key(&id) {
+            continue;
         }
         let object = object.strip_prefix("VIEW ").unwrap_or(&object);
         privileges.push(format!("REVOKE ALL ON {object} FROM PUBLIC, {}", role_name(owner)));
@@ -319,6 +333,8 @@ fn subject(schema: &Schema, id: Oid) -> String {
     } else if let Some(routine) = schema.routines.get(&id) {
         let types: Vec<_> = routine.signature().iter().map(|&ty| schema.type_name(ty)).collect();
         return format!("ROUTINE {}({})", schema.show(id), types.join(", "));
+    } else if let ("extension", extension) = schema.kind_and_name(id) {
+        return format!("EXTENSION {}", name(extension));
     } else if let Some(ty) = schema.types.get(&id) {
         return format!("TYPE {}", schema.qualify(ty.namespace, &ty.name));
     }

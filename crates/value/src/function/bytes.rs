@@ -19,6 +19,16 @@ pub(super) fn define(table: &mut Table) {
         "substring" | "substr"(b: bytea, start: int4) -> bytea = split(b, start - 1).1;
         "substring" | "substr"(b: bytea, start: int4, count: int4) -> bytea =
             split(split(b, substring_end(start, count)?).0, start - 1).1;
+        "overlay"(b: bytea, new: bytea, start: int4) -> bytea = overlay(b, new, start, new.len() as i64)?;
+        "overlay"(b: bytea, new: bytea, start: int4, count: int4) -> bytea = overlay(b, new, start, count)?;
+        "btrim"(b: bytea, set: bytea) -> bytea = trim_end(trim_start(b, set), set);
+        "ltrim"(b: bytea, set: bytea) -> bytea = trim_start(b, set);
+        "rtrim"(b: bytea, set: bytea) -> bytea = trim_end(b, set);
+        "int2send"(n: int2) -> bytea = (n as i16).to_be_bytes().to_vec();
+        "int4send"(n: int4) -> bytea = (n as i32).to_be_bytes().to_vec();
+        "int8send"(n: int8) -> bytea = n.to_be_bytes().to_vec();
+        "textsend"(s: text) -> bytea = s.as_bytes();
+        "uuid_send"(id: uuid) -> bytea = id.to_vec();
         "position"(b: bytea, part: bytea) -> int4 =
             memchr::memmem::find(b, part).map_or(0, |index| index as i64 + 1);
         "get_byte"(b: bytea, index: int4) -> int4 = i64::from(b[checked_index(b, index)?]);
@@ -44,13 +54,34 @@ pub(super) fn define(table: &mut Table) {
     }
 }
 
-fn random_uuid(context: &Context) -> Value {
+pub(super) fn random_uuid(context: &Context) -> Value {
     let bits = u128::from(context.random()) << 64 | u128::from(context.random());
     Value::Uuid(uuid::Builder::from_random_bytes(bits.to_be_bytes()).into_uuid().into_bytes())
 }
 
 fn split(bytes: &[u8], at: i64) -> (&[u8], &[u8]) {
     bytes.split_at(at.clamp(0, bytes.len() as i64) as usize)
+}
+
+fn overlay(bytes: &[u8], new: &[u8], start: i64, count: i64) -> Result<Vec<u8>> {
+    let before = split(bytes, substring_end(1, start - 1)?).0;
+    crate::cast::narrow(Some(start + count), crate::Type::INT4)?;
+    check_length(bytes.len() + new.len())?;
+    Ok([before, new, split(bytes, start - 1 + count).1].concat())
+}
+
+fn is_among(set: &[u8]) -> impl Fn(&&u8) -> bool {
+    let mut members = [false; 256];
+    set.iter().for_each(|&byte| members[usize::from(byte)] = true);
+    move |&&byte| members[usize::from(byte)]
+}
+
+fn trim_start<'a>(bytes: &'a [u8], set: &[u8]) -> &'a [u8] {
+    &bytes[bytes.iter().take_while(is_among(set)).count()..]
+}
+
+fn trim_end<'a>(bytes: &'a [u8], set: &[u8]) -> &'a [u8] {
+    &bytes[..bytes.len() - bytes.iter().rev().take_while(is_among(set)).count()]
 }
 
 fn checked_index(bytes: &[u8], index: i64) -> Result<usize> {

@@ -5,7 +5,7 @@ use crate::overload::Parameter;
 use crate::{Type, Value};
 
 /// Any two types of a family can be compared. The wider come later.
-const FAMILIES: [&[Type]; 16] = [
+const FAMILIES: [&[Type]; 18] = [
     &[Type::INT2, Type::INT4, Type::INT8],
     &[Type::FLOAT4, Type::FLOAT8],
     &[Type::NAME, Type::TEXT],
@@ -22,6 +22,8 @@ const FAMILIES: [&[Type]; 16] = [
     &[Type::TIME],
     &[Type::TIMETZ],
     &[Type::INET],
+    &[Type::BIT],
+    &[Type::VARBIT],
 ];
 
 const COMPARISONS: [(&str, Body); 6] = [

@@ -110,6 +110,10 @@ pub(super) mod sql {
         time_of_day = Of(Type::TIME), Value::Time(x) => *x, i64;
         timetz = Of(Type::TIMETZ), Value::TimeTz(x, zone) => (*x, *zone), (i64, i32);
         record = Parameter::Row, Value::Record(x) => x, &'a Record;
+        bit = Of(Type::BIT), Value::Text(x) => x, &'a str;
+        varbit = Of(Type::VARBIT), Value::Text(x) => x, &'a str;
+        float8_array = Of(Type::FLOAT8.array()), Value::Array(x) => x, &'a [Value];
+        interval_array = Of(Type::INTERVAL.array()), Value::Array(x) => x, &'a [Value];
         int4_array = Of(Type::INT4.array()), Value::Array(x) => x, &'a [Value];
         name = Of(Type::NAME), Value::Text(x) => x, &'a str;
         bpchar = Of(Type::BPCHAR), Value::Char(x) => x, &'a str;

@@ -7,10 +7,12 @@
 mod define;
 
 mod array;
+mod bits;
 mod bytes;
 mod comparison;
 mod datetime;
 mod datetime_template;
+mod extension;
 mod hash;
 pub(crate) mod json;
 mod jsonb;
@@ -19,6 +21,7 @@ mod matcher;
 mod network;
 mod number;
 mod number_template;
+mod percentile;
 mod quoting;
 mod regex;
 mod string;
@@ -31,6 +34,7 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use self::define::{Definition, Table};
+pub use self::extension::{EXTENSIONS, Extension};
 pub use self::quoting::{quote_identifier, quote_literal};
 pub(crate) use self::string::{LONGEST_STRING, check_length};
 use crate::overload::{Parameter, choose, shared_element};
@@ -92,6 +96,9 @@ impl Function {
 static TABLE: LazyLock<Table> = LazyLock::new(|| {
     let mut table = Table::default();
     array::define(&mut table);
+    bits::define(&mut table);
+    extension::define(&mut table);
+    percentile::define(&mut table);
     bytes::define(&mut table);
     hash::define(&mut table);
     comparison::define(&mut table);

@@ -150,6 +150,10 @@ fn define_floats(table: &mut Table) {
         "tan"(x: float8) -> float8 = trigonometric(x, f64::tan)?;
         "asin"(x: float8) -> float8 = trigonometric(x, f64::asin)?;
         "acos"(x: float8) -> float8 = trigonometric(x, f64::acos)?;
+        "cot"(x: float8) -> float8 = trigonometric(x, |x| 1.0 / x.tan())?;
+        "sinh"(x: float8) -> float8 = x.sinh();
+        "cosh"(x: float8) -> float8 = x.cosh();
+        "tanh"(x: float8) -> float8 = x.tanh();
         "atan"(x: float8) -> float8 = x.atan();
         "atan2"(y: float8, x: float8) -> float8 = y.atan2(x);
         volatile "random"() -> float8 = (context.random() >> 11) as f64 / (1u64 << 53) as f64;

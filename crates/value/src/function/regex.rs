@@ -4,7 +4,10 @@
 //! bounded. The price is that back-references and lookaround are refused.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
+
+use regex_automata::util::captures::Captures;
 
 use super::define::{SqlType, Table, sql};
 use super::like::escape_character;
@@ -37,8 +40,22 @@ pub(super) fn define(table: &mut Table) {
             compile(re, "")?.groups(s)?.and_then(|groups| groups.into_iter().next());
         "substring"(s: text, pattern: text, escape: text) -> text =
             similar_substring(s, pattern, escape_character(escape)?)?;
-        "regexp_substr"(s: text, re: text) -> text =
-            compile(re, "")?.matcher.matches(s).next().transpose()?.map(|found| &s[whole(&found)]);
+        "regexp_substr"(s: text, re: text) -> text = find(s, re, 1, 1, "", 0)?.map(|span| &s[span]);
+        "regexp_substr"(s: text, re: text, start: int4) -> text = find(s, re, start, 1, "", 0)?.map(|span| &s[span]);
+        "regexp_substr"(s: text, re: text, start: int4, n: int4) -> text =
+            find(s, re, start, n, "", 0)?.map(|span| &s[span]);
+        "regexp_substr"(s: text, re: text, start: int4, n: int4, flags: text) -> text =
+            find(s, re, start, n, flags, 0)?.map(|span| &s[span]);
+        "regexp_substr"(s: text, re: text, start: int4, n: int4, flags: text, group: int4) -> text =
+            find(s, re, start, n, flags, group)?.map(|span| &s[span]);
+        "regexp_instr"(s: text, re: text) -> int4 = position(s, find(s, re, 1, 1, "", 0)?);
+        "regexp_instr"(s: text, re: text, start: int4) -> int4 = position(s, find(s, re, start, 1, "", 0)?);
+        "regexp_instr"(s: text, re: text, start: int4, n: int4) -> int4 = position(s, find(s, re, start, n, "", 0)?);
+        set "regexp_matches"(s: text, re: text) -> text_array = all_groups(s, re, "")?;
+        set "regexp_matches"(s: text, re: text, flags: text) -> text_array = all_groups(s, re, flags)?;
+        set "regexp_split_to_table"(s: text, re: text) -> text = compile(re, "")?.split(s)?;
+        set "regexp_split_to_table"(s: text, re: text, flags: text) -> text =
+            compile(re, once(flags, "regexp_split_to_table")?)?.split(s)?;
         "regexp_replace"(s: text, re: text, with: text) -> text = replace(s, re, with, 1, None, "")?;
         "regexp_replace"(s: text, re: text, with: text, flags: text) -> text =
             replace(s, re, with, 1, None, flags)?;
@@ -122,12 +139,8 @@ impl Pattern {
         Ok(Self { source: source.into(), flags: flags.into(), matcher })
     }
 
-    /// The first match's groups, or the match itself if there are none.
     fn groups(&self, text: &str) -> Result<Option<Vec<Value>>> {
-        Ok(self.matcher.matches(text).next().transpose()?.map(|found| {
-            let groups = found.iter().skip(usize::from(found.group_len() > 1));
-            groups.map(|group| group.map(|span| &text[span]).into()).collect()
-        }))
+        Ok(self.matcher.matches(text).next().transpose()?.map(|found| groups_of(text, &found)))
     }
 
     fn split(&self, text: &str) -> Result<Vec<Value>> {
@@ -172,6 +185,47 @@ fn at_least(least: i64, value: i64, parameter: &str) -> Result<usize> {
 fn count(text: &str, source: &str, start: i64, flags: &str) -> Result<i64> {
     let (from, pattern) = (offset_of(text, start)?, compile(source, flags)?);
     pattern.matcher.matches_from(text, from).try_fold(0, |count, found| found.map(|_| count + 1))
+}
+
+/// Where a group of the `nth` match from `start` on is. Group 0 is the whole match.
+fn find(
+    text: &str,
+    source: &str,
+    start: i64,
+    nth: i64,
+    flags: &str,
+    group: i64,
+) -> Result<Option<Range<usize>>> {
+    let (from, nth, group) =
+        (offset_of(text, start)?, at_least(1, nth, "n")?, at_least(0, group, "subexpr")?);
+    let pattern = compile(source, once(flags, "regexp_substr")?)?;
+    let mut matches = pattern.matcher.matches_from(text, from).zip(1..);
+    let found = matches.find(|(found, number)| found.is_err() || *number == nth);
+    Ok(found.map(|(found, _)| found).transpose()?.and_then(|found| {
+        let group = if found.group_len() == 1 && group == 1 { 0 } else { group };
+        found.get_group(group).map(|span| span.range())
+    }))
+}
+
+fn position(text: &str, span: Option<Range<usize>>) -> i64 {
+    span.map_or(0, |span| text[..span.start].chars().count() as i64 + 1)
+}
+
+fn all_groups(text: &str, source: &str, flags: &str) -> Result<Vec<Value>> {
+    let (pattern, most) =
+        (compile(source, flags)?, if flags.contains('g') { usize::MAX } else { 1 });
+    pattern
+        .matcher
+        .matches(text)
+        .take(most)
+        .map(|found| Ok(groups_of(text, &found?).into()))
+        .collect()
+}
+
+/// A match's groups, or the match itself if there are none.
+fn groups_of(text: &str, found: &Captures) -> Vec<Value> {
+    let groups = found.iter().skip(usize::from(found.group_len() > 1));
+    groups.map(|group| group.map(|span| &text[span]).into()).collect()
 }
 
 /// Replaces the `nth` match from `start` on, or every one if that is 0.

@@ -8,7 +8,7 @@ use crate::numeric::{Digits, Rounding};
 use crate::work::{VALUE_STEPS, weight};
 use crate::{
     Column, Context, Inet, Interval, Kind, Numeric, Record, Result, SqlError, SqlState, Type,
-    Value, array, time,
+    Value, array, bits, time,
 };
 
 /// The sign word of a numeric.
@@ -53,6 +53,10 @@ impl Value {
                     .ok_or_else(|| invalid("invalid network address"))?
                     .into());
             }
+            Kind::Bit | Kind::VarBit => {
+                let read = bits::read_binary(std::mem::take(input));
+                read.ok_or_else(|| invalid("invalid length in external bit string"))?.into()
+            }
             Kind::Time => Self::Time(read_time(input)?),
             Kind::TimeTz => Self::TimeTz(read_time(input)?, read_zone(input)?),
             Kind::Record => return Err(super::record::anonymous()),
@@ -87,6 +91,7 @@ impl Value {
                 let width = usize::try_from(of.size()).map_or(8, |size| size.min(8));
                 out.extend_from_slice(&int.to_be_bytes()[8 - width..]);
             }
+            Self::Text(text) if of.is_bit_string() => bits::write_binary(text, out),
             Self::Text(text) if of == Type::CHAR => out.push(super::parse_single_byte(text)),
             Self::Text(text) | Self::Char(text) => out.extend_from_slice(text.as_bytes()),
             Self::Bool(bool) => out.push((*bool).into()),

@@ -24,6 +24,7 @@ impl Value {
             Kind::Bpchar => Self::Char(text.into()),
             Kind::Name => text[..text.floor_char_boundary(NAME_LENGTH)].into(),
             Kind::Char => single_byte(parse_single_byte(text)),
+            Kind::Bit | Kind::VarBit => crate::bits::parse(text)?.into(),
             Kind::Void => "".into(),
             Kind::Json => json::validate(text).map(|_| Self::Json(text.into()))?,
             Kind::Jsonb => json::validate(text)?.to_jsonb()?,

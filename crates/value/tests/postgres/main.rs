@@ -184,6 +184,7 @@ fn is_known_difference(query: &str, theirs: &Outcome) -> bool {
     // PostgreSQL 15 overflows silently, or reads nonsense. We raise an error, or are exact.
     has(&["age("]) && has(&["infinity"])
         || has(&["make_interval(", "right(", "width_bucket("]) && has(&["214748364", "1701411"])
+        || has(&["inet - '-9223372036854775808", "cidr - '-9223372036854775808"])
         || has(&["width_bucket("]) && has(&["'1e27'"])
         || has(&["make_interval("]) && has(&["1e", "123456789012345", "92233720", "Inf", "NaN"])
         || has(&["to_date(", "to_timestamp("]) && has(&["YYYYMMDD"]) && has(&["2024-"])
@@ -220,7 +221,11 @@ fn casts() {
     let targets =
         TYPES.into_iter().filter(|&to| to != Type::UNKNOWN).chain(samples::limited_types());
     for (to, from) in targets.flat_map(|to| TYPES.map(|from| (to, from))) {
-        let name = if to == Type::BPCHAR { to.name().into() } else { to.to_string() };
+        let name = if matches!(to, Type::BPCHAR | Type::BIT) {
+            format!("\"{}\"", to.name())
+        } else {
+            to.to_string()
+        };
         let topic = format!("{from} to {to}");
         let Some(cast) = Cast::find(from, to, Coercion::Explicit) else {
             assert_eq!(
@@ -310,6 +315,7 @@ impl std::fmt::Display for Sample {
         match self.of {
             Type::UNKNOWN => Ok(()),
             Type::BPCHAR => f.write_str("::bpchar"),
+            Type::BIT => f.write_str("::\"bit\""),
             of => write!(f, "::{of}"),
         }
     }

@@ -4,16 +4,18 @@ use fastrand::Rng;
 use shardline_value::{Context, Kind, Result, Type, Value};
 
 #[rustfmt::skip]
-pub const TYPES: [Type; 27] = [
+pub const TYPES: [Type; 29] = [
     Type::BOOL, Type::INT2, Type::INT4, Type::INT8, Type::NUMERIC, Type::FLOAT4, Type::FLOAT8,
     Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME, Type::BYTEA, Type::UUID, Type::DATE,
     Type::TIMESTAMP, Type::TIMESTAMPTZ, Type::INTERVAL, Type::OID, Type::INT4.array(),
     Type::TEXT.array(), Type::JSON, Type::JSONB, Type::TIME, Type::TIMETZ, Type::INET, Type::CIDR,
-    Type::UNKNOWN,
+    Type::BIT, Type::VARBIT, Type::UNKNOWN,
 ];
 
 pub fn limited_types() -> impl Iterator<Item = Type> {
-    let types: [(&str, &[i32]); 12] = [
+    let types: [(&str, &[i32]); 14] = [
+        ("bit", &[4]),
+        ("varbit", &[3]),
         ("time", &[1]),
         ("numeric", &[18, 2]),
         ("numeric", &[3, 3]),
@@ -84,6 +86,7 @@ fn valid(of: Type) -> &'static str {
             r#"null;true;1;1.00;-2.5e1;"a";"q\"\u00e9\n";[];{};[1, 2 ,[3]];["a","b",null];[1.0];
             {"a": 1};{"b":{"a":[1,{"a":null}]}, "a" : "x","abc":null};{"a":1,"a":[0,1]}; [{"a":1,"b":2},"a"] "#
         }
+        Kind::Bit | Kind::VarBit => ";0;1;10;0110;1011;100000001;xFFFFFFFF;x123456789abcdef01",
         Kind::Time => "00:00;24:00;12:34:56.789;23:59:59.999999;01:30",
         Kind::TimeTz => "00:00+00;24:00-15:59;12:34:56.789+05:30;07:04:56.789Z;01:30-04",
         Kind::Inet => {
@@ -107,6 +110,7 @@ fn spellings(of: Type) -> &'static str {
         Kind::Numeric | Kind::Float4 | Kind::Float8 => {
             " 1.5 ;.5;5.;.;+1e3;1E-3;1.50e1;1e;e1;;nan;+inf;-INF;1e400;1e-400;1e200000;0e9;1.2.3;--1"
         }
+        Kind::Bit | Kind::VarBit => "b101;B;2;xg; 1",
         Kind::Bytea => r"\xA;\xzz;\x41 42;a\\b;\101;\9;\",
         Kind::Uuid => {
             "A0EEBC999C0B4EF8BB6D6BB9BD380A11;{a0eebc99-9c0b4ef8-bb6d6bb9-bd380a11};a0eebc99;\

@@ -12,6 +12,7 @@ const PG_ATTRDEF: Oid = Oid(2604);
 const PG_CLASS: Oid = Oid(1259);
 const PG_CONSTRAINT: Oid = Oid(2606);
 const PG_DATABASE: Oid = Oid(1262);
+const PG_EXTENSION: Oid = Oid(3079);
 const PG_NAMESPACE: Oid = Oid(2615);
 const PG_PROC: Oid = Oid(1255);
 const PG_REWRITE: Oid = Oid(2618);
@@ -27,6 +28,7 @@ fn classes(schema: &Schema) -> BTreeMap<Oid, Oid> {
     classes.extend(constraints(schema).map(|(_, it)| (it.id(), PG_CONSTRAINT)));
     classes.extend(schema.routines.keys().map(|&id| (id, PG_PROC)));
     classes.extend(schema.types.keys().map(|&id| (id, PG_TYPE)));
+    classes.extend(schema.all_extensions().map(|(id, ..)| (id, PG_EXTENSION)));
     classes.extend(domain_checks(schema).map(|(_, check)| (check.id, PG_CONSTRAINT)));
     classes
 }

@@ -15,6 +15,8 @@ pub use dependencies::object_in;
 pub use relations::{column_at, columns_of};
 pub use roles::default_acl;
 
+use shardline_value::EXTENSIONS;
+
 use super::postgres::PostgresRelation;
 use super::table::{Record, SystemTable, record};
 use crate::catalog::{Oid, Schema};
@@ -33,7 +35,6 @@ const INDEX_METHODS: [(u32, &str); 6] = [
 const INTERNAL: u32 = 12;
 const SQL: u32 = 14;
 const PLPGSQL: u32 = 13_001;
-const PLPGSQL_EXTENSION: u32 = 13_002;
 
 pub const TRIGGER_TYPE: Oid = Oid(2279);
 
@@ -57,7 +58,8 @@ pub fn tables() -> Vec<SystemTable> {
         catalog("pg_depend", "", dependencies::dependencies),
         catalog("pg_description", "", dependencies::descriptions),
         catalog("pg_enum", "", types::labels),
-        catalog("pg_extension", "extowner=10 extnamespace=11", extensions),
+        catalog("pg_extension", "", extensions),
+        catalog("pg_available_extensions", "", available_extensions),
         catalog("pg_index", relations::INDEX_DEFAULTS, relations::indexes),
         catalog("pg_language", "lanowner=10", languages),
         catalog("pg_namespace", "", roles::namespaces),
@@ -114,8 +116,23 @@ fn collations(_: &Schema) -> Vec<Record> {
     ]
 }
 
-fn extensions(_: &Schema) -> Vec<Record> {
-    vec![record! { oid: PLPGSQL_EXTENSION, extname: "plpgsql", extversion: "1.0" }]
+fn extensions(schema: &Schema) -> Vec<Record> {
+    let rows = schema.all_extensions().map(|(id, name, namespace)| {
+        let version = EXTENSIONS.iter().find(|it| it.name == name).map(|it| it.version);
+        record! {
+            oid: id, extname: name, extversion: version, extnamespace: namespace,
+            extowner: schema.owner_of(id),
+        }
+    });
+    rows.collect()
+}
+
+fn available_extensions(schema: &Schema) -> Vec<Record> {
+    let rows = EXTENSIONS.iter().map(|it| {
+        let installed = schema.find_extension(it.name).map(|_| it.version);
+        record! { name: it.name, default_version: it.version, installed_version: installed }
+    });
+    rows.collect()
 }
 
 fn languages(_: &Schema) -> Vec<Record> {

@@ -164,6 +164,7 @@ impl Type {
     pub fn category_letter(self) -> &'static str {
         match (self.category(), self.kind()) {
             (Category::Array, _) => "A",
+            (Category::BitString, _) => "V",
             (Category::Boolean, _) => "B",
             (Category::DateTime, _) => "D",
             (Category::Number, _) => "N",

@@ -65,3 +65,10 @@ INSERT INTO riders (name, email, born, tags) VALUES
 INSERT INTO app.trips (rider, fare, at) SELECT 1 + n % 2, n * 1.25, '2024-01-01' FROM generate_series(1, 9) n;
 INSERT INTO "Odd Name" VALUES ('a', '1 day 02:03', '\x00ff', 0.1);
 SELECT setval('tickets', 40);
+
+CREATE SCHEMA crypto;
+CREATE EXTENSION pgcrypto SCHEMA crypto;
+SET search_path = public, crypto;
+CREATE TABLE sealed (id int PRIMARY KEY, salt bytea DEFAULT gen_random_bytes(4), flags bit(3), more varbit);
+INSERT INTO sealed VALUES (1, '\x01', B'101', B'');
+RESET search_path;

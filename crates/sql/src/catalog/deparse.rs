@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use shardline_value::{Context, Type, quote_identifier, quote_literal};
+use shardline_value::{Context, Extension, PostgresRoutine, Type, quote_identifier, quote_literal};
 
 use super::definition::{Alias, EXPRESSION_PREFIX};
 use super::{Binding, Definition, Oid, PG_CATALOG, Routine, Schema, View};
@@ -72,6 +72,7 @@ impl Printer<'_> {
             Binding::Alias(alias) => return self.alias(offset, first, alias),
             Binding::Relation(id) => self.relation(first, last, *id),
             Binding::Routine(id) => self.call(last + 1, &schema.routines[id]),
+            Binding::BuiltIn if let Some(name) = self.extension_function(first) => name,
             Binding::BuiltIn if self.is_overloaded(self.tokens[first].name(), None) => {
                 format!("{PG_CATALOG}.{}", self.tokens[first].text)
             }
@@ -186,6 +187,15 @@ impl Printer<'_> {
             depth == 0
         };
         opening + self.tokens[opening..].iter().position(closes).unwrap_or_default()
+    }
+
+    /// In PostgreSQL an extension's functions are in its namespace, which may be off the path.
+    fn extension_function(&self, position: usize) -> Option<String> {
+        let name = self.tokens[position].name().filter(|it| PostgresRoutine::named(it).is_none())?;
+        let extension = self.schema.find_extension(Extension::with_function(&name)?.name)?;
+        let namespace = self.schema.namespace_of(extension)?;
+        let is_visible = self.schema.searched("".into()).contains(&namespace);
+        (!is_visible).then(|| self.schema.qualify(namespace, &name))
     }
 
     fn is_overloaded(&self, name: Option<String>, except: Option<Oid>) -> bool {

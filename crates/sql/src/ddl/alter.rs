@@ -17,6 +17,7 @@ use crate::catalog::{Database, Object, Oid};
 use crate::execute::Flow;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
+use crate::plan::{Expr, Op};
 use crate::{bail, error, refuse};
 
 impl Editor<'_> {
@@ -174,7 +175,8 @@ impl Editor<'_> {
         let (run, database) = (self.run, Database::draft(&self.schema));
         let column = &mut self.table(id).columns[position];
         let default = Binder::new(&database, Vec::new()).default_of(column)?;
-        if default.is_movable() {
+        // A domain may refuse the default, which is an error only if there are rows.
+        if default.is_movable() && !matches!(default, Expr::Apply(Op::Constrain(_), _)) {
             // Every row gets the same value, so none needs to be touched.
             column.missing = run.frame(Vec::new()).eval(&default, &[])?;
             if column.not_null && column.missing.is_null() {

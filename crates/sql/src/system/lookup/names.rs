@@ -94,9 +94,8 @@ impl Call<'_> {
 
     pub(super) fn formatted_type(&self) -> String {
         match self.ty() {
-            // Plain `character` would be read back as `character(1)`.
-            Some(Type::BPCHAR) if self.int(1).is_some() => "bpchar".into(),
-            Some(ty) if ty == Type::BPCHAR.array() && self.int(1).is_some() => "bpchar[]".into(),
+            // Without a modifier, even -1, the name need not be read back.
+            Some(ty) if self.int(1).is_none() && named_by(ty).is_none() => ty.to_string(),
             Some(ty) => self.type_name(ty),
             None if self.oid().0 == 0 => "-".into(),
             None => "???".into(),

@@ -1,0 +1,113 @@
+//! Users' types cross the wire in both formats, and stay whole through a restart.
+
+mod harness;
+
+use std::io::{Read, Write};
+
+use harness::Cluster;
+use postgres::types::{FromSql, IsNull, ToSql, Type, private::BytesMut, to_sql_checked};
+
+const SCHEMA: &str = "
+    CREATE TYPE mood AS ENUM ('sad', 'happy');
+    CREATE TYPE leg AS (amount numeric, moods mood[], at timetz);
+    CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+    CREATE TABLE t (mood mood, leg leg, legs leg[], n positive, body jsonb, raw json, host inet,
+        grid int[], flags varbit, PRIMARY KEY (leg, mood));
+    INSERT INTO t SELECT (enum_range(NULL::mood))[1 + n % 2], (n, '{happy,NULL}', '1:00+02')::leg,
+        ARRAY[NULL, (1.5, '{}', NULL)::leg], n, jsonb_build_object('n', n), ' [1, 2]', '::1/64',
+        '{{1},{2}}', B'101000001' FROM generate_series(1, 20) n;
+    CREATE TABLE copy AS SELECT * FROM t LIMIT 0";
+
+/// A value of any type, in the binary format.
+#[derive(Debug)]
+struct Binary(Vec<u8>);
+
+type Conversion<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+impl FromSql<'_> for Binary {
+    fn from_sql(_: &Type, raw: &[u8]) -> Conversion<Self> {
+        Ok(Self(raw.into()))
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+}
+
+impl ToSql for Binary {
+    fn to_sql(&self, _: &Type, out: &mut BytesMut) -> Conversion<IsNull> {
+        out.extend_from_slice(&self.0);
+        Ok(IsNull::No)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    to_sql_checked!();
+}
+
+fn contents(client: &mut postgres::Client, table: &str) -> String {
+    let sql = format!("SELECT string_agg(r::text, ' ' ORDER BY r.n) FROM {table} r");
+    client.query_one(&sql, &[]).unwrap().get(0)
+}
+
+#[test]
+fn binary_results_can_be_sent_back_as_parameters() {
+    let cluster = Cluster::start(3);
+    cluster.connect(0).batch_execute(SCHEMA).unwrap();
+    let mut client = cluster.connect(1);
+    for row in client.query("SELECT * FROM t", &[]).unwrap() {
+        let values: Vec<Binary> = (0..row.len()).map(|column| row.get(column)).collect();
+        let values: Vec<_> = values.iter().map(|value| value as &(dyn ToSql + Sync)).collect();
+        client
+            .execute("INSERT INTO copy VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)", &values)
+            .unwrap();
+        client.query_one("SELECT FROM t WHERE mood = $1 AND leg = $2", &values[..2]).unwrap();
+    }
+    assert_eq!(contents(&mut client, "copy"), contents(&mut client, "t"));
+    let error = client.execute("UPDATE t SET mood = $1", &[&Binary("odd".into())]).unwrap_err();
+    assert_eq!(
+        error.as_db_error().unwrap().message(),
+        "invalid input value for enum mood: \"odd\""
+    );
+    let error = client.execute("UPDATE t SET mood = 1", &[]).unwrap_err();
+    assert!(error.as_db_error().unwrap().message().contains("is of type mood but"), "{error:?}");
+}
+
+#[test]
+fn copy_reads_what_it_writes_and_checks_domains() {
+    let cluster = Cluster::start(3);
+    let mut client = cluster.connect(0);
+    client.batch_execute(SCHEMA).unwrap();
+    let load = |client: &mut postgres::Client, sql: &str, data: &[u8]| {
+        let mut writer = client.copy_in(sql).unwrap();
+        writer.write_all(data).unwrap();
+        writer.finish()
+    };
+    for format in ["text", "csv", "binary"] {
+        let mut data = Vec::new();
+        let out = format!("COPY t TO STDOUT (FORMAT {format})");
+        client.copy_out(&out).unwrap().read_to_end(&mut data).unwrap();
+        client.batch_execute("DELETE FROM copy").unwrap();
+        load(&mut client, &format!("COPY copy FROM STDIN (FORMAT {format})"), &data).unwrap();
+        assert_eq!(contents(&mut client, "copy"), contents(&mut client, "t"), "{format}");
+    }
+    for (data, code) in [("odd\t(1,,)\t1\n", "22P02"), ("sad\t(1,,)\t0\n", "23514")] {
+        let error = load(&mut client, "COPY t (mood, leg, n) FROM STDIN", data.as_bytes());
+        assert_eq!(error.unwrap_err().code().unwrap().code(), code);
+    }
+}
+
+#[test]
+fn values_and_their_types_survive_a_failover_and_a_restart() {
+    let cluster = Cluster::start(3);
+    cluster.wait();
+    cluster.connect(0).batch_execute(SCHEMA).unwrap();
+    let expected = contents(&mut cluster.connect(0), "t");
+    cluster.kill(0);
+    assert_eq!(contents(&mut cluster.connect(1), "t"), expected);
+    (1..3).for_each(|node| cluster.kill(node));
+    cluster.run(&["start"]);
+    assert_eq!(contents(&mut cluster.connect(0), "t"), expected);
+}

@@ -191,7 +191,8 @@ impl Printer<'_> {
 
     /// In PostgreSQL an extension's functions are in its namespace, which may be off the path.
     fn extension_function(&self, position: usize) -> Option<String> {
-        let name = self.tokens[position].name().filter(|it| PostgresRoutine::named(it).is_none())?;
+        let name =
+            self.tokens[position].name().filter(|it| PostgresRoutine::named(it).is_none())?;
         let extension = self.schema.find_extension(Extension::with_function(&name)?.name)?;
         let namespace = self.schema.namespace_of(extension)?;
         let is_visible = self.schema.searched("".into()).contains(&namespace);

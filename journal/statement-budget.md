@@ -44,6 +44,12 @@ needs neither ([`budget.rs`](../crates/fiber/src/budget.rs)).
 succeeded, since one odd part spoils a statement. It now derives one part of a working statement afresh, and 60% do. With the two
 known panics put back, it found both within 100,000 statements.
 
+## What unwinding costs
+
+The same code took 164,000 instructions for a cross-shard payment when built to abort, and 181,000 when built to unwind (callgrind, one node
+with its sockets, one run each). The first version of the budget, unwinding included, used about 3% more processor time for Kestrel than the
+code before it. Both were builds without a profile; a guided build has not been measured.
+
 ## The free lists in front of mimalloc
 
 They had no measurement, so we tried to delete them. Without them a cross-shard payment on one node took 173,500 instructions instead of

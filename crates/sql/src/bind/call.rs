@@ -224,6 +224,8 @@ impl<'a> Binder<'a> {
         let written = tree::qualified(call.funcname())?;
         let name = written.name;
         let may_be_built_in = match self.recall(call.location) {
+            // The functions behind subscripts trust the binder for the shapes of their arguments.
+            _ if name.starts_with('[') => false,
             Some(binding) => !matches!(binding, Some(Binding::Routine(_))),
             None => written
                 .namespace

@@ -60,6 +60,10 @@ pub struct Experiment {
     /// Nodes checkpoint, and take their packets through relays, at a fraction of the usual load
     #[arg(long)]
     pub small_limits: bool,
+    /// Stop when the load ends, and check no invariants. A large cluster that has collapsed takes
+    /// long to drain
+    #[arg(long)]
+    pub no_drain: bool,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     /// The result is the same with any number
@@ -115,15 +119,21 @@ impl Experiment {
         cluster.log("load begins");
         let usage = self.drive(&mut cluster, &load);
         cluster.log("load ends");
-        cluster.wait_until(|cluster| {
-            cluster.each(|it| it.has_busy_clients()).contains(&true).then(|| "clients wait".into())
-        })?;
+        if !self.no_drain {
+            cluster.wait_until(|cluster| {
+                let is_busy = cluster.each(|it| it.has_busy_clients()).contains(&true);
+                is_busy.then(|| "clients still wait".into())
+            })?;
+            cluster.log("clients done");
+        }
 
-        cluster.log("clients done");
         let (samples, violations): (Vec<_>, Vec<_>) =
             cluster.each(Machine::end_load).into_iter().unzip();
         let mut report = Report::new(self.clone(), load.clone(), samples.concat(), usage);
         report.violations = violations.concat();
+        if self.no_drain {
+            return Ok(report);
+        }
         cluster.each(|machine| machine.set_steal(0.0));
         cluster.wait_until_healthy()?;
         cluster.log("healthy; checking the invariants");

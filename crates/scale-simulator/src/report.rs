@@ -222,7 +222,11 @@ impl fmt::Display for Report {
             self.failed(),
             self.samples.iter().map(|sample| u64::from(sample.retries)).sum::<u64>(),
             self.packets_per_transaction(),
-            if self.violations.is_empty() { "hold" } else { "BROKEN" },
+            match (self.violations.is_empty(), self.experiment.no_drain) {
+                (false, _) => "BROKEN",
+                (true, false) => "hold",
+                (true, true) => "unchecked, and unfinished transactions not counted",
+            },
         )?;
         self.violations.iter().take(10).try_for_each(|line| writeln!(f, "WRONG: {line}"))
     }

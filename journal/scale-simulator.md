@@ -65,8 +65,17 @@ their partitions, where the real run had four; the second was chosen to match th
 So both failures appear: the reads starve, and some households fall ever further behind until their clients give up. But the second is **milder than it was**, and on slightly
 quieter hosts it is absent. A design should therefore be tried on several seeds, and on hosts worse than these.
 
+## What it says of the mechanisms that followed
+
+These are those of `ddbd910`, run at `8be6453`, with one seed each. Nothing like them has run on real machines.
+
+- **200 nodes**, on the second of those hosts, for 16 s. The households keep up: nothing fails, and the transfers' p99 is 285 ms. The settlement row's reads still starve, with a p50 of 6.4 s.
+- **1,000 nodes**, with 7% and 43% of steal, offered 1.1 million a second for 2 s (`--riders 2000000 --no-drain`; 161 s and 10 GB). They collapse at once. In the second second 349,000 commit,
+  and no fare that fell due in it. The busiest machine is offered 2.7 times the packets that its tunnel can carry.
+
 ## What it leaves out
 
+- The size of a statement. A job costs the same however many rows it reads, apart from the turns in which it yields, so reports and index builds are too cheap.
 - The PostgreSQL protocol, and with it the gateways' admission queues. They use Tokio's clock.
 - Steal that changes during a run, and hosts that stop a machine for hundreds of milliseconds, as the real ones did.
 - Bandwidth, TCP's congestion control and its fast retransmission: every lost packet waits for a timeout of 200 ms.

@@ -173,7 +173,7 @@ fn trouble(transaction: &Transaction) -> Option<&str> {
         Outcome::Unknown { reason } => reason.split(':').next(),
         Outcome::Refused { code, .. } => match code.as_str() {
             "" | DUPLICATE_KEY | CHECK_FAILED | EXCEPTION => None,
-            "40001" if matches!(transaction.form, Form::Block(_)) => None,
+            "40001" | "40P01" if matches!(transaction.form, Form::Block(_)) => None,
             code => Some(code),
         },
     }

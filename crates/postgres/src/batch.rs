@@ -116,7 +116,12 @@ impl Connection<'_> {
                 reply.error = self.commit_block().await.err();
                 // A whole transaction is retried by the server, even if it had to run as a block.
                 let code = reply.error.as_ref().map(|error| error.code);
-                if is_whole && code == Some(SqlState::SERIALIZATION_FAILURE) && tries < RETRIES_MAX
+                if is_whole
+                    && matches!(
+                        code,
+                        Some(SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK_DETECTED)
+                    )
+                    && tries < RETRIES_MAX
                 {
                     (self.transaction.has_run, tries) = (false, tries + 1);
                     continue;

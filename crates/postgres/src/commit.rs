@@ -5,12 +5,17 @@ use shardline_transaction::{Client, Interactive, PartitionId};
 use shardline_value::Result;
 
 use crate::connection::Connection;
+use crate::link::Watch;
 use crate::refusal;
 
 impl Connection<'_> {
     pub async fn commit_block(&mut self) -> Result<()> {
-        let Some(block) = self.transaction.block.take() else { return Ok(()) };
-        let age = block.age();
+        let Some(mut block) = self.transaction.block.take() else { return Ok(()) };
+        let (age, limit) = (block.age(), self.settings.current.statement_timeout);
+        let locked = Watch::new(self.link, &self.backend, limit)
+            .over(Box::pin(block.lock_for_commit()))
+            .await;
+        locked.map_err(refusal::interrupted)?.map_err(refusal::failed)?;
         let committed = Box::pin(commit(block, &self.backend, &self.frontend.client)).await;
         committed.inspect_err(|_| self.inherited_age = Some(age))
     }

@@ -239,10 +239,15 @@ impl Connection<'_> {
 
     /// The catalog with every committed change, and with the transaction's own.
     pub async fn current_catalog(&mut self) -> Result<Rc<Catalog>> {
-        if let Some(catalog) = self.transaction.catalog() {
+        let limit = self.settings.current.statement_timeout;
+        if let Some(block) = self.transaction.block.as_mut().filter(|it| it.catalog().is_some()) {
+            let refreshed = Box::pin(block.refresh_catalog());
+            let refreshed = Watch::new(self.link, &self.backend, limit).over(refreshed).await;
+            let catalog = block.catalog().expect("it has run a step");
+            self.transaction.block.take_if(|_| !matches!(refreshed, Ok(Ok(()))));
+            refreshed.map_err(refusal::interrupted)?.map_err(refusal::failed)?;
             return Ok(catalog);
         }
-        let limit = self.settings.current.statement_timeout;
         let fresh = Box::pin(self.frontend.client.fresh_catalog());
         let fresh = Watch::new(self.link, &self.backend, limit).over(fresh).await;
         fresh.map_err(refusal::interrupted)?.map_err(refusal::failed)

@@ -19,6 +19,11 @@ pub fn failed(failure: Failure) -> SqlError {
             .unwrap_or_else(|| SqlError::internal("a job failed without saying why")),
         Failure::Aborted(abort) => aborted(abort),
         Failure::Unavailable { partition, missing } => unavailable(partition.0, &missing),
+        Failure::Poison { partition } => retry("the transaction was not sent to a third node")
+            .with_detail(format!(
+                "Two primaries of partition {} failed while they ran it, so it may be the cause.",
+                partition.0
+            )),
         Failure::Unknown { partition } => SqlError::new(
             SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
             "could not learn whether the transaction committed",
@@ -33,8 +38,17 @@ pub fn failed(failure: Failure) -> SqlError {
 
 fn aborted(abort: Abort) -> SqlError {
     match abort {
-        Abort::Conflict | Abort::Mispredicted | Abort::Crowded(_) | Abort::Regrouped => {
+        Abort::Deadlock => {
+            SqlError::new(SqlState::DEADLOCK_DETECTED, "deadlock detected").with_hint(RETRY)
+        }
+        Abort::Mispredicted | Abort::Diverged | Abort::LockTimeout => {
             retry("could not serialize access due to a concurrent transaction")
+        }
+        Abort::Overloaded(partition) => {
+            retry("could not run the transaction because a row is overloaded").with_detail(format!(
+                "A hot row in partition {} has more work than it can do.",
+                partition.0
+            ))
         }
         Abort::Lost(partition) => retry(
             "could not continue because the transaction's locks were lost",
@@ -68,7 +82,7 @@ pub fn overloaded() -> SqlError {
 
 pub fn savepoint_lost(name: &str) -> SqlError {
     retry(format!("could not roll back to savepoint \"{name}\""))
-        .with_detail("A conflict, a failover or a cancellation ended the whole transaction.")
+        .with_detail("A deadlock, a failover or a cancellation ended the whole transaction.")
 }
 
 pub fn interrupted(interruption: Interruption) -> SqlError {

@@ -54,7 +54,7 @@ impl Transaction {
         self.status != Status::Idle || self.block.is_some()
     }
 
-    /// Once it has run a step, nobody else can change the catalog under it.
+    /// As of its latest step, with its own changes.
     pub fn catalog(&self) -> Option<Rc<Catalog>> {
         self.block.as_ref()?.catalog()
     }

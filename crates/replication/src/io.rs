@@ -19,8 +19,8 @@ pub struct Config {
     pub cpu_queue: Duration,
     /// The size of the pieces in which rows go to the log and to other nodes.
     pub chunk_bytes: usize,
-    /// How many transactions must queue for a row in a tenth of a second for it to count as crowded.
-    pub crowd: u32,
+    /// A row is hot once this many writers have had to queue for it, in about half a second.
+    pub hot_conflicts: u32,
     /// How often transactions' tasks are run in one turn, at most.
     pub polls_per_turn: usize,
     /// The packets per second above which a node uses aggregators, and how many it uses.
@@ -40,7 +40,7 @@ impl Config {
             disk_queue: Duration::ZERO,
             cpu_queue: Duration::ZERO,
             chunk_bytes: 64 << 10,
-            crowd: 30,
+            hot_conflicts: 8,
             polls_per_turn: 2048,
             aggregation_threshold: 14_000,
             aggregators: 8,

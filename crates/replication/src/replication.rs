@@ -474,9 +474,10 @@ impl Replication {
         self.cx.directory.state_of(self.cx.me.node) != MemberState::Active
     }
 
-    /// The incarnation under which the directory lists a node.
-    pub fn incarnation_of(&self, node: NodeId) -> Option<Incarnation> {
-        self.cx.directory.members().get(&node).map(|member| member.incarnation)
+    /// Whether the directory lists this incarnation, as a member that has not left.
+    pub fn is_current_member(&self, peer: Peer) -> bool {
+        let member = self.cx.directory.members().get(&peer.node);
+        member.is_some_and(|member| member.incarnation == peer.incarnation && member.is_present())
     }
 
     pub fn random(&mut self) -> u64 {

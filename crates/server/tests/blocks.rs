@@ -14,15 +14,17 @@ fn counters(cluster: &Cluster) -> Client {
 }
 
 #[track_caller]
-fn assert_loses(client: &mut Client, sql: &str) {
+fn assert_loses(client: &mut Client, sql: &str, code: SqlState) {
     let error = client.batch_execute(sql).unwrap_err();
-    assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE), "{error:?}");
+    assert_eq!(error.code(), Some(&code), "{error:?}");
 }
 
-/// Each holds one row and asks for the other's. Only the younger gives way.
+/// Each holds one row and asks for the other's. The younger is the victim.
 fn duel(older: &mut Client, younger: &mut Client) {
     std::thread::scope(|scope| {
-        scope.spawn(|| assert_loses(younger, "DELETE FROM t WHERE id = 1"));
+        scope.spawn(|| {
+            assert_loses(younger, "DELETE FROM t WHERE id = 1", SqlState::T_R_DEADLOCK_DETECTED)
+        });
         older.batch_execute("DELETE FROM t WHERE id = 2; ROLLBACK").unwrap();
     });
 }
@@ -35,7 +37,7 @@ fn a_block_that_lost_a_conflict_keeps_its_age() {
     first.batch_execute("BEGIN; DELETE FROM t WHERE id = 1").unwrap();
     second.batch_execute("BEGIN; SAVEPOINT s; DELETE FROM t WHERE id = 2").unwrap();
     duel(&mut first, &mut second);
-    assert_loses(&mut second, "ROLLBACK TO s");
+    assert_loses(&mut second, "ROLLBACK TO s", SqlState::T_R_SERIALIZATION_FAILURE);
 
     // The retry begins after the third, and yet is the older of the two.
     third.batch_execute("BEGIN; DELETE FROM t WHERE id = 2").unwrap();

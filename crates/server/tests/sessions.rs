@@ -174,7 +174,7 @@ fn a_wait_for_an_advisory_lock_gives_way_to_a_holder_that_needs_its_rows() {
     ask(&mut b, "BEGIN; SET deadlock_timeout = 100; SELECT v FROM n WHERE k = 1");
     let waiter = wait_in(b, "SELECT pg_advisory_xact_lock(1)", "advisory", &mut c);
     let answers = [ask(&mut a, "UPDATE n SET v = 1 WHERE k = 1"), waiter().1];
-    assert!(answers.contains(&"".into()) && answers.contains(&"40001".into()), "{answers:?}");
+    assert!(answers.contains(&"".into()) && answers.contains(&"40P01".into()), "{answers:?}");
 }
 
 #[test]

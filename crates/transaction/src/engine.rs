@@ -16,9 +16,10 @@ pub const FIRST_ENGINE_SPACE: Space = Space(16);
 pub type Task<T> = Pin<Box<dyn Future<Output = T>>>;
 
 pub trait Engine {
-    /// Runs a job: a whole transaction, a step of a block, or a piece that another job sent on.
+    /// Runs a job: a whole transaction, a step of an interactive one, or a piece that another job sent on.
     ///
     /// It may be run many times, or dropped half-way, so it must have no effect but through `txn`.
+    /// A whole transaction may be run again on another node, and should then need the same keys.
     /// It awaits only futures that `txn` gave it. A job from a peer may be malformed.
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>>;
 
@@ -49,21 +50,24 @@ impl From<Abort> for Halt {
     }
 }
 
-/// Why an attempt was given up. Nothing of it is ever saved, and another attempt may succeed.
+/// Why an attempt was given up. Nothing of it ever commits, and another attempt may succeed.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
 pub enum Abort {
-    /// It gave way to an older transaction.
-    Conflict,
+    /// It was chosen to break a deadlock.
+    Deadlock,
     /// Its locks or messages were lost, in a failover or a move.
     Lost(PartitionId),
-    /// The catalog changed under it.
+    /// The definition of something that it uses has changed since it was planned.
     StaleCatalog,
     /// A deferred job did not go as assumed.
     Mispredicted,
-    /// It needs a crowded row of this partition, and will start again there. No client sees this.
-    Crowded(PartitionId),
-    /// It has become a passenger of another, or has put one down. No client sees this.
-    Regrouped,
+    /// Run again on the true values of its hot rows, it needed a lock that it did not have.
+    Diverged,
+    /// A lock was not granted within the job's lock timeout. Unlike the others, this leaves the
+    /// attempt alive, so the engine should make an error of it.
+    LockTimeout,
+    /// It needs a hot row whose queue is hopelessly long.
+    Overloaded(PartitionId),
     Canceled,
 }
 
@@ -75,8 +79,10 @@ pub enum Failure {
     /// Refused; run it again from the start (SQLSTATE 40001, or 57014 if canceled).
     Aborted(Abort),
     /// Refused, because a partition has had no primary for too long. `missing` names the nodes
-    /// that its reunion waits for, as far as this node knows.
+    /// that its recovery waits for, as far as this node knows.
     Unavailable { partition: PartitionId, missing: Vec<String> },
+    /// Refused, because two of a partition's primaries have failed in turn while they ran it.
+    Poison { partition: PartitionId },
     /// It commits once or not at all, and this node cannot tell which (SQLSTATE 08007).
     Unknown { partition: PartitionId },
 }

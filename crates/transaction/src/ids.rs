@@ -13,13 +13,17 @@ pub(crate) const CATALOG_NAME: Space = Space(0);
 pub(crate) const CATALOG: Space = Space(1);
 /// Prepared branches, with their writes and locks, by attempt.
 pub(crate) const PREPARED: Space = Space(2);
-/// Commit decisions that some participant has yet to save, by attempt.
+/// Commit decisions that some participant has yet to acknowledge, by attempt.
 pub(crate) const DECISIONS: Space = Space(3);
 /// The last committed request of each gateway's slot, with its reply.
 pub(crate) const REPLIES: Space = Space(4);
 pub(crate) const COUNTERS: Space = Space(5);
 /// The rows that bulky branches will write, by attempt and number; see `bulk`.
 pub(crate) const SLICES: Space = Space(6);
+/// The state of each hot row that is lent to a last agent; see `last_agent::loans`.
+pub(crate) const LOANS: Space = Space(7);
+/// For each gateway whose replies were deleted, the highest request number among them.
+pub(crate) const FORGOTTEN_REPLIES: Space = Space(8);
 
 /// One try at a transaction. Never reused.
 #[derive(Clone, Copy, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
@@ -50,7 +54,7 @@ impl fmt::Debug for AttemptId {
     }
 }
 
-/// When a transaction first started. The older, which is the lesser, wins a conflict.
+/// When a transaction first started. The older, which is the lesser, goes first in a lock's queue.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub struct Age {
     pub(crate) micros: u64,
@@ -70,8 +74,16 @@ impl Age {
 pub type Row = SmallVec<[u8; 64]>;
 
 /// A space and a key within it, packed so that keys order by space first.
-#[derive(Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+#[derive(Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub(crate) struct Key(#[serde(with = "as_bytes")] SmallVec<[u8; 24]>);
+
+impl<'a> Deserialize<'a> for Key {
+    fn deserialize<D: serde::Deserializer<'a>>(from: D) -> Result<Key, D::Error> {
+        let key =
+            Some(Key(as_bytes::deserialize(from)?)).filter(|key| key.0.len() >= size_of::<Space>());
+        key.ok_or_else(|| serde::de::Error::custom("a key starts with its space"))
+    }
+}
 
 /// The derived one copies a byte at a time.
 impl Clone for Key {
@@ -83,6 +95,16 @@ impl Clone for Key {
 impl Key {
     pub fn catalog_name() -> Key {
         Key::new(CATALOG_NAME, &[])
+    }
+
+    /// Locked in the system partition by whoever is changing the schema.
+    pub fn schema() -> Key {
+        Key::new(CATALOG_NAME, b"schema")
+    }
+
+    /// Locked in every partition while a change of the schema commits.
+    pub fn schema_commit() -> Key {
+        Key::new(CATALOG_NAME, b"commit")
     }
 
     pub fn new(space: Space, key: &[u8]) -> Key {
@@ -103,6 +125,11 @@ impl Key {
 
     pub fn space(&self) -> Space {
         Space(u32::from_be_bytes(*self.0.first_chunk().expect("a key starts with its space")))
+    }
+
+    /// With its space.
+    pub fn packed(&self) -> &[u8] {
+        &self.0
     }
 
     pub fn bytes(&self) -> &[u8] {

@@ -1,13 +1,14 @@
 //! Strictly serializable transactions over replicated partitions.
 //!
-//! A client's node is its *gateway*. It sends a whole transaction to a *coordinator* partition, whose
-//! primary runs it as a series of *attempts*. An attempt has a *branch* in each partition that it
-//! touches, which holds its row locks there and its writes until they commit. Locks are held in two
-//! phases, and deadlocks are broken by age. Writes to several partitions commit in two phases too,
-//! with the decision saved at the coordinator.
+//! A client's node is its *gateway*. It sends a whole transaction to a *coordinator* partition,
+//! whose primary runs it as a series of *attempts*. An attempt has a *branch* in each *participant*
+//! partition, which holds its row locks and buffers its writes. Locking is two-phase, with deadlock
+//! detection. Commit is two-phase too, with the decision logged at the coordinator.
 //!
-//! To follow a payment, read `gateway`, `coordinator`, `commit`, `participant` and `decision`, in that
-//! order. An [`Engine`] says what a transaction does, through a [`Txn`]; this crate knows no SQL.
+//! To follow a payment, read `gateway::requests`, `coordinator::request`, `coordinator::commit`,
+//! `participant::work` and `coordinator::decision`, in that order. `last_agent` is what happens
+//! instead when it needs a hot row. An [`Engine`] says what a transaction does, through a [`Txn`];
+//! this crate knows no SQL.
 //!
 //! Like the layer below, nothing here does I/O, reads a clock or starts a thread. Transactions are
 //! futures, but the [`Node`] polls them itself in a fixed order, so a run can be replayed exactly.
@@ -17,23 +18,28 @@ mod coordinator;
 mod engine;
 mod gateway;
 mod ids;
+mod last_agent;
 mod locks;
 mod message;
 mod node;
 mod participant;
 mod runtime;
 mod state;
+mod timeouts;
 mod txn;
 
-pub use catalog::cache::{Catalog, CatalogVersion};
+pub use catalog::change::SchemaPriority;
+pub use catalog::{Catalog, CatalogVersion};
 pub use engine::*;
-pub use gateway::client::{Client, Interactive};
+pub use gateway::client::Client;
+pub use gateway::interactive::Interactive;
 pub use gateway::requests::Request;
 pub use gateway::rpc::Rpc;
 pub use ids::{Age, Row};
 pub use node::Node;
 pub use participant::activity::{Activity, HotRow, InDoubt, LockWait};
 pub use shardline_replication::{self as replication, PartitionId};
-pub use txn::calls::{Call, Savepoint};
+pub use txn::Txn;
+pub use txn::calls::Call;
 pub use txn::commands::{CommandId, Overwritten};
-pub use txn::rows::Txn;
+pub use txn::savepoint::Savepoint;

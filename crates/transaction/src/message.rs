@@ -1,19 +1,20 @@
 //! What gateways, coordinators and participants say to each other.
 //!
-//! Homes and participants are named as partitions, never as nodes, so their duties follow a
-//! failover or a move. Only a long read's view stays with its node.
+//! Coordinators and participants are named as partitions, never as nodes, so their duties follow a
+//! failover or a move. Only a snapshot stays with its node.
 //! Work is sent at most once, and on any doubt the attempt is given up.
 //! Requests and outcomes are repeated until they are answered.
 
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{EpochNumber, Incarnation, LogicalTime, PartitionId};
+use shardline_replication::{EpochNumber, Incarnation, LogicalTime, PartitionId, Peer};
 use shardline_store::Space;
 
-use crate::catalog::cache::CatalogVersion;
-use crate::ids::{Age, AttemptId};
-use crate::{Abort, Failure, Halt};
+use crate::catalog::CatalogVersion;
+use crate::ids::{Age, AttemptId, Key};
+use crate::locks::{Borrower, Owner, Target};
+use crate::{Abort, Failure, Halt, Mode, SchemaPriority};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) enum Message<'a> {
@@ -28,8 +29,6 @@ pub(crate) enum Message<'a> {
     Acks(Vec<Ack>),
     /// The age that a transaction would get here and now, for a node whose own seem to lag.
     LatestAge(Age),
-    /// From a primary that keeps replies for this incarnation of a gateway.
-    IsCurrent(PartitionId, Incarnation),
     WantCatalog {
         version: CatalogVersion,
         have: CatalogVersion,
@@ -47,23 +46,33 @@ pub(crate) enum Message<'a> {
 impl Message<'_> {
     /// The highest partition that it names, among those that the receiver may go on to send to.
     pub fn highest_partition(&self) -> PartitionId {
-        let (Message::For(partition, _)
-        | Message::About(_, partition, _)
-        | Message::IsCurrent(partition, _)) = self
-        else {
+        let (Message::For(partition, _) | Message::About(_, partition, _)) = self else {
             return PartitionId::SYSTEM;
         };
         let other = match self {
-            Message::For(_, ToPrimary::Outcome { coordinator, .. }) => coordinator,
+            Message::For(_, ToPrimary::Outcome { coordinator, outcome, .. }) => match outcome {
+                Outcome::Replace(last) => {
+                    last.onward.iter().map(|(it, _)| it).fold(coordinator, Ord::max)
+                }
+                Outcome::Abort | Outcome::Commit { .. } => coordinator,
+            },
             Message::For(_, ToPrimary::Ask { participant, .. }) => participant,
+            Message::For(_, ToPrimary::Decide(it)) => {
+                it.read_sets.iter().map(|(it, _)| it).fold(&it.coordinator, Ord::max)
+            }
+            Message::For(_, ToPrimary::Probe(_, probe))
+            | Message::About(.., ToCoordinator::Probe(probe)) => &probe.victim.partition,
             Message::For(_, ToPrimary::Work(work))
             | Message::About(.., ToCoordinator::Bounced(work)) => match &work.finish {
-                Finish::Prepare { coordinator, .. } => coordinator,
+                Finish::Prepare { coordinator, .. } | Finish::Lend { coordinator, .. } => {
+                    coordinator
+                }
                 Finish::Nothing | Finish::Confirm | Finish::Release => partition,
             },
             Message::About(
                 ..,
-                ToCoordinator::Done { result: Err(Halt::Abort(Abort::Lost(lost))), .. },
+                ToCoordinator::Done(Done { result: Err(Halt::Abort(Abort::Lost(lost))), .. })
+                | ToCoordinator::Declined(Halt::Abort(Abort::Lost(lost))),
             ) => lost,
             _ => partition,
         };
@@ -80,18 +89,18 @@ pub(crate) enum ToPrimary<'a> {
         number: u64,
         cancel: bool,
     },
-    /// The sender is a later incarnation than this one, whose replies can go.
-    Superseded(Incarnation),
 
     Work(Work),
     /// Asks whether a piece of work is still running.
-    Probe {
+    IsWorking {
         attempt: AttemptId,
         step: u32,
     },
-    /// The attempt's runner has let go of it. That means nothing to a branch that has prepared.
+    /// The attempt's node has let go of it. That means nothing to a branch that has prepared.
     Abandon(AttemptId),
-    /// The coordinator's word, which is final.
+    /// Hands the decision to a last agent.
+    Decide(Box<Delegation>),
+    /// The decision, which is final.
     Outcome {
         attempt: AttemptId,
         coordinator: PartitionId,
@@ -102,34 +111,118 @@ pub(crate) enum ToPrimary<'a> {
         attempt: AttemptId,
         participant: PartitionId,
     },
+
+    /// For an attempt that may be waiting for a lock here.
+    Probe(AttemptId, Probe),
+    /// This wait is part of a deadlock, and is to end it.
+    Victim(WaitId),
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) enum Outcome {
     Abort,
-    Commit { is_punctual: bool },
+    /// For `is_punctual`, see `participant::lone_read`.
+    Commit {
+        is_punctual: bool,
+    },
+    /// Commits what a last agent's run wrote, in place of what was prepared.
+    Replace(Box<FinalWrites>),
 }
 
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) enum ToCoordinator {
-    Done {
-        step: u32,
-        result: Result<Bytes, Halt>,
-        wrote: bool,
-        /// See `Primary::unopposed_since`.
-        unopposed_since: LogicalTime,
-    },
+    Done(Done),
     Working,
     /// The first piece of work, returned unstarted by a node that is not the primary just now.
     Bounced(Work),
-    /// The work was planned for another catalog than this one, which is the partition's.
-    Stale(CatalogVersion),
-    /// The lock that it gave way on has been freed.
-    Wake,
+    /// The last agent has run the job, and will never commit it.
+    Declined(Halt),
     /// From a branch that has heard nothing for a while.
     IsRunning,
     /// The partition is to move, and waits for the attempt to end.
     HoldsUpMove,
+    /// Somebody waits for the attempt; to be passed on to wherever that waits itself.
+    Probe(Probe),
+}
+
+/// The answer to a piece of work, and to a prepare the vote.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Done {
+    pub step: u32,
+    pub result: Result<Bytes, Halt>,
+    pub wrote: bool,
+    /// See `Primary::unopposed_since`.
+    pub unopposed_since: LogicalTime,
+    pub report: Report,
+}
+
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub(crate) enum Report {
+    #[default]
+    Nothing,
+    /// With `Abort::StaleCatalog`: the version that the partition has.
+    Catalog(CatalogVersion),
+    /// It has read a hot row without a lock, and so has not prepared.
+    Speculative(Registration),
+    /// It has prepared. This is its encoded `ReadSet`, should a last agent need that.
+    ReadSet(Bytes),
+}
+
+/// A speculative branch's offer to be its attempt's last agent.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub(crate) struct Registration {
+    /// The rank of its hottest row.
+    pub heat: u8,
+    pub borrower: Borrower,
+    /// Tells it from a later branch that a duplicated message could make.
+    pub nonce: u64,
+}
+
+/// All that a last agent needs to run a whole transaction by itself.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Delegation {
+    pub attempt: AttemptId,
+    pub coordinator: PartitionId,
+    pub registration: Registration,
+    pub job: Bytes,
+    pub catalog: CatalogVersion,
+    /// See `Txn::remember`.
+    pub memo: Vec<(u64, i64)>,
+    pub read_sets: Vec<(PartitionId, Bytes)>,
+    pub request: RequestId,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct FinalWrites {
+    /// Encoded `Writes`.
+    pub writes: Bytes,
+    /// The rows that were lent, each with its version.
+    pub lent: Vec<(Key, u64, Option<Bytes>)>,
+    /// For the coordinator only: the client's reply, and what to tell the other participants.
+    pub reply: Option<(RequestId, Bytes)>,
+    pub onward: Vec<(PartitionId, FinalWrites)>,
+}
+
+/// Follows the edges of the waits-for graph; see `participant::deadlock`.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub(crate) struct Probe {
+    pub initiator: AttemptId,
+    /// Which of its probes this is, at its node.
+    pub number: u64,
+    pub round: u8,
+    /// Whether it may be passed on to many partitions at once.
+    pub may_fan_out: bool,
+    /// The best so far, among the waits that it has passed.
+    pub victim: WaitId,
+}
+
+/// One wait for a lock. The greatest in a cycle is the victim.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub(crate) struct WaitId {
+    pub is_cheap_to_retry: bool,
+    pub owner: Owner,
+    pub partition: PartitionId,
+    pub number: u64,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -157,7 +250,7 @@ impl std::fmt::Debug for Bytes {
     }
 }
 
-/// A participant has saved an attempt's commit.
+/// A participant's commit record is durable.
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) struct Ack {
     pub attempt: AttemptId,
@@ -165,7 +258,14 @@ pub(crate) struct Ack {
     pub participant: PartitionId,
 }
 
-/// A whole transaction, or the commit of a block, on its way to its coordinator.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub(crate) struct RequestId {
+    pub gateway: Peer,
+    pub slot: u32,
+    pub number: u64,
+}
+
+/// A whole transaction, or the commit of an interactive one, on its way to its coordinator.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Request {
     /// A gateway reuses a slot only when it is finished with the slot's last request.
@@ -176,9 +276,7 @@ pub(crate) struct Request {
     pub epoch: EpochNumber,
     pub age: Age,
     pub canceled: bool,
-    /// Whether it has been moved to this coordinator for a crowded row.
-    pub moved: bool,
-    /// Whether it has had to wait for its coordinator, or is being sent again; see `backlog`.
+    /// Whether it has had to wait for its coordinator, or is being sent again; see `retry_queue`.
     pub held_up: bool,
     pub body: Body,
 }
@@ -192,11 +290,11 @@ pub(crate) enum Body {
         count: u64,
     },
     RepairCatalog,
-    /// Does nothing, but is answered only when the partition can save, and has time for more work.
+    /// A readiness probe: answered only when the partition can commit, and has time for more work.
     Ready,
 }
 
-/// A block, passed from its gateway to the partition that is to coordinate its commit.
+/// An interactive transaction, passed from its gateway to the partition that is to commit it.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Handoff {
     pub attempt: AttemptId,
@@ -207,10 +305,33 @@ pub(crate) struct Handoff {
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub(crate) struct Versions {
-    /// The catalog that every partition must name.
-    pub committed: CatalogVersion,
+    /// The committed catalog that the attempt goes by.
+    pub base: CatalogVersion,
     /// The same, with the attempt's own changes if it has any.
     pub draft: Option<CatalogVersion>,
+    /// Whether the work is to be refused if the partition has a later schema.
+    pub must_be_latest: bool,
+}
+
+/// How an attempt's branches are to treat contention.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Policy {
+    pub hot_rows: HotRows,
+    /// Whether no client would notice its being a deadlock's victim.
+    pub is_cheap_to_retry: bool,
+    pub is_retry: bool,
+    /// Whether it is an interactive transaction whose gateway is degraded, and so may be preempted.
+    pub is_degraded: bool,
+}
+
+/// An attempt that diverges is retried with the next of these.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Deserialize, Serialize)]
+pub(crate) enum HotRows {
+    Speculate,
+    /// A claim is good for one amount only, and the amount may depend on a hot row.
+    SpeculateWithoutEscrow,
+    #[default]
+    Lock,
 }
 
 /// One step of an attempt in one partition.
@@ -222,12 +343,8 @@ pub(crate) struct Work {
     /// is how a new primary knows that it lacks some.
     pub step: u32,
     pub catalog: Versions,
-    pub movable: bool,
-    /// See `Branch::retried`.
-    pub retried: bool,
-    /// See `Branch::is_tardy`.
-    pub is_tardy: bool,
-    /// How many participants the attempt has, for `leeway`.
+    pub policy: Policy,
+    /// How many participants the attempt has.
     pub breadth: u32,
     pub ops: Vec<Op>,
     pub finish: Finish,
@@ -240,33 +357,52 @@ pub(crate) enum Op {
     Assumed(Bytes),
     /// Undoes the writes of all but the first so many ops.
     RollBack(u32),
-    /// Locks whole spaces and pins their rows.
-    Pin(Vec<Space>),
-    /// Unlocks, and from then on reads what was pinned.
-    Thaw,
-    LockCatalog,
-    /// As `LockCatalog`, but whichever catalog the partition names, and replies with that name.
-    NameCatalog,
-    /// Names a new catalog. The system partition also gets its changes.
-    SetCatalog {
-        version: CatalogVersion,
-        changes: Bytes,
-        dropped: Vec<Space>,
-    },
+    /// Takes all these locks, and replies with the version of the partition's catalog.
+    Lock(Vec<Target>, Mode),
+    /// Locks whole spaces for reading, and checks that the partition has the attempt's catalog.
+    LockForSnapshot(Vec<Space>),
+    /// Undoes the last of those two.
+    Unlock,
+    /// Pins these spaces, unlocks, and from then on reads what was pinned.
+    Snapshot(Vec<Space>),
+    LockSchema(SchemaPriority),
+    CloseCounter(u64),
+    SetCatalog(Box<CatalogChange>),
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub(crate) struct CatalogChange {
+    /// The version that it replaces. None for a repair, which replaces any.
+    pub base: Option<CatalogVersion>,
+    pub version: CatalogVersion,
+    /// Always for the system partition, which stores them. For the others only if they are small.
+    pub delta: Option<Bytes>,
+    pub altered: Vec<Space>,
+    pub dropped: Vec<Space>,
 }
 
 /// What a participant does after the ops, before it answers.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
 pub(crate) enum Finish {
     Nothing,
-    /// Confirms what it has read, and keeps its locks.
+    /// Confirms what it has read by a ReadIndex round, and keeps its locks.
     Confirm,
-    /// Confirms what it has read, and ends without writing.
+    /// The same, but ends without writing.
     Release,
-    /// Saves its writes and locks. With nothing to write it releases instead, unless it is `early`:
+    /// Logs its writes and locks. With nothing to write it releases instead, unless it is `early`:
     /// the attempt may still be taking locks elsewhere, so its read locks must outlive a failover.
+    /// A speculative branch ignores this.
     Prepare {
         coordinator: PartitionId,
         early: bool,
     },
+    /// For a speculative branch that is not the last agent: takes its locks, and prepares early.
+    Lend {
+        coordinator: PartitionId,
+        borrower: Borrower,
+    },
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, Vec::with_capacity(200)).expect("writing to memory cannot fail")
 }

@@ -11,23 +11,19 @@ use shardline_replication::{
     PartitionId, Peer, Placement, Profile, Refusal, Replay, Status, Time, WriteNumber, frames,
 };
 
+use crate::coordinator::attempt::Verdict;
 use crate::ids::AttemptId;
-use crate::message::{Message, Outcome, ToPrimary};
+use crate::last_agent::delegation::decide;
+use crate::message::{Ack, Message, Outcome, RequestId, ToPrimary};
 use crate::participant::primary::{Primary, Then};
 use crate::participant::work::serve;
 use crate::runtime::tasks::Tasks;
 use crate::state::{Shared, State};
+use crate::timeouts::{FAILOVER, GIVE_UP, TICK, TIDY};
 use crate::{Abort, Activity, Client, Engine};
 
-/// How often unanswered messages are looked over, when there are any.
-const CHASE: Duration = Duration::from_millis(5);
-/// With thousands of branches it is done less often, or it would leave no time to answer them.
-const CHASE_A_BRANCH: Duration = Duration::from_micros(4);
-/// How often the same is done for what nobody waits for.
-const TIDY: Duration = Duration::from_millis(100);
-const SWEEP: Duration = Duration::from_secs(10);
-/// A longer gap between turns means that this node was paused.
-const ABSENCE: Duration = Duration::from_secs(1);
+/// With thousands of branches they are looked over less often, or no time would be left to answer them.
+const TICK_A_BRANCH: Duration = Duration::from_micros(4);
 
 /// The driver feeds it, calls `turn`, and carries out what the polls return.
 pub struct Node {
@@ -51,7 +47,7 @@ impl Node {
             shared,
             tasks,
             polled_at,
-            poll_every: Cell::new(CHASE),
+            poll_every: Cell::new(TICK),
             tidied_at,
             swept_at,
             was_idle,
@@ -131,14 +127,6 @@ impl Node {
             Message::Acks(acks) => {
                 acks.into_iter().for_each(|ack| state.on_ack(ack));
             }
-            Message::IsCurrent(partition, incarnation) => {
-                if incarnation != state.replication.me().incarnation {
-                    state.send(
-                        from.node,
-                        &Message::For(partition, ToPrimary::Superseded(incarnation)),
-                    );
-                }
-            }
             Message::WantCatalog { version, have } => {
                 state.on_want_catalog(from.node, version, have)
             }
@@ -152,7 +140,7 @@ impl Node {
     fn handle_at_primary(&self, from: Peer, partition: PartitionId, message: ToPrimary) {
         let mut state = self.shared.state();
         if let ToPrimary::Abandon(attempt) | ToPrimary::Outcome { attempt, .. } = message {
-            state.views.remove(&(partition, attempt));
+            state.snapshots.remove(&(partition, attempt));
         }
         let leads = state.primaries.contains_key(&partition);
         if !leads {
@@ -174,10 +162,10 @@ impl Node {
                 }
             }
             ToPrimary::Poll { slot, number, cancel } => {
-                state.on_poll(from, partition, slot, number, cancel)
+                state.on_poll(partition, RequestId { gateway: from, slot, number }, cancel)
             }
-            ToPrimary::Probe { attempt, step } => {
-                state.on_probe(from.node, partition, attempt, step)
+            ToPrimary::IsWorking { attempt, step } => {
+                state.on_is_working(from.node, partition, attempt, step)
             }
             _ if !leads => {}
             ToPrimary::Abandon(attempt) => {
@@ -186,7 +174,7 @@ impl Node {
                 });
             }
             ToPrimary::Outcome { attempt, coordinator, outcome } => {
-                let commits = matches!(outcome, Outcome::Commit { .. });
+                let commits = !matches!(outcome, Outcome::Abort);
                 self.end_branch(&mut state, partition, attempt, commits, move |state| {
                     state.on_outcome(partition, attempt, coordinator, outcome);
                 });
@@ -194,11 +182,14 @@ impl Node {
             ToPrimary::Ask { attempt, participant } => {
                 state.on_ask(from.node, partition, attempt, participant);
             }
-            ToPrimary::Superseded(incarnation) => {
-                let State { primaries, replication, .. } = &mut *state;
-                let primary = primaries.get_mut(&partition).expect("it leads");
-                primary.on_superseded(replication, Peer { incarnation, ..from });
+            ToPrimary::Decide(delegation) => {
+                if let Some(number) = state.on_decide(from, partition, &delegation) {
+                    let task = decide(self.shared.clone(), from, partition, delegation, number);
+                    self.tasks.borrow_mut().spawn(Box::pin(task));
+                }
             }
+            ToPrimary::Probe(attempt, probe) => state.on_probe(partition, attempt, probe),
+            ToPrimary::Victim(victim) => state.on_victim(partition, victim),
         }
     }
 
@@ -249,7 +240,7 @@ impl Node {
         let next = loop {
             self.run_ready();
             let state = &mut *self.shared.state();
-            state.end_closings();
+            state.end_quiescing();
             let next = state.replication.turn();
             state.acks.flush(&mut state.replication);
             if !state.replication.has_pending() {
@@ -284,7 +275,7 @@ impl Node {
         state.take_events();
         state.ring_alarms();
         // Clients start their waits outside a turn, by the time of the last one, which may be long ago.
-        if self.was_idle.get() || now - self.polled_at.get() > ABSENCE {
+        if self.was_idle.get() || now - self.polled_at.get() > FAILOVER {
             state.gateway.restart_waits(now);
             state.attempts.values_mut().for_each(|attempt| attempt.restart_waits(now));
         }
@@ -297,24 +288,24 @@ impl Node {
             |last: &Cell<Time>, period| now - last.get() >= period && last.replace(now) <= now;
         if due(&self.polled_at, self.poll_every.get()) {
             let branches: usize = state.primaries.values().map(|p| p.branches.len()).sum();
-            self.poll_every.set((CHASE_A_BRANCH * branches as u32).clamp(CHASE, TIDY));
+            self.poll_every.set((TICK_A_BRANCH * branches as u32).clamp(TICK, TIDY));
             state.poll_requests(None);
             state.poll_attempts(None);
             state.primaries.values_mut().for_each(|p| p.poll_branches(&mut state.replication));
         }
         if due(&self.tidied_at, TIDY) {
             state.prefetch_catalog();
-            state.poll_views();
+            state.poll_snapshots();
             if std::mem::take(&mut state.catalogs.may_disagree) {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_repair()));
             }
             state.primaries.values_mut().for_each(|p| p.repeat_outcomes(&mut state.replication));
             state.primaries.values_mut().for_each(|p| p.sweep_slices(&mut state.replication));
         }
-        if due(&self.swept_at, SWEEP) {
+        if due(&self.swept_at, GIVE_UP) {
+            state.primaries.values_mut().for_each(|p| p.sweep_replies(&mut state.replication));
             let primaries = state.primaries.values_mut();
-            let forsaken: Vec<_> =
-                primaries.flat_map(|p| p.sweep_slots(&mut state.replication)).collect();
+            let forsaken: Vec<_> = primaries.flat_map(|p| p.forsaken_attempts(now)).collect();
             forsaken.into_iter().for_each(|attempt| state.abort(attempt, Abort::Canceled));
         }
     }
@@ -379,7 +370,7 @@ impl Node {
         state.primaries.values().map(|primary| primary.activity(state.now())).collect()
     }
 
-    /// How often each notable thing has happened here: commits, conflicts, takeovers, rare paths.
+    /// How often each notable thing has happened here: commits, conflicts, failovers, rare paths.
     pub fn counts(&self) -> BTreeMap<&'static str, u64> {
         self.shared.state().replication.counts()
     }
@@ -392,7 +383,7 @@ impl State {
         let mut branches = self.primaries.values().flat_map(|primary| primary.branches.values());
         self.gateway.is_idle()
             && self.attempts.is_empty()
-            && branches.all(|branch| branch.leeway >= TIDY)
+            && branches.all(|branch| branch.poll_delay(true) >= TIDY)
     }
 
     fn take_events(&mut self) {
@@ -401,7 +392,7 @@ impl State {
                 Event::Leading(partition, term) => self.on_leading(partition, term),
                 Event::Deposed(partition) => self.on_deposed(partition),
                 Event::Advanced(partition) => self.on_advanced(partition),
-                Event::Quiescing(partition) => self.closing.push(partition),
+                Event::Quiescing(partition) => self.quiescing.push(partition),
                 Event::LossAccepted => self.catalogs.may_disagree = true,
                 Event::Rerouted(partition) => {
                     self.poll_requests(Some(partition));
@@ -415,7 +406,7 @@ impl State {
         if self.replication.term(partition).is_some_and(|(first, _)| first == term) {
             let mut primary = Primary::new(partition, term, &self.replication);
             if !primary.branches.is_empty() {
-                self.replication.count("prepared locks restored");
+                self.replication.count("prepared_locks_restored");
             }
             primary.inherit_decisions(&mut self.replication);
             self.primaries.insert(partition, primary);
@@ -426,10 +417,11 @@ impl State {
         if let Some(primary) = self.primaries.remove(&partition) {
             primary.close();
         }
-        let homeless =
+        let deposed =
             self.attempts.values().filter(|attempt| attempt.coordinator == Some(partition));
-        for attempt in homeless.map(|attempt| attempt.id).collect::<Vec<_>>() {
+        for attempt in deposed.map(|attempt| attempt.id).collect::<Vec<_>>() {
             self.abort(attempt, Abort::Lost(partition));
+            self.attempts.entry(attempt).and_modify(|it| it.conclude(Verdict::Unknown));
         }
     }
 
@@ -442,7 +434,7 @@ impl State {
                 Then::Send(to, message) => replication.send(to, &message),
                 Then::Announce(attempt) => primary.announce(replication, attempt),
                 Then::Ack(attempt, coordinator) => {
-                    self.acks.add(replication, attempt, coordinator, partition)
+                    self.acks.add(replication, Ack { attempt, coordinator, participant: partition })
                 }
             }
         }

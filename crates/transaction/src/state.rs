@@ -9,9 +9,8 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{NodeId, PartitionId, Replication, Time};
+use shardline_replication::{Barrier, NodeId, PartitionId, Replication, Time};
 
-use crate::Engine;
 use crate::catalog::cache::Catalogs;
 use crate::coordinator::attempt::Attempt;
 use crate::coordinator::decision::Acks;
@@ -20,18 +19,19 @@ use crate::gateway::requests::Gateway;
 use crate::gateway::rpc::Rpcs;
 use crate::ids::{Age, AttemptId};
 use crate::message::{Message, ToPrimary};
-use crate::participant::primary::{Branch, Primary};
-use crate::participant::snapshot::Views;
-
-const AGE_LAG: Duration = Duration::from_millis(100);
+use crate::participant::branch::Branch;
+use crate::participant::primary::{Primary, Then};
+use crate::participant::snapshot::Snapshots;
+use crate::timeouts::TIDY;
+use crate::{Abort, Engine};
 
 pub(crate) struct State {
     pub replication: Replication,
     pub engine: Rc<dyn Engine>,
     /// The partitions that this node leads.
     pub primaries: FxHashMap<PartitionId, Primary>,
-    pub views: Views,
-    /// The attempts that this node runs, as their coordinator or as the gateway of a block.
+    pub snapshots: Snapshots,
+    /// The attempts that this node runs, as their coordinator or as the gateway of an interactive transaction.
     pub attempts: FxHashMap<AttemptId, Attempt>,
     pub gateway: Gateway,
     pub catalogs: Catalogs,
@@ -39,7 +39,7 @@ pub(crate) struct State {
     pub retry_queue: RetryQueue,
     pub rpcs: Rpcs,
     /// Partitions that wait for their transactions to finish before they move.
-    pub closing: Vec<PartitionId>,
+    pub quiescing: Vec<PartitionId>,
     pub memory_is_short: bool,
     pub driver: Option<Waker>,
     /// Long jobs that have stepped aside. One goes on each turn.
@@ -60,14 +60,14 @@ impl State {
             replication,
             engine,
             primaries: FxHashMap::default(),
-            views: Views::default(),
+            snapshots: Snapshots::default(),
             attempts: FxHashMap::default(),
             gateway: Gateway::default(),
             catalogs: Catalogs::default(),
             acks: Acks::default(),
             retry_queue: RetryQueue::default(),
             rpcs: Rpcs::default(),
-            closing: Vec::new(),
+            quiescing: Vec::new(),
             memory_is_short: false,
             driver: None,
             paused: VecDeque::new(),
@@ -83,11 +83,11 @@ impl State {
         self.replication.now()
     }
 
-    /// An attempt's branch at a partition's primary, or the view that it has become.
+    /// An attempt's branch at a partition's primary, or the snapshot that it has become.
     pub fn branch(&mut self, partition: PartitionId, attempt: AttemptId) -> Option<&mut Branch> {
         let primary = self.primaries.get_mut(&partition);
         let branch = primary.and_then(|primary| primary.branches.get_mut(&attempt));
-        branch.or_else(|| self.views.get_mut(&(partition, attempt)))
+        branch.or_else(|| self.snapshots.get_mut(&(partition, attempt)))
     }
 
     /// A number that this incarnation has not used before.
@@ -120,8 +120,7 @@ impl State {
     pub fn compare_ages(&mut self, from: NodeId, age: Age) {
         self.observe(age);
         let lag = self.age_clock().saturating_sub(age.micros);
-        if (!age.is_dated() || lag > AGE_LAG.as_micros() as u64)
-            && from != self.replication.me().node
+        if (!age.is_dated() || lag > TIDY.as_micros() as u64) && from != self.replication.me().node
         {
             self.send(from, &Message::LatestAge(Age { micros: self.age_clock(), ..age }));
         }
@@ -210,6 +209,23 @@ impl Shared {
                 None
             }
             result => Some(result),
+        })
+        .await
+    }
+
+    /// Waits for a barrier of this term to pass, which it never does once the term is over.
+    pub async fn passed(&self, partition: PartitionId, barrier: Barrier) -> Result<(), Abort> {
+        let (term, mut waiting) = (self.state().primaries.get(&partition).map(|it| it.term), false);
+        self.until(|state, waker| {
+            let primary = state.primaries.get_mut(&partition);
+            let Some(primary) = primary.filter(|primary| Some(primary.term) == term) else {
+                return Some(Err(Abort::Lost(partition)));
+            };
+            let has_passed = state.replication.has_passed(partition, barrier);
+            if !has_passed && !std::mem::replace(&mut waiting, true) {
+                primary.after(barrier, Then::Wake(waker.clone()));
+            }
+            has_passed.then_some(Ok(()))
         })
         .await
     }

@@ -108,12 +108,16 @@ impl Replication {
     /// Whether messages to or from a partition's primary may have been lost recently. If not, a
     /// late reply most likely means an overloaded node, and polling would only make that worse.
     pub fn may_have_lost_messages(&self, partition: PartitionId) -> bool {
-        let primary = self.route(partition).primary.node;
-        self.routing.loss_suspected_until.get(&primary).is_some_and(|&until| self.cx.now < until)
-            || self.cx.relays.contains_key(&primary)
-            || self.cx.detector.is_suspected(primary, self.cx.now)
-            || self.cx.detector.is_disk_stalled(primary)
-            || self.cx.detector.overdue(primary, self.cx.now).is_some()
+        self.is_suspect(self.route(partition).primary.node)
+    }
+
+    /// The same, for a node.
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.routing.loss_suspected_until.get(&node).is_some_and(|&until| self.cx.now < until)
+            || self.cx.relays.contains_key(&node)
+            || self.cx.detector.is_suspected(node, self.cx.now)
+            || self.cx.detector.is_disk_stalled(node)
+            || self.cx.detector.overdue(node, self.cx.now).is_some()
     }
 
     /// How long to wait for an overdue reply before polling.

@@ -192,12 +192,12 @@ impl Scenario {
     }
 
     async fn orphan_decision(&self, partition: PartitionId) -> Option<()> {
-        let home = self.await_step("commit across partitions").await?;
+        let home = self.await_step("commit_across_partitions").await?;
         let cast = self.cast(partition, home).filter(|cast| cast.primary == home)?;
         self.world().stall_disk(home, true);
         self.sleep(self.moment()).await;
         self.world().stop(home, Death::Kill);
-        let heir = self.await_step("decision inherited").await?;
+        let heir = self.await_step("decision_inherited").await?;
         self.stall_all_but(&self.hosts_but(&[cast.arbiter]));
         self.sleep(millis(250)).await;
         self.spoil_in_blackout(heir, home).await;

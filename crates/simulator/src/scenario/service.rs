@@ -99,7 +99,8 @@ impl Scenario {
         };
         let entries = || history.entries.iter().filter(promised);
         let failed = |entry: &&Entry| match entry.outcome {
-            Outcome::Unknown | Outcome::Refused(Failure::Unavailable { .. }) => true,
+            Outcome::Unknown
+            | Outcome::Refused(Failure::Unavailable { .. } | Failure::Poison { .. }) => true,
             Outcome::Refused(Failure::Aborted(_)) => !entry.canceled,
             _ => false,
         };

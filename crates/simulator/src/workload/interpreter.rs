@@ -7,7 +7,8 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use shardline_store::{Batch, Space};
 use shardline_transaction::{
-    Abort, Catalog, Claim, Engine, FIRST_ENGINE_SPACE, Halt, Mode, PartitionId, Task, Txn,
+    Abort, Catalog, Claim, Engine, FIRST_ENGINE_SPACE, Halt, Mode, PartitionId, SchemaPriority,
+    Task, Txn,
 };
 
 use super::Workload;
@@ -109,7 +110,9 @@ impl Run {
             &Step::Claim(slot, delta) => self.claim(slot, delta).await?,
             &Step::Pin(slot) => self.pin(slot).await?,
             Step::ReadCatalog => {
-                self.report.seen.push(Seen::Catalog(settings(&self.txn.catalog())));
+                let catalog =
+                    self.txn.lock_reference_rows(SETTINGS.0, &[SETTINGS.1], Mode::Shared).await?;
+                self.report.seen.push(Seen::Catalog(settings(&catalog)));
             }
             Step::Try { steps, undo } => self.attempt(steps, *undo).await?,
             Step::Raise => return Err(self.fail(Fact::Raised)),
@@ -291,7 +294,7 @@ impl Run {
         let altered = settings(&self.txn.catalog()).altered(self.id, truncate);
         let mut changes = Batch::new();
         changes.put(SETTINGS.0, SETTINGS.1, &encode(&altered));
-        self.txn.change_catalog(changes, dropped).await
+        self.txn.change_schema(changes, dropped, SchemaPriority::Normal).await
     }
 
     async fn file_receipt(&self, seen: &[Seen]) -> Result<(), Abort> {

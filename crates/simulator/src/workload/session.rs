@@ -200,6 +200,8 @@ fn failed(failure: Failure) -> Outcome {
     match failure {
         Failure::Error(report) => Outcome::Observed(decode(&report)),
         Failure::Unknown { .. } => Outcome::Unknown,
-        Failure::Aborted(_) | Failure::Unavailable { .. } => Outcome::Refused(failure),
+        Failure::Aborted(_) | Failure::Unavailable { .. } | Failure::Poison { .. } => {
+            Outcome::Refused(failure)
+        }
     }
 }

@@ -169,6 +169,24 @@ impl Schema {
         job::encode(self) == job::encode(other)
     }
 
+    /// The spaces of the tables that are written differently under a later schema. Whoever is using
+    /// one must finish before that commits.
+    pub fn spaces_altered_by(&self, later: &Schema) -> Vec<Space> {
+        let mut altered = Vec::new();
+        for id in self.tables.keys().chain(later.tables.keys()) {
+            let versions = [self, later].map(|schema| schema.tables.get(id));
+            if job::encode(&versions[0]) != job::encode(&versions[1]) {
+                altered.push(*id);
+            }
+            // A parent's deletes have to check its children.
+            let keys = versions.map(|table| table.map_or(&[][..], |table| &table.foreign_keys));
+            if job::encode(&keys[0]) != job::encode(&keys[1]) {
+                altered.extend(keys.into_iter().flatten().map(|key| key.parent));
+            }
+        }
+        altered.iter().filter_map(|id| self.tables.get(id)).flat_map(Table::spaces).collect()
+    }
+
     pub fn new_oid(&mut self) -> Oid {
         self.oids_used += 1;
         Oid(FIRST_OID + self.oids_used)

@@ -1,8 +1,9 @@
 //! Changes of schema.
 //!
-//! Each edits a copy of the schema and installs it, which waits out all other transactions. From
-//! then on nobody else can run, so existing rows can be checked, indexed or moved at leisure with
-//! ordinary reads and writes, and all of it commits or rolls back with the transaction.
+//! Each edits a copy of the schema and installs it, for its own transaction at first. Existing rows
+//! are then checked, indexed or moved with ordinary reads and writes, under ordinary locks, and all
+//! of it commits or rolls back with the transaction. The commit waits for those who use the tables
+//! that it has altered, and for nobody else.
 
 mod alter;
 mod comment;
@@ -40,6 +41,7 @@ use pg_raw_parse::Node;
 use pg_raw_parse::raw::ObjectType;
 pub use sequence::set_sequence;
 use shardline_store::Space;
+use shardline_transaction::SchemaPriority;
 use shardline_value::{Result, SqlError, SqlState};
 pub use temporary::{before_commit, without_temporaries};
 
@@ -66,11 +68,24 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
             }
         }
         let caller = run.current_role();
-        let _elevation = is_open_to_caller(run, tree.root()).then(|| run.elevate());
+        let is_open = is_open_to_caller(run, tree.root());
+        let priority = match tree.root() {
+            Node::AlterRoleStmt(_)
+            | Node::DropRoleStmt(_)
+            | Node::GrantStmt(_)
+            | Node::GrantRoleStmt(_)
+                if run.require_superuser("").is_ok() =>
+            {
+                SchemaPriority::High
+            }
+            _ if is_open => SchemaPriority::Low,
+            _ => SchemaPriority::Normal,
+        };
+        let _elevation = is_open.then(|| run.elevate());
         if !owner::checks_own_rights(tree.root()) {
             run.require_superuser("change the schema")?;
         }
-        let mut editor = Editor { caller, ..Editor::new(run, text) };
+        let mut editor = Editor { caller, priority, ..Editor::new(run, text) };
         if temporary::is_wanted(tree.root())? {
             editor.open_temporary().await?;
         }
@@ -171,6 +186,7 @@ struct Editor<'a> {
     text: &'a str,
     /// Whom `CURRENT_USER` stands for.
     caller: Oid,
+    priority: SchemaPriority,
     schema: Schema,
     /// The spaces that have gone out of use since the schema was last installed.
     dropped: Vec<Space>,
@@ -187,6 +203,7 @@ impl<'a> Editor<'a> {
             run,
             text,
             caller: run.current_role(),
+            priority: SchemaPriority::Low,
             schema: run.database().schema.clone(),
             dropped,
             pending,
@@ -201,7 +218,13 @@ impl<'a> Editor<'a> {
         self.check_lifetimes()?;
         self.follow_row_types()?;
 
-        self.run.change_schema(&self.schema, &std::mem::take(&mut self.dropped)).await
+        // Any role may make temporary tables.
+        let mut owned =
+            self.schema.access.owners.iter().filter(|(_, owner)| **owner == self.caller);
+        let has_stake = self.run.require_superuser("").is_ok()
+            || owned.any(|(&id, _)| !self.schema.is_temporary(id));
+        let priority = if has_stake { self.priority } else { SchemaPriority::Low };
+        self.run.change_schema(&self.schema, &std::mem::take(&mut self.dropped), priority).await
     }
 
     /// A routine that returns a table's rows returns them as they are now.

@@ -155,9 +155,7 @@ impl Editor<'_> {
         } else if (old.increment, old.min, old.max, old.cycles)
             != (new.increment, new.min, new.max, new.cycles)
         {
-            // Shut everyone else out first, so that the count is the last that the old counter gives.
-            self.run.change_schema(&self.run.database().schema, &[]).await?;
-            let next = match self.run.txn.reserve(old.counter, 1).await?.checked_sub(1) {
+            let next = match self.run.txn.close_counter(old.counter).await?.checked_sub(1) {
                 Some(last) => i128::from(old.number(last)?) + i128::from(new.increment),
                 None => old.first,
             };

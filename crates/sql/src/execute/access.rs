@@ -314,8 +314,27 @@ impl Run {
     }
 
     async fn access_catalog(&self, accesses: Vec<Access>) -> Flow<Vec<Answer>> {
-        let mut rows = self.txn.catalog().rows.clone();
-        let (visible, mut is_refused) = (self.visible_catalog(), false);
+        let is_read = |access: &Access| {
+            use Mode::Shared;
+            matches!(
+                access.verb,
+                Verb::Range { .. } | Verb::Read(Shared) | Verb::Get(Shared) | Verb::Require(Shared)
+            )
+        };
+        let mode = if accesses.iter().all(is_read) { Mode::Shared } else { Mode::Exclusive };
+        // None for a space that is locked whole.
+        let mut wanted = BTreeMap::<Space, Option<Vec<&[u8]>>>::new();
+        for Access { space, key, verb } in &accesses {
+            let keys = wanted.entry(*space).or_insert(Some(Vec::new()));
+            keys.take_if(|_| matches!(verb, Verb::Range { .. }));
+            keys.iter_mut().for_each(|keys| keys.push(key));
+        }
+        let (mut latest, mut visible) = (self.txn.catalog(), self.txn.catalog());
+        for (space, keys) in wanted {
+            (latest, visible) =
+                self.lock_references(space, &keys.unwrap_or_default(), mode).await?;
+        }
+        let (mut rows, mut is_refused) = (latest.rows.clone(), false);
         let (mut changes, mut answers) = (Batch::new(), Vec::new());
         for Access { space, key, verb } in accesses {
             let answer = match &verb {
@@ -346,7 +365,7 @@ impl Run {
         }
         if !changes.is_empty() && !is_refused {
             self.check_catalog_room(&changes)?;
-            self.txn.change_catalog(changes, &[]).await?;
+            self.txn.change_reference_rows(changes)?;
         }
         Ok(answers)
     }

@@ -32,7 +32,7 @@ impl Run {
     ) -> Boxed<'a, bool> {
         if self.has_older_references() {
             return Box::pin(async move {
-                let (gather, input) = self.with_visible_references(gather, input)?;
+                let (gather, input) = self.with_visible_references(gather, input).await?;
                 self.route(frame, &gather, &input, sink).await
             });
         }
@@ -208,7 +208,7 @@ impl Run {
             && let Route::One(value) = &gather.route
             && self.is_coordinator
             && let partition = self.partition_of(&frame.eval(value, &[])?)
-            && self.is_worth_deferring(partition)
+            && Some(partition) != self.here
             && plan.writes()
             && !self.has_older_references()
         {
@@ -281,16 +281,11 @@ impl Run {
             Reach::One(_) | Reach::Nowhere | Reach::Many => None,
         };
         let partition = partition.map(|value| self.partition_of(&value));
-        let is_deferred = !is_result_needed
-            && partition.is_some_and(|partition| self.is_worth_deferring(partition))
-            && self.may_defer(&function.credit);
-        let Some(partition) =
-            partition.filter(|&partition| is_deferred || Some(partition) != self.here)
-        else {
+        let Some(partition) = partition.filter(|&partition| Some(partition) != self.here) else {
             return plpgsql::invoke(self, function.clone(), &frame).await;
         };
         let job = Job::Call { function: routine, arguments: frame.into_variables() };
-        if is_deferred {
+        if !is_result_needed && self.may_defer(&function.credit) {
             self.defer(partition, &job);
             function.credit.record(true);
             return Ok(Value::Null);
@@ -373,11 +368,6 @@ impl Run {
             }
         }
         outcome.map(|()| replies)
-    }
-
-    /// Work for the home is deferred only around a crowded row, which is best locked last.
-    fn is_worth_deferring(&self, partition: PartitionId) -> bool {
-        Some(partition) != self.here || self.txn.may_defer_here()
     }
 
     pub(super) fn may_defer(&self, credit: &Credit) -> bool {

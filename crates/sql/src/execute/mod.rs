@@ -48,7 +48,7 @@ pub use memory::{Buffer, Bulk, ITEM_STEPS};
 pub use sequence::SequenceBlocks;
 pub use serve::run_job;
 use shardline_store::{Batch, Space};
-use shardline_transaction::{Abort, PartitionId, Savepoint, Txn};
+use shardline_transaction::{Abort, PartitionId, Savepoint, SchemaPriority, Txn};
 use shardline_value::{Context, Result, SqlError, Value, key};
 pub use size::Extent;
 pub use write::Change;
@@ -94,7 +94,12 @@ impl From<SqlError> for Stop {
 
 impl From<Abort> for Stop {
     fn from(abort: Abort) -> Stop {
-        Stop::Abort(abort)
+        match abort {
+            Abort::LockTimeout => {
+                crate::error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout").into()
+            }
+            abort => Stop::Abort(abort),
+        }
     }
 }
 
@@ -212,14 +217,20 @@ impl Run {
     }
 
     /// Replaces the schema for the rest of the transaction, and for everyone once that commits.
-    pub async fn change_schema(&self, schema: &Schema, dropped: &[Space]) -> Flow<()> {
+    pub async fn change_schema(
+        &self,
+        schema: &Schema,
+        dropped: &[Space],
+        priority: SchemaPriority,
+    ) -> Flow<()> {
         self.check_writable("a change of schema")?;
         self.check_no_events(schema)?;
         let mut changes = Batch::new();
         schema.save(&mut changes);
         // The space may have been a reference table's.
         dropped.iter().for_each(|&space| changes.clear_space(space));
-        self.txn.change_catalog(changes, dropped).await?;
+        self.txn.change_schema(changes, dropped, priority).await?;
+        self.txn.alter_spaces(self.database().schema.spaces_altered_by(schema))?;
         Ok(self.reload_schema()?)
     }
 

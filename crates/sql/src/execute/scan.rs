@@ -90,7 +90,7 @@ impl Run {
     async fn read_key(&self, reader: &mut Reader<'_>, key: &[u8], sink: Sink<'_>) -> Flow<bool> {
         let table = &reader.relation.table;
         Ok(if table.is_reference() {
-            let catalog = self.visible_catalog();
+            let (_, catalog) = self.lock_references(table.space, &[key], reader.scan.mode).await?;
             catalog
                 .rows
                 .get(table.space, key)
@@ -133,7 +133,13 @@ impl Run {
                 }
             };
             let tree = match table.is_reference() {
-                true => self.visible_catalog().rows.tree(table.space).clone(),
+                true => self
+                    .lock_references(table.space, &[], scan.mode)
+                    .await?
+                    .1
+                    .rows
+                    .tree(table.space)
+                    .clone(),
                 false => self.lock_range(table.space, &from, &to, scan.mode).await?,
             };
             let mut rows = tree.range(&from, Some(&to));

@@ -81,6 +81,10 @@ impl Run {
         self.check_writable("nextval()")?;
         let blocks = self.engine.sequence_blocks();
         self.require_on_sequence(sequence.id, &[Privilege::Usage, Privilege::Update])?;
+        if let Some(number) = self.txn.recall(sequence.counter) {
+            self.remember(sequence, number);
+            return Ok(number);
+        }
         let (cached, drawn) = blocks.with(sequence, |block| {
             block.drawn += 1;
             (block.left.next(), block.drawn)
@@ -95,6 +99,7 @@ impl Run {
             }
         };
         let number = sequence.number(count)?;
+        self.txn.remember(sequence.counter, number);
         self.remember(sequence, number);
         Ok(number)
     }

@@ -15,8 +15,8 @@ use std::rc::Rc;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use shardline_store::Space;
-use shardline_transaction::{Catalog, CommandId, Row, Txn};
-use shardline_value::{Result, SqlError, Value};
+use shardline_transaction::{Abort, Catalog, CommandId, Mode, Row, Txn};
+use shardline_value::{SqlError, Value};
 
 use super::access::{Answer, Spot, Verb};
 use super::write::{Batch, affected_twice};
@@ -89,10 +89,23 @@ impl Run {
         self.references.borrow_mut().iter_mut().rfind(|open| open.command == command).map(act)
     }
 
-    /// The catalog that reference tables are read from.
-    #[inline]
-    pub(super) fn visible_catalog(&self) -> Rc<Catalog> {
-        self.with_references(|open| open.catalog.clone()).unwrap_or_else(|| self.txn.catalog())
+    /// Locks keys of a reference table, or all of it if none are given. Returns the catalog with its
+    /// latest rows, and the one that the statement sees.
+    pub(super) async fn lock_references(
+        &self,
+        space: Space,
+        keys: &[&[u8]],
+        mode: Mode,
+    ) -> Flow<(Rc<Catalog>, Rc<Catalog>)> {
+        let latest = self.txn.lock_reference_rows(space, keys, mode).await?;
+        if !self.has_older_references() {
+            return Ok((latest.clone(), latest));
+        }
+        // The snapshot's own copy lacks what others have committed since.
+        match self.with_references(|open| open.catalog.clone()) {
+            Some(visible) if Rc::ptr_eq(&latest, &self.txn.catalog()) => Ok((latest, visible)),
+            _ => Err(Abort::StaleCatalog.into()),
+        }
     }
 
     /// Whether another partition would read newer reference tables than this statement may.
@@ -102,22 +115,22 @@ impl Run {
     }
 
     /// A copy of a piece that carries the snapshot's rows of the reference tables that it reads.
-    pub(super) fn with_visible_references(
+    pub(super) async fn with_visible_references(
         &self,
         gather: &Gather,
         input: &Plan,
-    ) -> Result<(Gather, Plan)> {
+    ) -> Flow<(Gather, Plan)> {
         let mut input = input.clone();
-        self.inline_references(&mut input)?;
+        self.inline_references(&mut input).await?;
         Ok((gather.unpacked(), input))
     }
 
-    fn inline_references(&self, plan: &mut Plan) -> Result<()> {
+    async fn inline_references(&self, plan: &mut Plan) -> Flow<()> {
         if let Operator::Scan(scan) = &plan.operator
-            && let relation = self.database.borrow().relation(scan.table)?
+            && let relation = self.database().relation(scan.table)?
             && relation.table.is_reference()
         {
-            let catalog = self.visible_catalog();
+            let (_, catalog) = self.lock_references(relation.table.space, &[], scan.mode).await?;
             let stored = catalog.rows.tree(relation.table.space).range(&[], None);
             let rows = stored.map(|(key, row)| relation.decode_whole(key, row));
             let mut rows =
@@ -128,7 +141,10 @@ impl Run {
             let conditions = scan.all_conditions(&relation.table);
             *plan = Plan::leaf(Operator::Values(rows), plan.width).filter(conditions);
         }
-        plan.inputs.iter_mut().try_for_each(|input| self.inline_references(input))
+        for input in &mut plan.inputs {
+            Box::pin(self.inline_references(input)).await?;
+        }
+        Ok(())
     }
 
     /// The version that the statement sees of a row that has just been read.

@@ -186,7 +186,7 @@ impl Explainer<'_> {
             Action::Delete => "Delete",
         };
         let lock = if write.escrow.is_some() { "escrow" } else { "exclusive" };
-        let lock = if table.is_reference() { "the catalog, on all shards" } else { lock };
+        let lock = if table.is_reference() { "exclusive, on all shards" } else { lock };
         format!("{verb} on {} (lock: {lock})", table.name)
     }
 }

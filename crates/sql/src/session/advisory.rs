@@ -299,7 +299,7 @@ impl Backend {
                     .with_detail("Sessions wait for each other's advisory locks.")
                     .into());
             } else if holder.busy_for >= timeout && self.transaction.borrow().may_hold_rows {
-                return Err(Abort::Conflict.into());
+                return Err(Abort::Deadlock.into());
             }
             let is_own_greatest =
                 is_own_greatest && (entry.lease, entry.pid) < (own.lease, own.pid);

@@ -67,5 +67,5 @@ fn escrow_gives_the_answers_of_an_exclusive_lock() {
         };
         both(&update, " RETURNING *");
     }
-    assert!(node.count("claim admitted") > 500);
+    assert!(node.count("claim_admitted") > 500);
 }

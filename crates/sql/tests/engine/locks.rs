@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_transaction::Interactive;
+use shardline_transaction::{Abort, Failure, Interactive};
 
 use crate::node::{TestNode, reply};
 
@@ -37,7 +37,6 @@ fn pools() -> TestNode {
 /// Whether `second` has to wait for a transaction that has run `first` and is still open.
 fn waits(first: &str, second: &str) -> bool {
     let node = pools();
-    // The elder waits where the younger would give way.
     let [mut elder, mut holder]: [Interactive; 2] =
         [(); 2].map(|()| node.node.client().begin(None));
     assert_eq!(node.wait(node.step(&mut holder, first)).error, None);
@@ -121,27 +120,40 @@ fn a_read_locks_the_keys_that_it_names_and_no_others() {
 }
 
 #[test]
-fn a_change_of_schema_that_waits_for_a_long_transaction_lets_others_by() {
+fn a_reader_that_waits_for_open_transactions_does_not_stop_a_hot_row() {
     let node = pools();
     let open = || {
         let mut block = node.node.client().begin(None);
         assert_eq!(node.wait(node.step(&mut block, CREDIT)).error, None);
         block
     };
-    let elder = open();
-    let mut change = node.submit(&node.script("CREATE TABLE later (id int PRIMARY KEY)").unwrap());
+    let first = open();
+    let mut read = node.submit(&node.script("SELECT balance FROM pools WHERE id = 1").unwrap());
     node.idle(20 * A_WHILE);
-    // This one gets in while the change stands aside, and being younger would be waited for.
-    let younger = open();
-    node.idle(150 * A_WHILE);
-    drop(elder);
+    let second = open();
+    node.wait(first.commit()).unwrap();
     for _ in 0..200 {
-        let other = node.submit(&node.script("UPDATE tallies SET n = n + 1").unwrap());
-        assert!(node.wait_at_most(10 * A_WHILE, other).is_some());
-        assert!(node.wait_at_most(A_WHILE, &mut change).is_none());
+        assert!(
+            node.wait_at_most(30 * A_WHILE, node.submit(&node.script(CREDIT).unwrap())).is_some()
+        );
+        assert!(node.wait_at_most(A_WHILE, &mut read).is_none());
     }
-    drop(younger);
-    assert_eq!(reply(node.wait(change)).error, None);
+    drop(second);
+    assert_eq!(reply(node.wait(read)).outcomes[0].rows, [[1105.into()]]);
+}
+
+#[test]
+fn an_open_transaction_waits_until_it_is_in_a_deadlock() {
+    let node = pools();
+    let [mut older, mut younger] = [(); 2].map(|()| node.node.client().begin(None));
+    let [pool, tally] =
+        ["pools", "tallies"].map(|it| format!("SELECT FROM {it} WHERE id = 1 FOR UPDATE"));
+    assert_eq!(node.wait(node.step(&mut older, &pool)).error, None);
+    assert_eq!(node.wait(node.step(&mut younger, &tally)).error, None);
+    let mut waiting = Box::pin(younger.step(node.script(&pool).unwrap().encode()));
+    assert!(node.wait_at_most(Duration::from_secs(20), &mut waiting).is_none());
+    let (victim, winner) = node.wait(futures::future::join(waiting, node.step(&mut older, &tally)));
+    assert_eq!((victim, winner.error), (Err(Failure::Aborted(Abort::Deadlock)), None));
 }
 
 #[test]

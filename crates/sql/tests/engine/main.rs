@@ -5,13 +5,13 @@
 //! is sent and deferred; and step by step in transaction blocks, where all of it is sent and none
 //! deferred. Set `REWRITE=1` to write the expected output afresh, then review the diff.
 
-mod crowd;
-mod crowds;
+mod catalog_changes;
+mod clients;
 mod escrow;
+mod hot_rows;
 mod limits;
 mod locks;
 mod node;
-mod passengers;
 mod round_trips;
 
 use std::fmt::Write;

@@ -103,7 +103,7 @@ fn a_result_that_is_seldom_the_usual_one_stops_being_assumed() {
     for account in 1000..1100 {
         assert_eq!(node.run(&format!("SELECT open_account(1, {account})")).error, None);
     }
-    assert_eq!(node.count("abort by a wrong assumption"), 1);
+    assert_eq!(node.count("abort_by_misprediction"), 1);
 }
 
 #[test]

@@ -1,95 +1,25 @@
-//! The catalog: rows that every transaction reads and hardly any writes.
-//!
-//! Each partition holds only the *name* of the current version, in one row that every branch locks
-//! shared. A change locks that row exclusively everywhere, so it is an ordinary transaction. The
-//! content is saved once, in the system partition. A version never changes, so a node may fetch it
-//! from anyone who has it and keep it in memory, and goes on while the system partition is away.
+//! The versions of the catalog that a node has in memory, and fetching the others.
 
 use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
 use std::task::Waker;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use shardline_replication::{NodeId, PartitionId, Time};
-use shardline_store::{Batch, Change as BatchChange, Image, Rows, Space, changes};
+use shardline_store::{Image, is_valid};
 
+use super::{Catalog, CatalogVersion, Pointer};
 use crate::Abort;
-use crate::ids::{CATALOG, CATALOG_NAME, Key, Row};
 use crate::message::{Bytes, Message};
-use crate::participant::writes::{Change, Writes};
 use crate::state::{Shared, State};
+use crate::timeouts::POLL;
 
-const ASK_AGAIN: Duration = Duration::from_millis(50);
-const ASKS: u32 = 20;
-const KEPT: usize = 4;
-
-/// Names one content of the catalog. The default names the empty one.
-#[derive(
-    Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize,
-)]
-pub struct CatalogVersion(u64);
-
-impl CatalogVersion {
-    /// The version that a partition's rows name.
-    pub(crate) fn named_by(rows: &Rows) -> CatalogVersion {
-        let name = rows.get(CATALOG_NAME, &[]).and_then(|name| name.try_into().ok());
-        CatalogVersion(name.map_or(0, u64::from_le_bytes))
-    }
-}
-
-/// Rows that every node holds: the engine's schema and its reference tables. Its spaces are apart
-/// from those of the partitions. Reading it is free; changing it involves every partition.
-#[derive(Default)]
-pub struct Catalog {
-    pub version: CatalogVersion,
-    pub rows: Rows,
-    /// How it differs from an earlier version, which spares a node that has that one the rest.
-    pub(crate) delta: Option<(CatalogVersion, Vec<u8>)>,
-}
-
-impl Catalog {
-    /// Reads the catalog out of the system partition's rows.
-    pub(crate) fn stored_in(system: &Rows) -> Catalog {
-        let mut batch = Batch::new();
-        for (key, row) in system.tree(CATALOG).range(&[], None) {
-            let Some((space, key)) = key.split_first_chunk() else { continue };
-            batch.put(Space(u32::from_be_bytes(*space)), key, row);
-        }
-        let mut rows = Rows::default();
-        rows.apply(batch.as_bytes());
-        Catalog { version: CatalogVersion::named_by(system), rows, delta: None }
-    }
-}
-
-/// Writes a new catalog's name into a partition, and into the system partition its changes.
-pub(crate) fn write(writes: &mut Writes, rows: &Rows, version: CatalogVersion, batch: &[u8]) {
-    let name = Row::from_slice(&version.0.to_le_bytes());
-    writes.set(Key::catalog_name(), Change::Put(name));
-    let stored =
-        |space: Space, key: &[u8]| Key::new(CATALOG, &[&space.0.to_be_bytes(), key].concat());
-    for change in changes(batch) {
-        match change {
-            BatchChange::Put(space, key, row) => {
-                writes.set(stored(space, key), Change::Put(Row::from_slice(row)));
-            }
-            BatchChange::Delete(space, key) => writes.set(stored(space, key), Change::Delete),
-            BatchChange::Clear(space) => {
-                let prefix = space.0.to_be_bytes();
-                let old = rows.tree(CATALOG).range(&prefix, None).map(|(key, _)| key);
-                let new = writes.keys().filter(|key| key.space() == CATALOG).map(Key::bytes);
-                let keys = old.chain(new).filter(|key| key.starts_with(&prefix));
-                let keys: Vec<Key> = keys.map(|key| Key::new(CATALOG, key)).collect();
-                keys.into_iter().for_each(|key| writes.set(key, Change::Delete));
-            }
-        }
-    }
-}
+pub(super) const ASKS: u32 = 25;
+const KEPT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Catalogs {
-    /// The one that a partition named most lately.
+    /// The committed one that a partition has most lately pointed to.
     pub latest: Rc<Catalog>,
     /// Whether a partition has lost rows, and with them perhaps the catalog's name.
     pub may_disagree: bool,
@@ -128,14 +58,24 @@ impl Catalogs {
         from: &Catalog,
         committed: CatalogVersion,
         batch: &[u8],
-        random: u64,
+        nonce: u64,
     ) -> Rc<Catalog> {
         let mut rows = from.rows.clone();
         rows.apply(batch);
         let earlier = from.delta.as_ref().filter(|_| from.version != committed);
         let delta = [earlier.map_or(&[][..], |(_, changes)| changes), batch].concat();
-        let version = CatalogVersion(random.max(1));
+        let version = CatalogVersion { sequence: committed.sequence + 1, nonce };
         self.keep(Catalog { version, rows, delta: Some((committed, delta)) })
+    }
+
+    /// Keeps a version that is given by its difference from another, if that one is known.
+    pub fn learn(&mut self, version: CatalogVersion, base: CatalogVersion, changes: &[u8]) {
+        if let Some(earlier) = self.get(base).filter(|_| self.get(version).is_none()) {
+            let mut rows = earlier.rows.clone();
+            rows.apply(changes);
+            let delta = (base != CatalogVersion::default()).then(|| (base, changes.to_vec()));
+            self.keep(Catalog { version, rows, delta });
+        }
     }
 }
 
@@ -144,15 +84,15 @@ impl State {
     pub fn find_catalog(&mut self, version: CatalogVersion) -> Option<Rc<Catalog>> {
         self.catalogs.get(version).or_else(|| {
             let system = self.replication.rows(PartitionId::SYSTEM)?;
-            (CatalogVersion::named_by(system) == version)
+            (Pointer::stored_in(system).version == version)
                 .then(|| self.catalogs.keep(Catalog::stored_in(system)))
         })
     }
 
-    /// Gets the catalog that this node's partitions name before a transaction has to wait for it.
+    /// Gets the catalog that this node's partitions point to, before a transaction has to wait for it.
     pub fn prefetch_catalog(&mut self) {
         let Some(primary) = self.primaries.values().next() else { return };
-        let version = CatalogVersion::named_by(primary.rows(&self.replication));
+        let version = primary.catalog.version;
         match self.find_catalog(version) {
             Some(catalog) => self.catalogs.latest = catalog,
             None => {
@@ -174,20 +114,16 @@ impl State {
     }
 
     pub fn on_catalog(&mut self, version: CatalogVersion, base: CatalogVersion, changes: Vec<u8>) {
-        let wanted = self.catalogs.wanted.contains_key(&version);
-        if let Some(earlier) = self.catalogs.get(base).filter(|_| wanted) {
-            self.replication.count("catalog fetched");
-            let mut rows = earlier.rows.clone();
-            rows.apply(&changes);
-            let delta = (base != CatalogVersion::default()).then_some((base, changes));
-            self.catalogs.keep(Catalog { version, rows, delta });
+        if self.catalogs.wanted.contains_key(&version) && is_valid(&changes) {
+            self.replication.count("catalog_fetched");
+            self.catalogs.learn(version, base, &changes);
         }
     }
 
     fn ask_for_catalog(&mut self, version: CatalogVersion, ask: u32, hint: Option<NodeId>) {
         let now = self.now();
-        self.catalogs.wanted.retain(|_, (asked_at, _)| now - *asked_at < ASKS * ASK_AGAIN);
-        if self.catalogs.wanted.get(&version).is_some_and(|(at, _)| now - *at < ASK_AGAIN) {
+        self.catalogs.wanted.retain(|_, (asked_at, _)| now - *asked_at < ASKS * POLL);
+        if self.catalogs.wanted.get(&version).is_some_and(|(at, _)| now - *at < POLL) {
             return;
         }
         self.catalogs.wanted.entry(version).or_default().0 = now;
@@ -204,36 +140,45 @@ impl State {
 }
 
 impl Shared {
-    /// Gets a catalog's content. `hint` is a node that is likely to have it.
-    pub async fn fetch_catalog(
+    /// Gets a version's content. `hint` is a node that is likely to have it.
+    pub async fn catalog(
         &self,
         version: CatalogVersion,
         hint: Option<NodeId>,
     ) -> Result<Rc<Catalog>, Abort> {
-        self.fetch_catalog_within(ASKS, version, hint).await
+        self.catalog_within(ASKS, version, hint).await
     }
 
-    /// For a version that no lock keeps current: it may since have been replaced and forgotten.
-    pub async fn fetch_catalog_within(
+    pub async fn catalog_within(
         &self,
         asks: u32,
         version: CatalogVersion,
         hint: Option<NodeId>,
     ) -> Result<Rc<Catalog>, Abort> {
         for ask in 0..asks.min(ASKS) {
-            if let Some(catalog) = self.state().find_catalog(version) {
-                return Ok(catalog);
-            }
-            self.state().ask_for_catalog(version, ask, hint);
-            let arrival = self.within(ASK_AGAIN, |state, waker| {
-                let catalog = state.catalogs.get(version);
-                state.catalogs.wanted.entry(version).and_modify(|(_, all)| all.push(waker.clone()));
-                catalog
-            });
-            if let Some(catalog) = arrival.await {
+            if let Some(catalog) = self.ask_for_catalog(version, ask, hint).await {
                 return Ok(catalog);
             }
         }
         Err(Abort::Lost(PartitionId::SYSTEM))
+    }
+
+    /// Each `ask` in a series goes to another node.
+    pub(super) async fn ask_for_catalog(
+        &self,
+        version: CatalogVersion,
+        ask: u32,
+        hint: Option<NodeId>,
+    ) -> Option<Rc<Catalog>> {
+        if let Some(catalog) = self.state().find_catalog(version) {
+            return Some(catalog);
+        }
+        self.state().ask_for_catalog(version, ask, hint);
+        let arrival = self.within(POLL, |state, waker| {
+            let catalog = state.catalogs.get(version);
+            state.catalogs.wanted.entry(version).and_modify(|(_, all)| all.push(waker.clone()));
+            catalog
+        });
+        arrival.await
     }
 }

@@ -1,2 +1,100 @@
+//! The catalog: the engine's schema and its reference tables, which every node holds.
+//!
+//! Its content is stored once, in the system partition. Every partition stores a [`Pointer`] to the
+//! current version. A version never changes, so a node may fetch it from anyone who has it, keep it
+//! in memory, and go on while the system partition is away ([`cache`]).
+//!
+//! Nothing locks the catalog as a whole ([`read`], [`change`]):
+//!
+//! - A reference row is locked like any other, shared in the reader's partition. A writer locks it
+//!   in the system partition, and only to commit in all the others.
+//! - A change of the schema names the spaces whose rows it gives another meaning. To commit, it locks
+//!   those everywhere. An attempt that was planned earlier and comes to one afterwards is run again.
+//! - The rest of the schema, such as functions and grants, is read as of the start of each statement,
+//!   as in PostgreSQL.
+
 pub mod cache;
+pub mod change;
+pub mod read;
 pub mod repair;
+
+use serde::{Deserialize, Serialize};
+use shardline_store::{Batch, Rows, Space};
+
+use crate::ids::{CATALOG, CATALOG_NAME};
+
+/// Among the altered spaces, this one stands for the schema itself.
+const SCHEMA: Space = CATALOG_NAME;
+const MOST_ALTERED: usize = 64;
+
+/// Names one content of the catalog. The default names the empty one.
+#[derive(
+    Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize,
+)]
+pub struct CatalogVersion {
+    /// Counts the committed changes.
+    sequence: u64,
+    /// Tells drafts apart.
+    #[serde(with = "postcard::fixint::le")]
+    nonce: u64,
+}
+
+impl CatalogVersion {
+    pub(crate) fn sequence(self) -> u64 {
+        self.sequence
+    }
+}
+
+/// One version's rows. Its spaces are apart from those of the partitions.
+#[derive(Default)]
+pub struct Catalog {
+    pub version: CatalogVersion,
+    pub rows: Rows,
+    /// How it differs from an earlier version, which spares a node that has that one the rest.
+    pub(crate) delta: Option<(CatalogVersion, Vec<u8>)>,
+}
+
+impl Catalog {
+    /// Reads the catalog out of the system partition's rows.
+    pub(crate) fn stored_in(system: &Rows) -> Catalog {
+        let mut batch = Batch::new();
+        for (key, row) in system.tree(CATALOG).range(&[], None) {
+            let Some((space, key)) = key.split_first_chunk() else { continue };
+            batch.put(Space(u32::from_be_bytes(*space)), key, row);
+        }
+        let mut rows = Rows::default();
+        rows.apply(batch.as_bytes());
+        Catalog { version: Pointer::stored_in(system).version, rows, delta: None }
+    }
+}
+
+/// A partition's record of the current version, and of what the latest ones have altered.
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub(crate) struct Pointer {
+    pub version: CatalogVersion,
+    /// Each with the sequence number at which it last was, oldest first.
+    altered: Vec<(Space, u64)>,
+    /// Any other space may have been altered as late as this.
+    horizon: u64,
+}
+
+impl Pointer {
+    pub fn stored_in(rows: &Rows) -> Pointer {
+        let decode = |row| postcard::from_bytes(row).expect("a pointer is as it was written");
+        rows.get(CATALOG_NAME, &[]).map(decode).unwrap_or_default()
+    }
+
+    pub fn has_altered(&self, space: Space, since: u64) -> bool {
+        let mut later = self.altered.iter().rev().take_while(|&&(_, at)| at > since);
+        self.horizon > since || later.any(|&(altered, _)| altered == space)
+    }
+
+    fn advanced(&self, version: CatalogVersion, spaces: &[Space]) -> Pointer {
+        let earlier = self.altered.iter().copied().filter(|(space, _)| !spaces.contains(space));
+        let mut altered: Vec<_> =
+            earlier.chain(spaces.iter().map(|&it| (it, version.sequence))).collect();
+        let forgotten = altered.drain(..altered.len().saturating_sub(MOST_ALTERED));
+        let horizon = forgotten.map(|(_, at)| at).fold(self.horizon, u64::max);
+        Pointer { version, altered, horizon }
+    }
+}

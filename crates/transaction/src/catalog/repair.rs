@@ -1,17 +1,18 @@
 //! Brings the partitions back to one catalog after an operator has accepted the loss of rows.
 //!
-//! A partition that starts again from old or empty rows names an older catalog than the others, and
-//! no transaction could ever span both. Mending is an ordinary change of the catalog, at the system
-//! partition, except that it takes its locks whatever each partition names. Under those locks the
-//! names differ only if rows were lost, so mending without need is harmless.
+//! A partition that starts again from old or empty rows points to an older catalog than the others,
+//! and refuses their work. A repair locks every pointer. Under those locks they differ only if rows
+//! were lost, so a needless repair is harmless.
 
 use std::collections::BTreeMap;
 
 use shardline_replication::PartitionId;
 use shardline_store::{Batch, Image};
 
-use crate::catalog::cache::{Catalog, CatalogVersion};
-use crate::message::{Body, Op};
+use super::{Catalog, CatalogVersion};
+use crate::ids::Key;
+use crate::locks::Target;
+use crate::message::{Body, Bytes, CatalogChange, Op};
 use crate::state::Shared;
 use crate::{Abort, Halt, Mode, Txn};
 
@@ -26,11 +27,13 @@ impl Shared {
 }
 
 impl Txn {
+    /// In the system partition.
     pub(crate) async fn repair_catalog(&self) -> Result<Vec<u8>, Halt> {
-        let own = self.lock_catalog(Mode::Exclusive).await?;
-        let others =
-            (0..self.partition_count()).map(PartitionId).filter(|&p| Some(p) != self.here());
-        let calls: Vec<_> = others.map(|p| self.send_op(p, Op::NameCatalog)).collect();
+        let name = || vec![Target::Key(Key::catalog_name())];
+        let own = self.lock_in(PartitionId::SYSTEM, name(), Mode::Exclusive).await?;
+        let others = (1..self.partition_count()).map(PartitionId);
+        let calls: Vec<_> =
+            others.map(|p| self.do_op(p, Op::Lock(name(), Mode::Exclusive))).collect();
         let mut votes = BTreeMap::from([(own, 1)]);
         for call in calls {
             let named = postcard::from_bytes(&call.await?).map_err(|_| Abort::StaleCatalog)?;
@@ -40,26 +43,28 @@ impl Txn {
             return Ok(Vec::new());
         }
 
-        // Nothing says which version is the latest, but few partitions are ever lost at once.
-        let mut ranked: Vec<CatalogVersion> = votes.keys().copied().collect();
-        ranked.sort_by_key(|version| (*version != CatalogVersion::default(), votes[version]));
+        // The latest of which some node still has the content.
+        let mut ranked: Vec<CatalogVersion> = votes.into_keys().collect();
+        let sequence = ranked.last().map_or(0, |latest| latest.sequence) + 1;
         let mut chosen = None;
         while chosen.is_none()
             && let Some(version) = ranked.pop()
         {
-            chosen = self.shared.fetch_catalog(version, None).await.ok();
+            chosen = self.shared.catalog(version, None).await.ok();
         }
         let chosen = chosen.ok_or(Abort::Lost(PartitionId::SYSTEM))?;
 
-        let stored = self.with_primary(|primary, replication| {
-            replication.count("catalog mended");
-            Catalog::stored_in(primary.rows(replication))
+        let (stored, nonce) = self.with_primary(|primary, replication| {
+            replication.count("catalog_repaired");
+            (Catalog::stored_in(primary.rows(replication)), replication.random())
         })?;
         let mut changes = Batch::new();
         stored.rows.spaces().for_each(|space| changes.clear_space(space));
         let content = Image::new(chosen.rows.clone()).next_chunk(usize::MAX);
-
-        self.redraft(&[changes.as_bytes(), &content].concat(), &[])?;
+        let delta = Some(Bytes([changes.as_bytes(), &content].concat()));
+        let (version, altered, dropped) =
+            (CatalogVersion { sequence, nonce }, Vec::new(), Vec::new());
+        self.queue_everywhere(CatalogChange { base: None, version, delta, altered, dropped })?;
         Ok(Vec::new())
     }
 }

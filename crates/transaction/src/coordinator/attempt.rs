@@ -3,88 +3,96 @@
 
 use std::any::Any;
 use std::collections::BTreeMap;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::task::Waker;
-use std::time::Duration;
 
 use shardline_replication::{
     Incarnation, LogicalTime, NodeId, PartitionId, Peer, Replication, Time,
 };
-use shardline_store::Space;
 
-use super::overdue::PROBE;
-use crate::catalog::cache::{Catalog, CatalogVersion};
-use crate::coordinator::batching::Trip;
-use crate::coordinator::retry::Poller;
+use super::poller::Poller;
+use crate::catalog::change::Draft;
+use crate::catalog::{Catalog, CatalogVersion};
 use crate::ids::{Age, AttemptId};
 use crate::message::{
-    Bytes, Finish, Handoff, Message, Op, Outcome, ToCoordinator, ToPrimary, Versions, Work,
+    Bytes, Done, Finish, Handoff, Message, Op, Outcome, Policy, Registration, Report,
+    ToCoordinator, ToPrimary, Work,
 };
-use crate::participant::lone_read::Laggards;
+use crate::participant::lone_read::LateLocks;
 use crate::state::{State, tell};
-use crate::txn::everywhere::Setbacks;
+use crate::timeouts::{GIVE_UP, POLL, TIDY, fan_out};
 use crate::{Abort, Halt};
 
-/// Over a way that lags by this much it holds its locks for long, whichever end is to blame.
-const TARDY: Duration = Duration::from_millis(100);
-/// A block that has done nothing for this long is ended by a move that waits for it.
-const IDLE_BLOCK: Duration = Duration::from_secs(10);
+/// A coordinator's state in two-phase commit. Once it has logged a decision the attempt is gone,
+/// and `decision` does the rest.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Phase {
+    /// Running its job or collecting votes. It may still abort.
+    Running,
+    /// An interactive transaction that waits for its client.
+    Idle,
+    /// This last agent decides, so the coordinator may not even abort.
+    Delegated(PartitionId),
+    /// Its participants have been told. It stays known until its task removes it.
+    Aborted(Abort),
+}
 
-/// The time that one node may take to get round so many participants. Every wait in their attempt
-/// is that much longer. Otherwise thousands of them ask why it is slow, and keep it from ever ending.
-pub(crate) fn leeway(participants: usize) -> Duration {
-    Duration::from_micros(60 * participants as u64)
+/// How a delegated attempt has ended.
+pub(crate) enum Verdict {
+    Committed(Vec<u8>),
+    Declined(Halt),
+    Unknown,
 }
 
 pub(crate) struct Attempt {
     pub id: AttemptId,
+    pub phase: Phase,
     pub age: Age,
-    /// None for a block, until it commits.
+    /// None for an interactive transaction, until it commits.
     pub coordinator: Option<PartitionId>,
-    /// The whole transaction that it is a try of, which another may carry; see `passengers`.
-    pub trip: Weak<Trip>,
+    pub policy: Policy,
     pub started_at: Time,
-    /// How many attempts at this transaction came before.
-    pub tries: u32,
-    pub setbacks: Setbacks,
-    /// The catalog that the partitions name, and the same with this attempt's own changes.
-    pub committed_catalog: Rc<Catalog>,
-    pub catalog: Rc<Catalog>,
-    /// Whether it holds every partition's catalog lock, and the spaces that it has dropped.
-    pub owns_catalog: bool,
-    pub dropped: Vec<Space>,
+    /// How many attempts at this transaction came before. None if there can be no other.
+    pub tries: Option<u32>,
+    pub waker: Option<Waker>,
+
+    pub catalog: Draft,
+    /// Whether some partition has yet to say that the schema is the latest.
+    pub must_check_schema: bool,
+    /// The version that a partition has instead, and a node that knows it.
+    pub stale_catalog: Option<(CatalogVersion, NodeId)>,
+
     pub participants: BTreeMap<PartitionId, Participant>,
-    /// Deferred jobs for the coordinator itself. They run when its rows are next read, or last of all.
-    pub deferred_here: Vec<Op>,
-    pub may_defer: bool,
-    pub movable: bool,
-    pub deferred: usize,
-    /// How many command ids it has given out; see `commands`.
-    pub commands: u64,
-    pub engine_state: Option<Rc<dyn Any>>,
-    pub frozen: bool,
-    /// Whether it is a block that waits for its client.
-    pub is_between_steps: bool,
+    pub unanswered: usize,
+    pub answered_at: Time,
+    pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
     /// The partition that got the latest work, if no other was then at work. Its confirmation came
     /// after every lock had been taken.
     pub last_alone: Option<PartitionId>,
     /// When it sent its first prepare, and whether a partition has had more work after its own.
     pub prepared_at: Option<(Incarnation, LogicalTime)>,
-    pub(super) prepared_twice: bool,
-    pub unanswered: usize,
-    pub(super) answered_at: Time,
-    pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
-    pub aborted: Option<Abort>,
-    /// After an abort: the catalog that a partition named, and whether the lock has been freed.
-    pub named_catalog: Option<(CatalogVersion, NodeId)>,
-    pub woken: bool,
-    pub waker: Option<Waker>,
+    prepared_twice: bool,
+
+    pub may_defer: bool,
+    pub deferred: usize,
+    /// Deferred ops for the coordinator itself. They run when its rows are next read.
+    pub deferred_here: Vec<Op>,
+    pub is_snapshot: bool,
+
+    /// These three are for `last_agent`.
+    pub has_speculated: bool,
+    pub memo: Vec<(u64, i64)>,
+    pub verdict: Option<Verdict>,
+
+    /// How many command ids it has given out; see `txn::commands`.
+    pub commands: u64,
+    pub engine_state: Option<Rc<dyn Any>>,
 }
 
 #[derive(Default)]
 pub(crate) struct Participant {
     pub steps: u32,
-    pub(super) answered: u32,
+    pub answered: u32,
     /// How many ops it has been given, those that are still `unsent` included.
     pub ops: u32,
     pub unsent: Vec<Op>,
@@ -92,23 +100,38 @@ pub(crate) struct Participant {
     /// Whether it has been told to prepare early, and whether that was its last step.
     pub prepared_early: bool,
     pub is_ready: bool,
-    pub(super) was_told_to_prepare: bool,
+    was_told_to_prepare: bool,
+    pub registration: Option<Registration>,
+    pub read_set: Option<Bytes>,
     /// Where its node was known to be at the attempt's first prepare, and what it has said since.
-    pub(super) heard: Option<(Incarnation, LogicalTime)>,
-    pub(super) unopposed_since: Option<(Incarnation, LogicalTime)>,
-    /// Who gave the latest answer, and the same once that is where a long read's view stays.
-    pub(super) answered_by: Option<Peer>,
-    pub(super) view_at: Option<Peer>,
+    heard: Option<(Incarnation, LogicalTime)>,
+    unopposed_since: Option<(Incarnation, LogicalTime)>,
+    /// Who was sent its latest work.
+    pub sent_to: Option<Peer>,
+    /// Who gave the latest answer, and the same once that is where its snapshot stays.
+    answered_by: Option<Peer>,
+    pub(super) snapshot_at: Option<Peer>,
     pub(super) bounced: Option<Box<Work>>,
-    pub(super) heard_at: Time,
+    pub heard_at: Time,
     pub(super) poll_at: Time,
     pub(super) poller: Poller,
 }
 
 impl Participant {
-    /// One that a block's gateway has handed on.
+    /// One that an interactive transaction's gateway has handed on.
     pub fn resumed(steps: u32, unsent: Vec<Op>) -> Participant {
         Participant { steps, answered: steps, unsent, ..Participant::default() }
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.answered < self.steps
+    }
+
+    pub(super) fn tell(&self, node: &mut Replication, partition: PartitionId, message: ToPrimary) {
+        match self.snapshot_at {
+            Some(peer) => node.send(peer.node, &Message::For(partition, message)),
+            None => tell(node, partition, message),
+        }
     }
 }
 
@@ -122,82 +145,71 @@ impl Attempt {
     ) -> Attempt {
         Attempt {
             id,
+            phase: Phase::Running,
             age,
             coordinator,
-            trip: Weak::new(),
+            policy: Policy::default(),
             started_at,
-            tries: 0,
-            setbacks: Setbacks::default(),
-            committed_catalog: catalog.clone(),
-            catalog,
-            owns_catalog: false,
-            dropped: Vec::new(),
+            tries: None,
+            waker: None,
+            catalog: Draft::of(catalog),
+            must_check_schema: false,
+            stale_catalog: None,
             participants: BTreeMap::new(),
-            deferred_here: Vec::new(),
-            may_defer: false,
-            movable: false,
-            deferred: 0,
-            commands: 0,
-            engine_state: None,
-            frozen: false,
-            is_between_steps: false,
-            last_alone: None,
-            prepared_at: None,
-            prepared_twice: false,
             unanswered: 0,
             answered_at: Time::default(),
             replies: BTreeMap::new(),
-            aborted: None,
-            named_catalog: None,
-            woken: false,
-            waker: None,
+            last_alone: None,
+            prepared_at: None,
+            prepared_twice: false,
+            may_defer: false,
+            deferred: 0,
+            deferred_here: Vec::new(),
+            is_snapshot: false,
+            has_speculated: false,
+            memo: Vec::new(),
+            verdict: None,
+            commands: 0,
+            engine_state: None,
         }
     }
 
-    pub fn start_from(&mut self, catalog: Rc<Catalog>) {
-        (self.committed_catalog, self.catalog) = (catalog.clone(), catalog);
+    pub fn check_alive(&self) -> Result<(), Abort> {
+        match self.phase {
+            Phase::Aborted(why) => Err(why),
+            Phase::Running | Phase::Idle | Phase::Delegated(_) => Ok(()),
+        }
     }
 
-    /// Every partition has confirmed a long read's instant.
-    pub fn freeze(&mut self) {
-        self.frozen = true;
-        self.participants.values_mut().for_each(|it| it.view_at = it.answered_by);
+    /// Every partition has confirmed a snapshot's instant.
+    pub fn become_snapshot(&mut self) {
+        self.is_snapshot = true;
+        self.participants.values_mut().for_each(|it| it.snapshot_at = it.answered_by);
     }
 
-    /// Whether this is its coordinator, and it has sent no work to any other partition.
-    pub fn is_only_at(&self, partition: PartitionId) -> bool {
-        self.coordinator == Some(partition) && self.participants.values().all(|it| it.steps == 0)
-    }
-
-    pub fn awaits(&self, partition: PartitionId) -> bool {
-        self.participants.get(&partition).is_some_and(|it| it.answered < it.steps)
+    pub fn awaited(&self) -> impl Iterator<Item = PartitionId> {
+        self.participants.iter().filter(|(_, it)| it.is_awaited()).map(|(&id, _)| id)
     }
 
     pub fn is_answered(&self, partition: PartitionId, step: u32) -> bool {
         self.participants.get(&partition).is_some_and(|participant| participant.answered > step)
     }
 
-    /// Picks a coordinator for a block's commit, if it has anything to write.
+    /// Picks a coordinator for an interactive transaction's commit, if it has anything to write.
     pub fn hand_off(&mut self, replication: &Replication) -> Option<(PartitionId, Handoff)> {
-        let changes_catalog = self.versions().draft.is_some();
+        let changes_catalog = self.catalog.is_changed();
         let written = self.participants.iter().filter(|(_, p)| p.wrote || changes_catalog);
         let is_remote = |&id: &PartitionId| replication.term(id).is_none();
         let coordinator = written.map(|(&id, _)| id).min_by_key(is_remote)?;
         let all = self.participants.iter_mut();
         let participants =
             all.map(|(&id, p)| (id, p.steps, std::mem::take(&mut p.unsent))).collect();
-        Some((
-            coordinator,
-            Handoff {
-                attempt: self.id,
-                ran_for: replication.now() - self.started_at,
-                participants,
-            },
-        ))
+        let ran_for = replication.now() - self.started_at;
+        Some((coordinator, Handoff { attempt: self.id, ran_for, participants }))
     }
 
-    /// Tells the participants that this attempt will not commit. Only a coordinator's word binds those
-    /// that have prepared.
+    /// Tells the participants that this attempt will not commit. Only a coordinator's word binds
+    /// those that have prepared.
     pub fn abandon(&self, replication: &mut Replication) {
         for (&partition, participant) in self.participants.iter().filter(|(_, p)| p.steps > 0) {
             let message = match self.coordinator {
@@ -210,24 +222,19 @@ impl Attempt {
         }
     }
 
-    /// Once all have voted. `here` is the same as they said, for the coordinator's own locks.
-    pub fn laggards(&self, coordinator: PartitionId, here: (Incarnation, LogicalTime)) -> Laggards {
+    /// Once all have voted. `own` is the same as they said, for the coordinator's own locks.
+    pub fn late_locks(&self, here: PartitionId, own: (Incarnation, LogicalTime)) -> LateLocks {
         let others = self.participants.iter().map(|(&id, p)| (id, p.unopposed_since, p.heard));
-        let all = others.chain([(coordinator, Some(here), self.prepared_at)]);
+        let all = others.chain([(here, Some(own), self.prepared_at)]);
         let mut late = all.filter(|&(_, since, heard)| {
             !since.zip(heard).is_some_and(|(since, heard)| since.0 == heard.0 && since.1 < heard.1)
         });
         match (self.prepared_twice, late.next(), late.next()) {
-            (false, None, _) => Laggards::None,
-            // A glimpse at the coordinator does not wait for it to prepare, so it has no such excuse.
-            (false, Some((only, ..)), None) if only != coordinator => Laggards::One(only),
-            _ => Laggards::Unknown,
+            (false, None, _) => LateLocks::None,
+            // A read at the coordinator does not wait for it to prepare, so it has no such excuse.
+            (false, Some((only, ..)), None) if only != here => LateLocks::One(only),
+            _ => LateLocks::Unknown,
         }
-    }
-
-    pub fn versions(&self) -> Versions {
-        let (committed, current) = (self.committed_catalog.version, self.catalog.version);
-        Versions { committed, draft: (current != committed).then_some(current) }
     }
 
     /// Gives a partition an op, to be sent with its next work.
@@ -241,37 +248,20 @@ impl Attempt {
         participant.unsent.push(op);
     }
 
-    /// Queues the attempt's changes to the catalog, if any, for every partition.
-    pub fn queue_catalog(&mut self, partitions: u32) {
-        let Some(version) = self.versions().draft else { return };
-        for partition in (0..partitions).map(PartitionId) {
-            let delta = self.catalog.delta.as_ref().filter(|_| partition == PartitionId::SYSTEM);
-            let changes = Bytes(delta.map(|(_, changes)| changes.clone()).unwrap_or_default());
-            self.queue(
-                partition,
-                Op::SetCatalog { version, changes, dropped: self.dropped.clone() },
-            );
-        }
-    }
-
     /// Sends a partition its queued ops, and returns the number of that step.
-    pub fn send(
-        &mut self,
-        replication: &mut Replication,
-        partition: PartitionId,
-        finish: Finish,
-    ) -> u32 {
-        let (attempt, age, catalog, movable) =
-            (self.id, self.age, self.versions(), self.movable && self.tries == 0);
-        let (breadth, retried) = (self.participants.len(), (1..u32::MAX).contains(&self.tries));
+    pub fn send(&mut self, node: &mut Replication, partition: PartitionId, finish: Finish) -> u32 {
+        assert_eq!(self.phase, Phase::Running, "only a running attempt sends work");
+        self.policy.is_degraded =
+            self.tries.is_none() && (node.is_degraded() || node.extra_delay(partition) > TIDY);
         let prepares = matches!(finish, Finish::Prepare { .. });
         if prepares && self.prepared_at.is_none() {
-            self.prepared_at = replication.latest_logical_time_of(replication.me().node);
+            self.prepared_at = node.latest_logical_time_of(node.me().node);
             for (&partition, participant) in &mut self.participants {
-                participant.heard =
-                    replication.latest_logical_time_of(replication.route(partition).primary.node);
+                participant.heard = node.latest_logical_time_of(node.route(partition).primary.node);
             }
         }
+        let (catalog, breadth) =
+            (self.catalog.versions(self.must_check_schema), self.participants.len());
         let participant = self.participants.entry(partition).or_default();
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         let alone = self.unanswered == (step - participant.answered) as usize;
@@ -283,22 +273,10 @@ impl Attempt {
         participant.is_ready = matches!(finish, Finish::Prepare { early: true, .. });
         participant.prepared_early |= participant.is_ready;
         (participant.heard_at, participant.poll_at) =
-            (replication.now(), replication.now() + PROBE + leeway(breadth));
-        if self.aborted.is_none() {
-            let work = Work {
-                attempt,
-                age,
-                step,
-                catalog,
-                movable,
-                retried,
-                is_tardy: replication.is_degraded() || replication.extra_delay(partition) > TARDY,
-                breadth: breadth as u32,
-                ops,
-                finish,
-            };
-            participant.deliver(replication, partition, work);
-        }
+            (node.now(), node.now() + POLL + fan_out(breadth));
+        let (attempt, age, policy, breadth) = (self.id, self.age, self.policy, breadth as u32);
+        let work = Work { attempt, age, step, catalog, policy, breadth, ops, finish };
+        participant.deliver(node, partition, work);
         step
     }
 
@@ -315,24 +293,60 @@ impl Attempt {
         }
     }
 
+    pub fn conclude(&mut self, verdict: Verdict) {
+        if matches!(self.phase, Phase::Delegated(_)) {
+            self.verdict.get_or_insert(verdict);
+            self.wake();
+        }
+    }
+
     fn wake(&mut self) {
         if let Some(waker) = self.waker.take() {
             waker.wake();
         }
     }
-}
 
-impl Participant {
-    pub(super) fn tell(
-        &self,
-        replication: &mut Replication,
+    fn on_done(
+        &mut self,
+        from: Peer,
         partition: PartitionId,
-        message: ToPrimary,
-    ) {
-        match self.view_at {
-            Some(peer) => replication.send(peer.node, &Message::For(partition, message)),
-            None => tell(replication, partition, message),
+        done: Done,
+        now: Time,
+    ) -> Result<(), Abort> {
+        let Done { step, result, wrote, unopposed_since, report } = done;
+        let participant = self.participants.get_mut(&partition);
+        let Some(participant) = participant.filter(|it| step >= it.answered) else { return Ok(()) };
+        participant.read_set = None;
+        let mut is_news = false;
+        match report {
+            Report::Nothing => {}
+            Report::Catalog(version) => self.stale_catalog = Some((version, from.node)),
+            Report::ReadSet(read_set) => participant.read_set = Some(read_set),
+            Report::Speculative(registration) => {
+                participant.registration = Some(registration);
+                is_news = !std::mem::replace(&mut self.has_speculated, true);
+            }
         }
+        match result {
+            // An interactive transaction runs just the step again.
+            Err(Halt::Abort(Abort::StaleCatalog)) if self.coordinator.is_none() => {}
+            Err(Halt::Abort(why)) => return Err(why),
+            Ok(_) | Err(Halt::Error(_)) => self.must_check_schema = false,
+        }
+        if step != participant.answered || step >= participant.steps {
+            return Err(Abort::Lost(partition));
+        }
+        (participant.answered, participant.wrote, participant.heard_at) = (step + 1, wrote, now);
+        participant.unopposed_since = Some((from.incarnation, unopposed_since));
+        participant.answered_by = Some(from);
+        (self.unanswered, self.answered_at) = (self.unanswered - 1, now);
+        if let Some(reply) = self.replies.get_mut(&(partition, step)) {
+            (*reply, is_news) = (result.map(|reply| reply.0), true);
+        }
+        if is_news || self.unanswered == 0 {
+            self.wake();
+        }
+        Ok(())
     }
 }
 
@@ -341,19 +355,23 @@ impl State {
         AttemptId::new(self.replication.me().incarnation, self.next_number())
     }
 
-    /// Ends an attempt's branches everywhere. It stays known until its task removes it.
+    /// Ends an attempt's branches everywhere, if that is still this node's to decide.
     pub fn abort(&mut self, id: AttemptId, why: Abort) {
-        let Some(attempt) = self.attempts.get_mut(&id).filter(|a| a.aborted.is_none()) else {
-            return;
-        };
-        tracing::debug!(?id, age = attempt.age.micros, attempt.tries, ?why, "aborted");
-        attempt.aborted = Some(why);
-        attempt.wake();
-        attempt.abandon(&mut self.replication);
-        if let Some(primary) =
-            attempt.coordinator.and_then(|coordinator| self.primaries.get_mut(&coordinator))
-        {
-            primary.abort(&mut self.replication, id);
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        match attempt.phase {
+            Phase::Aborted(_) => {}
+            Phase::Delegated(agent) => tell(&mut self.replication, agent, ToPrimary::Abandon(id)),
+            Phase::Running | Phase::Idle => {
+                tracing::debug!(?id, age = attempt.age.micros, attempt.tries, ?why, "aborted");
+                attempt.phase = Phase::Aborted(why);
+                attempt.wake();
+                attempt.abandon(&mut self.replication);
+                if let Some(primary) =
+                    attempt.coordinator.and_then(|it| self.primaries.get_mut(&it))
+                {
+                    primary.abort(&mut self.replication, id);
+                }
+            }
         }
     }
 
@@ -365,59 +383,33 @@ impl State {
 
     pub fn on_coordinator_message(
         &mut self,
-        sender: Peer,
+        from: Peer,
         id: AttemptId,
         partition: PartitionId,
         message: ToCoordinator,
     ) {
-        let (now, from) = (self.now(), sender.node);
-        let Some(attempt) = self.attempts.get_mut(&id) else {
+        let (now, abandon) = (self.now(), Message::For(partition, ToPrimary::Abandon(id)));
+        let Some(attempt) = self.attempts.get_mut(&id).filter(|it| it.check_alive().is_ok()) else {
             if matches!(message, ToCoordinator::IsRunning) && !self.gateway.is_committing(id) {
-                self.send(from, &Message::For(partition, ToPrimary::Abandon(id)));
+                self.send(from.node, &abandon);
             }
             return;
         };
         match (message, attempt.participants.get_mut(&partition)) {
-            (ToCoordinator::Wake, _) => {
-                attempt.woken = true;
-                attempt.wake();
-            }
-            (ToCoordinator::Stale(version), _) => attempt.named_catalog = Some((version, from)),
+            (ToCoordinator::Probe(probe), _) => self.forward_probe(id, probe),
             (ToCoordinator::HoldsUpMove, _) => {
-                if attempt.is_between_steps && now - attempt.answered_at > IDLE_BLOCK {
-                    self.replication.count("idle block ended for a move");
+                if attempt.phase == Phase::Idle && now - attempt.answered_at > GIVE_UP {
+                    self.replication.count("idle_transaction_ended_for_move");
                     self.abort(id, Abort::Lost(partition));
                 }
-            }
-            (ToCoordinator::IsRunning, _) if attempt.aborted.is_some() => {
-                self.send(from, &Message::For(partition, ToPrimary::Abandon(id)));
             }
             (ToCoordinator::IsRunning, _) | (_, None) => {}
             (ToCoordinator::Working, Some(participant)) => participant.heard_at = now,
             (ToCoordinator::Bounced(work), Some(participant)) => participant.hold(work, now),
-            (ToCoordinator::Done { step, .. }, Some(participant))
-                if step < participant.answered => {}
-            (ToCoordinator::Done { result: Err(Halt::Abort(why)), .. }, _) => {
-                if why == Abort::Conflict && attempt.aborted.is_none() {
-                    attempt.setbacks.gave_way_in = Some(partition);
-                }
-                self.abort(id, why);
-            }
-            (ToCoordinator::Done { step, result, wrote, unopposed_since }, Some(participant)) => {
-                if step != participant.answered || step >= participant.steps {
-                    return self.abort(id, Abort::Lost(partition));
-                }
-                (participant.answered, participant.wrote, participant.heard_at) =
-                    (step + 1, wrote, now);
-                participant.unopposed_since = Some((sender.incarnation, unopposed_since));
-                participant.answered_by = Some(sender);
-                attempt.unanswered -= 1;
-                attempt.answered_at = now;
-                if let Some(reply) = attempt.replies.get_mut(&(partition, step)) {
-                    *reply = result.map(|reply| reply.0);
-                    attempt.wake();
-                } else if attempt.unanswered == 0 {
-                    attempt.wake();
+            (ToCoordinator::Declined(halt), _) => attempt.conclude(Verdict::Declined(halt)),
+            (ToCoordinator::Done(done), _) => {
+                if let Err(why) = attempt.on_done(from, partition, done, now) {
+                    self.abort(id, why);
                 }
             }
         }

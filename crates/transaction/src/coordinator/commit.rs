@@ -1,119 +1,153 @@
 //! The first phase of a commit, and the decision, at an attempt's coordinator.
 //!
 //! With one partition there is one record and nothing more. With several, each other participant
-//! saves a prepare record and votes; the coordinator then saves one record that is the decision, its own
-//! writes and the client's reply all at once. Deferred jobs ride with the prepare, so a payment
+//! logs a prepare record and votes; the coordinator then logs one record that is the decision, its
+//! own writes and the client's reply all at once. Deferred jobs ride with the prepare, so a payment
 //! that needs no answer from the other partitions reaches them only once before it commits.
 
 use shardline_replication::{Barrier, PartitionId};
 use shardline_store::Batch;
 
-use crate::message::{Finish, Op};
-use crate::participant::lone_read::Laggards;
+use super::attempt::Participant;
+use super::decision::Decision;
+use super::replies::record_reply;
+use crate::ids::Key;
+use crate::message::{Finish, Op, RequestId};
+use crate::participant::lone_read::LateLocks;
 use crate::participant::primary::Then;
-use crate::{Abort, Txn};
+use crate::{Abort, Failure, Txn};
 
-/// How an attempt ended well. Either way the client hears nothing until the barrier has passed.
+/// The client hears nothing until the barrier has passed.
 #[derive(Clone, Copy)]
 pub(crate) struct Decided {
     pub barrier: Barrier,
+    /// Whether it has committed with a record of its reply.
     pub recorded: bool,
 }
 
-impl Txn {
-    /// Commits. `record_reply` adds the reply to the commit record, if there is one.
-    pub(crate) async fn commit(
-        &self,
-        record_reply: impl FnOnce(&mut Batch),
-    ) -> Result<Decided, Abort> {
-        let coordinator = self.partition();
-        let (frozen, early) = self.with_attempt(|attempt, _| {
-            let queued = attempt.participants.values().flat_map(|participant| &participant.unsent);
-            let mut queued = queued.chain(&attempt.deferred_here);
-            (
-                attempt.frozen,
-                attempt.unanswered > 0 || queued.any(|op| matches!(op, Op::Assumed(_))),
-            )
-        })?;
-        if frozen {
-            return self.release().await;
-        }
-        self.prepare_others(early).await?;
-        // Last, so that a hot row here is locked for no time at all rather than for a round trip.
-        self.catch_up().await?;
-        self.save_slices().await?;
+pub(crate) type Ending = (Result<Vec<u8>, Failure>, Decided);
 
-        let mut prepared: Vec<PartitionId> = self.with_attempt(|attempt, _| {
-            let prepared = attempt.participants.iter().filter(|(_, p)| p.prepared_early || p.wrote);
-            prepared.map(|(&partition, _)| partition).collect()
-        })?;
+impl Txn {
+    /// Ends an attempt whose job has run, and returned a reply or an error of its own.
+    pub(crate) async fn complete(
+        &self,
+        result: Result<Vec<u8>, Vec<u8>>,
+        job: &[u8],
+        request: RequestId,
+    ) -> Result<Ending, Abort> {
+        let (is_snapshot, changes_catalog) =
+            self.with_attempt(|attempt, _| (attempt.is_snapshot, attempt.catalog.is_changed()))?;
+        if result.is_ok() && changes_catalog {
+            Box::pin(self.lock_catalog_changes()).await?;
+            Box::pin(self.publish_catalog()).await?;
+        }
+        if result.is_ok() {
+            self.run_deferred_here().await?;
+        }
+        let is_speculative = self.is_speculative()?;
+        if is_speculative && (is_snapshot || changes_catalog) {
+            return Err(Abort::Diverged);
+        }
+        // An error that rests on a hot row is only a prediction, like any other result.
+        if is_speculative || result.is_ok() && !is_snapshot {
+            self.send_prepares(is_speculative)?;
+            self.until_answered(|attempt| is_speculative || attempt.has_speculated).await?;
+            if self.is_speculative()?
+                && let Some(ending) = Box::pin(self.commit_by_last_agent(job, request)).await?
+            {
+                return Ok(ending);
+            }
+        }
+        let decided = match &result {
+            Ok(reply) if !is_snapshot => self.decide(request, reply).await?,
+            Ok(_) | Err(_) => self.release().await?,
+        };
+        Ok((result.map_err(Failure::Error), decided))
+    }
+
+    /// Has every participant prepare that has not, or has had more work since.
+    fn send_prepares(&self, is_speculative: bool) -> Result<(), Abort> {
+        self.with_attempt(|attempt, replication| {
+            let mut queued =
+                attempt.participants.values().flat_map(|participant| &participant.unsent);
+            let may_lock_more =
+                attempt.unanswered > 0 || queued.any(|op| matches!(op, Op::Assumed(_)));
+            let early = is_speculative || may_lock_more;
+            let prepare = Finish::Prepare { coordinator: self.partition(), early };
+            attempt
+                .send_to(replication, prepare, |_, it| !it.is_ready && it.registration.is_none());
+        })
+    }
+
+    /// Commits, once all have voted.
+    async fn decide(&self, request: RequestId, reply: &[u8]) -> Result<Decided, Abort> {
+        self.save_slices().await?;
         // One that prepared early may turn out to have written nothing. Its locks last until the
         // coordinator has confirmed, and then an abort frees them as well as a commit would.
-        let others_wrote =
-            self.with_attempt(|attempt, _| attempt.participants.values().any(|p| p.wrote))?;
-        if !others_wrote && self.with_branch(|branch| branch.writes.is_empty())? {
+        let others_wrote = self.with_attempt(|attempt, _| {
+            assert_eq!(attempt.unanswered, 0, "a decision needs every vote");
+            attempt.participants.values().any(|participant| participant.wrote)
+        })?;
+        if self.with_branch(|branch| branch.writes.is_empty())? && !others_wrote {
             return self.release_coordinator();
         }
-        self.with_branch(|_| ())?;
-        let state = &mut *self.shared.state();
+        let (here, state) = (self.partition(), &mut *self.shared.state());
         let attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
-        if attempt.owns_catalog {
-            state.catalogs.latest = attempt.catalog.clone();
-        }
-        let primary = state.primaries.get_mut(&coordinator).expect("the branch was just seen");
-        let is_bulky = primary.branches[&self.attempt].writes.slices > 0;
-        prepared.extend(is_bulky.then_some(coordinator));
+        let primary = state.primaries.get_mut(&here).expect("the branch was just seen");
+        let prepared = attempt.participants.iter().filter(|(_, it)| it.prepared_early || it.wrote);
+        let mut prepared: Vec<PartitionId> = prepared.map(|(&partition, _)| partition).collect();
+        // It then hears the outcome like any participant. So a bulky commit can take many records,
+        // and no node ever goes by a catalog that is not durable.
+        let prepares_too = primary.branch(self.attempt).writes.slices > 0
+            || primary.locks.writer_of(&Key::catalog_name()) == Some(self.attempt);
+        prepared.extend(prepares_too.then_some(here));
         let (mut batch, spans) = (Batch::with_capacity(250), !prepared.is_empty());
-        record_reply(&mut batch);
+        record_reply(&mut batch, request, reply);
         if spans {
-            let here = (state.replication.me().incarnation, primary.unopposed_since(self.attempt));
-            let laggards = attempt.laggards(coordinator, here);
-            self.branch(primary).is_punctual = matches!(laggards, Laggards::None);
-            primary.decisions.record_into(&mut batch, self.attempt, prepared, laggards);
+            let own = (state.replication.me().incarnation, primary.unopposed_since(self.attempt));
+            let late_locks = attempt.late_locks(here, own);
+            primary.branch(self.attempt).is_punctual = matches!(late_locks, LateLocks::None);
+            primary.decisions.record_into(
+                &mut batch,
+                self.attempt,
+                Decision::new(prepared, late_locks),
+            );
         }
-        let barrier = match is_bulky {
-            true => primary.prepare(&mut state.replication, self.attempt, coordinator, batch),
+        let barrier = match prepares_too {
+            true => primary.prepare(&mut state.replication, self.attempt, here, batch),
             false => primary.commit(&mut state.replication, &*state.engine, self.attempt, batch),
         };
         if spans {
             primary.after(barrier, Then::Announce(self.attempt));
         }
         state.replication.count(if spans {
-            "commit across partitions"
+            "commit_across_partitions"
         } else {
-            "commit in one partition"
+            "commit_in_one_partition"
         });
         Ok(Decided { barrier, recorded: true })
     }
 
-    /// Has every participant prepare that has not, or has had more work since.
-    pub(crate) async fn prepare_others(&self, early: bool) -> Result<(), Abort> {
-        let prepare = Finish::Prepare { coordinator: self.partition(), early };
-        self.with_attempt(|attempt, replication| {
-            attempt.send_to(replication, prepare, |_, participant| !participant.is_ready);
-        })?;
-        self.all_answered().await
-    }
-
     /// Ends without writing, having confirmed all that was read. An error needs this as much as
     /// rows do: "duplicate key" from a deposed primary would tell a client that it had been charged.
-    pub(crate) async fn release(&self) -> Result<Decided, Abort> {
-        let frozen = self.with_attempt(|attempt, _| attempt.frozen)?;
-        if !frozen {
-            self.send_to_all(Finish::Release)?;
-            self.all_answered().await?;
-        }
+    async fn release(&self) -> Result<Decided, Abort> {
+        self.with_attempt(|attempt, replication| {
+            let is_confirmed = attempt.is_snapshot;
+            attempt.send_to(replication, Finish::Release, |_, _| !is_confirmed);
+        })?;
+        self.all_answered().await?;
         self.release_coordinator()
     }
 
-    fn release_coordinator(&self) -> Result<Decided, Abort> {
+    pub(crate) fn release_coordinator(&self) -> Result<Decided, Abort> {
         let barrier = self.with_primary(|primary, replication| {
-            replication.count("commit without writes");
+            replication.count("commit_without_writes");
             replication.read_index(primary.partition, primary.branches[&self.attempt].seen)
         })?;
-        // The participants have ended by themselves, but for a long read's and any that prepared.
+        // The participants have ended by themselves, but for a snapshot's and any that prepared.
         self.with_attempt(|attempt, _| {
-            attempt.participants.retain(|_, p| attempt.frozen || p.prepared_early);
+            let is_open = |it: &Participant| it.prepared_early || it.registration.is_some();
+            attempt.participants.retain(|_, it| attempt.is_snapshot || is_open(it));
         })?;
         self.shared.state().discard(self.attempt);
         Ok(Decided { barrier, recorded: false })

@@ -1,55 +1,71 @@
 //! The second phase of a commit, presuming abort.
 //!
-//! A coordinator saves a decision only to commit, in the same record as its own writes. It repeats the
-//! outcome until every participant has saved it, and then forgets. So "no decision, and not
-//! running" means abort; like any read, that answer is confirmed before it is given. A participant
-//! never decides alone: it asks its coordinator, which after a failover is whoever leads that partition.
-
-use std::time::Duration;
+//! A coordinator logs a decision only to commit, in the same record as its own writes. It repeats
+//! the outcome until every participant has acknowledged it, and then forgets. So "no decision, and
+//! not running" means abort; like any read, that answer is confirmed before it is given. A
+//! participant never decides alone: it asks its coordinator, which after a failover is whoever leads
+//! that partition.
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use shardline_replication::{NodeId, PartitionId, Replication, Time};
 use shardline_store::Batch;
 
-use crate::coordinator::attempt::leeway;
+use super::attempt::Verdict;
+use super::replies::{has_later_reply, record_reply};
+use crate::Abort;
 use crate::ids::{AttemptId, DECISIONS};
-use crate::message::{Ack, Message, Outcome, ToPrimary};
-use crate::participant::lone_read::Laggards;
+use crate::message::{Ack, FinalWrites, Message, Outcome, ToCoordinator, ToPrimary, encode};
+use crate::participant::lone_read::LateLocks;
 use crate::participant::primary::{Primary, Then};
 use crate::state::{State, tell};
-
-/// Participants are in no hurry to save an outcome or to say so, and ask if they miss one.
-const REPEAT: Duration = Duration::from_secs(1);
-const RECEIPT_DELAY: Duration = Duration::from_millis(100);
+use crate::timeouts::{FAILOVER, TIDY, fan_out};
 
 #[derive(Default)]
 pub(crate) struct Decisions {
-    open: FxHashMap<AttemptId, Open>,
+    open: FxHashMap<AttemptId, Decision>,
     /// Decisions whose rows go with the next record.
     finished: Vec<AttemptId>,
 }
 
-/// Who has yet to save an outcome, and when to tell them again.
-struct Open {
-    /// In order, since there may be thousands.
+#[derive(Deserialize, Serialize)]
+pub(crate) struct Decision {
+    /// Who has yet to acknowledge it. In order, since there may be thousands.
     awaited: Vec<PartitionId>,
-    repeat_at: Time,
-    /// Not saved, since not knowing costs only a glimpse.
-    laggards: Laggards,
+    /// If a last agent made it.
+    writes: Vec<(PartitionId, FinalWrites)>,
+    /// None until it has been announced.
+    #[serde(skip)]
+    repeat_at: Option<Time>,
+    /// Not logged, since not knowing costs only a lock-free read.
+    #[serde(skip)]
+    late_locks: LateLocks,
+}
+
+impl Decision {
+    pub fn new(mut awaited: Vec<PartitionId>, late_locks: LateLocks) -> Decision {
+        awaited.sort_unstable();
+        Decision { awaited, writes: Vec::new(), repeat_at: None, late_locks }
+    }
+
+    pub fn replacing(writes: Vec<(PartitionId, FinalWrites)>) -> Decision {
+        let awaited = writes.iter().map(|&(partition, _)| partition).collect();
+        Decision { writes, ..Decision::new(awaited, LateLocks::Unknown) }
+    }
+
+    fn outcome_for(&self, participant: PartitionId) -> Outcome {
+        match self.writes.iter().find(|(partition, _)| *partition == participant) {
+            Some((_, writes)) => Outcome::Replace(Box::new(writes.clone())),
+            None => Outcome::Commit { is_punctual: self.late_locks.is_punctual_for(participant) },
+        }
+    }
 }
 
 impl Decisions {
-    pub fn record_into(
-        &mut self,
-        batch: &mut Batch,
-        attempt: AttemptId,
-        mut awaited: Vec<PartitionId>,
-        laggards: Laggards,
-    ) {
-        awaited.sort_unstable();
-        let row = postcard::to_stdvec(&awaited).expect("writing to memory cannot fail");
-        batch.put(DECISIONS, &attempt.key(), &row);
-        self.open.insert(attempt, Open { awaited, repeat_at: Time::NEVER, laggards });
+    pub fn record_into(&mut self, batch: &mut Batch, attempt: AttemptId, decision: Decision) {
+        batch.put(DECISIONS, &attempt.key(), &encode(&decision));
+        let earlier = self.open.insert(attempt, decision);
+        assert!(earlier.is_none(), "an attempt is decided once");
     }
 
     pub fn forget_into(&mut self, batch: &mut Batch) {
@@ -58,41 +74,34 @@ impl Decisions {
 }
 
 impl Primary {
-    /// Takes up the decisions that an earlier primary left, once they are sure to be saved.
+    /// Takes up the decisions that an earlier primary left, once they are sure to be durable.
     pub fn inherit_decisions(&mut self, replication: &mut Replication) {
         let rows = self.rows(replication).tree(DECISIONS).clone();
         for (key, row) in rows.range(&[], None) {
-            let awaited = postcard::from_bytes(row).expect("a decision is as it was written");
+            let decision = postcard::from_bytes(row).expect("a decision is as it was written");
             let attempt = AttemptId::from_key(key);
-            replication.count("decision inherited");
-            let open = Open { awaited, repeat_at: Time::NEVER, laggards: Laggards::Unknown };
-            self.decisions.open.insert(attempt, open);
+            replication.count("decision_inherited");
+            self.decisions.open.insert(attempt, decision);
             self.confirm(replication, Then::Announce(attempt));
         }
     }
 
     pub fn announce(&mut self, replication: &mut Replication, attempt: AttemptId) {
-        let Some(Open { awaited, repeat_at, laggards }) = self.decisions.open.get_mut(&attempt)
-        else {
-            return;
-        };
-        for &participant in awaited.iter() {
-            if *repeat_at != Time::NEVER {
+        let Some(decision) = self.decisions.open.get_mut(&attempt) else { return };
+        for &participant in &decision.awaited {
+            if decision.repeat_at.is_some() {
                 replication.rediscover(participant);
             }
-            let outcome = Outcome::Commit { is_punctual: laggards.is_punctual_for(participant) };
-            tell(
-                replication,
-                participant,
-                ToPrimary::Outcome { attempt, coordinator: self.partition, outcome },
-            );
+            let (coordinator, outcome) = (self.partition, decision.outcome_for(participant));
+            tell(replication, participant, ToPrimary::Outcome { attempt, coordinator, outcome });
         }
-        *repeat_at = replication.now() + REPEAT + leeway(awaited.len());
+        // Participants are in no hurry to acknowledge, and ask if they miss an outcome.
+        decision.repeat_at = Some(replication.now() + FAILOVER + fan_out(decision.awaited.len()));
     }
 
     pub fn repeat_outcomes(&mut self, replication: &mut Replication) {
-        let due =
-            self.decisions.open.iter().filter(|(_, open)| open.repeat_at <= replication.now());
+        let is_due = |it: &Decision| it.repeat_at.is_some_and(|at| at <= replication.now());
+        let due = self.decisions.open.iter().filter(|(_, decision)| is_due(decision));
         for attempt in due.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
             self.announce(replication, attempt);
         }
@@ -102,25 +111,15 @@ impl Primary {
     }
 }
 
-/// Word that commits are saved, waiting for a packet that is going to their coordinator's node anyway.
+/// Acknowledgements that wait for a packet that is going to their coordinator's node anyway.
 #[derive(Default)]
 pub(crate) struct Acks(FxHashMap<NodeId, (Time, Vec<Ack>)>);
 
 impl Acks {
-    pub fn add(
-        &mut self,
-        replication: &Replication,
-        attempt: AttemptId,
-        coordinator: PartitionId,
-        from: PartitionId,
-    ) {
+    pub fn add(&mut self, replication: &Replication, ack: Ack) {
         let (node, due) =
-            (replication.route(coordinator).primary.node, replication.now() + RECEIPT_DELAY);
-        self.0.entry(node).or_insert_with(|| (due, Vec::new())).1.push(Ack {
-            attempt,
-            coordinator,
-            participant: from,
-        });
+            (replication.route(ack.coordinator).primary.node, replication.now() + TIDY);
+        self.0.entry(node).or_insert_with(|| (due, Vec::new())).1.push(ack);
     }
 
     pub fn flush(&mut self, replication: &mut Replication) {
@@ -137,60 +136,110 @@ impl Acks {
 impl State {
     pub fn on_outcome(
         &mut self,
-        partition: PartitionId,
-        attempt: AttemptId,
-        coordinator: PartitionId,
+        here: PartitionId,
+        id: AttemptId,
+        decider: PartitionId,
         outcome: Outcome,
     ) {
-        let primary = self.primaries.get_mut(&partition).expect("only a primary hears outcomes");
+        let primary = self.primaries.get_mut(&here).expect("only a primary hears outcomes");
         let replication = &mut self.replication;
-        let Outcome::Commit { is_punctual } = outcome else {
-            return primary.abort(replication, attempt);
-        };
-        if let Some(branch) = primary.branches.get_mut(&attempt).filter(|b| b.prepared.is_some()) {
-            branch.is_punctual = is_punctual;
-            let barrier =
-                primary.commit(replication, &*self.engine, attempt, Batch::with_capacity(150));
-            primary.after(barrier, Then::Ack(attempt, coordinator));
-        } else if !primary.is_backed_up() {
-            replication.count("outcome repeated");
-            primary.confirm(replication, Then::Ack(attempt, coordinator));
+        // If this is the attempt's coordinator, a last agent has decided.
+        let own = self.attempts.get_mut(&id).filter(|it| it.coordinator == Some(here));
+        let is_prepared =
+            primary.branches.get(&id).is_some_and(|it| it.prepared_for() == Some(decider));
+        let (mut batch, mut passes_on) = (Batch::with_capacity(150), false);
+        match outcome {
+            Outcome::Abort => {
+                own.into_iter()
+                    .for_each(|it| it.conclude(Verdict::Declined(Abort::Lost(decider).into())));
+                return primary.abort(replication, id);
+            }
+            _ if !is_prepared => {
+                if !primary.is_backed_up() {
+                    replication.count("outcome_repeated");
+                    primary.confirm(replication, Then::Ack(id, decider));
+                }
+                return;
+            }
+            Outcome::Commit { is_punctual } => primary.branch(id).is_punctual = is_punctual,
+            Outcome::Replace(last) => {
+                if primary.replace_writes(replication, id, &last).is_none() {
+                    return;
+                }
+                let FinalWrites { reply, onward, .. } = *last;
+                if let Some((request, reply)) = reply {
+                    // The gateway may have given up, and used the slot again.
+                    if !has_later_reply(primary.rows(replication), request) {
+                        record_reply(&mut batch, request, &reply.0);
+                    }
+                    if let Some(attempt) = own {
+                        attempt.conclude(Verdict::Committed(reply.0));
+                    }
+                }
+                passes_on = !onward.is_empty();
+                if passes_on {
+                    primary.decisions.record_into(&mut batch, id, Decision::replacing(onward));
+                }
+            }
+        }
+        let barrier = primary.commit(replication, &*self.engine, id, batch);
+        primary.after(barrier, Then::Ack(id, decider));
+        if primary.catalog.version > self.catalogs.latest.version
+            && let Some(catalog) = self.catalogs.get(primary.catalog.version)
+        {
+            self.catalogs.latest = catalog;
+        }
+        // It is durable at the agent already, and stays so until that acknowledgement.
+        if passes_on {
+            primary.announce(replication, id);
         }
     }
 
     pub fn on_ask(
         &mut self,
         from: NodeId,
-        coordinator: PartitionId,
+        here: PartitionId,
         attempt: AttemptId,
         participant: PartitionId,
     ) {
-        let primary = self.primaries.get_mut(&coordinator).expect("only a primary is asked");
-        // An attempt can commit only through its branch here, which no later term will have.
-        // If that has prepared, it was along with the decision.
-        let branch = primary.branches.get(&attempt);
-        if branch.is_some_and(|branch| branch.prepared != Some(coordinator))
-            || primary.is_backed_up()
-        {
-            return;
+        let primary = self.primaries.get_mut(&here).expect("only a primary is asked");
+        let replication = &mut self.replication;
+        // An attempt can commit only through its branch here, which no later term will have unless
+        // it has prepared.
+        match primary.branches.get(&attempt) {
+            _ if primary.is_backed_up() => return,
+            None => {}
+            // It prepared along with the decision.
+            Some(branch) if branch.prepared_for() == Some(here) => {}
+            // This is the last agent, which has not been asked to decide. Now it never will.
+            Some(branch)
+                if branch.is_speculative() && branch.sender.is_some() && branch.task.is_none() =>
+            {
+                replication.count("registration_erased");
+                primary.abort(replication, attempt);
+            }
+            Some(branch) if branch.sender.is_some() => {
+                let working = Message::About(attempt, here, ToCoordinator::Working);
+                return primary.confirm(replication, Then::Send(from, Box::new(working)));
+            }
+            Some(_) => return,
         }
-        let committed = primary.rows(&self.replication).get(DECISIONS, &attempt.key()).is_some();
-        self.replication.count(if committed {
-            "doubt ended in commit"
-        } else {
-            "doubt ended in abort"
-        });
-        let laggards = primary.decisions.open.get(&attempt).map(|open| open.laggards);
-        let is_punctual = laggards.unwrap_or_default().is_punctual_for(participant);
-        let outcome = if committed { Outcome::Commit { is_punctual } } else { Outcome::Abort };
+        let outcome = match primary.decisions.open.get(&attempt) {
+            Some(decision) => decision.outcome_for(participant),
+            // Everybody has acknowledged it, so this question is an old one.
+            None if primary.rows(replication).get(DECISIONS, &attempt.key()).is_some() => return,
+            None => Outcome::Abort,
+        };
+        let is_abort = matches!(outcome, Outcome::Abort);
+        replication.count(if is_abort { "doubt_ended_in_abort" } else { "doubt_ended_in_commit" });
         let outcome =
-            Message::For(participant, ToPrimary::Outcome { attempt, coordinator, outcome });
-        primary.confirm(&mut self.replication, Then::Send(from, outcome));
+            Message::For(participant, ToPrimary::Outcome { attempt, coordinator: here, outcome });
+        primary.confirm(replication, Then::Send(from, Box::new(outcome)));
     }
 
     pub fn on_ack(&mut self, Ack { attempt, coordinator, participant }: Ack) {
         let Some(Primary { decisions, .. }) = self.primaries.get_mut(&coordinator) else { return };
-        let Some(Open { awaited, .. }) = decisions.open.get_mut(&attempt) else { return };
+        let Some(Decision { awaited, .. }) = decisions.open.get_mut(&attempt) else { return };
         if let Ok(rank) = awaited.binary_search(&participant) {
             awaited.remove(rank);
         }

@@ -1,8 +1,11 @@
+//! The side that runs a transaction: its attempts, their commit, and their retries.
+
 pub mod attempt;
-pub mod batching;
 pub mod commit;
 pub mod decision;
 pub mod overdue;
+pub mod poller;
+pub mod replies;
 pub mod request;
 pub mod retry;
 pub mod retry_queue;

@@ -15,21 +15,20 @@ use shardline_replication::Time;
 
 use crate::ids::Age;
 use crate::state::Shared;
+use crate::timeouts::URGENT;
 
 /// A busy node has long turns, and so takes fewer a second.
 const A_TURN: usize = 3;
 /// An idle node's turns are too short to go by, since much of the work lands on others.
 const BETWEEN_TURNS: Duration = Duration::from_micros(500);
-/// Whatever is this old must go on at once, whoever has to wait for it, to finish within its second.
-const OLD: Duration = Duration::from_millis(750);
 
 impl Age {
     pub(crate) fn elapsed(self, age_clock: u64) -> Duration {
         Duration::from_micros(age_clock.saturating_sub(self.micros))
     }
 
-    pub(crate) fn is_old(self, age_clock: u64) -> bool {
-        self.elapsed(age_clock) > OLD
+    pub(crate) fn is_urgent(self, age_clock: u64) -> bool {
+        self.elapsed(age_clock) > URGENT
     }
 }
 
@@ -44,7 +43,7 @@ pub(crate) struct RetryQueue {
 impl RetryQueue {
     fn join(&mut self, place: (Age, u64), waker: &Waker, age_clock: u64) {
         let earlier = if self.waiting.is_empty() { Duration::ZERO } else { self.limit };
-        self.limit = (place.0.elapsed(age_clock) * 5 / 4).max(earlier).min(OLD);
+        self.limit = (place.0.elapsed(age_clock) * 5 / 4).max(earlier).min(URGENT);
         self.waiting.insert(place, waker.clone());
     }
 
@@ -75,7 +74,7 @@ impl Shared {
         let released = self.until(|state, waker| {
             let place = *place.get_or_insert_with(|| {
                 let place = (age, state.next_number());
-                state.replication.count("waited in the backlog");
+                state.replication.count("waited_in_retry_queue");
                 state.retry_queue.join(place, waker, state.age_clock());
                 place
             });

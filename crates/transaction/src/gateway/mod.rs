@@ -1,3 +1,6 @@
+//! The side of the node that a client is connected to.
+
 pub mod client;
+pub mod interactive;
 pub mod requests;
 pub mod rpc;

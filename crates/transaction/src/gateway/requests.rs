@@ -1,30 +1,27 @@
 //! A request at its gateway, which keeps after the coordinator partition until it has the one true answer.
-//! A failover is only a delay to the client. See `coordinator` for why sending again is safe.
+//! A failover is only a delay to the client. See `coordinator::request` for why sending again is safe.
 
 use std::borrow::Cow;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shardline_replication::{PartitionId, Replication, Time};
+use shardline_replication::{PartitionId, Peer, Replication, Time};
 
-use crate::coordinator::retry::{GIVE_UP, Poller};
+use crate::coordinator::poller::Poller;
+use crate::coordinator::retry::Casualties;
 use crate::ids::{Age, AttemptId};
 use crate::message::{self, Body, ToGateway, ToPrimary};
 use crate::state::{Shared, State, tell};
+use crate::timeouts::{GIVE_UP, POLL, TICK};
 use crate::{Abort, Failure};
-
-const POLL: Duration = Duration::from_millis(40);
-const POLL_AT_LEAST: Duration = Duration::from_millis(200);
-const RESEND: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct Gateway {
     pending: FxHashMap<u64, Pending>,
     /// For each partition, the slots that are free and how many there are in all.
     slots: FxHashMap<PartitionId, (Vec<u32>, u32)>,
-    /// Blocks that have been handed to their coordinators.
+    /// Interactive transactions that have been handed to their coordinators.
     pub committing: FxHashSet<AttemptId>,
 }
 
@@ -39,6 +36,9 @@ struct Pending {
     heard_at: Time,
     poll_at: Time,
     poller: Poller,
+    /// The primary that may be running its latest try.
+    sent_to: Option<Peer>,
+    casualties: Casualties,
     outcome: Option<Result<Vec<u8>, Failure>>,
     waker: Option<Waker>,
 }
@@ -50,8 +50,14 @@ impl Pending {
             return self.send_later(replication.now());
         }
         self.request.try_number += 1;
+        if let Some(primary) = self.sent_to {
+            self.casualties.note(replication, self.coordinator, primary);
+        }
+        // It still has to find out whether it has committed.
+        self.request.canceled |= self.casualties.are_too_many(replication, self.coordinator);
         self.request.epoch = replication.route(self.coordinator).number;
         self.tries_out += 1;
+        self.sent_to = Some(replication.route(self.coordinator).primary);
         self.poll_at = replication.now() + POLL;
         tell(replication, self.coordinator, ToPrimary::Request(Cow::Borrowed(&self.request)));
         self.request.held_up = true;
@@ -59,7 +65,7 @@ impl Pending {
 
     fn send_later(&mut self, now: Time) {
         (self.unsent, self.request.held_up) = (true, true);
-        self.poll_at = now + ((now - self.heard_at) / 8).clamp(RESEND, POLL);
+        self.poll_at = now + ((now - self.heard_at) / 8).clamp(TICK / 2, POLL);
     }
 
     fn poll_coordinator(&self, replication: &mut Replication) {
@@ -75,7 +81,7 @@ impl Pending {
         }
     }
 
-    fn chase(&mut self, replication: &mut Replication) {
+    fn poll(&mut self, replication: &mut Replication) {
         let (now, partition) = (replication.now(), self.coordinator);
         let asks = self.poller.should_ask(replication, partition) || self.request.canceled;
         if self.tries_out == 0 && self.request.canceled {
@@ -84,16 +90,15 @@ impl Pending {
             let missing = replication.silent_nodes(partition);
             self.finish(Err(Failure::Unavailable { partition, missing }));
         } else if self.poller.silence(self.heard_at, now) > GIVE_UP {
-            replication.count("outcome unknown");
+            replication.count("outcome_unknown");
             self.finish(Err(Failure::Unknown { partition }));
         } else if self.unsent {
             self.send(replication);
         } else {
             // A long query is asked after less often, but not a coordinator that has stopped answering.
-            let answering =
-                self.heard_at > self.started_at && now - self.heard_at < 4 * POLL_AT_LEAST;
+            let answering = self.heard_at > self.started_at && now - self.heard_at < 20 * POLL;
             let pause = if answering { (now - self.started_at) / 8 } else { POLL };
-            self.poll_at = now + pause.clamp(POLL, POLL_AT_LEAST);
+            self.poll_at = now + pause.clamp(POLL, 5 * POLL);
             if asks {
                 self.poll_coordinator(replication);
             }
@@ -110,7 +115,7 @@ impl Gateway {
     pub fn restart_waits(&mut self, now: Time) {
         for pending in self.pending.values_mut().filter(|pending| pending.outcome.is_none()) {
             (pending.started_at, pending.heard_at) = (now, now);
-            pending.poll_at = now + if pending.unsent { RESEND } else { POLL };
+            pending.poll_at = now + if pending.unsent { TICK / 2 } else { POLL };
         }
     }
 
@@ -126,27 +131,32 @@ impl State {
         let Some(pending) = pending.filter(|pending| pending.outcome.is_none()) else { return };
         match message {
             ToGateway::Answer { try_number, recorded, result } => {
-                if recorded || try_number == pending.request.try_number {
+                let is_refused = result.as_ref().err() == Some(&Failure::Aborted(Abort::Canceled))
+                    && pending.casualties.are_too_many(&self.replication, pending.coordinator);
+                if is_refused && try_number == pending.request.try_number {
+                    self.replication.count("request_not_sent_to_third_primary");
+                    pending.finish(Err(Failure::Poison { partition: pending.coordinator }));
+                } else if recorded || try_number == pending.request.try_number {
                     pending.finish(result.map(|reply| reply.0));
                 }
             }
             ToGateway::Running => pending.heard_at = now,
             ToGateway::Unseen => pending.send_later(now),
             ToGateway::Bounced => {
-                pending.tries_out = pending.tries_out.saturating_sub(1);
+                (pending.tries_out, pending.sent_to) = (pending.tries_out.saturating_sub(1), None);
                 pending.send_later(now);
             }
         }
     }
 
-    /// Poller the requests that are due, and sends again at once those whose coordinator has moved.
+    /// Asks after the requests that are due, and sends again at once those whose coordinator has moved.
     pub fn poll_requests(&mut self, moved: Option<PartitionId>) {
         let now = self.now();
         for pending in self.gateway.pending.values_mut().filter(|p| p.outcome.is_none()) {
             if Some(pending.coordinator) == moved {
                 pending.send(&mut self.replication);
             } else if pending.poll_at <= now {
-                pending.chase(&mut self.replication);
+                pending.poll(&mut self.replication);
             }
         }
     }
@@ -159,21 +169,12 @@ impl Shared {
     }
 
     pub fn request_aged(&self, coordinator: PartitionId, body: Body, age: Age) -> Request {
-        Request {
-            shared: self.clone(),
-            number: self.state().start_request(coordinator, body, age, false),
-        }
+        Request { shared: self.clone(), number: self.state().start_request(coordinator, body, age) }
     }
 }
 
 impl State {
-    fn start_request(
-        &mut self,
-        coordinator: PartitionId,
-        body: Body,
-        age: Age,
-        moved: bool,
-    ) -> u64 {
+    fn start_request(&mut self, coordinator: PartitionId, body: Body, age: Age) -> u64 {
         let (number, now) = (self.next_number(), self.now());
         let (free, count) = self.gateway.slots.entry(coordinator).or_default();
         let slot = free.pop().unwrap_or_else(|| std::mem::replace(count, *count + 1));
@@ -187,7 +188,6 @@ impl State {
                 epoch,
                 age,
                 canceled,
-                moved,
                 held_up,
                 body,
             },
@@ -197,6 +197,8 @@ impl State {
             heard_at: now,
             poll_at: now,
             poller: Poller::default(),
+            sent_to: None,
+            casualties: Casualties::default(),
             outcome: None,
             waker: None,
         };
@@ -235,33 +237,23 @@ impl Future for Request {
     type Output = Result<Vec<u8>, Failure>;
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        let Request { shared, number } = self.get_mut();
-        let state = &mut *shared.state();
-        loop {
-            let pending = state.gateway.pending.get_mut(number).expect("polled after its outcome");
-            let Some(outcome) = pending.outcome.take() else {
-                pending.waker = Some(cx.waker().clone());
-                return Poll::Pending;
-            };
-            let request = state.gateway.remove(*number).expect("it was just seen");
-            match outcome {
-                Err(Failure::Aborted(Abort::Crowded(_))) if request.canceled => {
-                    return Poll::Ready(Err(Failure::Aborted(Abort::Canceled)));
-                }
-                Err(Failure::Aborted(Abort::Crowded(coordinator))) => {
-                    *number = state.start_request(coordinator, request.body, request.age, true);
-                }
-                outcome => return Poll::Ready(outcome),
-            }
-        }
+        let state = &mut *self.shared.state();
+        let pending =
+            state.gateway.pending.get_mut(&self.number).expect("polled after its outcome");
+        let Some(outcome) = pending.outcome.take() else {
+            pending.waker = Some(cx.waker().clone());
+            return Poll::Pending;
+        };
+        state.gateway.remove(self.number);
+        Poll::Ready(outcome)
     }
 }
 
 impl Gateway {
-    fn remove(&mut self, number: u64) -> Option<message::Request> {
-        let Pending { coordinator, request, .. } = self.pending.remove(&number)?;
-        self.slots.entry(coordinator).or_default().0.push(request.slot);
-        Some(request)
+    fn remove(&mut self, number: u64) {
+        if let Some(Pending { coordinator, request, .. }) = self.pending.remove(&number) {
+            self.slots.entry(coordinator).or_default().0.push(request.slot);
+        }
     }
 }
 

@@ -1,15 +1,14 @@
 //! Runs the scripts in `testdata/locks`. Each is a series of commands, `---`, and what they print.
 //!
 //!     acquire t1 apple shared      owners are as old as their numbers; `a..c` is a range
-//!     begin t1 apple exclusive     the same, for an owner that holds nothing elsewhere
 //!     claim t1 apple 10 -4 0..20   on a counter that is now 10: add -4, and stay within 0..=20
-//!     elder t1                     whom t1 would give way to
+//!     blockers t1                  the holders that t1 waits for
+//!     yield t1                     let others pass t1
 //!     release t1
 
 use std::fmt::Write;
 
 use shardline_replication::Incarnation;
-use shardline_store::Space;
 
 use super::*;
 use crate::Claim;
@@ -29,13 +28,15 @@ fn key(text: &str) -> Key {
 
 fn run(table: &mut LockTable, command: &str, out: &mut String) -> std::fmt::Result {
     match command.split_whitespace().collect::<Vec<_>>()[..] {
-        [verb @ ("acquire" | "begin"), who, what, mode] => {
-            let range = what.split_once("..").map(|(from, to)| Box::new((key(from), key(to))));
-            let modes = [Mode::Shared, Mode::Escrow, Mode::Exclusive];
-            let mode = modes.into_iter().find(|m| format!("{m:?}").eq_ignore_ascii_case(mode));
-            let target = range.map_or(Target::Key(key(what)), Target::Range);
-            let waits =
-                table.request(owner(who), target, mode.unwrap(), verb == "begin") == Grant::Queued;
+        ["acquire", who, what, mode] => {
+            let range = what.split_once("..").map(|(from, to)| Target::range(key(from), key(to)));
+            let mode = match mode {
+                "shared" => LockMode::Shared,
+                "escrow" => LockMode::Escrow,
+                _ => LockMode::Exclusive,
+            };
+            let target = range.unwrap_or(Target::Key(key(what)));
+            let waits = table.acquire(owner(who), target, mode) == Grant::Queued;
             writeln!(out, "{who} {} {what}", if waits { "waits for" } else { "holds" })
         }
         ["claim", who, what, value, delta, bounds] => {
@@ -45,10 +46,10 @@ fn run(table: &mut LockTable, command: &str, out: &mut String) -> std::fmt::Resu
             let admitted = table.claim(owner(who).attempt, &key(what), &[claim], |_| Some(value));
             writeln!(out, "{who} {} {delta:+}", if admitted { "may add" } else { "may not add" })
         }
-        ["elder", who] => match table.elder_ahead_of(owner(who).attempt) {
-            Some(elder) => writeln!(out, "{who} gives way to {}", name(elder)),
-            None => writeln!(out, "{who} keeps waiting"),
-        },
+        ["blockers", who] => (table.holders_blocking(owner(who).attempt))
+            .try_for_each(|holder| writeln!(out, "{who} waits for {}", name(holder))),
+        ["yield", who] => (table.set_yielding(owner(who).attempt, true).into_iter())
+            .try_for_each(|granted| writeln!(out, "wake {}", name(granted))),
         ["release", who] => (table.release(owner(who).attempt).into_iter())
             .try_for_each(|granted| writeln!(out, "wake {}", name(granted))),
         _ => panic!("no such command: {command}"),
@@ -74,18 +75,6 @@ fn scripts() {
     }
 }
 
-#[test]
-fn one_who_stands_back_is_not_passed_for_ever() {
-    let (mut table, apple) = (LockTable::default(), Target::Key(key("apple")));
-    let numbered = |number| owner(&format!("t{number}"));
-    table.acquire(numbered(1), apple.clone(), Mode::Exclusive);
-    table.acquire_only_here(numbered(0), apple.clone(), Mode::Exclusive);
-    assert!((1..100).any(|holder| {
-        table.acquire(numbered(holder + 1), apple.clone(), Mode::Exclusive);
-        table.release(numbered(holder).attempt) == [numbered(0).attempt]
-    }));
-}
-
 /// `release` looks only at the waiters that it might have freed. It must miss none.
 #[test]
 fn nobody_waits_behind_nobody() {
@@ -95,24 +84,27 @@ fn nobody_waits_behind_nobody() {
         let (keys, ranges) = (dice.u8(1..=3), dice.f32() / 4.0 - 0.1);
         for _ in 0..200 {
             let who = owner(&format!("t{}", dice.u64(..OWNERS)));
-            let mode = dice.choice([Mode::Shared, Mode::Escrow, Mode::Exclusive]).unwrap();
+            let borrower =
+                Borrower { partition: PartitionId(0), term: EpochNumber(1), generation: 0 };
+            let modes =
+                [LockMode::Shared, LockMode::Escrow, LockMode::Lent(borrower), LockMode::Exclusive];
+            let mode = dice.choice(modes).unwrap();
             let (from, to) = (dice.u8(..keys), dice.u8(1..=keys));
             let [from, to] = [from, from + to].map(|it| key(&it.to_string()));
             if dice.f32() < 0.2 {
                 table.release(who.attempt);
+            } else if dice.f32() < 0.05 {
+                table.release_after(who.attempt, dice.usize(..3));
             } else if table.wanted_by(who.attempt).is_some() {
-                continue;
-            } else if !table.owners.contains_key(&who.attempt) {
-                table.acquire_catalog(who, Mode::Shared);
-            } else if dice.f32() < 0.01 {
-                table.acquire_catalog(who, Mode::Exclusive);
-            } else if mode != Mode::Escrow && dice.f32() < ranges {
-                table.acquire(who, Target::Range(Box::new((from, to))), mode);
+                table.set_yielding(who.attempt, dice.bool());
+            } else if matches!(mode, LockMode::Shared | LockMode::Exclusive) && dice.f32() < ranges
+            {
+                table.acquire(who, Target::range(from, to), mode);
             } else {
-                table.request(who, Target::Key(from), mode, dice.bool());
+                table.acquire(who, Target::Key(from), mode);
             }
             for (&one, holdings) in &table.owners {
-                let is_blocked = table.all_ahead_of(one).next().is_some();
+                let is_blocked = table.wanted(one).is_some_and(|it| table.is_blocked(&it.0, &it.1));
                 assert_eq!(holdings.wanted.is_some(), is_blocked, "seed {seed}");
                 for &other in table.owners.keys().filter(|&&other| other != one) {
                     assert!(!clash(&table, one, other), "seed {seed}");
@@ -125,9 +117,7 @@ fn nobody_waits_behind_nobody() {
 }
 
 fn clash(table: &LockTable, one: AttemptId, other: AttemptId) -> bool {
-    let catalog = Target::Key(Key::catalog_name());
-    let shared = table.owners[&one].shares_catalog.map(|_| (&catalog, Mode::Shared));
-    table.held_by(one).chain(shared).any(|(mine, mode)| {
+    table.held_by(one).any(|(mine, mode)| {
         table.held_by(other).any(|(theirs, its)| mine.overlaps(theirs) && mode.conflicts_with(its))
     })
 }

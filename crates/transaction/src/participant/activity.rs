@@ -94,12 +94,14 @@ impl Primary {
         let mut activity = Activity { partition: self.partition, hot_rows, ..Activity::default() };
         for (&id, branch) in &self.branches {
             let attempt = format!("{id:?}");
-            if let Some(coordinator) = branch.prepared {
+            if let Some(coordinator) = branch.prepared_for().filter(|_| branch.wait.is_none()) {
                 let waited_micros = (now - branch.since).as_micros() as u64;
                 activity.in_doubt.push(InDoubt { attempt, coordinator, waited_micros });
-            } else if let Some((target, mode)) = self.locks.wanted_by(id) {
+            } else if let Some(((target, mode), wait)) =
+                self.locks.wanted_by(id).zip(branch.wait.as_ref())
+            {
                 let (space, key) = (target.start().space(), target.start().bytes().to_vec());
-                let waited_micros = (now - branch.waiting_since).as_micros() as u64;
+                let (mode, waited_micros) = (mode.access(), (now - wait.since).as_micros() as u64);
                 activity.lock_waits.push(LockWait { attempt, space, key, mode, waited_micros });
             }
         }

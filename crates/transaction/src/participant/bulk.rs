@@ -1,11 +1,11 @@
-//! Committing more writes than a partition can save or apply in one turn.
+//! Committing more writes than a partition can log or apply in one turn.
 //!
 //! A commit is one record, so that it is all or nothing. But a prepared branch needs no such help:
 //! its locks keep everybody from its rows, and its prepare record outlives any primary. So a bulky
-//! branch first saves its rows as *slices*, one record each, and its prepare record only counts them.
+//! branch first logs its rows as *slices*, one record each, and its prepare record only counts them.
 //! Once the outcome is known, each slice is applied and deleted in a record of its own, under the
 //! branch's locks. The last record is an ordinary commit, and a new primary carries on from any of
-//! them. Slices that belong to no branch are rubbish.
+//! them. Slices that belong to no branch are garbage.
 //!
 //! Additions to counters are left for that last record, since others are adding meanwhile. So is the
 //! catalog, which is read without a lock.
@@ -17,10 +17,11 @@ use shardline_replication::{Barrier, Config, PartitionId, Replication};
 use shardline_store::{Batch, Change, changes};
 
 use crate::ids::{AttemptId, Key, SLICES};
+use crate::participant::branch::BranchState;
 use crate::participant::primary::Primary;
-use crate::participant::work::ASK_HOME;
 use crate::participant::writes::Writes;
 use crate::state::Shared;
+use crate::timeouts::POLL;
 use crate::{Abort, Txn};
 
 /// How many slices of no branch are deleted at a time.
@@ -75,13 +76,15 @@ impl Shared {
             let barrier = {
                 let state = &mut *self.state();
                 let Some(primary) = state.primaries.get_mut(&partition) else { return false };
-                let branch = primary.branches.get_mut(&attempt).filter(|b| b.prepared.is_some());
-                let Some(branch) = branch else { return true };
-                if std::mem::replace(&mut branch.is_applying, true) && !is_mine {
-                    return false;
+                let Some(branch) = primary.branches.get_mut(&attempt) else { return true };
+                match branch.state {
+                    BranchState::Prepared(decider) => branch.state = BranchState::Applying(decider),
+                    BranchState::Applying(_) if is_mine => {}
+                    BranchState::Applying(_) => return false,
+                    _ => return true,
                 }
                 is_mine = true;
-                branch.ask_at = state.replication.now() + ASK_HOME;
+                branch.poll_at = state.replication.now() + POLL;
                 primary.apply_slice(&mut state.replication, attempt)
             };
             let Some(barrier) = barrier else { return true };
@@ -129,7 +132,7 @@ impl Primary {
         batch.delete(SLICES, slice_key);
         let barrier = self.append(replication, batch, true);
         keys.iter().for_each(|key| self.key_times.write(key, self.tip));
-        replication.count("slice applied");
+        replication.count("slice_applied");
         Some(barrier)
     }
 
@@ -137,12 +140,12 @@ impl Primary {
     pub fn sweep_slices(&mut self, replication: &mut Replication) {
         let keys = self.rows(replication).tree(SLICES).range(&[], None).map(|(key, _)| key);
         let attempt_of = |key: &[u8]| AttemptId::from_key(&key[..key.len() - size_of::<u32>()]);
-        let rubbish = keys.filter(|key| !self.branches.contains_key(&attempt_of(key)));
+        let garbage = keys.filter(|key| !self.branches.contains_key(&attempt_of(key)));
         let mut batch = Batch::new();
-        rubbish.take(SWEPT_AT_ONCE).for_each(|key| batch.delete(SLICES, key));
+        garbage.take(SWEPT_AT_ONCE).for_each(|key| batch.delete(SLICES, key));
         if !batch.is_empty() {
             self.append(replication, batch, false);
-            replication.count("slice swept");
+            replication.count("slice_swept");
         }
     }
 }

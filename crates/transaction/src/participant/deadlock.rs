@@ -1,112 +1,102 @@
-//! Waiting for a lock, and breaking the deadlocks that no one node can see.
+//! Distributed deadlock detection by edge chasing, after Chandy, Misra and Haas.
 //!
-//! The rule is wait-die with a grace: a waiter gives way if it has stood still for a while behind an
-//! elder. Most locks are held for less, so most conflicts cost a short wait and no work is lost. Where
-//! a deadlock is all but certain, the younger goes at once. It keeps its age, so it cannot starve.
+//! A waiter sends a probe to each holder that it waits for, through that holder's coordinator, which
+//! knows where it may be waiting in turn. A probe that comes back to its initiator has found a cycle.
+//! Waiters probe at once, so the one that closes a cycle finds it, and then ever less often.
+//!
+//! The victim is the youngest in the cycle, and keeps its age, so it cannot starve. But one whose
+//! retry no client would notice goes before any other.
 
-use std::time::Duration;
+use shardline_replication::PartitionId;
 
-use shardline_replication::Replication;
-
+use crate::coordinator::attempt::Phase;
 use crate::ids::AttemptId;
-use crate::participant::primary::Primary;
-use crate::{Abort, Txn};
+use crate::message::{Message, Probe, ToCoordinator, ToPrimary, WaitId};
+use crate::state::{State, tell};
 
-const GRACE: Duration = Duration::from_millis(5);
-/// Those who may pass a waiting range can come and go for ever, and make a deadlock seem to move.
-const LONGEST_GRACE: Duration = Duration::from_secs(1);
-/// An attempt that has run for longer has too much to lose to be ended on a guess.
-const CHEAP: Duration = Duration::from_millis(100);
+/// A reader of a hot row waits for hundreds. It probes so many, and twice as many each round.
+const FIRST_FAN_OUT: usize = 8;
+/// Everybody may be waiting for a wide attempt, and their probes would swamp it. Its own probes find
+/// the same cycles, so theirs pass through it only from this round on.
+const ROUND_OF_FULL_FAN_OUT: u8 = 6;
+const MOST_PROBES_REMEMBERED: usize = 1024;
 
-impl Primary {
-    fn first_grace(&self, waiter: AttemptId) -> Duration {
-        let age = self.branches[&waiter].age;
-        let doomed = self.locks.rival_upgrader(waiter).is_some_and(|rival| rival.age <= age);
-        // Where two retries meet, conflicts are mostly deadlocks, and each would cost the whole grace.
-        let is_retry = |attempt| self.branches[&attempt].retried;
-        let thrashing = is_retry(waiter) && self.locks.elder_ahead_of(waiter).is_some_and(is_retry);
-        if doomed || thrashing { Duration::ZERO } else { GRACE }
-    }
-
-    /// Has a waiter woken when another unlocks. Meanwhile it waits outside the queue: even one that
-    /// holds nothing can close a cycle, by standing between two others.
-    fn park(&mut self, replication: &Replication, waiter: AttemptId, behind: AttemptId) {
-        let runner = self.branches[&waiter].runner.unwrap_or(replication.me());
-        self.branches.entry(behind).and_modify(|it| it.parked.push((runner.node, waiter)));
-    }
-}
-
-impl Txn {
-    /// Waits for the lock that this branch has just been queued for.
-    pub(crate) async fn wait_for_lock(&self) -> Result<(), Abort> {
-        let me = self.attempt;
-        self.end_crossing()?;
-        let (mut grace, mut ahead) = self.with_primary(|primary, replication| {
-            replication.count("lock wait");
-            self.branch(primary).waiting_since = replication.now();
-            (primary.first_grace(me), primary.locks.first_ahead_of(me))
-        })?;
-        // Whoever waits for one that has not begun also waits for all that it does. So it closes no
-        // cycle, and keeps its place, which a series of changes to the catalog could else take for ever.
-        let is_harmless = self.is_only_here()
-            && self.with_primary(|primary, _| primary.locks.only_wants_catalog(me))?;
-        while !self.is_granted_within(grace).await? {
-            let age_clock = self.shared.state().age_clock();
-            let gives_way = self.with_primary(|primary, replication| {
-                primary.push_past_tardy(replication, me);
-                // A queue that moves is no deadlock, however long it is.
-                let (now, first) = (replication.now(), primary.locks.first_ahead_of(me));
-                let waited = now - self.branch(primary).waiting_since;
-                let moves = std::mem::replace(&mut ahead, first) != first;
-                let is_graced = is_harmless || moves && !grace.is_zero() && waited < LONGEST_GRACE;
-                let elder = || (!is_graced).then(|| primary.locks.elder_ahead_of(me))?;
-                let other = primary.long_runner_ahead_of(me, now, age_clock).or_else(elder);
-                other.map(|other| primary.park(replication, me, other)).is_some()
-            })?;
-            if gives_way {
-                // An attempt that is run from elsewhere notes this when it hears.
-                _ = self.as_lead().with_attempt(|it, _| it.setbacks.gave_way_in = self.here());
-                return Err(Abort::Conflict);
-            }
-            grace = GRACE;
-        }
-        Ok(())
-    }
-
-    async fn is_granted_within(&self, limit: Duration) -> Result<bool, Abort> {
-        let ended = self.shared.within(limit, |state, waker| {
-            let is_waiting = self.in_state(state, |primary, _| {
-                self.branch(primary).waker = Some(waker.clone());
-                primary.locks.wanted_by(self.attempt).is_some()
-            });
-            (is_waiting != Ok(true)).then_some(is_waiting)
-        });
-        Ok(ended.await.transpose()?.is_some())
-    }
-
-    /// Two transactions that each wait in the other's coordinator have *crossed*, as opposite transfers do.
-    /// The younger's coordinator sees that when the elder arrives, a grace and a hop before it would hear.
-    fn end_crossing(&self) -> Result<(), Abort> {
-        let (state, here) = (&mut *self.shared.state(), self.partition());
-        let (age, coordinator, holder) = self.in_state(state, |primary, _| {
-            let holder = primary.locks.all_ahead_of(self.attempt).next();
-            let branch = self.branch(primary);
-            (branch.age, branch.prepares_for, holder)
-        })?;
-        let now = state.now();
-        if let Some((coordinator, holder)) = coordinator.zip(holder)
-            && let Some(other) = state.attempts.get_mut(&holder)
-            && other.trip.strong_count() > 0
-            && other.coordinator == Some(here)
-            && other.awaits(coordinator)
-            && other.age > age
-            && now - other.started_at < CHEAP
+impl State {
+    pub fn start_probe(&mut self, partition: PartitionId, initiator: AttemptId, round: u8) {
+        let number = self.next_number();
+        let Some(primary) = self.primaries.get(&partition) else { return };
+        let Some(branch) = primary.branches.get(&initiator) else { return };
+        let Some(victim) = branch.wait.as_ref().map(|wait| wait.id) else { return };
+        let own = self.attempts.get(&initiator).filter(|_| branch.sender.is_none());
+        // One that holds no lock is in no cycle.
+        if own.is_some_and(|it| it.participants.is_empty())
+            && primary.locks.targets_of(initiator).is_empty()
         {
-            // It starts again at once, at the back of the queue that it is leaving.
-            other.woken = true;
-            state.replication.count("crossing ended");
-            state.abort(holder, Abort::Conflict);
+            return;
         }
-        Ok(())
+        let may_fan_out = round >= ROUND_OF_FULL_FAN_OUT || branch.breadth as usize > FIRST_FAN_OUT;
+        self.on_probe(
+            partition,
+            initiator,
+            Probe { initiator, number, round, may_fan_out, victim },
+        );
+    }
+
+    /// Passes a probe from a branch to the holders that it waits for, if any.
+    pub fn on_probe(&mut self, partition: PartitionId, attempt: AttemptId, mut probe: Probe) {
+        let Some(primary) = self.primaries.get_mut(&partition) else { return };
+        let branch = primary.branches.get_mut(&attempt);
+        let Some(wait) = branch.and_then(|branch| branch.wait.as_mut()) else { return };
+        if wait.probes.len() >= MOST_PROBES_REMEMBERED {
+            wait.probes.clear();
+        }
+        if wait.is_victim || !wait.probes.insert((probe.initiator, probe.number)) {
+            return;
+        }
+        probe.victim = probe.victim.max(wait.id);
+        let replication = &mut self.replication;
+        if primary.locks.holders_blocking(attempt).any(|holder| holder == probe.initiator) {
+            return tell(replication, probe.victim.partition, ToPrimary::Victim(probe.victim));
+        }
+        let fan_out = FIRST_FAN_OUT << probe.round.min(20);
+        for holder in primary.locks.holders_blocking(attempt).take(fan_out) {
+            let branch = &primary.branches[&holder];
+            let node = match (branch.sender, branch.prepared_for()) {
+                (Some(sender), _) => sender.node,
+                (None, Some(decider)) if !self.attempts.contains_key(&holder) => {
+                    replication.route(decider).primary.node
+                }
+                (None, _) => replication.me().node,
+            };
+            replication.send(node, &Message::About(holder, partition, ToCoordinator::Probe(probe)));
+        }
+    }
+
+    /// At an attempt's node: passes a probe to wherever the attempt may be waiting.
+    pub fn forward_probe(&mut self, id: AttemptId, probe: Probe) {
+        let Some(attempt) = self.attempts.get(&id) else { return };
+        let awaited: Vec<PartitionId> = match attempt.phase {
+            Phase::Running if attempt.unanswered > FIRST_FAN_OUT && !probe.may_fan_out => {
+                Vec::new()
+            }
+            Phase::Running => attempt.awaited().collect(),
+            Phase::Delegated(agent) => vec![agent],
+            Phase::Idle | Phase::Aborted(_) => return,
+        };
+        if let Some(coordinator) = attempt.coordinator {
+            self.on_probe(coordinator, id, probe);
+        }
+        for partition in awaited {
+            tell(&mut self.replication, partition, ToPrimary::Probe(id, probe));
+        }
+    }
+
+    pub fn on_victim(&mut self, partition: PartitionId, victim: WaitId) {
+        if let Some(branch) = self.branch(partition, victim.owner.attempt)
+            && let Some(wait) = branch.wait.as_mut().filter(|wait| wait.id == victim)
+        {
+            wait.is_victim = true;
+            branch.wake();
+        }
     }
 }

@@ -1,9 +1,13 @@
+//! A partition's side of transactions: the branches that lock, read and write its rows.
+
 pub mod activity;
+pub mod branch;
 pub mod bulk;
 pub mod deadlock;
-pub mod hot_keys;
 pub mod key_times;
+pub mod lock_wait;
 pub mod lone_read;
+pub mod orphans;
 pub mod primary;
 pub mod snapshot;
 pub mod switchover;

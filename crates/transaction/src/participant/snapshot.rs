@@ -1,55 +1,86 @@
-//! What a long read has pinned.
+//! Snapshot reads, at a participant. `txn::everywhere` has the coordinator's side.
 //!
-//! Once a partition has confirmed a long read's instant, the trees that it pinned are right for
-//! good, whoever leads it later. So the branch leaves its primary and becomes a *view*, which is read
-//! on the node that pinned it. Only the loss of that node ends it. Otherwise any one move would
-//! restart the read, and in a large cluster some partition is always moving.
+//! Once a partition has confirmed a snapshot's instant, the trees that it pinned are right for good,
+//! whoever leads it later. So the branch leaves its primary, and is read on the node that pinned it.
+//! Only the loss of that node ends it. Otherwise any one move would restart the read, and in a large
+//! cluster some partition is always moving.
 
 use rustc_hash::FxHashMap;
 use shardline_replication::PartitionId;
 use shardline_store::{Space, Tree};
 
-use crate::ids::AttemptId;
+use super::branch::{Branch, BranchState};
+use crate::ids::{AttemptId, Key};
+use crate::locks::Target;
 use crate::message::{Message, ToCoordinator};
-use crate::participant::primary::Branch;
-use crate::participant::work::{ASK_RUNNER_AT_LEAST, UNHURRIED};
 use crate::state::State;
-use crate::{Abort, Mode};
+use crate::timeouts::FAILOVER;
+use crate::{Abort, Mode, Txn};
 
-pub(crate) type Views = FxHashMap<(PartitionId, AttemptId), Branch>;
+pub(crate) type Snapshots = FxHashMap<(PartitionId, AttemptId), Branch>;
 
 impl Branch {
-    /// What a frozen branch has of a space. It can neither write nor look beyond what it pinned.
-    pub fn frozen_tree(&self, space: Space, mode: Mode) -> Result<Option<Tree>, Abort> {
-        if !self.frozen {
-            return Ok(None);
-        }
-        let found = self.pinned.iter().find(|(it, _)| *it == space && mode == Mode::Shared);
+    /// What its snapshot has of a space, if it has one. That can be neither written nor extended.
+    pub fn snapshot_of(&self, space: Space, mode: Mode) -> Result<Option<Tree>, Abort> {
+        let BranchState::Snapshot(trees) = &self.state else { return Ok(None) };
+        let found = trees.iter().find(|(it, _)| *it == space && mode == Mode::Shared);
         found.map(|(_, tree)| Some(tree.clone())).ok_or(Abort::Canceled)
     }
 }
 
-impl State {
-    /// Makes a view of a participant's branch, which is frozen and confirmed.
-    pub fn detach(&mut self, partition: PartitionId, attempt: AttemptId) {
-        let primary = self.primaries.get_mut(&partition);
-        let branch = primary.and_then(|primary| primary.branches.remove(&attempt));
-        self.views.extend(branch.map(|branch| ((partition, attempt), branch)));
+impl Txn {
+    /// A snapshot includes the catalog. If no change of that has even prepared here, none has
+    /// committed, and so nothing in these spaces depends on one.
+    pub(crate) async fn lock_for_snapshot(&self, spaces: Vec<Space>) -> Result<(), Abort> {
+        self.lock_all(spaces.into_iter().map(Target::space).collect(), Mode::Shared).await?;
+        self.wait_for_writer(Key::catalog_name()).await?;
+        self.with_primary(|primary, _| {
+            let sequence = primary.branch(self.attempt).catalog_sequence;
+            (primary.catalog.version.sequence() == sequence).then_some(())
+        })?
+        .ok_or(Abort::StaleCatalog)
     }
 
-    /// Asks whether idle views are still wanted, and drops those whose runners are gone.
-    pub fn poll_views(&mut self) {
-        let (now, replication) = (self.now(), &mut self.replication);
-        self.views.retain(|&(partition, attempt), view| {
-            let Some(runner) = view.runner else { return false };
-            if now < view.ask_at + ASK_RUNNER_AT_LEAST + UNHURRIED * view.leeway {
-                // The watch that the last question began may be over before the next.
-                return !replication.is_known_failed(runner, view.since);
+    pub(crate) fn take_snapshot(&self, spaces: Vec<Space>) -> Result<(), Abort> {
+        self.with_primary(|primary, replication| {
+            let (rows, tip) = (primary.rows(replication), primary.tip);
+            let branch = primary.branch(self.attempt);
+            if !matches!(branch.state, BranchState::Active) {
+                return Err(Abort::Diverged);
             }
-            view.ask_at = now;
-            replication
-                .send(runner.node, &Message::About(attempt, partition, ToCoordinator::IsRunning));
-            !replication.is_failed(runner, view.since)
+            let trees = spaces.into_iter().map(|space| (space, rows.tree(space).clone()));
+            (branch.state, branch.seen) = (BranchState::Snapshot(trees.collect()), tip);
+            primary.unlock(replication, self.attempt);
+            Ok(())
+        })?
+    }
+}
+
+impl State {
+    /// Takes a participant's branch from its primary, if it has become a snapshot.
+    pub fn detach_snapshot(&mut self, partition: PartitionId, attempt: AttemptId) {
+        let is_snapshot = |branch: &Branch| matches!(branch.state, BranchState::Snapshot(_));
+        if let Some(primary) = self.primaries.get_mut(&partition)
+            && primary.branches.get(&attempt).is_some_and(is_snapshot)
+        {
+            let branch = primary.branches.remove(&attempt);
+            self.snapshots.extend(branch.map(|branch| ((partition, attempt), branch)));
+        }
+    }
+
+    /// Asks whether idle snapshots are still wanted, and drops those whose readers have failed.
+    pub fn poll_snapshots(&mut self) {
+        let (now, replication) = (self.now(), &mut self.replication);
+        self.snapshots.retain(|&(partition, attempt), branch| {
+            let Some(sender) = branch.sender else { return false };
+            if now < branch.poll_at + FAILOVER + branch.poll_delay(false) {
+                // The watch that the last question began may be over before the next.
+                return !replication.is_known_failed(sender, branch.since);
+            }
+            branch.poll_at = now;
+            let question = Message::About(attempt, partition, ToCoordinator::IsRunning);
+            replication.send(sender.node, &question);
+            !replication.is_failed(sender, branch.since)
         });
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Locks that are not prepared do not survive a change of primary. Most transactions finish in the
 //! moment for which the partition turns new ones away. But one that is long and touches many
-//! partitions would meet some move at every try. So the elder goes first: a move waits for the
+//! partitions would meet some move at every try. So the older goes first: a move waits for the
 //! transactions that began before it was first tried. One that is restarted keeps its age, so neither
 //! can starve the other.
 
@@ -13,11 +13,10 @@ use shardline_replication::{PartitionId, Time};
 use crate::ids::Age;
 use crate::message::{Message, ToCoordinator};
 use crate::state::State;
+use crate::timeouts::GIVE_UP;
 
 /// A transaction that has run for this long may never end, and is not waited for.
 const ENDLESS: Duration = Duration::from_secs(3600);
-/// A move that has not been tried for this long is no longer wanted.
-const FORGOTTEN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 pub(crate) struct WaitingMove {
@@ -27,42 +26,43 @@ pub(crate) struct WaitingMove {
 
 impl State {
     /// Lets each partition that is about to move go as soon as only prepared branches are left.
-    pub fn end_closings(&mut self) {
-        let mut closing = std::mem::take(&mut self.closing);
-        closing.retain(|&partition| {
-            if self.elders_hold_up(partition) {
+    pub fn end_quiescing(&mut self) {
+        let mut quiescing = std::mem::take(&mut self.quiescing);
+        quiescing.retain(|&partition| {
+            if self.waits_for_older(partition) {
                 self.replication.postpone_switchover(partition);
                 return false;
             }
             let Some(primary) = self.primaries.get(&partition) else { return false };
-            let quiet = primary.branches.values().all(|b| b.prepared.is_some() && b.task.is_none());
+            let quiet = primary.branches.values().all(|b| b.is_prepared() && b.task.is_none());
             if quiet {
                 self.replication.end_quiescing(partition);
             }
             !quiet
         });
-        self.closing = closing;
+        self.quiescing = quiescing;
     }
 
-    /// Whether a move should wait. If so, the runners of those that it waits for are told.
-    fn elders_hold_up(&mut self, partition: PartitionId) -> bool {
+    /// Whether a move should wait. If so, the coordinators of those that it waits for are told.
+    fn waits_for_older(&mut self, partition: PartitionId) -> bool {
         let (me, now, age) = (self.replication.me(), self.now(), self.new_age());
         let Some(primary) = self.primaries.get_mut(&partition) else { return false };
-        let earlier = primary.waiting_move.filter(|it| now - it.tried_at < FORGOTTEN);
+        let earlier = primary.waiting_move.filter(|it| now - it.tried_at < GIVE_UP);
         let age = earlier.map_or(age, |it| it.age);
         primary.waiting_move = Some(WaitingMove { age, tried_at: now });
 
-        // A view outlives the move, but not its node, which is about to be stopped if it is drained.
+        // A snapshot outlives the move, but not its node, which is about to be stopped if it is drained.
         let is_leaving = self.replication.is_leaving();
-        let views = self.views.iter().filter(|((of, _), _)| is_leaving && *of == partition);
-        let branches = primary.branches.iter().chain(views.map(|((_, id), view)| (id, view)));
-        let elders = branches.filter(|(_, branch)| {
-            branch.prepared.is_none() && branch.age < age && now - branch.waiting_since < ENDLESS
+        let snapshots = self.snapshots.iter().filter(|((of, _), _)| is_leaving && *of == partition);
+        let branches =
+            primary.branches.iter().chain(snapshots.map(|((_, id), snapshot)| (id, snapshot)));
+        let older = branches.filter(|(_, branch)| {
+            !branch.is_prepared() && branch.age < age && now - branch.began_at < ENDLESS
         });
         let mut is_held_up = false;
-        for (&attempt, branch) in elders {
+        for (&attempt, branch) in older {
             let notice = Message::About(attempt, partition, ToCoordinator::HoldsUpMove);
-            self.replication.send(branch.runner.unwrap_or(me).node, &notice);
+            self.replication.send(branch.sender.unwrap_or(me).node, &notice);
             is_held_up = true;
         }
         is_held_up

@@ -7,15 +7,17 @@ use shardline_store::{Batch, Rows, Space, Tree};
 use smallvec::SmallVec;
 
 use crate::ids::{Key, Row, as_bytes};
-use crate::{CommandId, Engine, FIRST_ENGINE_SPACE, Overwritten};
+use crate::{Claim, CommandId, Engine, FIRST_ENGINE_SPACE, Overwritten};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) enum Change {
     Put(#[serde(with = "as_bytes")] Row),
     Delete,
     /// Deltas to counters, which are added to the row as it is at commit.
-    Add(SmallVec<[(u16, i128); 1]>),
+    Add(Deltas),
 }
+
+pub(crate) type Deltas = SmallVec<[(u16, i128); 1]>;
 
 impl Change {
     pub fn applied_to(&self, row: Option<&[u8]>, engine: &dyn Engine) -> Option<Row> {
@@ -32,6 +34,17 @@ fn add(row: &[u8], deltas: &[(u16, i128)], engine: &dyn Engine) -> Row {
         Row::from_vec(engine.add_to_counter(&row, column, delta))
     };
     deltas.iter().fold(Row::from_slice(row), add_one)
+}
+
+/// Whether claims hold on a row to which nobody else can be adding.
+pub(crate) fn hold_alone(row: &[u8], own: &Deltas, claims: &[Claim], engine: &dyn Engine) -> bool {
+    claims.iter().enumerate().all(|(rank, &Claim { column, min, max, .. })| {
+        let so_far = claims[..=rank].iter().map(|claim| (claim.column, claim.delta));
+        let mut deltas = own.iter().copied().chain(so_far).filter(|&(it, _)| it == column);
+        let value = engine.counter(row, column);
+        let sum = value.and_then(|value| deltas.try_fold(value, |sum, it| sum.checked_add(it.1)));
+        sum.is_some_and(|sum| (min..=max).contains(&sum))
+    })
 }
 
 /// Up to this many changes are searched one by one.
@@ -126,6 +139,36 @@ impl Writes {
             self.index.insert(key.clone(), self.changes.len());
         }
         self.changes.push(Written { key, change, replaces, is_replaced: false, command });
+    }
+
+    /// What it has added to a row's counters, unless it has replaced or deleted the row.
+    pub fn deltas(&self, key: &Key) -> Option<Deltas> {
+        match self.get(key) {
+            None => Some(Deltas::new()),
+            Some(Change::Add(deltas)) => Some(deltas.clone()),
+            Some(Change::Put(_) | Change::Delete) => None,
+        }
+    }
+
+    /// Adds the claims to the row's `deltas`.
+    pub fn add(&mut self, command: CommandId, key: Key, mut deltas: Deltas, claims: &[Claim]) {
+        // One sum a column: every change is kept and prepared, so a list would grow quadratically.
+        for claim in claims.iter().filter(|claim| claim.delta != 0) {
+            match deltas.iter_mut().find(|(column, _)| *column == claim.column) {
+                Some((_, sum)) => *sum += claim.delta,
+                None => deltas.push((claim.column, claim.delta)),
+            }
+        }
+        if !deltas.is_empty() {
+            self.set_by(command, key, Change::Add(deltas));
+        }
+    }
+
+    /// Leaves a key out of the commit.
+    pub fn discard(&mut self, key: &Key) {
+        if let Some(at) = self.position(key) {
+            self.changes[at].is_replaced = true;
+        }
     }
 
     pub fn latest_command(&self) -> CommandId {

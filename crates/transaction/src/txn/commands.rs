@@ -59,20 +59,15 @@ impl Txn {
                 CommandId(attempt.commands * COORDINATOR_STRIDE + 1)
             });
         }
-        let latest = self.with_branch(|branch| branch.writes.latest_command())?;
+        let latest = self.with_writes(|writes| writes.latest_command())?;
         Ok(CommandId(latest.max(self.command()).without_snapshot().0 + 1))
     }
 
     /// For a key that has just been read: `None` unless the current command's snapshot differs.
     pub fn overwritten(&self, space: Space, key: &[u8]) -> Option<Overwritten> {
         let command = Some(self.command()).filter(|command| command.has_snapshot())?;
-        let state = &mut *self.shared.state();
-        let engine = state.engine.clone();
-        let found = self.in_state(state, |primary, replication| {
-            let rows = primary.rows(replication);
-            self.branch(primary).writes.before(command, rows, &Key::new(space, key), &*engine)
-        });
-        found.ok()?
+        let key = Key::new(space, key);
+        self.with_rows(|writes, rows, engine| writes.before(command, rows, &key, engine)).ok()?
     }
 
     /// Takes a tree that `scan` has just given back to the current command's snapshot.
@@ -81,7 +76,7 @@ impl Txn {
             return;
         }
         let (from, to) = (Key::new(space, from), Key::end(space, to));
-        let keys = self.with_branch(|branch| branch.writes.keys_in(&from, &to).cloned().collect());
+        let keys = self.with_writes(|writes| writes.keys_in(&from, &to).cloned().collect());
         let keys: Vec<Key> = keys.unwrap_or_default();
         for key in keys {
             match self.overwritten(space, key.bytes()).map(|overwritten| overwritten.row) {

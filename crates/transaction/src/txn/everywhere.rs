@@ -1,108 +1,105 @@
-//! Taking locks in every partition, as a long read or a change of the catalog does.
+//! Taking locks in every partition, as a snapshot or a change of the catalog does.
 //!
-//! The whole cluster queues behind the locks that it has, while it waits for the rest. So it waits
-//! only when that is likely to be short. A transaction that has run for long will probably go on
-//! for long, and is waited for outside the queues, with nothing held. Each later try begins in the
-//! one partition where the last gave way, so the others are not disturbed until the way is clear.
+//! The whole cluster queues behind the locks that it has, while it waits for the rest. So if those
+//! do not come soon, it gives back what it has, waits for the stragglers with nothing held, and tries
+//! again. Each try may take twice as long, or transactions that always overlap would starve it.
 
 use std::time::Duration;
 
-use shardline_replication::{PartitionId, Time};
+use shardline_replication::PartitionId;
+use shardline_store::Space;
 
-use crate::ids::AttemptId;
-use crate::message::{Finish, Op};
-use crate::participant::primary::Primary;
-use crate::{Abort, Txn};
-
-/// The time allowed grows with the cluster, and doubles with each try that ran out of it.
-const PATIENCE_A_PARTITION: Duration = Duration::from_micros(30);
-const PATIENCE_A_TRY: Duration = Duration::from_millis(40);
-/// What counts as long grows with the wait, or transactions that always overlap would starve it.
-const LONG: Duration = Duration::from_millis(250);
-const LONG_GROWS_SLOWER_BY: u32 = 16;
-const LONGEST: Duration = Duration::from_secs(2);
-
-/// What a transaction's earlier attempts have run into.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Setbacks {
-    /// How many ran out of time for their locks in every partition.
-    timeouts: u32,
-    pub gave_way_in: Option<PartitionId>,
-}
-
-impl Primary {
-    /// The longest-running transaction ahead of a waiter that holds up everybody, if it is long.
-    pub fn long_runner_ahead_of(
-        &self,
-        waiter: AttemptId,
-        now: Time,
-        age_clock: u64,
-    ) -> Option<AttemptId> {
-        // On a first try, whatever is long is older too. A block has no second try to wait for.
-        let branch = Some(&self.branches[&waiter]).filter(|it| it.holds_up_all && it.retried)?;
-        let long = LONGEST.min(LONG + branch.age.elapsed(age_clock) / LONG_GROWS_SLOWER_BY);
-        let ahead = self.locks.all_ahead_of(waiter).map(|id| (self.branches[&id].began_at, id));
-        ahead.min().filter(|&(began_at, _)| now - began_at > long).map(|(_, id)| id)
-    }
-}
+use crate::message::{Finish, HotRows, Op};
+use crate::timeouts::{FAILOVER, POLL, commit_time, fan_out};
+use crate::{Abort, Halt, Txn};
 
 impl Txn {
-    /// Does an op that takes locks in every partition, and lets go of all if they do not come soon.
-    pub(crate) async fn lock_everywhere(&self, op: Op, patience: Duration) -> Result<(), Abort> {
-        let Setbacks { timeouts, gave_way_in } = self.with_attempt(|it, _| it.setbacks)?;
-        let extension = LONGEST.min(PATIENCE_A_TRY * (2u32.saturating_pow(timeouts) - 1));
-        let limit = patience + PATIENCE_A_PARTITION * self.partition_count() + extension;
-        let others =
-            (0..self.partition_count()).map(PartitionId).filter(|&it| Some(it) != gave_way_in);
-        let locking = async {
-            if let Some(first) = gave_way_in {
-                let asking = self.do_in([first].into_iter(), op.clone(), Finish::Nothing);
-                if let Err(why) = self.shared.timeout(limit, asking).await? {
-                    return Some(Err(why));
-                }
-            }
-            self.shared.timeout(limit, self.do_in(others, op, Finish::Nothing)).await
-        };
-        if let Some(result) = locking.await {
-            return result;
-        }
-        self.shared.state().replication.count("locks everywhere given up");
-        // It has given way to nobody, so nobody will wake it.
-        let failing = self.with_attempt(|attempt, replication| {
-            (attempt.setbacks.timeouts, attempt.woken) = (timeouts + 1, true);
-            attempt.faltering_participant(replication)
+    /// For a long read in a transaction that writes nothing: pins these spaces in every partition at
+    /// one instant. From then on no locks are taken, and to write or read another space aborts.
+    pub async fn freeze(&self, spaces: &[Space]) -> Result<(), Abort> {
+        let must_keep_locks = self.with_attempt(|attempt, _| {
+            // A prepare record lists its branch's locks, so they may not be let go before it is.
+            let wrote = attempt.participants.values().any(|p| p.wrote || p.prepared_early);
+            attempt.is_snapshot || wrote || attempt.catalog.is_changed() || attempt.deferred > 0
         })?;
-        // A partition that is failing over says when it is back, and a long rest could outlast that.
-        let (why, rest) = match failing {
-            Some(partition) => (Abort::Lost(partition), PATIENCE_A_TRY),
-            None => (Abort::Conflict, PATIENCE_A_TRY + extension / 2),
-        };
-        self.shared.state().abort(self.attempt, why);
-        self.shared.sleep(rest).await;
-        Err(why)
+        if must_keep_locks
+            || self.rerun.is_some()
+            || self.here().is_some()
+                && (self.is_speculative()? || !self.with_writes(|it| it.is_empty())?)
+        {
+            return Ok(());
+        }
+        self.lock_everywhere(Op::LockForSnapshot(spaces.to_vec())).await?;
+        // Each partition confirms only now that all the locks are held, which fixes the instant.
+        let snapshot = Op::Snapshot(spaces.to_vec());
+        self.send_everywhere(&snapshot, Finish::Confirm)?;
+        if self.here().is_some() {
+            self.do_here(snapshot).await?;
+            self.finish(Finish::Confirm).await?;
+        }
+        self.all_answered().await?;
+        self.with_attempt(|attempt, replication| {
+            replication.count("snapshot");
+            attempt.become_snapshot();
+        })
     }
 
-    /// Does an op in many partitions at once.
-    pub(crate) async fn do_in(
-        &self,
-        partitions: impl Iterator<Item = PartitionId>,
-        op: Op,
-        finish: Finish,
-    ) -> Result<(), Abort> {
-        self.with_attempt(|attempt, replication| {
+    /// Does an op that `Op::Unlock` undoes.
+    pub(crate) async fn lock_everywhere(&self, op: Op) -> Result<(), Abort> {
+        self.all_answered().await?;
+        let mut limit = self.with_attempt(|attempt, replication| {
+            (attempt.policy.is_cheap_to_retry, attempt.policy.hot_rows) = (false, HotRows::Lock);
+            POLL + commit_time(replication) + fan_out(replication.partition_count() as usize) / 2
+        })?;
+        loop {
             // Locking what can be reached, only to wait for the rest, would stall everybody.
-            let mut all = (0..replication.partition_count()).map(PartitionId);
-            if let Some(away) = all.find(|&it| replication.is_primary_unreachable(it)) {
-                return Err(Abort::Lost(away));
+            self.with_attempt(|_, replication| {
+                let mut all = (0..replication.partition_count()).map(PartitionId);
+                all.find(|&it| replication.is_primary_unreachable(it))
+                    .map_or(Ok(()), |it| Err(Abort::Lost(it)))
+            })??;
+            if self.here().is_some() {
+                self.with_branch(|branch| branch.policy.is_cheap_to_retry = false)?;
+                self.do_here(op.clone()).await?;
             }
-            partitions.for_each(|partition| attempt.queue(partition, op.clone()));
-            attempt.send_to(replication, finish, |_, participant| !participant.unsent.is_empty());
-            Ok(())
-        })??;
-        if self.here().is_some() {
-            self.catch_up().await?;
-            self.finish(finish).await?;
+            self.send_everywhere(&op, Finish::Nothing)?;
+            let is_complete =
+                self.shared.timeout(limit, self.all_answered()).await.transpose()?.is_some();
+            if is_complete && self.with_attempt(|attempt, _| attempt.stale_catalog.is_none())? {
+                return Ok(());
+            }
+            self.unlock_everywhere().await?;
+            if self.with_attempt(|attempt, _| attempt.stale_catalog.is_some())? {
+                return Err(Abort::StaleCatalog);
+            }
+            self.shared.state().replication.count("locks_everywhere_given_back");
+            // So that those who have queued meanwhile get through.
+            self.sleep(limit / 2).await?;
+            limit = Duration::min(2 * limit, 2 * FAILOVER);
         }
+    }
+
+    /// Each partition's unlocking is queued behind its locking, and so follows it at once.
+    async fn unlock_everywhere(&self) -> Result<(), Abort> {
+        if self.here().is_some() {
+            self.do_here(Op::Unlock).await?;
+        }
+        self.send_everywhere(&Op::Unlock, Finish::Nothing)?;
         self.all_answered().await
+    }
+
+    async fn do_here(&self, op: Op) -> Result<(), Abort> {
+        match self.do_op(self.partition(), op).await {
+            Err(Halt::Abort(abort)) => Err(abort),
+            Ok(_) | Err(Halt::Error(_)) => Ok(()),
+        }
+    }
+
+    fn send_everywhere(&self, op: &Op, finish: Finish) -> Result<(), Abort> {
+        self.with_attempt(|attempt, replication| {
+            let all = (0..replication.partition_count()).map(PartitionId);
+            all.filter(|&it| Some(it) != self.here()).for_each(|it| attempt.queue(it, op.clone()));
+            attempt.send_to(replication, finish, |_, _| true);
+        })
     }
 }

@@ -1,4 +1,220 @@
+//! A job's handle on its transaction.
+
 pub mod calls;
 pub mod commands;
+pub mod counters;
 pub mod everywhere;
 pub mod rows;
+pub mod savepoint;
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shardline_replication::{PartitionId, Placement, Replication, Status};
+use shardline_store::Rows;
+
+use crate::catalog::Catalog;
+use crate::coordinator::attempt::Attempt;
+use crate::ids::AttemptId;
+use crate::last_agent::rerun::Rerun;
+use crate::participant::branch::Branch;
+use crate::participant::primary::Primary;
+use crate::participant::writes::Writes;
+use crate::state::{Shared, State};
+use crate::timeouts::POLL;
+use crate::{Abort, Activity, CommandId, Engine, Halt, Task};
+
+/// A job's handle on its transaction. Cheap to clone.
+#[derive(Clone)]
+pub struct Txn {
+    pub(crate) shared: Shared,
+    pub(crate) attempt: AttemptId,
+    here: Option<PartitionId>,
+    /// Whether this is the attempt's own job, rather than a piece that was sent on.
+    pub(crate) leads: bool,
+    pub(crate) catalog: Rc<Catalog>,
+    /// For work that was sent on, the task's own number; see `Branch::task`.
+    pub(crate) task: Option<u64>,
+    /// In a last agent's run.
+    pub(crate) rerun: Option<Rc<Rerun>>,
+    pub(crate) command: Cell<CommandId>,
+    pub(crate) lock_timeout: Cell<Option<Duration>>,
+}
+
+impl Txn {
+    pub(crate) fn new(
+        shared: &Shared,
+        attempt: AttemptId,
+        here: Option<PartitionId>,
+        leads: bool,
+    ) -> Txn {
+        let (catalog, shared) = (shared.state().catalogs.latest.clone(), shared.clone());
+        let (task, rerun, command, lock_timeout) = Default::default();
+        Txn { shared, attempt, here, leads, catalog, task, rerun, command, lock_timeout }
+    }
+
+    /// The partition whose rows this job can reach directly. None in an interactive transaction.
+    pub fn here(&self) -> Option<PartitionId> {
+        self.here
+    }
+
+    pub(crate) fn partition(&self) -> PartitionId {
+        self.here.expect("an interactive transaction reaches rows only by calls")
+    }
+
+    pub fn partition_count(&self) -> u32 {
+        self.shared.state().replication.partition_count()
+    }
+
+    /// Limits each of this job's later waits for a lock, and returns the limit so far. A job that it
+    /// sends on starts with none.
+    pub fn set_lock_timeout(&self, timeout: Option<Duration>) -> Option<Duration> {
+        self.lock_timeout.replace(timeout)
+    }
+
+    /// A handle that can reach only this partition.
+    pub(crate) fn piece(&self) -> Txn {
+        let (command, lock_timeout) = Default::default();
+        Txn { leads: false, catalog: self.catalog(), command, lock_timeout, ..self.clone() }
+    }
+
+    /// For a last agent: the same handle, in another partition.
+    pub(crate) fn at(&self, partition: PartitionId) -> Txn {
+        Txn { here: Some(partition), ..self.clone() }
+    }
+
+    /// For a piece that runs at its attempt's coordinator: a handle on the whole attempt.
+    pub(crate) fn as_lead(&self) -> Txn {
+        Txn { leads: true, ..self.clone() }
+    }
+
+    pub(crate) fn run_piece(&self, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
+        let engine = self.shared.state().engine.clone();
+        engine.run(self.piece(), job)
+    }
+
+    /// Runs `act` if the attempt is still under way.
+    pub(crate) fn with_attempt<T>(
+        &self,
+        act: impl FnOnce(&mut Attempt, &mut Replication) -> T,
+    ) -> Result<T, Abort> {
+        let state = &mut *self.shared.state();
+        if let Some(rerun) = self.rerun.as_ref().filter(|_| self.leads) {
+            return Ok(act(&mut rerun.attempt.borrow_mut(), &mut state.replication));
+        }
+        let attempt = state.attempts.get_mut(&self.attempt).filter(|_| self.leads);
+        let attempt = attempt.ok_or(Abort::Canceled)?;
+        attempt.check_alive().map(|()| act(attempt, &mut state.replication))
+    }
+
+    /// The partition of its real branch: in a last agent's run, the agent's.
+    fn branch_partition(&self) -> PartitionId {
+        self.rerun.as_ref().map_or_else(|| self.partition(), |rerun| rerun.agent)
+    }
+
+    /// Why the branch is gone.
+    fn loss(&self, state: &State) -> Abort {
+        let aborted = state.attempts.get(&self.attempt).and_then(|it| it.check_alive().err());
+        aborted.unwrap_or(Abort::Lost(self.branch_partition()))
+    }
+
+    /// Runs `act` if this attempt still has its branch.
+    pub(crate) fn with_primary<T>(
+        &self,
+        act: impl FnOnce(&mut Primary, &mut Replication) -> T,
+    ) -> Result<T, Abort> {
+        self.in_state(&mut self.shared.state(), act)
+    }
+
+    pub(crate) fn in_state<T>(
+        &self,
+        state: &mut State,
+        act: impl FnOnce(&mut Primary, &mut Replication) -> T,
+    ) -> Result<T, Abort> {
+        let is_own = |branch: &Branch| branch.task == self.task;
+        match state.primaries.get_mut(&self.branch_partition()) {
+            Some(primary) if primary.branches.get(&self.attempt).is_some_and(is_own) => {
+                Ok(act(primary, &mut state.replication))
+            }
+            _ => Err(self.loss(state)),
+        }
+    }
+
+    /// The same, for what a snapshot can do as well.
+    pub(crate) fn with_branch<T>(&self, act: impl FnOnce(&mut Branch) -> T) -> Result<T, Abort> {
+        let state = &mut *self.shared.state();
+        match state.branch(self.branch_partition(), self.attempt).filter(|it| it.task == self.task)
+        {
+            Some(branch) => Ok(act(branch)),
+            None => Err(self.loss(state)),
+        }
+    }
+
+    /// Runs `act` on this job's writes, be they a branch's or a shadow's.
+    pub(crate) fn with_writes<T>(&self, act: impl FnOnce(&mut Writes) -> T) -> Result<T, Abort> {
+        match self.is_shadow() {
+            true => self.with_shadow(|shadow| act(&mut shadow.writes)),
+            false => self.with_branch(|branch| act(&mut branch.writes)),
+        }
+    }
+
+    /// The same, with the committed rows beneath them.
+    pub(crate) fn with_rows<T>(
+        &self,
+        act: impl FnOnce(&Writes, &Rows, &dyn Engine) -> T,
+    ) -> Result<T, Abort> {
+        let state = &mut *self.shared.state();
+        let engine = state.engine.clone();
+        match self.is_shadow() {
+            true => self.with_shadow(|shadow| act(&shadow.writes, &shadow.rows, &*engine)),
+            false => self.in_state(state, |primary, replication| {
+                act(&primary.branches[&self.attempt].writes, primary.rows(replication), &*engine)
+            }),
+        }
+    }
+
+    /// Lets the node's other work run. A long job calls it about every 100 microseconds.
+    pub async fn pause(&self) -> Result<(), Abort> {
+        self.rest(Duration::ZERO).await
+    }
+
+    /// The same, for at least a short while.
+    pub async fn rest(&self, span: Duration) -> Result<(), Abort> {
+        self.shared.rest(span).await;
+        match self.here {
+            Some(_) => self.with_branch(|_| ()),
+            None => self.with_attempt(|_, _| ()),
+        }
+    }
+
+    /// Waits for a while, with its locks held. It wakes often, to see whether it is still wanted.
+    pub async fn sleep(&self, mut span: Duration) -> Result<(), Abort> {
+        while !span.is_zero() {
+            let nap = span.min(POLL);
+            self.rest(nap).await?;
+            span -= nap;
+        }
+        Ok(())
+    }
+
+    /// Whether the node is at its memory limit, so that the job should not add rows.
+    pub fn memory_is_short(&self) -> bool {
+        self.shared.state().memory_is_short
+    }
+
+    /// For system views: this node's status, the directory, and what is going on in `here()`.
+    pub fn status(&self) -> Status {
+        self.shared.state().replication.status()
+    }
+
+    pub fn placements(&self) -> Vec<Placement> {
+        self.shared.state().replication.placements()
+    }
+
+    pub fn activity(&self) -> Activity {
+        let state = self.shared.state();
+        let primary = self.here.and_then(|here| state.primaries.get(&here));
+        primary.map(|primary| primary.activity(state.now())).unwrap_or_default()
+    }
+}

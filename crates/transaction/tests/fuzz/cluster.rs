@@ -32,7 +32,8 @@ fn profile(rank: usize) -> Profile {
 impl Process {
     pub fn start(rank: usize, log: Vec<Vec<u8>>, rng: &mut Rng) -> Result<Process, Malformed> {
         let config = Config::new(profile(rank), Incarnation(rng.u64(..)));
-        let config = Config { checkpoint_bytes: 50_000, chunk_bytes: 50, crowd: 1, ..config };
+        let config =
+            Config { checkpoint_bytes: 50_000, chunk_bytes: 50, hot_conflicts: 1, ..config };
         let mut recovery = Replay::default();
         log.iter().try_for_each(|write| recovery.replay(write))?;
         let node = Node::new(config, recovery, Rc::new(AnyBytes), Time(0));

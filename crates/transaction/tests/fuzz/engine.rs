@@ -42,7 +42,7 @@ async fn lead(txn: &Txn, job: &[u8]) -> Result<(), Halt> {
             3 => {
                 let mut changes = Batch::new();
                 changes.put(SPACE, &[key], &[verb]);
-                txn.change_catalog(changes, &[]).await?;
+                txn.change_schema(changes, &[], Default::default()).await?;
             }
             4..7 => _ = txn.reserve(key.into(), 1).await?,
             7..10 => txn.roll_back(&Default::default()),

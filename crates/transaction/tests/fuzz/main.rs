@@ -116,7 +116,7 @@ fn the_clusters_do_what_is_to_be_damaged() {
     let processes = clusters.flat_map(|cluster| cluster.processes);
     let happened: Vec<_> = processes.flat_map(|it| it.node.counts().into_keys()).collect();
     let wanted = ["failover", "recovery", "snapshot_installed", "checkpoint", "message_relayed"];
-    let transactions = ["commit across partitions", "long read", "catalog fetched"];
+    let transactions = ["commit_across_partitions", "snapshot", "catalog_fetched"];
     for what in wanted.into_iter().chain(transactions) {
         assert!(happened.contains(&what), "{what} never happened");
     }

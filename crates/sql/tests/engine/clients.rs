@@ -14,7 +14,7 @@ pub fn submit(node: &TestNode, text: &str) -> Request {
 }
 
 /// Clients that each send another statement as soon as the last has ended.
-pub struct Crowd<'a> {
+pub struct Clients<'a> {
     node: &'a TestNode,
     statement: &'a dyn Fn(u64) -> String,
     requests: Vec<Request>,
@@ -23,15 +23,15 @@ pub struct Crowd<'a> {
     pub failures: u32,
 }
 
-impl<'a> Crowd<'a> {
+impl<'a> Clients<'a> {
     pub fn new(
         node: &'a TestNode,
         clients: usize,
         statement: &'a dyn Fn(u64) -> String,
-    ) -> Crowd<'a> {
+    ) -> Clients<'a> {
         let sent = clients as u64;
         let requests = (0..sent).map(|number| submit(node, &statement(number))).collect();
-        Crowd { node, statement, requests, sent, commits: 0, failures: 0 }
+        Clients { node, statement, requests, sent, commits: 0, failures: 0 }
     }
 
     /// Goes on until the future is ready, or the time is over.
@@ -53,7 +53,7 @@ impl<'a> Crowd<'a> {
         node.wait_at_most(limit, clients)
     }
 
-    /// Over one span, after another in which the nodes get to see the crowd.
+    /// Over one span, after another in which the nodes get to find the hot rows.
     pub fn commits_a_round_trip(&mut self, span: Duration) -> f64 {
         self.until(span, std::future::pending::<()>());
         self.commits = 0;

@@ -1,0 +1,130 @@
+//! Changes of the schema and of reference tables hold up only those who need what they change.
+
+use std::time::Duration;
+
+use shardline_transaction::{Failure, Interactive};
+
+use crate::clients::submit;
+use crate::node::{TestNode, reply};
+
+/// Longer than any statement here takes, in the nodes' own time, unless it waits for a lock.
+const A_WHILE: Duration = Duration::from_millis(60);
+
+fn shop() -> TestNode {
+    let node = TestNode::with_peers(8, 2);
+    let setup = "
+        CREATE TABLE a (id int PRIMARY KEY, n int);  INSERT INTO a VALUES (1, 0), (2, 0);
+        CREATE TABLE b (id int PRIMARY KEY, n int);  INSERT INTO b VALUES (1, 0);
+        CREATE TABLE rates (id int PRIMARY KEY, rate int);  SELECT create_reference_table('rates');
+        INSERT INTO rates VALUES (1, 10), (2, 20);
+        CREATE SEQUENCE numbers;
+        CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'";
+    assert_eq!(node.run(setup).error, None);
+    node
+}
+
+fn open(node: &TestNode, text: &str) -> Interactive {
+    let mut transaction = node.node.client().begin(None);
+    assert_eq!(node.wait(node.step(&mut transaction, text)).error, None, "{text}");
+    transaction
+}
+
+fn value(node: &TestNode, transaction: &mut Interactive, text: &str) -> i64 {
+    let reply = node.wait(node.step(transaction, text));
+    assert_eq!(reply.error, None, "{text}");
+    reply.outcomes[0].rows[0][0].as_int().unwrap()
+}
+
+fn goes_through(node: &TestNode, text: &str) -> bool {
+    let result = node.wait_at_most(A_WHILE, submit(node, text));
+    result.map(|result| assert_eq!(reply(result).error, None, "{text}")).is_some()
+}
+
+#[test]
+fn an_open_transaction_holds_up_only_changes_to_what_it_uses() {
+    let node = shop();
+    let mut idle =
+        open(&node, "UPDATE a SET n = 1 WHERE id = 1; SELECT rate FROM rates WHERE id = 1");
+    let changes = [
+        "ALTER TABLE b ADD note text",
+        "CREATE TABLE c (id int PRIMARY KEY)",
+        "CREATE ROLE gate",
+        "GRANT SELECT ON a TO gate",
+        "UPDATE rates SET rate = 21 WHERE id = 2",
+        "CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 2'",
+    ];
+    changes.into_iter().for_each(|change| assert!(goes_through(&node, change), "{change}"));
+    assert!(!goes_through(&node, "UPDATE rates SET rate = 11 WHERE id = 1"));
+    assert!(!goes_through(&node, "ALTER TABLE a ADD note text"));
+    // Its next statements see them all, and it keeps its writes.
+    assert_eq!(value(&node, &mut idle, "SELECT f()"), 2);
+    assert_eq!(value(&node, &mut idle, "SELECT count(note) FROM b"), 0);
+    assert_eq!(value(&node, &mut idle, "SELECT sum(rate) FROM rates"), 31);
+    node.wait(idle.commit()).unwrap();
+    assert_eq!(node.run("SELECT n FROM a WHERE id = 1").outcomes[0].rows, [[1.into()]]);
+}
+
+#[test]
+fn an_open_change_holds_up_no_reader_or_writer() {
+    let node = shop();
+    let change = open(&node, "CREATE TABLE c (id int PRIMARY KEY); ALTER TABLE a ADD note text");
+    assert!(goes_through(&node, "UPDATE a SET n = n + 1 WHERE id = 1"));
+    assert!(goes_through(&node, "UPDATE rates SET rate = 21 WHERE id = 2"));
+    node.wait(change.commit()).unwrap();
+    let all = "SELECT n + rate + (SELECT count(*) FROM c) FROM a, rates WHERE a.id = 1 AND rates.id = 2 AND note IS NULL";
+    assert_eq!(node.run(all).outcomes[0].rows, [[22.into()]]);
+}
+
+#[test]
+fn a_change_that_waits_for_long_transactions_lets_others_by() {
+    let node = shop();
+    let older = open(&node, "UPDATE a SET n = n + 1 WHERE id = 1");
+    let mut change = submit(&node, "ALTER TABLE a ADD note text");
+    node.idle(4 * A_WHILE);
+    let younger = open(&node, "UPDATE a SET n = n + 1 WHERE id = 1");
+    node.idle(4 * A_WHILE);
+    drop(older);
+    for id in 10..200 {
+        let insert = submit(&node, &format!("INSERT INTO a VALUES ({id}, 0)"));
+        assert!(node.wait_at_most(2 * A_WHILE, insert).is_some(), "{id}");
+        assert!(node.wait_at_most(A_WHILE / 10, &mut change).is_none());
+    }
+    drop(younger);
+    assert_eq!(reply(node.wait(change)).error, None);
+}
+
+#[test]
+fn a_writer_that_was_planned_earlier_obeys_a_new_index() {
+    let node = shop();
+    let mut writer = open(&node, "SELECT n FROM b WHERE id = 1");
+    assert!(goes_through(&node, "UPDATE a SET n = id"));
+    let index = open(&node, "CREATE UNIQUE INDEX ON a (n)");
+    let mut insert = Box::pin(node.step(&mut writer, "INSERT INTO a VALUES (3, 1)"));
+    assert!(node.wait_at_most(A_WHILE, &mut insert).is_none());
+    let (commit, insert) = node.wait(futures::future::join(index.commit(), insert));
+    commit.unwrap();
+    assert_eq!(insert.error.unwrap().code.as_str(), "23505");
+}
+
+#[test]
+fn taking_rights_away_does_not_wait_for_an_open_change() {
+    let node = shop();
+    assert_eq!(node.run("CREATE USER gate").error, None);
+    let change = open(&node, "CREATE TABLE c (id int PRIMARY KEY)");
+    let revocation =
+        node.wait_at_most(Duration::from_secs(1), submit(&node, "ALTER ROLE gate NOLOGIN"));
+    assert_eq!(reply(revocation.unwrap()).error, None);
+    assert!(matches!(node.wait(change.commit()), Err(Failure::Aborted(_))));
+}
+
+#[test]
+fn a_sequence_that_is_being_altered_gives_no_number_twice() {
+    let node = shop();
+    let next = || submit(&node, "SELECT nextval('numbers')");
+    assert_eq!(reply(node.wait(next())).outcomes[0].rows, [[1.into()]]);
+    let change = open(&node, "ALTER SEQUENCE numbers INCREMENT 10");
+    let mut waiting = next();
+    assert!(node.wait_at_most(A_WHILE, &mut waiting).is_none());
+    node.wait(change.commit()).unwrap();
+    assert_eq!(reply(node.wait(waiting)).outcomes[0].rows, [[11.into()]]);
+}

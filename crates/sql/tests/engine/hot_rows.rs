@@ -1,0 +1,151 @@
+//! Hot rows whose updates do not commute, under many clients and with delays between the nodes.
+//!
+//! Time is the nodes' own, so a rate is exact. A row that is locked through two-phase commit allows
+//! one commit in two round trips.
+
+use std::time::Duration;
+
+use crate::clients::{Clients, submit};
+use crate::node::{TestNode, reply};
+use crate::round_trips::{cluster, cluster_at};
+
+const CLIENTS: usize = 128;
+const SPAN: Duration = Duration::from_millis(200);
+/// More than any wallet has.
+const TOO_MUCH: u64 = 1_000_000_000;
+
+const LEDGER: &str = "
+    CREATE TABLE pots (id int PRIMARY KEY, balance bigint CHECK (balance >= 0), version bigint);
+    CREATE TABLE people (id int PRIMARY KEY, balance bigint);
+    CREATE TABLE log (id bigint PRIMARY KEY, pot int, version bigint, balance bigint, amount bigint);
+    CREATE TABLE lines (pot int, version bigint, PRIMARY KEY (pot, version));
+    CREATE TABLE drawn (id bigserial PRIMARY KEY, token uuid UNIQUE, version bigint);
+    CREATE TABLE numbered (version bigint PRIMARY KEY);
+    INSERT INTO pots SELECT generate_series(1, 8), 1000000, 0;
+    INSERT INTO people SELECT generate_series(0, 999), 0;
+    CREATE FUNCTION post(p int, request bigint, x bigint) RETURNS bigint LANGUAGE plpgsql AS $$
+    DECLARE v bigint; b bigint;
+    BEGIN
+        UPDATE pots SET balance = balance + x, version = version + 1 WHERE id = p
+        RETURNING version, balance INTO v, b;
+        INSERT INTO log VALUES (request, p, v, b, x);
+        RETURN v;
+    END $$;
+    CREATE FUNCTION charge(person int, x bigint) RETURNS bigint LANGUAGE sql AS
+        'UPDATE people SET balance = balance - x WHERE id = person RETURNING balance'";
+
+/// Every pot's log is one unbroken chain that ends at its balance, and no money is made or lost.
+const BOOKS: &str = "
+    SELECT count(*) FROM (
+        SELECT FROM (SELECT *, lag(balance, 1, 1000000) OVER w AS before, row_number() OVER w AS rank
+                       FROM log WINDOW w AS (PARTITION BY pot ORDER BY version)) l
+         WHERE balance <> before + amount OR version <> rank
+        UNION ALL SELECT FROM pots p WHERE version <> (SELECT count(*) FROM log WHERE pot = p.id)
+        UNION ALL SELECT WHERE (SELECT sum(balance) FROM pots) + (SELECT sum(balance) FROM people) <> 8000000
+    ) wrong";
+
+/// Runs a function with this body, whose argument `n` differs each time, and checks the books.
+fn commits_a_round_trip(body: &str) -> f64 {
+    let node = TestNode::with_peers(32, 3);
+    let function = format!(
+        "CREATE FUNCTION work(n bigint) RETURNS void LANGUAGE plpgsql AS $$
+         DECLARE v bigint; me int := n % 1000; BEGIN {body}; END $$"
+    );
+    [LEDGER, &function].into_iter().for_each(|text| assert_eq!(node.run(text).error, None));
+    let mut clients = Clients::new(&node, CLIENTS, &|number| format!("SELECT work({number})"));
+    let rate = clients.commits_a_round_trip(SPAN);
+    assert_eq!(clients.failures > 0, body.contains("RAISE"), "{body}");
+    let books = clients.until(100 * SPAN, submit(&node, BOOKS)).expect("the report starved");
+    assert_eq!(reply(books).outcomes[0].rows, [[0.into()]], "{body}");
+    rate
+}
+
+#[test]
+fn a_hot_row_is_fast_wherever_it_is_touched_and_whatever_its_value_decides() {
+    let bodies = [
+        "v := post(1, n, 5); v := charge(me, 5)",
+        "v := charge(me, 2); v := post(1, n, 5); v := charge((me + 500) % 1000, 3)",
+        "v := charge(me, 5); v := post(1, n, 5)",
+        // An amount that goes to another shard, where escrow would serve.
+        "SELECT 1 + version % 7 INTO v FROM pots WHERE id = 1 FOR UPDATE; PERFORM post(1, n, v);
+         UPDATE people SET balance = balance - v WHERE id = me",
+        "v := post(1, n, 5); IF v % 2 = 0 THEN v := charge(me, 5); ELSE v := charge(me, 2); v := charge(me, 3); END IF",
+        "v := charge(me, 5); v := post(1, n, 5); INSERT INTO lines VALUES (1, v)",
+        "v := charge(me, 5); v := post(1, n, 5); INSERT INTO drawn (token, version) VALUES (gen_random_uuid(), v)",
+        "v := charge(me, 5); v := post(1, n, 5); IF v % 100 = 0 AND n % 2 = 0 THEN RAISE 'no'; END IF",
+        "v := charge(me, 5); BEGIN v := post(1, -n - 1, -9000000); EXCEPTION WHEN check_violation THEN
+         v := post(1, n, 5); END",
+        // The hot row moves on.
+        "v := charge(me, 5); v := post((1 + n / 1500 % 8)::int, n, 5)",
+    ];
+    for body in bodies {
+        let rate = commits_a_round_trip(body);
+        assert!(rate > 5.0, "{rate} for {body}");
+    }
+}
+
+#[test]
+fn two_hot_rows_in_one_transaction_are_fast_in_either_order() {
+    let one_way = "v := post(1, 2 * n, 5); v := post(2, 2 * n + 1, -5)";
+    assert!(commits_a_round_trip(one_way) > 5.0);
+    let both_ways =
+        "v := post((1 + n % 2)::int, 2 * n, 5); v := post((2 - n % 2)::int, 2 * n + 1, -5)";
+    assert!(commits_a_round_trip(both_ways) > 5.0);
+}
+
+#[test]
+fn a_hot_value_that_chooses_a_remote_key_is_right_if_slow() {
+    let body = "v := post(1, n, 0); INSERT INTO numbered VALUES (v)";
+    assert!(commits_a_round_trip(body) > 0.1);
+}
+
+/// From one busy wallet to any other.
+fn transfer(number: u64, amount: u64) -> String {
+    format!("SELECT transfer(1, {number}, {}, {amount})", 2 + number % 90)
+}
+
+fn within_household(number: u64) -> String {
+    let (from, step) = (number % 4, 1 + number / 4 % 3);
+    format!("SELECT transfer({}, {number}, {}, 1)", 1 + from, 1 + (from + step) % 4)
+}
+
+#[test]
+fn a_household_commits_many_transfers_a_round_trip_however_long_that_is() {
+    assert!(Clients::new(&cluster(), 64, &within_household).commits_a_round_trip(SPAN) > 1.5);
+    let node = cluster_at(Duration::from_millis(50));
+    let mut clients = Clients::new(&node, 256, &within_household);
+    clients.until(200 * node.round_trip, std::future::pending::<()>());
+    assert!(clients.commits > 1000, "{}", clients.commits);
+}
+
+#[test]
+fn a_slow_transaction_is_not_starved_by_those_who_fail_behind_it() {
+    let node = cluster();
+    let mut clients = Clients::new(&node, 8, &|number| transfer(number, TOO_MUCH));
+    let slow = "SELECT top_up(1, -1, 5); SELECT pg_sleep(0.01); SELECT pay(1, -2, 7, 5)";
+    let result = clients.until(SPAN, submit(&node, slow));
+    assert_eq!(reply(result.expect("it starved")).error, None);
+}
+
+#[test]
+fn a_hot_row_stays_fast_through_a_change_of_the_catalog() {
+    let node = cluster();
+    let mut clients = Clients::new(&node, 256, &|number| transfer(number, 1));
+    let before = clients.commits_a_round_trip(SPAN);
+    for change in ["UPDATE fares SET amount = 160", "ALTER TABLE wallets ADD note text"] {
+        let change = clients.until(10 * SPAN, submit(&node, change));
+        assert_eq!(reply(change.expect("it starved")).error, None);
+        assert!(clients.commits_a_round_trip(SPAN) > before / 2.0);
+    }
+}
+
+#[test]
+fn a_hot_row_stays_fast_when_some_fail() {
+    let here = |number: u64| transfer(number, if number % 3 == 1 { TOO_MUCH } else { 1 });
+    assert!(Clients::new(&cluster(), 256, &here).commits_a_round_trip(SPAN) > 15.0);
+    let elsewhere = |number: u64| match number % 200 {
+        0 => format!("SELECT transfer(1, {number}, -1, 1)"),
+        _ => transfer(number, 1),
+    };
+    assert!(Clients::new(&cluster(), 256, &elsewhere).commits_a_round_trip(SPAN) > 4.0);
+}

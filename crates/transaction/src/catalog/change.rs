@@ -1,0 +1,268 @@
+//! Changing the catalog. Changes are a private draft until the commit, and hold up no reader.
+
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::PartitionId;
+use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
+
+use super::cache::Catalogs;
+use super::read::MOST_KEYS;
+use super::{Catalog, Pointer, SCHEMA};
+use crate::ids::{CATALOG, Key, Row};
+use crate::locks::Target;
+use crate::message::{Bytes, CatalogChange, HotRows, Op, Versions, encode};
+use crate::participant::writes::{Change, Writes};
+use crate::timeouts::PREEMPT;
+use crate::{Abort, Halt, Mode, Txn};
+
+/// A delta of up to this size goes to every partition, so that no node need fetch it.
+const SMALL_DELTA: usize = 1024;
+
+/// One transaction at a time changes the schema. It is aborted if it keeps one of a higher priority
+/// waiting, so that no role can hold up its own revocation.
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub enum SchemaPriority {
+    /// What any role may do.
+    #[default]
+    Low,
+    Normal,
+    /// Taking rights away.
+    High,
+}
+
+/// An attempt's view of the catalog.
+#[derive(Clone, Default)]
+pub(crate) struct Draft {
+    /// The committed version that it goes by.
+    pub base: Rc<Catalog>,
+    /// The same, with its own changes.
+    pub current: Rc<Catalog>,
+    altered: Vec<Space>,
+    dropped: Vec<Space>,
+}
+
+impl Draft {
+    pub fn of(base: Rc<Catalog>) -> Draft {
+        Draft { current: base.clone(), base, altered: Vec::new(), dropped: Vec::new() }
+    }
+
+    pub fn is_changed(&self) -> bool {
+        self.current.version != self.base.version
+    }
+
+    pub fn versions(&self, must_be_latest: bool) -> Versions {
+        let draft = self.is_changed().then_some(self.current.version);
+        Versions { base: self.base.version, draft, must_be_latest }
+    }
+
+    fn delta(&self) -> &[u8] {
+        self.current.delta.as_ref().filter(|_| self.is_changed()).map_or(&[], |(_, delta)| delta)
+    }
+
+    /// Moves its changes onto another version. Its locks have kept others from the same rows.
+    pub fn rebase(&mut self, base: Rc<Catalog>, catalogs: &mut Catalogs, nonce: u64) {
+        if base.version != self.base.version {
+            self.current = match self.is_changed() {
+                true => catalogs.draft(&base, base.version, self.delta(), nonce),
+                false => base.clone(),
+            };
+            self.base = base;
+        }
+    }
+
+    /// What others must not be using when it commits.
+    fn targets(&self) -> Vec<Target> {
+        let (mut keys, mut spaces) = (Vec::new(), self.altered.clone());
+        for change in changes(self.delta()) {
+            match change {
+                BatchChange::Put(space, key, _) | BatchChange::Delete(space, key)
+                    if keys.len() < MOST_KEYS =>
+                {
+                    keys.push(Target::Key(Key::new(space, key)));
+                }
+                BatchChange::Put(space, ..)
+                | BatchChange::Delete(space, _)
+                | BatchChange::Clear(space) => {
+                    spaces.extend(Some(space).filter(|space| spaces.last() != Some(space)));
+                }
+            }
+        }
+        spaces.sort_unstable();
+        spaces.dedup();
+        spaces.into_iter().filter(|&space| space != SCHEMA).map(Target::space).chain(keys).collect()
+    }
+}
+
+impl Txn {
+    /// Changes reference rows that [`Txn::lock_reference_rows`] has locked exclusively.
+    pub fn change_reference_rows(&self, changes: Batch) -> Result<(), Abort> {
+        self.stop_speculating()?;
+        let (from, base, nonce) = self.with_attempt(|attempt, replication| {
+            (attempt.catalog.current.clone(), attempt.catalog.base.version, replication.random())
+        })?;
+        let draft = self.shared.state().catalogs.draft(&from, base, changes.as_bytes(), nonce);
+        self.with_attempt(|attempt, _| attempt.catalog.current = draft)
+    }
+
+    /// Changes the schema, which is the rest of the catalog. The commit empties the `dropped` spaces,
+    /// which must not be used again.
+    pub async fn change_schema(
+        &self,
+        changes: Batch,
+        dropped: &[Space],
+        priority: SchemaPriority,
+    ) -> Result<(), Abort> {
+        self.stop_speculating()?;
+        if let Err(Halt::Abort(abort)) =
+            self.do_op(PartitionId::SYSTEM, Op::LockSchema(priority)).await
+        {
+            return Err(abort);
+        }
+        self.change_reference_rows(changes)?;
+        self.with_attempt(|attempt, _| attempt.catalog.dropped.extend(dropped))?;
+        self.alter_spaces(dropped.iter().copied().chain([SCHEMA]))
+    }
+
+    /// Says that this transaction's change of the schema concerns the rows in these spaces. Its
+    /// commit waits for those who use them, and nobody planned earlier can use them afterwards.
+    pub fn alter_spaces(&self, spaces: impl IntoIterator<Item = Space>) -> Result<(), Abort> {
+        let spaces = Vec::from_iter(spaces);
+        self.with_attempt(|attempt, _| {
+            let altered = &mut attempt.catalog.altered;
+            altered.extend(spaces);
+            altered.sort_unstable();
+            altered.dedup();
+        })
+    }
+
+    fn stop_speculating(&self) -> Result<(), Abort> {
+        if self.rerun.is_some() || self.here().is_some() && self.is_speculative()? {
+            return Err(Abort::Diverged);
+        }
+        if self.here().is_some() {
+            self.with_branch(|branch| branch.policy.hot_rows = HotRows::Lock)?;
+        }
+        // A job that is still deferred would run under a catalog that it was not made for.
+        self.with_attempt(|attempt, _| {
+            attempt.policy.hot_rows = HotRows::Lock;
+            if attempt.deferred > 0 { Err(Abort::Mispredicted) } else { Ok(()) }
+        })?
+    }
+
+    /// What this transaction has changed in the catalog so far: how many rows, and their size.
+    pub fn catalog_changes(&self) -> (usize, usize) {
+        let size = |delta: &[u8]| (changes(delta).count(), delta.len());
+        self.with_attempt(|attempt, _| size(attempt.catalog.delta())).unwrap_or_default()
+    }
+
+    /// Makes the attempt go by another committed version.
+    pub(crate) fn rebase(&self, base: Rc<Catalog>) -> Result<(), Abort> {
+        self.with_attempt(|_, _| ())?;
+        let state = &mut *self.shared.state();
+        let attempt = state.attempts.get_mut(&self.attempt).expect("it was just seen");
+        attempt.catalog.rebase(base, &mut state.catalogs, state.replication.random());
+        Ok(())
+    }
+
+    /// Before a commit: locks what the draft changes, in every partition.
+    pub(crate) async fn lock_catalog_changes(&self) -> Result<(), Abort> {
+        let targets = self.with_attempt(|attempt, _| attempt.catalog.targets())?;
+        self.lock_everywhere(Op::Lock(targets, Mode::Exclusive)).await
+    }
+
+    /// After that: makes the draft the next version, and queues it for every partition.
+    pub(crate) async fn publish_catalog(&self) -> Result<(), Abort> {
+        // This lock puts all changes in one order. Its holder waits for no other transaction's rows.
+        let name = vec![Target::Key(Key::catalog_name())];
+        let version = self.lock_in(PartitionId::SYSTEM, name, Mode::Exclusive).await?;
+        let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
+        self.rebase(self.shared.catalog(version, Some(system)).await?)?;
+        let Draft { base, current, altered, dropped } =
+            self.with_attempt(|it, _| it.catalog.clone())?;
+        let delta = current.delta.as_ref().map(|(_, delta)| Bytes(delta.clone()));
+        let (base, version) = (Some(base.version), current.version);
+        self.queue_everywhere(CatalogChange { base, version, delta, altered, dropped })
+    }
+
+    pub(super) fn queue_everywhere(&self, mut change: CatalogChange) -> Result<(), Abort> {
+        self.with_attempt(|attempt, replication| {
+            for partition in (0..replication.partition_count()).map(PartitionId) {
+                attempt.queue(partition, Op::SetCatalog(Box::new(change.clone())));
+                change.delta.take_if(|delta| delta.0.len() > SMALL_DELTA);
+            }
+        })
+    }
+
+    /// In the system partition.
+    pub(crate) async fn lock_schema(&self, priority: SchemaPriority) -> Result<(), Abort> {
+        self.with_branch(|branch| branch.schema_priority = branch.schema_priority.max(priority))?;
+        let lock = || self.lock(Target::Key(Key::schema()), Mode::Exclusive, Some(PREEMPT));
+        while let Err(abort) = lock().await {
+            if abort != Abort::LockTimeout {
+                return Err(abort);
+            }
+            self.with_primary(|primary, replication| {
+                // And those behind it, or they could take turns.
+                while let Some(holder) = primary.locks.writer_of(&Key::schema())
+                    && !primary.branch(holder).is_prepared()
+                    && primary.branch(holder).schema_priority < priority
+                {
+                    replication.count("schema_lock_preempted");
+                    primary.abort(replication, holder);
+                }
+            })?;
+        }
+        self.with_primary(|primary, _| {
+            primary.note_read(self.attempt, &Key::schema(), false).map(drop)
+        })?
+    }
+
+    /// In each partition.
+    pub(crate) async fn set_catalog(&self, change: CatalogChange) -> Result<(), Abort> {
+        let CatalogChange { base, version, delta, altered, dropped } = change;
+        self.lock(Target::Key(Key::catalog_name()), Mode::Exclusive, None).await?;
+        if altered.contains(&SCHEMA) || base.is_none() {
+            self.lock(Target::Key(Key::schema_commit()), Mode::Exclusive, None).await?;
+        }
+        let delta = delta.filter(|delta| shardline_store::is_valid(&delta.0));
+        if let (Some(base), Some(delta)) = (base, &delta) {
+            self.shared.state().catalogs.learn(version, base, &delta.0);
+        }
+        self.with_primary(|primary, replication| {
+            let pointer = match base {
+                Some(base) if base != primary.catalog.version => return Err(Abort::StaleCatalog),
+                Some(_) => primary.catalog.advanced(version, &altered),
+                None => Pointer { version, altered: Vec::new(), horizon: version.sequence },
+            };
+            let (rows, is_system) =
+                (primary.rows(replication), primary.partition == PartitionId::SYSTEM);
+            let writes = &mut primary.branch(self.attempt).writes;
+            writes.set(Key::catalog_name(), Change::Put(Row::from_vec(encode(&pointer))));
+            delta.iter().filter(|_| is_system).for_each(|delta| store(writes, rows, &delta.0));
+            writes.dropped = dropped;
+            Ok(())
+        })?
+    }
+}
+
+/// Writes changes into the system partition's copy of the catalog.
+fn store(writes: &mut Writes, rows: &Rows, batch: &[u8]) {
+    let stored = |space: Space, key: &[u8]| Key::new(CATALOG, Key::new(space, key).packed());
+    for change in changes(batch) {
+        match change {
+            BatchChange::Put(space, key, row) => {
+                writes.set(stored(space, key), Change::Put(Row::from_slice(row)));
+            }
+            BatchChange::Delete(space, key) => writes.set(stored(space, key), Change::Delete),
+            BatchChange::Clear(space) => {
+                let prefix = space.0.to_be_bytes();
+                let old = rows.tree(CATALOG).range(&prefix, None).map(|(key, _)| key);
+                let new = writes.keys().filter(|key| key.space() == CATALOG).map(Key::bytes);
+                let keys = old.chain(new).filter(|key| key.starts_with(&prefix));
+                let keys: Vec<Key> = keys.map(|key| Key::new(CATALOG, key)).collect();
+                keys.into_iter().for_each(|key| writes.set(key, Change::Delete));
+            }
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Which version of the catalog an attempt goes by, and reading reference rows under locks.
+
+use std::rc::Rc;
+
+use shardline_replication::{NodeId, PartitionId};
+use shardline_store::Space;
+
+use super::{Catalog, CatalogVersion, SCHEMA};
+use crate::ids::Key;
+use crate::locks::Target;
+use crate::message::{Op, Versions};
+use crate::participant::branch::BranchState;
+use crate::{Abort, Halt, Mode, Txn};
+
+/// More keys than this are locked by their whole space.
+pub(super) const MOST_KEYS: usize = 64;
+
+impl Txn {
+    /// The catalog that this job was planned for, with its transaction's own changes. Reference rows
+    /// in it may be out of date; see [`Txn::lock_reference_rows`].
+    pub fn catalog(&self) -> Rc<Catalog> {
+        match &self.rerun {
+            Some(rerun) => rerun.attempt.borrow().catalog.current.clone(),
+            None if self.leads => {
+                let state = self.shared.state();
+                state
+                    .attempts
+                    .get(&self.attempt)
+                    .map_or(&self.catalog, |it| &it.catalog.current)
+                    .clone()
+            }
+            None => self.catalog.clone(),
+        }
+    }
+
+    /// At a coordinator: starts from its partition's catalog, once no change of schema is in doubt.
+    pub(crate) async fn start_from_current_catalog(&mut self) -> Result<(), Abort> {
+        self.wait_for_writer(Key::schema_commit()).await?;
+        if self.with_primary(|primary, _| primary.catalog.version)? != self.catalog.version {
+            self.catalog = Box::pin(self.partitions_catalog()).await?;
+            self.with_attempt(|attempt, _| {
+                attempt.catalog = super::change::Draft::of(self.catalog.clone())
+            })?;
+        }
+        self.with_branch(|branch| branch.catalog_sequence = self.catalog.version.sequence)
+    }
+
+    /// No lock keeps a version current, so it may be replaced and forgotten before it has come.
+    async fn partitions_catalog(&self) -> Result<Rc<Catalog>, Abort> {
+        for ask in 0..super::cache::ASKS {
+            let version = self.with_primary(|primary, _| primary.catalog.version)?;
+            if let Some(catalog) = self.shared.ask_for_catalog(version, ask, None).await {
+                self.shared.state().catalogs.latest = catalog.clone();
+                return Ok(catalog);
+            }
+        }
+        Err(Abort::Lost(PartitionId::SYSTEM))
+    }
+
+    /// At a participant: takes up the catalog that some work was planned for.
+    pub(crate) async fn adopt_catalog(
+        &mut self,
+        Versions { base, draft, must_be_latest }: Versions,
+        runs_jobs: bool,
+        sender: NodeId,
+    ) -> Result<(), Abort> {
+        let is_snapshot = self.with_branch(|branch| {
+            branch.catalog_sequence = base.sequence;
+            matches!(branch.state, BranchState::Snapshot(_))
+        })?;
+        if !is_snapshot && (runs_jobs || must_be_latest) {
+            if must_be_latest {
+                Box::pin(self.wait_for_writer(Key::schema_commit())).await?;
+            }
+            let is_stale = self.with_primary(|primary, _| {
+                let own = primary.catalog.version;
+                // It lags only while the outcome is on its way, unless it has lost rows.
+                let disagrees = own != base
+                    && own.sequence <= base.sequence
+                    && primary.locks.writer_of(&Key::catalog_name()).is_none();
+                disagrees || must_be_latest && primary.catalog.has_altered(SCHEMA, base.sequence)
+            })?;
+            if is_stale {
+                return Err(Abort::StaleCatalog);
+            }
+        }
+        let version = draft.unwrap_or(base);
+        if runs_jobs && self.catalog.version != version {
+            self.catalog = Box::pin(self.shared.catalog(version, Some(sender))).await?;
+        }
+        Ok(())
+    }
+
+    /// Locks keys of a space of the catalog, or all of it if none are given. Returns a catalog in
+    /// which those are current, with this transaction's own changes.
+    pub async fn lock_reference_rows(
+        &self,
+        space: Space,
+        keys: &[&[u8]],
+        mode: Mode,
+    ) -> Result<Rc<Catalog>, Abort> {
+        if let ([key], Mode::Shared, Some(_)) = (keys, mode, self.here()) {
+            return self.lock_reference_here(Target::Key(Key::new(space, key)), mode).await;
+        }
+        Box::pin(self.lock_reference_targets(space, keys, mode)).await
+    }
+
+    async fn lock_reference_targets(
+        &self,
+        space: Space,
+        keys: &[&[u8]],
+        mode: Mode,
+    ) -> Result<Rc<Catalog>, Abort> {
+        let mut targets: Vec<_> =
+            keys.iter().map(|key| Target::Key(Key::new(space, key))).collect();
+        if !(1..=MOST_KEYS).contains(&keys.len()) {
+            targets = vec![Target::space(space)];
+        }
+        let is_snapshot = self.with_attempt(|attempt, _| attempt.is_snapshot) == Ok(true);
+        let partition = match self.here() {
+            _ if is_snapshot => return Ok(self.catalog()),
+            _ if mode == Mode::Exclusive && self.leads => PartitionId::SYSTEM,
+            Some(_) => {
+                let mut catalog = self.catalog();
+                for target in targets {
+                    catalog = self.lock_reference_here(target, mode).await?;
+                }
+                return Ok(catalog);
+            }
+            None => self.any_participant()?,
+        };
+        let version = self.lock_in(partition, targets, mode).await?;
+        self.catalog_as_of(version, Some(partition)).await
+    }
+
+    async fn lock_reference_here(&self, target: Target, mode: Mode) -> Result<Rc<Catalog>, Abort> {
+        if self.is_shadow() {
+            let version = self.with_shadow(|it| it.holds(&target, mode).then_some(it.catalog))?;
+            return self.catalog_as_of(version.ok_or(Abort::Diverged)?, None).await;
+        }
+        if self.with_branch(|branch| matches!(branch.state, BranchState::Snapshot(_)))? {
+            return Ok(self.catalog());
+        }
+        let key = target.start().clone();
+        self.lock(target, mode, self.lock_timeout.get()).await?;
+        let is_current = self.with_primary(|primary, _| {
+            let planned_for = primary.note_read(self.attempt, &key, false)?.catalog_sequence;
+            Ok::<_, Abort>(primary.catalog.version.sequence <= planned_for)
+        })??;
+        if is_current {
+            return Ok(self.catalog());
+        }
+        let current = Box::pin(self.partitions_catalog()).await?;
+        self.with_own_changes(current)
+    }
+
+    /// Takes locks in one partition, and returns its version of the catalog.
+    pub(super) async fn lock_in(
+        &self,
+        partition: PartitionId,
+        targets: Vec<Target>,
+        mode: Mode,
+    ) -> Result<CatalogVersion, Abort> {
+        let reply = self.do_op(partition, Op::Lock(targets, mode)).await;
+        match reply.map(|reply| postcard::from_bytes(&reply)) {
+            Ok(Ok(version)) => Ok(version),
+            Err(Halt::Abort(abort)) => Err(abort),
+            Ok(Err(_)) | Err(Halt::Error(_)) => Err(Abort::Lost(partition)),
+        }
+    }
+
+    async fn catalog_as_of(
+        &self,
+        version: CatalogVersion,
+        source: Option<PartitionId>,
+    ) -> Result<Rc<Catalog>, Abort> {
+        let base = self.as_lead().with_attempt(|attempt, _| attempt.catalog.base.version)?;
+        if version.sequence <= base.sequence {
+            return Ok(self.catalog());
+        }
+        let hint = source.map(|it| self.shared.state().replication.route(it).primary.node);
+        let current = Box::pin(self.shared.catalog(version, hint)).await?;
+        self.shared.state().catalogs.latest = current.clone();
+        self.with_own_changes(current)
+    }
+
+    fn with_own_changes(&self, current: Rc<Catalog>) -> Result<Rc<Catalog>, Abort> {
+        let own = self.catalog();
+        let base = match self.leads || self.rerun.is_some() {
+            true => self.as_lead().with_attempt(|it, _| it.catalog.base.version.sequence)?,
+            false => self.with_branch(|branch| branch.catalog_sequence)?,
+        };
+        Ok(match own.delta.as_ref().filter(|_| own.version.sequence > base) {
+            None => current,
+            Some((_, changes)) => {
+                let mut rows = current.rows.clone();
+                rows.apply(changes);
+                Rc::new(Catalog { version: own.version, rows, delta: None })
+            }
+        })
+    }
+}

@@ -1,0 +1,145 @@
+//! The saved replies by which a request commits at most once.
+//!
+//! A gateway sends each request in a *slot*, which it reuses only when it is done with the last. The
+//! commit record overwrites the slot's row with the request's number and reply, so a request that is
+//! sent again finds its answer on any later primary.
+//!
+//! A reply may be deleted, but never the fact that there was one. A request whose reply may be gone
+//! is not run again, and its outcome is unknown. So no guess about which gateways are dead can make
+//! anything commit twice.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use shardline_replication::{Incarnation, NodeId, Peer, Replication, Time};
+use shardline_store::{Batch, Rows};
+
+use crate::ids::{AttemptId, FORGOTTEN_REPLIES, Key, REPLIES};
+use crate::message::RequestId;
+use crate::participant::primary::Primary;
+use crate::timeouts::GIVE_UP;
+
+/// A longer reply is not saved at all, and one above the second size only while a resend is likely.
+const LARGEST_SAVED: usize = 1 << 20;
+const LARGEST_KEPT: usize = 1 << 10;
+const WITH_REPLY: u8 = 1;
+
+#[derive(Default)]
+pub(crate) struct Slots {
+    /// The latest request and try seen in each slot.
+    pub seen: FxHashMap<(Peer, u32), (u64, u32)>,
+    /// Those not yet answered.
+    pub running: FxHashMap<(Peer, u32), Running>,
+    /// What the last sweep found expendable, by key and request number, and this one deletes.
+    expiring: FxHashSet<([u8; 20], u64)>,
+}
+
+pub(crate) struct Running {
+    pub attempt: Option<AttemptId>,
+    pub canceled: bool,
+    pub heard_at: Time,
+}
+
+pub(crate) enum Saved {
+    Nothing,
+    Reply(Vec<u8>),
+    /// It may have committed.
+    Forgotten,
+}
+
+fn gateway_key(gateway: Peer) -> [u8; 16] {
+    (u128::from(gateway.node.0) << 64 | u128::from(gateway.incarnation.0)).to_be_bytes()
+}
+
+fn number_in(row: &[u8]) -> u64 {
+    u64::from_le_bytes(*row.first_chunk().expect("a reply starts with its number"))
+}
+
+impl RequestId {
+    pub fn slot(self) -> (Peer, u32) {
+        (self.gateway, self.slot)
+    }
+
+    fn key(self) -> [u8; 20] {
+        let mut key = [0; 20];
+        key[..16].copy_from_slice(&gateway_key(self.gateway));
+        key[16..].copy_from_slice(&self.slot.to_be_bytes());
+        key
+    }
+
+    /// Locked while the request is in doubt at its own coordinator.
+    pub fn lock_key(self) -> Key {
+        Key::new(
+            REPLIES,
+            &[&self.gateway.incarnation.0.to_be_bytes()[..], &self.number.to_be_bytes()].concat(),
+        )
+    }
+
+    pub fn saved_in(self, rows: &Rows) -> Saved {
+        let row = rows.get(REPLIES, &self.key()).filter(|row| number_in(row) == self.number);
+        let forgotten = || rows.get(FORGOTTEN_REPLIES, &gateway_key(self.gateway)).map(number_in);
+        match row.map(|row| &row[8..]) {
+            Some([WITH_REPLY, reply @ ..]) => Saved::Reply(reply.to_vec()),
+            None if forgotten().is_none_or(|highest| highest < self.number) => Saved::Nothing,
+            Some(_) | None => Saved::Forgotten,
+        }
+    }
+}
+
+pub(crate) fn record_reply(batch: &mut Batch, request: RequestId, reply: &[u8]) {
+    let number = &request.number.to_le_bytes()[..];
+    match reply.len() <= LARGEST_SAVED {
+        true => batch.put(REPLIES, &request.key(), &[number, &[WITH_REPLY], reply].concat()),
+        false => batch.put(REPLIES, &request.key(), number),
+    }
+}
+
+pub(crate) fn has_later_reply(rows: &Rows, request: RequestId) -> bool {
+    rows.get(REPLIES, &request.key()).is_some_and(|row| number_in(row) > request.number)
+}
+
+impl Primary {
+    /// Deletes large replies, and those of gateways that have restarted or left. Each gets the time
+    /// between two sweeps, after which its gateway has given up.
+    pub fn sweep_replies(&mut self, replication: &mut Replication) {
+        let (rows, mut batch) = (self.rows(replication), Batch::new());
+        let (expired, mut forgotten) = (std::mem::take(&mut self.slots.expiring), BTreeMap::new());
+        for (key, row) in rows.tree(REPLIES).range(&[], None) {
+            let both = u128::from_be_bytes(*key.first_chunk().expect("a slot's key"));
+            let gateway =
+                Peer { node: NodeId((both >> 64) as u64), incarnation: Incarnation(both as u64) };
+            let is_current = replication.is_current_member(gateway);
+            let (number, key) = (number_in(row), key.try_into().expect("a slot's key"));
+            if is_current && row.len() <= LARGEST_KEPT {
+                continue;
+            } else if !expired.contains(&(key, number)) {
+                self.slots.expiring.insert((key, number));
+            } else if is_current {
+                batch.put(REPLIES, &key, &number.to_le_bytes());
+            } else {
+                batch.delete(REPLIES, &key);
+                let earlier =
+                    || rows.get(FORGOTTEN_REPLIES, &gateway_key(gateway)).map_or(0, number_in);
+                let highest = forgotten.entry(gateway).or_insert_with(earlier);
+                *highest = number.max(*highest);
+            }
+        }
+        for (&gateway, highest) in &forgotten {
+            replication.count("replies_forgotten");
+            batch.put(FORGOTTEN_REPLIES, &gateway_key(gateway), &highest.to_le_bytes());
+        }
+        if !batch.is_empty() {
+            self.append(replication, batch, false);
+        }
+    }
+
+    /// Cancels the requests that their gateways no longer ask after, and returns their attempts.
+    pub fn forsaken_attempts(&mut self, now: Time) -> Vec<AttemptId> {
+        let forsaken = self.slots.running.values_mut().filter(|it| now - it.heard_at > 3 * GIVE_UP);
+        let cancel = |running: &mut Running| {
+            running.canceled = true;
+            running.attempt
+        };
+        forsaken.filter_map(cancel).collect()
+    }
+}

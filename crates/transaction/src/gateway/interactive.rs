@@ -1,0 +1,269 @@
+//! A transaction that its client drives step by step, as in `BEGIN … COMMIT`.
+//!
+//! It runs on its gateway, which sends each statement's work straight to the rows. It has no
+//! coordinator until it commits; then a partition that it wrote takes over, so that a transaction
+//! which wrote one partition needs no second phase.
+
+use std::rc::Rc;
+
+use shardline_replication::PartitionId;
+
+use crate::coordinator::attempt::{Attempt, Phase};
+use crate::coordinator::retry::{REPAIR_AFTER, Retries};
+use crate::ids::{Age, AttemptId};
+use crate::message::{Body, Finish};
+use crate::state::Shared;
+use crate::{Abort, Catalog, Failure, Halt, Savepoint, Txn};
+
+/// Dropping it rolls it back.
+pub struct Interactive {
+    shared: Shared,
+    age: Age,
+    /// None before the first step.
+    txn: Option<Txn>,
+    /// Left set by a step that did not end in a result or an engine's error.
+    stepping: bool,
+    is_locked_for_commit: bool,
+    /// Its attempt, from when that is handed to its coordinator until it is known to have committed.
+    handed_off: Option<Attempt>,
+}
+
+/// Aborts an attempt if it is dropped.
+struct Guard<'a>(&'a Shared, AttemptId);
+
+impl Drop for Guard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.state();
+        state.discard(self.1);
+        state.nudge();
+    }
+}
+
+impl Interactive {
+    pub(super) fn new(shared: Shared, age: Age) -> Interactive {
+        Interactive {
+            shared,
+            age,
+            txn: None,
+            stepping: false,
+            is_locked_for_commit: false,
+            handed_off: None,
+        }
+    }
+
+    pub fn age(&self) -> Age {
+        self.age
+    }
+
+    /// Runs a job on this node and confirms what it saw. After `Failure::Error` the transaction can
+    /// go on from a savepoint; after any other failure, or if the future is dropped, it is over.
+    pub async fn step(&mut self, job: Vec<u8>) -> Result<Vec<u8>, Failure> {
+        self.run(Some(job), Finish::Confirm).await
+    }
+
+    /// Brings [`Interactive::catalog`] up to date, as any step does.
+    pub async fn refresh_catalog(&mut self) -> Result<(), Failure> {
+        self.run(None, Finish::Confirm).await.map(drop)
+    }
+
+    pub(super) async fn run(
+        &mut self,
+        job: Option<Vec<u8>>,
+        finish: Finish,
+    ) -> Result<Vec<u8>, Failure> {
+        if std::mem::replace(&mut self.stepping, true) {
+            return Err(Failure::Aborted(Abort::Canceled));
+        }
+        if self.shared.state().replication.partition_count() == 0 {
+            return Err(Failure::Unavailable {
+                partition: PartitionId::SYSTEM,
+                missing: Vec::new(),
+            });
+        }
+        // Until the client has seen a result, an attempt that fails can be made again unseen.
+        let (first, mut retries) = (self.txn.is_none(), Retries::new(self.age));
+        loop {
+            if first {
+                self.age = self.shared.state().date(self.age);
+            }
+            let txn = self.txn.clone().filter(|_| !first).unwrap_or_else(|| self.open(&retries));
+            self.txn = Some(txn.clone());
+            let guard = Guard(&self.shared, txn.attempt);
+            match txn.step(job.as_deref(), finish).await {
+                Ok(result) => {
+                    std::mem::forget(guard);
+                    self.stepping = false;
+                    return result.map_err(Failure::Error);
+                }
+                Err(why) if first => self.shared.recover(txn.attempt, why, &mut retries).await?,
+                Err(why) => return Err(Failure::Aborted(why)),
+            }
+        }
+    }
+
+    fn open(&self, retries: &Retries) -> Txn {
+        let id = self.shared.state().new_attempt_id();
+        let txn = Txn::new(&self.shared, id, None, true);
+        let now = self.shared.state().now();
+        let mut attempt = Attempt::new(id, self.age, None, txn.catalog.clone(), now);
+        attempt.policy.is_cheap_to_retry = retries.policy().is_cheap_to_retry;
+        self.shared.state().attempts.insert(id, attempt);
+        txn
+    }
+
+    /// The catalog of its latest step, with its own changes.
+    pub fn catalog(&self) -> Option<Rc<Catalog>> {
+        self.txn.as_ref().map(Txn::catalog)
+    }
+
+    pub fn savepoint(&mut self) -> Savepoint {
+        self.txn.as_ref().map(Txn::savepoint).unwrap_or_default()
+    }
+
+    pub fn roll_back(&mut self, savepoint: &Savepoint) {
+        if let Some(txn) = &self.txn {
+            txn.roll_back(savepoint);
+        }
+    }
+
+    /// The part of a commit that may wait for long, and can be interrupted like a step. A change of
+    /// the catalog waits here for the transactions that use what it changes. Later steps must not
+    /// change the catalog.
+    pub async fn lock_for_commit(&mut self) -> Result<(), Failure> {
+        let Some(txn) = self.txn.as_ref().filter(|_| !self.stepping) else { return Ok(()) };
+        let is_due = txn.with_attempt(|attempt, _| {
+            attempt.phase = Phase::Running;
+            attempt.catalog.is_changed()
+        });
+        if is_due.map_err(Failure::Aborted)?
+            && !std::mem::replace(&mut self.is_locked_for_commit, true)
+        {
+            self.stepping = true;
+            Box::pin(txn.lock_catalog_changes()).await.map_err(Failure::Aborted)?;
+            self.stepping = false;
+        }
+        Ok(())
+    }
+
+    pub async fn commit(mut self) -> Result<(), Failure> {
+        self.lock_for_commit().await?;
+        if self.stepping {
+            return Err(Failure::Aborted(Abort::Canceled));
+        }
+        let Some(txn) = &self.txn else { return Ok(()) };
+        if txn.with_attempt(|attempt, _| attempt.catalog.is_changed()) == Ok(true) {
+            Box::pin(txn.publish_catalog()).await.map_err(Failure::Aborted)?;
+        }
+        let handoff = txn.with_attempt(|attempt, replication| attempt.hand_off(replication));
+        // One that wrote nothing was confirmed whole by its last step, and has only to unlock.
+        let Some((coordinator, handoff)) = handoff.map_err(Failure::Aborted)? else {
+            return Ok(());
+        };
+
+        self.shared.state().gateway.committing.insert(txn.attempt);
+        self.handed_off = self.shared.state().attempts.remove(&txn.attempt);
+        self.shared.request(coordinator, Body::Commit(Box::new(handoff))).await?;
+        if let Some(attempt) = self.handed_off.take().filter(|attempt| attempt.catalog.is_changed())
+        {
+            self.shared.state().catalogs.latest = attempt.catalog.current;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Interactive {
+    fn drop(&mut self) {
+        let Some(txn) = &self.txn else { return };
+        let state = &mut *self.shared.state();
+        if !state.gateway.committing.remove(&txn.attempt) {
+            state.discard(txn.attempt);
+        }
+        // Its coordinator may never have begun. If it has, this frees only what has not prepared.
+        self.handed_off.iter().for_each(|attempt| attempt.abandon(&mut state.replication));
+        state.nudge();
+    }
+}
+
+impl Txn {
+    /// Runs one step, under a schema that is the latest at some instant of it. If the one that this
+    /// node knows turns out not to be, the step is undone and run again.
+    async fn step(
+        &self,
+        job: Option<&[u8]>,
+        finish: Finish,
+    ) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
+        let savepoint = self.savepoint();
+        let (is_snapshot, base) = self.with_attempt(|attempt, _| {
+            (attempt.phase, attempt.must_check_schema) = (Phase::Running, true);
+            (attempt.is_snapshot, attempt.catalog.base.version)
+        })?;
+        let latest = self.shared.state().catalogs.latest.clone();
+        if !is_snapshot && latest.version > base {
+            self.rebase(latest)?;
+        }
+        for _ in 0..REPAIR_AFTER {
+            let result = self.try_step(job, finish).await;
+            if !matches!(result, Ok(_) | Err(Abort::StaleCatalog)) {
+                return result;
+            }
+            self.all_answered().await?;
+            let reported = self.with_attempt(|attempt, _| attempt.stale_catalog)?;
+            if result.is_ok() && reported.is_none() {
+                // Once its client has seen a result, an abort would show.
+                self.with_attempt(|it, _| {
+                    (it.phase, it.policy.is_cheap_to_retry) = (Phase::Idle, false)
+                })?;
+                return result;
+            }
+            if finish == Finish::Release || self.with_attempt(|it, _| it.is_snapshot)? {
+                break;
+            }
+            self.shared.state().replication.count("step_run_again");
+            self.roll_back(&savepoint);
+            let catalog = match reported {
+                Some((version, node)) => self.shared.catalog_within(2, version, Some(node)).await,
+                None => Ok(self.shared.state().catalogs.latest.clone()),
+            };
+            self.with_attempt(|it, _| {
+                (it.stale_catalog, it.must_check_schema) =
+                    (None, reported.is_none() || catalog.is_err())
+            })?;
+            if let Ok(catalog) = catalog {
+                self.shared.state().catalogs.latest = catalog.clone();
+                self.rebase(catalog)?;
+            }
+        }
+        Err(Abort::StaleCatalog)
+    }
+
+    /// What a step shows is confirmed by every partition in the transaction, after its last lock.
+    /// Otherwise a failover could let it show new rows beside old ones.
+    async fn try_step(
+        &self,
+        job: Option<&[u8]>,
+        finish: Finish,
+    ) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
+        self.with_attempt(|attempt, _| attempt.last_alone = None)?;
+        let engine = self.shared.state().engine.clone();
+        let result = match job {
+            Some(job) => engine.run(self.clone(), job.to_vec()).await,
+            None => Ok(Vec::new()),
+        };
+        self.with_attempt(|attempt, _| attempt.replies.clear())?;
+        let result = match result {
+            Ok(reply) => Ok(reply),
+            Err(Halt::Error(error)) => Err(error),
+            Err(Halt::Abort(why)) => return Err(why),
+        };
+        // It has read the catalog, if nothing else, and any partition can vouch for that.
+        let witness = self.any_participant()?;
+        self.with_attempt(|attempt, replication| {
+            if !attempt.is_snapshot {
+                attempt.participants.entry(witness).or_default();
+                let confirmed = attempt.last_alone;
+                attempt.send_to(replication, finish, |id, _| Some(id) != confirmed);
+            }
+        })?;
+        Ok(result)
+    }
+}

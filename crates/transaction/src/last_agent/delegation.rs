@@ -1,0 +1,255 @@
+//! Handing the decision to the last agent, and taking it there.
+//!
+//! The commit is a tree. Participants prepare for the coordinator, as always, and the coordinator
+//! prepares for the agent. So the agent, whose node is the busiest, deals with one partition only.
+
+use std::cmp::Reverse;
+
+use shardline_replication::{Barrier, PartitionId, Peer, Time};
+use shardline_store::Batch;
+
+use super::rerun::Finished;
+use crate::coordinator::attempt::{Phase, Verdict};
+use crate::coordinator::commit::{Decided, Ending};
+use crate::coordinator::decision::Decision;
+use crate::coordinator::replies::record_reply;
+use crate::locks::Target;
+use crate::message::{
+    Bytes, Delegation, FinalWrites, Finish, Message, Registration, RequestId, ToCoordinator,
+    ToPrimary,
+};
+use crate::participant::primary::Then;
+use crate::state::{Shared, State, tell};
+use crate::timeouts::POLL;
+use crate::{Abort, Failure, Halt, Mode, Txn};
+
+impl Txn {
+    /// The speculative branch with the hottest row, among those that have said so.
+    fn last_agent(&self) -> Result<Option<(PartitionId, Registration)>, Abort> {
+        let own = self.with_primary(|primary, _| primary.registration(self.attempt))?;
+        self.with_attempt(|attempt, _| {
+            let others =
+                attempt.participants.iter().filter_map(|(&id, it)| Some((id, it.registration?)));
+            let all = others.chain(own.map(|own| (self.partition(), own)));
+            all.max_by_key(|(partition, registration)| (registration.heat, Reverse(*partition)))
+        })
+    }
+
+    pub(crate) fn is_speculative(&self) -> Result<bool, Abort> {
+        Ok(self.with_attempt(|attempt, _| attempt.has_speculated)?
+            || self.with_branch(|it| it.is_speculative())?)
+    }
+
+    /// Ends a speculative attempt whose other branches have been told to prepare early. Returns None
+    /// if its first run has turned out to count, so that it can end in the ordinary way.
+    pub(crate) async fn commit_by_last_agent(
+        &self,
+        job: &[u8],
+        request: RequestId,
+    ) -> Result<Option<Ending>, Abort> {
+        let here = self.partition();
+        let is_lender = self.with_branch(|branch| branch.is_speculative())?;
+        // Its own fsync can overlap the others'. Should a hotter row turn up, it prepares again.
+        let mut prepared = None;
+        if !is_lender && let Some((agent, _)) = self.last_agent()? {
+            prepared = Some((agent, self.prepare_for_agent(agent, request, None).await?));
+        }
+        self.all_answered().await?;
+        let (agent, registration) = self.last_agent()?.expect("some branch is speculative");
+        let has_lenders = self.with_attempt(|attempt, replication| {
+            let lend = Finish::Lend { coordinator: here, borrower: registration.borrower };
+            attempt.send_to(replication, lend, |id, it| it.registration.is_some() && id != agent);
+            attempt.unanswered > 0
+        })?;
+        let barrier = match prepared {
+            _ if agent == here => None,
+            Some((chosen, barrier)) if chosen == agent => Some(barrier),
+            _ => Some(
+                self.prepare_for_agent(agent, request, is_lender.then_some(registration)).await?,
+            ),
+        };
+        self.all_answered().await?;
+
+        let Some(barrier) = barrier else {
+            if !has_lenders && self.validate().await? {
+                return Ok(None);
+            }
+            let mut delegation = self.delegation(job, request, agent, registration)?;
+            return self.decide_here(&mut delegation).await.map(Some);
+        };
+        self.shared.passed(here, barrier).await?;
+        let mut delegation = self.delegation(job, request, agent, registration)?;
+        let own = self.with_primary(|primary, node| primary.read_set(node, self.attempt))?;
+        delegation.read_sets.push((here, own.ok_or(Abort::Diverged)?));
+        self.delegate(agent, delegation).await.map(Some)
+    }
+
+    async fn prepare_for_agent(
+        &self,
+        agent: PartitionId,
+        request: RequestId,
+        lend_to: Option<Registration>,
+    ) -> Result<Barrier, Abort> {
+        // After a failover, this keeps the request from running again while it is in doubt.
+        self.lock(Target::Key(request.lock_key()), Mode::Exclusive, None).await?;
+        let batch = match lend_to {
+            Some(registration) => self.lend(registration.borrower).await?,
+            None => Batch::with_capacity(250),
+        };
+        // The outcome brings the writes, so the record needs only the locks.
+        self.with_branch(|branch| branch.writes = Default::default())?;
+        let barrier = self.prepare(agent, batch)?;
+        // To ask the agent would erase the registration.
+        self.with_branch(|branch| branch.poll_at = Time(u64::MAX / 2))?;
+        Ok(barrier)
+    }
+
+    fn delegation(
+        &self,
+        job: &[u8],
+        request: RequestId,
+        agent: PartitionId,
+        registration: Registration,
+    ) -> Result<Delegation, Abort> {
+        self.with_attempt(|attempt, _| {
+            let others = attempt.participants.iter_mut().filter(|&(&id, _)| id != agent);
+            let read_sets = others.map(|(&id, it)| Some((id, it.read_set.take()?)));
+            Some(Delegation {
+                read_sets: read_sets.collect::<Option<_>>()?,
+                attempt: self.attempt,
+                coordinator: self.partition(),
+                registration,
+                job: Bytes(job.to_vec()),
+                catalog: attempt.catalog.current.version,
+                memo: std::mem::take(&mut attempt.memo),
+                request,
+            })
+        })?
+        .ok_or(Abort::Diverged)
+    }
+
+    /// The coordinator is the agent itself.
+    async fn decide_here(&self, delegation: &mut Delegation) -> Result<Ending, Abort> {
+        match self.rerun(delegation).await {
+            Ok(Finished { reply, writes }) => {
+                let mut batch = Batch::with_capacity(500);
+                record_reply(&mut batch, delegation.request, &reply);
+                self.shared.state().attempts.remove(&self.attempt);
+                let barrier = self.commit_rerun(writes, batch)?;
+                Ok((Ok(reply), Decided { barrier, recorded: true }))
+            }
+            Err(Halt::Error(error)) => {
+                Ok((Err(Failure::Error(error)), self.release_coordinator()?))
+            }
+            Err(Halt::Abort(abort)) => Err(abort),
+        }
+    }
+
+    fn commit_rerun(
+        &self,
+        writes: Vec<(PartitionId, FinalWrites)>,
+        mut batch: Batch,
+    ) -> Result<Barrier, Abort> {
+        let state = &mut *self.shared.state();
+        let engine = state.engine.clone();
+        self.in_state(state, |primary, replication| {
+            replication.count("commit_by_last_agent");
+            if writes.is_empty() {
+                return primary.commit(replication, &*engine, self.attempt, batch);
+            }
+            primary.decisions.record_into(&mut batch, self.attempt, Decision::replacing(writes));
+            let barrier = primary.commit(replication, &*engine, self.attempt, batch);
+            primary.after(barrier, Then::Announce(self.attempt));
+            barrier
+        })
+    }
+
+    /// From here on the coordinator is in doubt, like any participant that has voted.
+    async fn delegate(&self, agent: PartitionId, delegation: Delegation) -> Result<Ending, Abort> {
+        let (here, id) = (self.partition(), self.attempt);
+        self.with_primary(|primary, node| primary.branch(id).poll_at = node.now() + POLL)?;
+        self.with_attempt(|attempt, replication| {
+            attempt.phase = Phase::Delegated(agent);
+            attempt.participants.entry(agent).or_default().heard_at = replication.now();
+            tell(replication, agent, ToPrimary::Decide(Box::new(delegation)));
+        })?;
+        let verdict = self.shared.until(|state, waker| {
+            let attempt = state.attempts.get_mut(&id).expect("only its task removes an attempt");
+            attempt.waker = Some(waker.clone());
+            attempt.verdict.take()
+        });
+        let verdict = verdict.await;
+        let mut state = self.shared.state();
+        let (result, recorded) = match verdict {
+            // The decision is durable at the agent, so there is nothing more to wait for.
+            Verdict::Committed(reply) => (Ok(reply), true),
+            Verdict::Unknown => (Err(Failure::Unknown { partition: agent }), false),
+            Verdict::Declined(halt) => {
+                state.attempts.entry(id).and_modify(|attempt| attempt.phase = Phase::Running);
+                let error = match halt {
+                    Halt::Error(error) => error,
+                    Halt::Abort(abort) => return Err(abort),
+                };
+                state.abort(id, Abort::Canceled);
+                let tip = state.primaries.get(&here).ok_or(Abort::Lost(here))?.tip;
+                let barrier = state.replication.read_index(here, tip);
+                state.attempts.remove(&id);
+                return Ok((Err(Failure::Error(error)), Decided { barrier, recorded: false }));
+            }
+        };
+        state.attempts.remove(&id);
+        Ok((result, Decided { barrier: Barrier::default(), recorded }))
+    }
+}
+
+impl State {
+    /// At the agent. Returns a number for the task that is to decide, if the attempt is registered.
+    pub fn on_decide(
+        &mut self,
+        from: Peer,
+        partition: PartitionId,
+        it: &Delegation,
+    ) -> Option<u64> {
+        let (task, now) = (self.next_number(), self.now());
+        let primary = self.primaries.get_mut(&partition)?;
+        let nonce = primary.registration(it.attempt).map(|registration| registration.nonce);
+        if nonce != Some(it.registration.nonce) || primary.branch(it.attempt).task.is_some() {
+            self.replication.count("registration_lost");
+            self.on_ask(from.node, partition, it.attempt, it.coordinator);
+            return None;
+        }
+        let branch = primary.branch(it.attempt);
+        (branch.task, branch.since) = (Some(task), now);
+        Some(task)
+    }
+}
+
+/// The agent's task for a coordinator in another partition.
+pub(crate) async fn decide(
+    shared: Shared,
+    from: Peer,
+    here: PartitionId,
+    mut delegation: Box<Delegation>,
+    task: u64,
+) {
+    let (attempt, coordinator) = (delegation.attempt, delegation.coordinator);
+    let mut txn = Txn::new(&shared, attempt, Some(here), false);
+    txn.task = Some(task);
+    let halt = match txn.rerun(&mut delegation).await {
+        Ok(Finished { reply, writes }) => {
+            let (own, onward): (Vec<_>, _) = writes.into_iter().partition(|it| it.0 == coordinator);
+            let own = own.into_iter().next().map(|(_, own)| own).unwrap_or_default();
+            let reply = Some((delegation.request, Bytes(reply)));
+            let writes = vec![(coordinator, FinalWrites { reply, onward, ..own })];
+            txn.commit_rerun(writes, Batch::with_capacity(750)).expect("the branch was just seen");
+            return;
+        }
+        // An error states a fact, so it is confirmed like any read.
+        Err(error @ Halt::Error(_)) => {
+            txn.finish(Finish::Release).await.map_or_else(Halt::from, |()| error)
+        }
+        Err(abort) => abort,
+    };
+    _ = txn.with_primary(|primary, replication| primary.abort(replication, attempt));
+    shared.state().send(from.node, &Message::About(attempt, here, ToCoordinator::Declined(halt)));
+}

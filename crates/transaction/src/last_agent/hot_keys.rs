@@ -1,0 +1,81 @@
+//! Finds the rows that are hot, in a way that escrow cannot help with.
+//!
+//! A row turns hot when writers often queue for it. Speculation ends the queueing, so it then stays
+//! hot for as long as it is merely written about as often. Counts halve with each window.
+
+use rustc_hash::FxHashMap;
+use shardline_replication::{Replication, Time};
+
+use crate::Mode;
+use crate::ids::Key;
+use crate::timeouts::HEAT_WINDOW;
+
+const MOST_KEYS: usize = 256;
+/// If a hot value chooses the other keys, speculation is wasted. It gets this share of the writes.
+const WRITES_PER_DIVERGENCE: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct HotKeys {
+    window_end: Time,
+    keys: FxHashMap<Key, Heat>,
+}
+
+#[derive(Default)]
+struct Heat {
+    count: u32,
+    divergences: u32,
+    /// Set while it is hot. It is coarse and seldom changes, so that the transactions on the same
+    /// rows agree on their last agent.
+    rank: Option<u8>,
+}
+
+fn rank(count: u32) -> u8 {
+    (count.max(1).ilog2() / 3) as u8
+}
+
+impl HotKeys {
+    /// Counts a writer that has had to queue.
+    pub fn count_conflict(&mut self, key: &Key, node: &Replication) {
+        self.decay(node);
+        if self.keys.len() < MOST_KEYS || self.keys.contains_key(key) {
+            let heat = self.keys.entry(key.clone()).or_default();
+            heat.count += u32::from(heat.rank.is_none());
+            if heat.count >= node.config().hot_conflicts {
+                heat.rank.get_or_insert(rank(heat.count));
+            }
+        }
+    }
+
+    pub fn count_divergence(&mut self, key: &Key) {
+        if let Some(heat) = self.keys.get_mut(key) {
+            heat.divergences += 1;
+        }
+    }
+
+    /// Counts an access, and returns the key's rank if it is better not locked.
+    pub fn visit(&mut self, key: &Key, mode: Mode, node: &Replication) -> Option<u8> {
+        if self.keys.is_empty() {
+            return None;
+        }
+        self.decay(node);
+        let heat = self.keys.get_mut(key).filter(|heat| heat.rank.is_some())?;
+        heat.count += u32::from(mode == Mode::Exclusive);
+        heat.rank = heat.rank.max(Some(rank(heat.count)));
+        heat.rank.filter(|_| heat.divergences * WRITES_PER_DIVERGENCE <= heat.count)
+    }
+
+    fn decay(&mut self, node: &Replication) {
+        if node.now() < self.window_end {
+            return;
+        }
+        let windows = 1 + (node.now() - self.window_end).as_micros() / HEAT_WINDOW.as_micros();
+        self.window_end = node.now() + HEAT_WINDOW;
+        self.keys.retain(|_, heat| {
+            let stays = 2 * (heat.count >> (windows - 1).min(31)) >= node.config().hot_conflicts;
+            heat.rank = heat.rank.filter(|_| stays).map(|_| rank(heat.count));
+            heat.count >>= windows.min(31);
+            heat.divergences >>= windows.min(31);
+            heat.count > 0 || heat.rank.is_some()
+        });
+    }
+}

@@ -1,0 +1,153 @@
+//! Hot rows that are not in the last agent's partition.
+//!
+//! Such a row stays locked from the prepare until the outcome. But attempts with the same agent
+//! share that lock, since the agent puts them in order: the row is *lent* to it. A *loan* lasts for
+//! as long as any prepared branch holds the lock, and nobody else can write the row meanwhile.
+//!
+//! The agent remembers what it last wrote to the row. If that was during the loan which a vote names,
+//! it is at least as new as the voted copy, and is used instead. Each write gets the next version,
+//! and the lender keeps the highest, so outcomes may arrive in any order.
+//!
+//! An agent that forgets, by a failover or to save memory, is a new [`Borrower`]. Its attempts then
+//! wait for the old loans to end, like anybody else.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use shardline_replication::{PartitionId, Replication};
+use shardline_store::{Batch, Rows};
+
+use crate::ids::{AttemptId, Key, LOANS, Row};
+use crate::locks::{Borrower, LockMode};
+use crate::message::{FinalWrites, encode};
+use crate::participant::primary::Primary;
+use crate::participant::writes::{Change, Writes};
+use crate::{Abort, Txn};
+
+/// The lender's record of a loan. It is a row, so it survives a failover with the prepared branches.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub(crate) struct Loan {
+    /// The attempt that began it.
+    pub id: AttemptId,
+    /// Of the latest write that has been applied.
+    pub version: u64,
+    holders: u32,
+}
+
+impl Loan {
+    pub fn of(rows: &Rows, key: &Key) -> Option<Loan> {
+        let row = rows.get(LOANS, key.packed())?;
+        Some(postcard::from_bytes(row).expect("a loan is as it was written"))
+    }
+}
+
+/// The agent's side: what it last wrote to each borrowed row.
+#[derive(Default)]
+pub(crate) struct Borrowed {
+    generation: u32,
+    bytes: usize,
+    rows: FxHashMap<(PartitionId, Key), (Loan, Option<Row>)>,
+}
+
+impl Borrowed {
+    /// The row as it is now, if the agent has written it during this loan.
+    pub fn get(&self, lender: PartitionId, key: &Key, loan: Loan) -> Option<&(Loan, Option<Row>)> {
+        self.rows.get(&(lender, key.clone())).filter(|(known, _)| known.id == loan.id)
+    }
+
+    pub fn set(&mut self, lender: PartitionId, key: Key, loan: Loan, row: Option<Row>) {
+        let weight = |row: &Option<Row>| 200 + row.as_ref().map_or(0, Row::len);
+        self.bytes += weight(&row);
+        let replaced = self.rows.insert((lender, key), (loan, row));
+        self.bytes -= replaced.map_or(0, |(_, row)| weight(&row));
+    }
+
+    /// Forgets everything, if that has become too much.
+    pub fn trim(&mut self, replication: &mut Replication) {
+        if self.bytes > 16 * replication.config().chunk_bytes {
+            replication.count("borrowed_rows_forgotten");
+            *self = Borrowed { generation: self.generation + 1, ..Borrowed::default() };
+        }
+    }
+}
+
+impl Primary {
+    pub fn borrower(&self) -> Borrower {
+        Borrower {
+            partition: self.partition,
+            term: self.term,
+            generation: self.borrowed.generation,
+        }
+    }
+
+    /// Replaces a prepared branch's writes by the agent's, before it commits.
+    pub fn replace_writes(
+        &mut self,
+        replication: &mut Replication,
+        attempt: AttemptId,
+        last: &FinalWrites,
+    ) -> Option<()> {
+        let mut writes: Writes = postcard::from_bytes(&last.writes.0).ok()?;
+        for (key, version, row) in &last.lent {
+            let loan = Loan::of(self.rows(replication), key)?;
+            if *version <= loan.version {
+                replication.count("outcome_overtaken");
+                continue;
+            }
+            let change = row.as_ref().map(|row| Change::Put(Row::from_slice(&row.0)));
+            writes.set(key.clone(), change.unwrap_or(Change::Delete));
+            // This comes later in the record than what `end_loans` writes.
+            if loan.holders > 1 {
+                let loan = Loan { version: *version, holders: loan.holders - 1, ..loan };
+                writes
+                    .set(Key::new(LOANS, key.packed()), Change::Put(Row::from_vec(encode(&loan))));
+            }
+        }
+        self.branch(attempt).writes = writes;
+        Some(())
+    }
+
+    /// Adds to the record that ends a prepared branch.
+    pub fn end_loans(&self, replication: &Replication, lent: &[Key], batch: &mut Batch) {
+        for key in lent {
+            let loan = Loan::of(self.rows(replication), key).expect("a lent key has its loan");
+            match loan.holders - 1 {
+                0 => batch.delete(LOANS, key.packed()),
+                holders => batch.put(LOANS, key.packed(), &encode(&Loan { holders, ..loan })),
+            }
+        }
+    }
+}
+
+impl Txn {
+    /// Takes the locks that a speculative branch has skipped. Returns the start of its prepare
+    /// record, which must be appended at once.
+    pub(crate) async fn lend(&self, borrower: Borrower) -> Result<Batch, Abort> {
+        let skipped = self.with_primary(|primary, _| primary.end_speculation(self.attempt))?;
+        for read in &skipped {
+            let mode = if read.is_hot { LockMode::Lent(borrower) } else { read.lock_mode() };
+            self.lock(read.target.clone(), mode, None).await?;
+        }
+        self.with_primary(|primary, replication| {
+            for read in &skipped {
+                primary.note_read(self.attempt, read.target.start(), false)?;
+            }
+            let held = primary.locks.held_by(self.attempt);
+            let lent = held.filter(|(_, mode)| matches!(mode, LockMode::Lent(_)));
+            let lent: Vec<Key> = lent.map(|(target, _)| target.start().clone()).collect();
+            let mut batch = Batch::with_capacity(250);
+            for key in &lent {
+                let new = Loan { id: self.attempt, version: 0, holders: 0 };
+                let loan = Loan::of(primary.rows(replication), key).unwrap_or(new);
+                replication.count(if loan.holders == 0 { "loan_begun" } else { "loan_shared" });
+                batch.put(
+                    LOANS,
+                    key.packed(),
+                    &encode(&Loan { holders: loan.holders + 1, ..loan }),
+                );
+            }
+            let branch = primary.branch(self.attempt);
+            (branch.lent, branch.writes) = (lent, Writes::default());
+            Ok(batch)
+        })?
+    }
+}

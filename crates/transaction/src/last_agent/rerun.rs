@@ -1,0 +1,276 @@
+//! The last agent's run of a whole transaction, on its own rows and on copies of the others'.
+//!
+//! The job cannot tell. It starts where it did before, at its coordinator, and each call that it
+//! makes runs here, against that partition's *shadow*.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use shardline_replication::PartitionId;
+use shardline_store::{Batch, Rows, is_valid};
+
+use super::MOST_BYTES;
+use super::loans::Loan;
+use super::speculation::ReadSet;
+use crate::coordinator::attempt::Attempt;
+use crate::ids::{Key, LOANS};
+use crate::locks::Target;
+use crate::message::{Bytes, Delegation, FinalWrites, HotRows, encode};
+use crate::participant::primary::{HeldLock, Primary};
+use crate::participant::writes::{Writes, hold_alone};
+use crate::{Abort, CatalogVersion, Claim, CommandId, Engine, Halt, Mode, Task, Txn};
+
+pub(crate) struct Rerun {
+    pub agent: PartitionId,
+    /// Stands in for the coordinator's, and never has participants.
+    pub attempt: RefCell<Attempt>,
+    pub shadows: RefCell<Vec<Shadow>>,
+    calls: RefCell<Calls>,
+}
+
+/// A call runs when it, or a later one, is awaited. So calls run in the order made.
+#[derive(Default)]
+struct Calls {
+    pending: VecDeque<(usize, PartitionId, Vec<u8>)>,
+    replies: Vec<Option<Result<Vec<u8>, Halt>>>,
+}
+
+/// A prepared branch elsewhere, as the agent sees it.
+pub(crate) struct Shadow {
+    pub partition: PartitionId,
+    pub catalog: CatalogVersion,
+    pub rows: Rows,
+    pub writes: Writes,
+    /// Each claim is taken out when it is used.
+    locks: Vec<HeldLock<Target>>,
+    loans: Vec<(Key, Loan)>,
+}
+
+impl Shadow {
+    fn new((partition, read_set): &(PartitionId, Bytes)) -> Option<Shadow> {
+        let ReadSet { catalog, locks, rows: batch, loans } =
+            postcard::from_bytes(&read_set.0).ok()?;
+        let mut rows = Rows::default();
+        is_valid(&batch.0).then(|| rows.apply(&batch.0))?;
+        Some(Shadow {
+            partition: *partition,
+            catalog,
+            rows,
+            writes: Writes::default(),
+            locks,
+            loans,
+        })
+    }
+
+    pub fn holds(&self, target: &Target, mode: Mode) -> bool {
+        let allows = |held: Mode| held == mode || held == Mode::Exclusive;
+        self.locks.iter().any(|(held, how, _)| held.covers(target) && allows(how.access()))
+    }
+
+    /// Under an escrow lock, only the claims that the participant has admitted can be made.
+    pub fn claim(
+        &mut self,
+        by: CommandId,
+        key: Key,
+        claims: &[Claim],
+        engine: &dyn Engine,
+    ) -> Option<()> {
+        let (row, deltas) = (self.rows.get(key.space(), key.bytes())?, self.writes.deltas(&key)?);
+        let target = Target::Key(key.clone());
+        if self.holds(&target, Mode::Exclusive) {
+            hold_alone(row, &deltas, claims, engine).then_some(())?;
+        } else {
+            let (.., admitted) = self.locks.iter_mut().find(|(held, ..)| *held == target)?;
+            let mut left = admitted.clone();
+            for claim in claims {
+                left.swap_remove(left.iter().position(|it| it == claim)?);
+            }
+            *admitted = left;
+        }
+        self.writes.add(by, key, deltas, claims);
+        Some(())
+    }
+
+    /// Brings the lent rows up to what the agent has written since the vote.
+    fn catch_up(&mut self, primary: &Primary) {
+        let mut batch = Batch::new();
+        for (key, loan) in &mut self.loans {
+            let Some((latest, row)) = primary.borrowed.get(self.partition, key, *loan) else {
+                continue;
+            };
+            *loan = *latest;
+            match row {
+                Some(row) => batch.put(key.space(), key.bytes(), row),
+                None => batch.delete(key.space(), key.bytes()),
+            }
+        }
+        self.rows.apply(batch.as_bytes());
+    }
+
+    /// For a run that commits now.
+    fn into_final(
+        mut self,
+        primary: &mut Primary,
+        engine: &dyn Engine,
+    ) -> (PartitionId, FinalWrites) {
+        let mut lent = Vec::new();
+        for (key, mut loan) in self.loans {
+            if self.writes.get(&key).is_some() {
+                let row = self.writes.read(&self.rows, &key, engine);
+                self.writes.discard(&key);
+                loan.version += 1;
+                lent.push((key.clone(), loan.version, row.as_ref().map(|row| Bytes(row.to_vec()))));
+                primary.borrowed.set(self.partition, key, loan, row);
+            }
+        }
+        let writes = Bytes(encode(&self.writes));
+        (self.partition, FinalWrites { writes, lent, ..FinalWrites::default() })
+    }
+}
+
+impl Rerun {
+    pub fn call(
+        self: &Rc<Self>,
+        txn: &Txn,
+        to: PartitionId,
+        job: Vec<u8>,
+    ) -> Task<Result<Vec<u8>, Halt>> {
+        let Calls { pending, replies } = &mut *self.calls.borrow_mut();
+        let (rerun, txn, number) = (self.clone(), txn.clone(), replies.len());
+        pending.push_back((number, to, job));
+        replies.push(None);
+        Box::pin(async move {
+            rerun.run_calls(&txn, number).await;
+            rerun.calls.borrow_mut().replies[number].take().unwrap_or(Err(Abort::Diverged.into()))
+        })
+    }
+
+    async fn run_calls(&self, txn: &Txn, through: usize) {
+        let next = || self.calls.borrow_mut().pending.pop_front_if(|call| call.0 <= through);
+        while let Some((number, partition, job)) = next() {
+            let reply = txn.at(partition).run_piece(job).await;
+            self.calls.borrow_mut().replies[number] = Some(reply);
+        }
+    }
+
+    /// Runs the calls that the job has not awaited, as their partitions would have.
+    async fn finish_calls(&self, txn: &Txn) -> Result<(), Abort> {
+        self.run_calls(txn, usize::MAX).await;
+        self.calls.borrow().replies.iter().try_for_each(|reply| match reply {
+            Some(Err(Halt::Abort(abort))) => Err(*abort),
+            _ => Ok(()),
+        })
+    }
+}
+
+/// A run that must now be committed, before anything else runs on this node.
+pub(crate) struct Finished {
+    pub reply: Vec<u8>,
+    pub writes: Vec<(PartitionId, FinalWrites)>,
+}
+
+impl Txn {
+    /// Runs the job again, from this attempt's speculative branch at the agent.
+    pub(crate) async fn rerun(&self, delegation: &mut Delegation) -> Result<Finished, Halt> {
+        let (skipped, policy, age) = self.with_primary(|primary, replication| {
+            replication.count("rerun");
+            primary.borrowed.trim(replication);
+            let skipped = primary.end_speculation(self.attempt);
+            let branch = primary.branch(self.attempt);
+            branch.writes = Writes::default();
+            let hot_rows = std::mem::replace(&mut branch.policy.hot_rows, HotRows::Lock);
+            (skipped, hot_rows, branch.age)
+        })?;
+        let shadows = self.make_shadows(delegation).await?;
+        let has_loans = shadows.iter().any(|shadow| !shadow.loans.is_empty());
+        let catalog = self.shared.catalog(delegation.catalog, None).await?;
+        let now = self.shared.state().now();
+        let mut attempt =
+            Attempt::new(self.attempt, age, Some(delegation.coordinator), catalog, now);
+        attempt.memo = std::mem::take(&mut delegation.memo);
+        let (attempt, shadows, calls) = (attempt.into(), shadows.into(), Default::default());
+        let rerun = Rc::new(Rerun { agent: self.partition(), attempt, shadows, calls });
+
+        let mut lead = self.at(delegation.coordinator);
+        (lead.leads, lead.rerun) = (true, Some(rerun.clone()));
+        let engine = self.shared.state().engine.clone();
+        let mut result = engine.run(lead.clone(), std::mem::take(&mut delegation.job.0)).await;
+        if let (Ok(_), Err(abort)) = (&result, rerun.finish_calls(&lead).await) {
+            result = Err(abort.into());
+        }
+
+        self.with_primary(|primary, _| {
+            if has_loans && primary.borrower() != delegation.registration.borrower {
+                return Err(Abort::Lost(rerun.agent).into());
+            }
+            let shadows = rerun.shadows.take();
+            let all = shadows
+                .iter()
+                .map(|it| &it.writes)
+                .chain([&primary.branches[&self.attempt].writes]);
+            let is_small = all.into_iter().all(|it| !it.are_heavy() && it.bytes() <= MOST_BYTES);
+            let reply = result.and_then(|reply| match is_small && reply.len() <= MOST_BYTES {
+                true => Ok(reply),
+                false => Err(Abort::Diverged.into()),
+            });
+            if let (Err(Halt::Abort(Abort::Diverged)), HotRows::SpeculateWithoutEscrow) =
+                (&reply, policy)
+            {
+                skipped.iter().for_each(|it| primary.hot_keys.count_divergence(it.target.start()));
+            }
+            let reply = reply?;
+            let writes = shadows.into_iter().map(|it| it.into_final(primary, &*engine)).collect();
+            Ok(Finished { reply, writes })
+        })?
+    }
+
+    async fn make_shadows(&self, delegation: &Delegation) -> Result<Vec<Shadow>, Abort> {
+        let shadows: Option<Vec<Shadow>> = delegation.read_sets.iter().map(Shadow::new).collect();
+        let mut shadows = shadows.ok_or(Abort::Diverged)?;
+        // A run can wait for a lock, so the agent's copy of a borrowed row needs one too.
+        let mut borrowed: Vec<Key> = Vec::new();
+        for Shadow { partition, loans, .. } in &shadows {
+            let name =
+                |key: &Key| Key::new(LOANS, &[&partition.0.to_be_bytes(), key.packed()].concat());
+            borrowed.extend(loans.iter().map(|(key, _)| name(key)));
+        }
+        borrowed.sort_unstable();
+        for key in &borrowed {
+            self.lock(Target::Key(key.clone()), Mode::Exclusive, None).await?;
+        }
+        self.with_primary(|primary, _| {
+            if !borrowed.is_empty() {
+                primary.branch(self.attempt).seen = primary.tip;
+                shadows.iter_mut().for_each(|shadow| shadow.catch_up(primary));
+            }
+            shadows
+        })
+    }
+
+    /// Whether this handle is on a shadow, rather than on a real branch.
+    pub(crate) fn is_shadow(&self) -> bool {
+        self.rerun.as_ref().is_some_and(|rerun| Some(rerun.agent) != self.here())
+    }
+
+    pub(crate) fn with_shadow<T>(&self, act: impl FnOnce(&mut Shadow) -> T) -> Result<T, Abort> {
+        let mut shadows = self.rerun.as_ref().ok_or(Abort::Diverged)?.shadows.borrow_mut();
+        let shadow = shadows.iter_mut().find(|shadow| Some(shadow.partition) == self.here());
+        shadow.map(act).ok_or(Abort::Diverged)
+    }
+
+    /// Records a value that another run of this job could not work out again, such as a sequence's.
+    pub fn remember(&self, name: u64, value: i64) {
+        let _ = self.with_attempt(|attempt, _| {
+            if attempt.policy.hot_rows != HotRows::Lock && attempt.memo.len() < MOST_BYTES / 16 {
+                attempt.memo.push((name, value));
+            }
+        });
+    }
+
+    /// In a last agent's run: the next value that the first run remembered under this name.
+    pub fn recall(&self, name: u64) -> Option<i64> {
+        let memo = &mut self.rerun.as_ref()?.attempt.borrow_mut().memo;
+        Some(memo.remove(memo.iter().position(|&(it, _)| it == name)?).1)
+    }
+}

@@ -1,0 +1,176 @@
+//! A branch that has met a hot row, and takes no more locks.
+//!
+//! Not even on cold rows: their keys may be made from the hot value, as a ledger's sequence number
+//! is, and then every concurrent attempt would predict the same key and queue for it.
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::{Lsn, Replication};
+use shardline_store::Batch;
+
+use super::loans::Loan;
+use super::{MOST_BYTES, MOST_LOCKS};
+use crate::ids::{AttemptId, Key};
+use crate::locks::{LockMode, Target};
+use crate::message::{Bytes, HotRows, Registration, encode};
+use crate::participant::branch::BranchState;
+use crate::participant::primary::{HeldLock, Primary};
+use crate::{Abort, CatalogVersion, Mode, Txn};
+
+pub(crate) struct Speculation {
+    /// The locks that it has gone without.
+    pub skipped: Vec<Skipped>,
+    heat: u8,
+    nonce: u64,
+    /// The last record before its first such read.
+    since: Lsn,
+}
+
+#[derive(Clone)]
+pub(crate) struct Skipped {
+    pub target: Target,
+    pub mode: Mode,
+    pub is_hot: bool,
+}
+
+impl Skipped {
+    /// Its claims were not made in the lock table, so an escrow lock would not cover them.
+    pub fn lock_mode(&self) -> LockMode {
+        if self.mode == Mode::Shared { LockMode::Shared } else { LockMode::Exclusive }
+    }
+}
+
+/// What a prepared branch has locked, with the committed rows there.
+#[derive(Deserialize, Serialize)]
+pub(crate) struct ReadSet<T> {
+    pub catalog: CatalogVersion,
+    pub locks: Vec<HeldLock<T>>,
+    /// A batch that puts them.
+    pub rows: Bytes,
+    pub loans: Vec<(Key, Loan)>,
+}
+
+impl Primary {
+    /// Returns whether a branch is to go without a lock, and if so remembers that.
+    pub fn speculates(
+        &mut self,
+        replication: &mut Replication,
+        attempt: AttemptId,
+        target: &Target,
+        mode: Mode,
+    ) -> Result<bool, Abort> {
+        let heat = match target {
+            Target::Key(key) => self.hot_keys.visit(key, mode, replication),
+            Target::Range(_) => None,
+        };
+        let branch = self.branches.get_mut(&attempt).expect("the branch was just seen");
+        if heat.is_some()
+            && matches!(branch.state, BranchState::Active)
+            && branch.policy.hot_rows != HotRows::Lock
+            && !self.locks.is_exclusive(attempt, target.start())
+            && self.locks.targets_of(attempt).len() < MOST_LOCKS / 2
+        {
+            replication.count("speculation");
+            let (skipped, nonce) = (Vec::new(), replication.random());
+            let speculation = Speculation { skipped, heat: 0, nonce, since: self.tip };
+            branch.state = BranchState::Speculative(Box::new(speculation));
+        }
+        let BranchState::Speculative(speculation) = &mut branch.state else { return Ok(false) };
+        speculation.heat = speculation.heat.max(heat.unwrap_or(0));
+        match speculation.skipped.iter_mut().find(|it| it.target == *target) {
+            Some(known) if known.mode != mode => known.mode = Mode::Exclusive,
+            Some(_) => {}
+            None => {
+                speculation.skipped.push(Skipped {
+                    target: target.clone(),
+                    mode,
+                    is_hot: heat.is_some(),
+                });
+            }
+        }
+        if speculation.skipped.len() > MOST_LOCKS {
+            return Err(Abort::Diverged);
+        }
+        if heat.is_some() {
+            self.contention.count(target.start().clone(), replication.now());
+        }
+        Ok(true)
+    }
+
+    pub fn registration(&self, attempt: AttemptId) -> Option<Registration> {
+        let BranchState::Speculative(it) = &self.branches.get(&attempt)?.state else { return None };
+        Some(Registration { heat: it.heat, borrower: self.borrower(), nonce: it.nonce })
+    }
+
+    /// Makes a branch an ordinary one, which has yet to take the locks that are returned.
+    pub fn end_speculation(&mut self, attempt: AttemptId) -> Vec<Skipped> {
+        let state = &mut self.branch(attempt).state;
+        let BranchState::Speculative(speculation) = state else { return Vec::new() };
+        let mut skipped = std::mem::take(&mut speculation.skipped);
+        *state = BranchState::Active;
+        skipped.sort_by(|one, other| one.target.start().cmp(other.target.start()));
+        skipped
+    }
+
+    /// The locks that a speculative branch has skipped, if nothing under them has been written since.
+    fn unchanged_reads(&self, attempt: AttemptId) -> Option<Vec<Skipped>> {
+        let BranchState::Speculative(it) = &self.branches[&attempt].state else { return None };
+        let written_at = |skipped: &Skipped| match &skipped.target {
+            Target::Key(key) => self.key_times.written_at(key),
+            Target::Range(_) => self.tip,
+        };
+        it.skipped.iter().all(|read| written_at(read) <= it.since).then(|| it.skipped.clone())
+    }
+
+    /// A prepared branch's encoded [`ReadSet`], unless that is too big.
+    pub fn read_set(&self, replication: &Replication, attempt: AttemptId) -> Option<Bytes> {
+        if self.locks.targets_of(attempt).len() > MOST_LOCKS {
+            return None;
+        }
+        let (stored, locks) = (self.rows(replication), self.held_locks(attempt));
+        let mut rows = Batch::new();
+        let mut put = |key: &Key, bytes: &[u8], row: &[u8]| {
+            let fits = rows.as_bytes().len() + row.len() <= MOST_BYTES;
+            fits.then(|| rows.put(key.space(), bytes, row))
+        };
+        for &(target, ..) in &locks {
+            let from = target.start();
+            match target {
+                Target::Key(key) => {
+                    if let Some(row) = stored.get(key.space(), key.bytes()) {
+                        put(key, key.bytes(), row)?;
+                    }
+                }
+                Target::Range(range) => {
+                    let to = Some(range.1.bytes()).filter(|_| range.1.space() == from.space());
+                    let mut within = stored.tree(from.space()).range(from.bytes(), to);
+                    within.try_for_each(|(key, row)| put(from, key, row))?;
+                }
+            }
+        }
+        let lent = self.branches[&attempt].lent.iter();
+        let loans = lent.filter_map(|key| Some((key.clone(), Loan::of(stored, key)?))).collect();
+        let (catalog, rows) = (self.catalog.version, Bytes(rows.into_bytes()));
+        Some(Bytes(encode(&ReadSet { catalog, locks, rows, loans })))
+    }
+}
+
+impl Txn {
+    /// Takes the locks that this branch has skipped, if what it read there still holds. Its first
+    /// run then counts. So a transaction that has not had to wait since is not run twice.
+    pub(crate) async fn validate(&self) -> Result<bool, Abort> {
+        let unchanged = || self.with_primary(|primary, _| primary.unchanged_reads(self.attempt));
+        let Some(skipped) = unchanged()? else { return Ok(false) };
+        for read in &skipped {
+            self.lock(read.target.clone(), read.lock_mode(), None).await?;
+        }
+        if unchanged()?.is_none() {
+            return Ok(false);
+        }
+        self.with_primary(|primary, _| {
+            primary.end_speculation(self.attempt);
+            let mut reads = skipped.iter().map(|read| read.target.start());
+            reads.try_for_each(|key| primary.note_read(self.attempt, key, false).map(drop))
+        })??;
+        Ok(true)
+    }
+}

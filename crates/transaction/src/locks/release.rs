@@ -1,0 +1,157 @@
+//! Giving up locks and places in queues, and granting what that frees. Each of these returns the
+//! waiters that it has granted a lock.
+
+use std::collections::hash_map::Entry;
+
+use super::{Holdings, LockMode, LockTable, Owner, Queue, Request, Target};
+use crate::ids::AttemptId;
+
+impl LockTable {
+    /// Frees all of an owner's locks, and its place in any queue.
+    pub fn release(&mut self, attempt: AttemptId) -> Vec<AttemptId> {
+        let mut hopeful = Vec::new();
+        self.dequeue(attempt, &mut hopeful);
+        if let Some(Holdings { held, .. }) = self.owners.remove(&attempt) {
+            held.into_iter().for_each(|target| self.unlock(attempt, target, &mut hopeful));
+        }
+        self.grant_all(hopeful)
+    }
+
+    /// Frees all but the first so many. Locking stays two-phase if nothing was read under them.
+    pub fn release_after(&mut self, attempt: AttemptId, count: usize) -> Vec<AttemptId> {
+        let mut hopeful = Vec::new();
+        self.dequeue(attempt, &mut hopeful);
+        while let Some(holdings) = self.owners.get_mut(&attempt).filter(|it| it.held.len() > count)
+            && let Some(target) = holdings.held.pop()
+        {
+            self.unlock(attempt, target, &mut hopeful);
+        }
+        self.grant_all(hopeful)
+    }
+
+    /// Lets others pass a waiter, or stops them again.
+    pub fn set_yielding(&mut self, attempt: AttemptId, yields: bool) -> Vec<AttemptId> {
+        let wanted = self.owners.get_mut(&attempt).and_then(|it| it.wanted.as_deref_mut());
+        let Some((target, request)) = wanted else { return Vec::new() };
+        request.yields = yields;
+        let (target, request, mut hopeful) = (target.clone(), *request, Vec::new());
+        match &target {
+            Target::Key(key) => {
+                let queue = self.keys.get_mut(key).expect("a waiter is in its key's queue");
+                let place = queue.place_of(request.owner);
+                queue.waiters[place] = request;
+            }
+            Target::Range(_) => {
+                let mut waiting = self.ranges.iter_mut().filter(|range| !range.granted);
+                let own = waiting.find(|range| range.request.owner == request.owner);
+                own.expect("a waiter is among the ranges").request = request;
+            }
+        }
+        if yields {
+            self.collect_waiters(&target, &request, &mut hopeful);
+        }
+        self.grant_all(hopeful)
+    }
+
+    fn dequeue(&mut self, attempt: AttemptId, hopeful: &mut Vec<Owner>) {
+        if let Some((target, request)) = self.take_wanted(attempt) {
+            self.collect_waiters(&target, &request, hopeful);
+            if let Target::Key(key) = target
+                && self.keys[&key].is_unused()
+            {
+                self.keys.remove(&key);
+            }
+        }
+    }
+
+    fn take_wanted(&mut self, attempt: AttemptId) -> Option<(Target, Request)> {
+        let (target, request) = *self.owners.get_mut(&attempt)?.wanted.take()?;
+        match &target {
+            Target::Key(key) => {
+                let queue = self.keys.get_mut(key).expect("a waiter is in its key's queue");
+                queue.waiters.remove(queue.place_of(request.owner));
+            }
+            Target::Range(_) => {
+                self.ranges.retain(|range| range.granted || range.request.owner != request.owner)
+            }
+        }
+        Some((target, request))
+    }
+
+    /// The key waiters that a request may have been holding up.
+    fn collect_waiters(&self, target: &Target, request: &Request, hopeful: &mut Vec<Owner>) {
+        let open = self.queues(target).filter(|(_, queue)| !queue.is_held_exclusively());
+        let waiters = open.flat_map(|(_, queue)| &queue.waiters);
+        hopeful.extend(waiters.filter(|it| it.conflicts_with(request)).map(|it| it.owner));
+    }
+
+    fn unlock(&mut self, attempt: AttemptId, target: Target, hopeful: &mut Vec<Owner>) {
+        let Target::Key(key) = target else {
+            let is_it = |range: &super::RangeLock| {
+                range.granted && range.request.owner.attempt == attempt && range.target == target
+            };
+            let place = self.ranges.iter().rposition(is_it).expect("it holds the range");
+            let request = self.ranges.remove(place).request;
+            return self.collect_waiters(&target, &request, hopeful);
+        };
+        let Entry::Occupied(mut entry) = self.keys.entry(key) else { return };
+        let queue = entry.get_mut();
+        queue.holders.remove(attempt);
+        // While two holders are left, whoever waited for the holders still does.
+        if queue.holders.count() < 2 {
+            // Nobody passes an exclusive waiter but those who hold the key, or a range over it.
+            let is_barrier = |it: &Request| it.mode == LockMode::Exclusive && !it.yields;
+            let barrier = queue.waiters.iter().position(is_barrier);
+            let front = barrier.filter(|_| self.ranges.is_empty()).unwrap_or(usize::MAX);
+            let waiters = queue.waiters.iter().enumerate().filter(|&(place, waiter)| {
+                place <= front || queue.mode_of(waiter.owner.attempt).is_some()
+            });
+            hopeful.extend(waiters.map(|(_, waiter)| waiter.owner));
+        }
+        if queue.is_unused() {
+            entry.remove();
+        }
+    }
+
+    /// Waiters for ranges are few, and are all tried.
+    fn grant_all(&mut self, mut hopeful: Vec<Owner>) -> Vec<AttemptId> {
+        let ranges = self.ranges.iter().filter(|range| !range.granted);
+        hopeful.extend(ranges.map(|range| range.request.owner));
+        hopeful.sort_unstable();
+        let mut granted = Vec::new();
+        for Owner { attempt, .. } in hopeful {
+            if self
+                .wanted(attempt)
+                .is_some_and(|(target, request)| !self.is_blocked(target, request))
+            {
+                self.grant_phase(attempt, &mut granted);
+            }
+        }
+        granted
+    }
+
+    /// Grants a waiter its lock, and with it all who wait to share that. In strict order of age, a
+    /// queue of mixed modes would be served nearly one at a time.
+    fn grant_phase(&mut self, first: AttemptId, granted: &mut Vec<AttemptId>) {
+        let mut phase = vec![first];
+        if let Some((Target::Key(key), Request { mode, .. })) = self.wanted(first)
+            && *mode != LockMode::Exclusive
+        {
+            let alike = self.keys[key].waiters.iter().filter(|it| it.mode == *mode);
+            phase.extend(alike.map(|it| it.owner.attempt).filter(|&it| it != first));
+        }
+        for attempt in phase {
+            if self.holders_blocking(attempt).next().is_none() {
+                let (target, request) = self.take_wanted(attempt).expect("it is waiting");
+                self.grant(target, request);
+                granted.push(attempt);
+            }
+        }
+    }
+}
+
+impl Queue {
+    fn is_held_exclusively(&self) -> bool {
+        self.holders.requests().next().is_some_and(|held| held.mode == LockMode::Exclusive)
+    }
+}

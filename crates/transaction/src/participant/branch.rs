@@ -1,0 +1,134 @@
+//! An attempt's part in one partition.
+
+use std::collections::VecDeque;
+use std::task::Waker;
+
+use shardline_replication::{LogicalTime, Lsn, PartitionId, Peer, Time};
+use shardline_store::{Space, Tree};
+
+use super::lock_wait::Wait;
+use super::lone_read::LoneRead;
+use super::writes::Writes;
+use crate::SchemaPriority;
+use crate::coordinator::poller::Poller;
+use crate::ids::{Age, Key};
+use crate::last_agent::speculation::Speculation;
+use crate::message::{Policy, Work};
+
+/// A participant's state in two-phase commit. A branch that has ended is simply gone.
+pub(crate) enum BranchState {
+    /// It has promised nothing, so its partition may abort it at any time.
+    Active,
+    /// The same, but it has read a hot row without a lock. What it writes is only a prediction.
+    Speculative(Box<Speculation>),
+    /// Its writes and locks are in the log, and only this partition's decision can end it. If it was
+    /// prepared early and gets more work, it prepares again.
+    Prepared(PartitionId),
+    /// Prepared, and known to have committed. A task is applying its slices; see `bulk`.
+    Applying(PartitionId),
+    /// It holds no locks, and reads these trees; see `snapshot`.
+    Snapshot(Vec<(Space, Tree)>),
+}
+
+pub(crate) struct Branch {
+    pub state: BranchState,
+    pub age: Age,
+    pub policy: Policy,
+    /// The sequence number of the catalog that its work was planned for.
+    pub catalog_sequence: u64,
+    pub writes: Writes,
+    /// The last record that it may have read.
+    pub seen: Lsn,
+    /// The keys that it has prepared to lend.
+    pub lent: Vec<Key>,
+    pub schema_priority: SchemaPriority,
+
+    /// The node that sends it work. None at the attempt's coordinator, and after a failover.
+    pub sender: Option<Peer>,
+    /// How many participants its attempt has.
+    pub breadth: u32,
+    pub steps: u32,
+    /// Work that has not been answered; a task is running the first.
+    pub queue: VecDeque<Work>,
+    /// That task's number, while there is one. A task that outlives its branch must not take up a
+    /// later branch of the same attempt, which a new term or a repeated message can make.
+    pub task: Option<u64>,
+    /// For each op so far, how many writes came before it.
+    pub marks: Vec<usize>,
+    /// How many locks came before those that `Op::Unlock` frees.
+    pub lock_mark: Option<usize>,
+    pub wait: Option<Box<Wait>>,
+    pub waker: Option<Waker>,
+
+    /// These three are for `lone_read`. The first is when it last took a lock or made a claim.
+    pub locked_at: LogicalTime,
+    pub is_punctual: bool,
+    pub lone_read: LoneRead,
+
+    pub began_at: Time,
+    /// When it last got work or prepared, and when it next asks why nothing has followed.
+    pub since: Time,
+    pub poll_at: Time,
+    pub poller: Poller,
+}
+
+impl Branch {
+    pub fn new(age: Age, now: Time) -> Branch {
+        Branch {
+            state: BranchState::Active,
+            age,
+            policy: Policy::default(),
+            catalog_sequence: 0,
+            writes: Writes::default(),
+            seen: Lsn::default(),
+            lent: Vec::new(),
+            schema_priority: SchemaPriority::default(),
+            sender: None,
+            breadth: 0,
+            steps: 0,
+            queue: VecDeque::new(),
+            task: None,
+            marks: Vec::new(),
+            lock_mark: None,
+            wait: None,
+            waker: None,
+            locked_at: LogicalTime::default(),
+            is_punctual: false,
+            lone_read: LoneRead::Unexpected,
+            began_at: now,
+            since: now,
+            poll_at: now,
+            poller: Poller::default(),
+        }
+    }
+
+    /// The partition whose decision it waits for, once it has prepared.
+    pub fn prepared_for(&self) -> Option<PartitionId> {
+        match self.state {
+            BranchState::Prepared(decider) | BranchState::Applying(decider) => Some(decider),
+            BranchState::Active | BranchState::Speculative(_) | BranchState::Snapshot(_) => None,
+        }
+    }
+
+    pub fn is_prepared(&self) -> bool {
+        self.prepared_for().is_some()
+    }
+
+    pub fn is_speculative(&self) -> bool {
+        matches!(self.state, BranchState::Speculative(_))
+    }
+
+    /// Whether only its outcome is left: it prepared, and then lost its primary or failed; or its
+    /// rows have gone into slices, or on loan.
+    pub fn is_sealed(&self) -> bool {
+        self.is_prepared() && self.sender.is_none()
+            || self.writes.slices > 0
+            || !self.lent.is_empty()
+    }
+
+    pub fn wake(&mut self) {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+}

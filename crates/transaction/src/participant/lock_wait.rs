@@ -1,0 +1,224 @@
+//! Taking a lock, and waiting for it.
+//!
+//! A waiter is aborted only by a deadlock. Meanwhile it holds up the younger requests that conflict
+//! with it, or it could starve; but not for longer than a commit takes. If the holders are still
+//! there by then, they are idle or waiting themselves. So it yields until they have gone, and then
+//! holds up the queue again, for twice as long.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use shardline_replication::{Replication, Time};
+
+use super::branch::BranchState;
+use super::primary::Primary;
+use crate::ids::{AttemptId, Key};
+use crate::locks::{Grant, LockMode, Owner, Target};
+use crate::message::WaitId;
+use crate::timeouts::{FAILOVER, TICK, commit_time};
+use crate::{Abort, FIRST_ENGINE_SPACE, Mode, Txn};
+
+pub(crate) struct Wait {
+    pub id: WaitId,
+    pub since: Time,
+    pub is_victim: bool,
+    /// The deadlock probes that it has passed on lately.
+    pub probes: FxHashSet<(AttemptId, u64)>,
+    queueing: Queueing,
+}
+
+enum Queueing {
+    Blocking { until: Time, span: Duration },
+    Yielding { holders: FxHashSet<AttemptId>, span: Duration },
+}
+
+impl Primary {
+    /// Returns whether the branch has to wait.
+    pub fn request_lock(
+        &mut self,
+        replication: &Replication,
+        attempt: AttemptId,
+        mut target: Target,
+        mode: LockMode,
+    ) -> Result<bool, Abort> {
+        let branch = self.branch(attempt);
+        if matches!(branch.state, BranchState::Snapshot(_)) {
+            return Err(Abort::Canceled);
+        }
+        branch.locked_at = replication.logical_time();
+        let (owner, key) = (Owner { age: branch.age, attempt }, target.start().clone());
+        if mode == LockMode::Exclusive
+            && branch.writes.outgrow_row_locks(replication.config())
+            && key.space() >= FIRST_ENGINE_SPACE
+        {
+            target = Target::space(key.space());
+        }
+        let is_row = matches!(target, Target::Key(_)) && key.space() >= FIRST_ENGINE_SPACE;
+        let grant = self.locks.acquire(owner, target, mode);
+        if grant == Grant::Queued && mode == LockMode::Exclusive && is_row {
+            self.hot_keys.count_conflict(&key, replication);
+        }
+        if is_row
+            && (grant == Grant::Queued || grant == Grant::Together && mode != LockMode::Shared)
+        {
+            self.contention.count(key, replication.now());
+        }
+        Ok(grant == Grant::Queued)
+    }
+
+    /// Aborts the unprepared holders that are driven from a degraded machine. Its partitions can be
+    /// taken from such a machine, but not its clients.
+    fn preempt_degraded(&mut self, replication: &mut Replication, waiter: AttemptId) {
+        if self.branches[&waiter].policy.is_degraded || !replication.is_healthy() {
+            return;
+        }
+        let may_preempt = |holder: &AttemptId| {
+            let branch = &self.branches[holder];
+            branch.policy.is_degraded && !branch.is_prepared() && branch.sender.is_some()
+        };
+        for holder in self.locks.holders_blocking(waiter).filter(may_preempt).collect::<Vec<_>>() {
+            replication.count("degraded_holder_preempted");
+            self.abort(replication, holder);
+        }
+    }
+
+    /// When a waiter is next to yield.
+    fn blocks_until(&self, attempt: AttemptId) -> Time {
+        match self.branches[&attempt].wait.as_ref().map(|wait| &wait.queueing) {
+            Some(&Queueing::Blocking { until, .. }) => until,
+            Some(Queueing::Yielding { .. }) | None => Time::NEVER,
+        }
+    }
+
+    fn review_queueing(&mut self, attempt: AttemptId, now: Time) {
+        let wait = self.branches.get_mut(&attempt).and_then(|branch| branch.wait.as_mut());
+        let Some(Wait { queueing, .. }) = wait.map(Box::as_mut) else { return };
+        let mut blocking = self.locks.holders_blocking(attempt);
+        *queueing = match &*queueing {
+            &Queueing::Blocking { until, span } if until <= now => {
+                Queueing::Yielding { holders: blocking.by_ref().collect(), span }
+            }
+            Queueing::Yielding { holders, span } if !blocking.any(|it| holders.contains(&it)) => {
+                let span = FAILOVER.min(2 * *span);
+                Queueing::Blocking { until: now + span, span }
+            }
+            Queueing::Blocking { .. } | Queueing::Yielding { .. } => return,
+        };
+        drop(blocking);
+        let yields = matches!(queueing, Queueing::Yielding { .. });
+        let granted = self.locks.set_yielding(attempt, yields);
+        self.wake_all(granted);
+    }
+}
+
+impl Txn {
+    pub(crate) async fn lock(
+        &self,
+        target: Target,
+        mode: impl Into<LockMode>,
+        timeout: Option<Duration>,
+    ) -> Result<(), Abort> {
+        let mode = mode.into();
+        if self.with_primary(|it, node| it.request_lock(node, self.attempt, target, mode))?? {
+            Box::pin(self.wait_for_lock(timeout)).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes all the locks, and holds none of them while it waits long for another.
+    pub(crate) async fn lock_all(&self, mut targets: Vec<Target>, mode: Mode) -> Result<(), Abort> {
+        let (mark, limit) = self.with_primary(|primary, replication| {
+            let mark = primary.locks.targets_of(self.attempt).len();
+            primary.branch(self.attempt).lock_mark = Some(mark);
+            (mark, commit_time(replication))
+        })?;
+        let (mut next, mut limit) = (0, limit);
+        while let Some(target) = targets.get(next) {
+            match self.lock(target.clone(), mode, (next > 0).then_some(limit)).await {
+                Ok(()) => next += 1,
+                Err(Abort::LockTimeout) => {
+                    self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))?;
+                    targets.rotate_left(std::mem::take(&mut next));
+                    limit = FAILOVER.min(2 * limit);
+                }
+                Err(abort) => return Err(abort),
+            }
+        }
+        self.with_primary(|primary, _| {
+            let mut rows = targets.iter().filter(|it| it.start().space() >= FIRST_ENGINE_SPACE);
+            rows.try_for_each(|it| primary.note_read(self.attempt, it.start(), false).map(drop))
+        })?
+    }
+
+    /// Waits until nobody is writing a key, and keeps no lock on it.
+    pub(crate) async fn wait_for_writer(&self, key: Key) -> Result<(), Abort> {
+        let mark = self.with_primary(|Primary { locks, .. }, _| {
+            locks.writer_of(&key).map(|_| locks.targets_of(self.attempt).len())
+        })?;
+        let Some(mark) = mark else { return Ok(()) };
+        self.lock(Target::Key(key), Mode::Shared, None).await?;
+        self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))
+    }
+
+    /// Waits for the lock that this branch has just been queued for.
+    pub(crate) async fn wait_for_lock(&self, timeout: Option<Duration>) -> Result<(), Abort> {
+        let deadline = self.begin_wait(timeout)?;
+        let mut round = 0u8;
+        let result = loop {
+            let now = self.shared.state().now();
+            if now >= deadline {
+                break Err(Abort::LockTimeout);
+            }
+            self.shared.state().start_probe(self.partition(), self.attempt, round);
+            let review_at = self.with_primary(|primary, _| primary.blocks_until(self.attempt))?;
+            let pause = (TICK * (1 << round.min(6))).min(review_at - now);
+            if let Some(result) = self.wait_ends_within(pause.min(deadline - now)).await {
+                break result;
+            }
+            self.with_primary(|primary, node| {
+                primary.preempt_degraded(node, self.attempt);
+                primary.review_queueing(self.attempt, node.now());
+            })?;
+            round = round.saturating_add(1);
+        };
+        self.with_primary(|primary, replication| {
+            let branch = primary.branch(self.attempt);
+            (branch.wait, branch.locked_at) = (None, replication.logical_time());
+            primary.unlock_after(self.attempt, usize::MAX);
+        })?;
+        result
+    }
+
+    fn begin_wait(&self, timeout: Option<Duration>) -> Result<Time, Abort> {
+        let number = self.shared.state().next_number();
+        self.with_primary(|primary, replication| {
+            replication.count("lock_wait");
+            let (partition, since) = (primary.partition, replication.now());
+            let (branch, span) = (primary.branch(self.attempt), commit_time(replication));
+            let owner = Owner { age: branch.age, attempt: self.attempt };
+            let is_cheap_to_retry = branch.policy.is_cheap_to_retry;
+            branch.wait = Some(Box::new(Wait {
+                id: WaitId { is_cheap_to_retry, owner, partition, number },
+                since,
+                is_victim: false,
+                probes: FxHashSet::default(),
+                queueing: Queueing::Blocking { until: since + span, span },
+            }));
+            timeout.map_or(Time::NEVER, |timeout| since + timeout)
+        })
+    }
+
+    async fn wait_ends_within(&self, limit: Duration) -> Option<Result<(), Abort>> {
+        let ended = self.shared.within(limit, |state, waker| {
+            let ending = self.in_state(state, |primary, _| {
+                let is_granted = primary.locks.wanted_by(self.attempt).is_none();
+                let branch = primary.branch(self.attempt);
+                branch.waker = Some(waker.clone());
+                let is_victim = branch.wait.as_ref().is_some_and(|wait| wait.is_victim);
+                if is_granted { Some(Ok(())) } else { is_victim.then_some(Err(Abort::Deadlock)) }
+            });
+            ending.unwrap_or_else(|abort| Some(Err(abort)))
+        });
+        ended.await
+    }
+}

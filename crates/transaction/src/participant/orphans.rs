@@ -1,0 +1,66 @@
+//! Branches that have heard nothing for a while. One that has prepared asks for its outcome. Any
+//! other asks whether its attempt still runs, and aborts if that attempt's node has failed.
+
+use std::time::Duration;
+
+use shardline_replication::Replication;
+
+use super::branch::Branch;
+use super::primary::Primary;
+use crate::message::{Message, ToCoordinator, ToPrimary};
+use crate::state::tell;
+use crate::timeouts::{FAILOVER, POLL, TIDY, fan_out};
+
+/// A branch that holds nobody up allows its attempt this many times as long for its fan-out. Polls
+/// start pings, and those of a few wide attempts can swamp a big cluster that is already slow.
+const UNHURRIED: u32 = 20;
+
+impl Branch {
+    pub fn poll_delay(&self, holds_others_up: bool) -> Duration {
+        fan_out(self.breadth as usize) * if holds_others_up { 1 } else { UNHURRIED }
+    }
+}
+
+impl Primary {
+    pub fn poll_branches(&mut self, replication: &mut Replication) {
+        let (now, mut orphans) = (replication.now(), Vec::new());
+        let is_contended = self.locks.has_waiters();
+        for (&attempt, branch) in &mut self.branches {
+            let (waited, delay) = (now - branch.since, branch.poll_delay(is_contended));
+            let is_due = branch.poll_at + delay <= now;
+            let is_idle = || match is_contended && branch.task.is_none() {
+                true => waited >= POLL / 2 + delay,
+                false => waited >= TIDY + delay,
+            };
+            match (branch.prepared_for(), branch.sender) {
+                (Some(decider), _) if is_due => {
+                    branch.poll_at = now + POLL;
+                    if branch.poller.should_ask(replication, decider) {
+                        let question = ToPrimary::Ask { attempt, participant: self.partition };
+                        tell(replication, decider, question);
+                    }
+                }
+                (None, Some(sender)) if is_idle() => {
+                    if replication.is_failed(sender, branch.since)
+                        || is_contended && replication.is_unreachable(sender.node)
+                    {
+                        orphans.push(attempt);
+                    } else if is_due {
+                        branch.poll_at = now + waited.min(FAILOVER);
+                        let question = ToCoordinator::IsRunning;
+                        replication
+                            .send(sender.node, &Message::About(attempt, self.partition, question));
+                    } else if is_contended {
+                        // Word of its end may have been lost, and others are paying for that.
+                        branch.poll_at = branch.poll_at.min(now + POLL);
+                    }
+                }
+                _ => {}
+            }
+        }
+        for attempt in orphans {
+            replication.count("orphan_aborted");
+            self.abort(replication, attempt);
+        }
+    }
+}

@@ -225,7 +225,9 @@ impl Connection<'_> {
 
         let columns = prepared.columns().cloned();
         match (&shape.described, &columns) {
-            (None, Some(columns)) => self.link.output.row_description(columns, &shape.formats),
+            (None, Some(columns)) => {
+                self.link.output.row_description(columns, prepared.origins(), &shape.formats)
+            }
             (described, _) if *described != columns => {
                 return Err(result_type_changed().into());
             }

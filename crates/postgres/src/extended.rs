@@ -300,7 +300,7 @@ impl Connection<'_> {
                 if !name.is_empty()
                     && let Ok(cursor) = self.cursors.get(name) =>
             {
-                output.row_description(&cursor.columns, &Formats::TEXT);
+                output.row_description(&cursor.columns, &[], &Formats::TEXT);
                 return Ok(());
             }
             Target::Portal(name) => {
@@ -308,8 +308,9 @@ impl Connection<'_> {
                 (&portal.parsed, &portal.formats)
             }
         };
+        let origins = parsed.prepared.as_ref().map_or(&[][..], Prepared::origins);
         match &parsed.columns {
-            Some(columns) => output.row_description(columns, formats),
+            Some(columns) => output.row_description(columns, origins, formats),
             None => output.signal(Signal::NoData),
         }
         Ok(())

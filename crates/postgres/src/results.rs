@@ -82,7 +82,7 @@ impl Connection<'_> {
         mut remainder: Remainder,
     ) -> Handled {
         if let (None, Some(columns)) = (&shape.described, &columns) {
-            self.link.output.row_description(columns, &shape.formats);
+            self.link.output.row_description(columns, &[], &shape.formats);
         }
         let limit = shape.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit);
         let count = remainder.rows.len().min(limit);

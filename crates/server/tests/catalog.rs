@@ -170,3 +170,28 @@ fn every_system_relation_is_there_or_is_refused_by_name() {
         }
     }
 }
+
+#[test]
+fn a_prepared_statement_tells_which_columns_it_repeats() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let schema = "CREATE TABLE t (gone int, a int, b text); ALTER TABLE t DROP gone;
+        CREATE VIEW v AS SELECT b, a FROM t";
+    client.batch_execute(schema).unwrap();
+    let attribute = "SELECT attrelid::regclass || '.' || attname FROM pg_attribute
+        WHERE attrelid = $1 AND attnum = $2";
+    for (sql, expected) in [
+        ("SELECT *, a + 1, a::oid FROM t ORDER BY (SELECT a FROM v)", "t.a t.b - -"),
+        ("SELECT v.a AS x, count(*), t.b FROM t LEFT JOIN v ON true GROUP BY 1, 3", "v.a - t.b"),
+        ("INSERT INTO t SELECT a, b FROM v RETURNING b, 1", "t.b -"),
+        ("SELECT a FROM t UNION SELECT a FROM t", "-"),
+        ("EXPLAIN SELECT b FROM t", "-"),
+    ] {
+        let statement = client.prepare(sql).unwrap();
+        let origins = statement.columns().iter().map(|it| match (it.table_oid(), it.column_id()) {
+            (Some(table), Some(at)) => client.query_one(attribute, &[&table, &at]).unwrap().get(0),
+            _ => String::from("-"),
+        });
+        assert_eq!(Vec::from_iter(origins).join(" "), expected, "{sql}");
+    }
+}

@@ -80,11 +80,19 @@ impl SqlEngine {
         })??;
         let query = Query::new(query.text(), &planned.parameters);
         let (columns, shape) = (planned.columns.clone(), planned.shape);
+        let origins = planned.origins.clone();
         let (copied_columns, parameters): (_, Vec<_>) = match &planned.copied {
             Some(copied) => copied.iter().map(|column| (column.name.clone(), column.ty)).unzip(),
             None => (Vec::new(), planned.parameters.clone()),
         };
-        Ok(Prepared { query, parameters: parameters.into(), columns, shape, copied_columns })
+        Ok(Prepared {
+            query,
+            parameters: parameters.into(),
+            columns,
+            origins,
+            shape,
+            copied_columns,
+        })
     }
 
     /// The partition of the first row that a script must wait for, or else of one that it writes.

@@ -31,7 +31,7 @@ pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use engine::SqlEngine;
 pub use parse::{Control, Copy, CursorCommand, Modes, Query, Statement};
 pub use reply::{Notice, Outcome, Reply, Severity, Tag};
-pub use script::{Prepared, Script};
+pub use script::{Origin, Prepared, Script};
 pub use session::{
     Assigned, Assignment, Backend, Commit, Cursor, CursorOptions, Cursors, Direction, Identity,
     MOST_SESSIONS, Notification, Registration, Scopes, Sequences, Session, Sessions, Settings,

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use shardline_value::{Type, Value};
 use smallvec::SmallVec;
 
+use crate::catalog::{Oid, Schema};
 use crate::job::{self, Header, Job, Step};
+use crate::system::column_number;
 use crate::{Column, Query, Session};
 
 /// A statement whose parameters and result have been given types.
@@ -15,8 +17,26 @@ pub struct Prepared {
     pub(crate) query: Query,
     pub(crate) parameters: Rc<[Type]>,
     pub(crate) columns: Option<Rc<[Column]>>,
+    pub(crate) origins: Rc<[Origin]>,
     pub(crate) shape: u32,
     pub(crate) copied_columns: Vec<String>,
+}
+
+/// The column of a table or a view that a result's column repeats, as `pg_attribute` knows it.
+/// All zeros stand for none.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Origin {
+    pub relation: u32,
+    pub number: u16,
+}
+
+impl Origin {
+    pub(crate) fn new(schema: &Schema, column: Option<(Oid, usize)>) -> Origin {
+        column.map_or_else(Origin::default, |(relation, position)| Origin {
+            relation: relation.0,
+            number: column_number(schema, relation, position) as u16,
+        })
+    }
 }
 
 impl Prepared {
@@ -32,6 +52,11 @@ impl Prepared {
     /// `None` if the statement returns no rows.
     pub fn columns(&self) -> Option<&Rc<[Column]>> {
         self.columns.as_ref()
+    }
+
+    /// For each of its columns, or for none.
+    pub fn origins(&self) -> &[Origin] {
+        &self.origins
     }
 }
 

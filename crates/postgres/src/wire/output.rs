@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::Write;
 
 use bytes::BufMut;
-use shardline_sql::{Column, Notification};
+use shardline_sql::{Column, Notification, Origin};
 use shardline_value::{Context, SqlError, Type, Value};
 
 use super::{Format, Formats};
@@ -175,12 +175,15 @@ impl Output {
         });
     }
 
-    pub fn row_description(&mut self, columns: &[Column], formats: &Formats) {
+    /// There may be fewer origins than columns.
+    pub fn row_description(&mut self, columns: &[Column], origins: &[Origin], formats: &Formats) {
         self.message(b'T', |body| {
             body.put_u16(columns.len() as u16);
             for (number, column) in columns.iter().enumerate() {
                 string(body, &column.name);
-                body.put_bytes(0, 6); // Which table and column it comes from is not told.
+                let origin = origins.get(number).copied().unwrap_or_default();
+                body.put_u32(origin.relation);
+                body.put_u16(origin.number);
                 body.put_u32(column.ty.oid());
                 body.put_i16(column.ty.size());
                 body.put_i32(column.ty.modifier());

@@ -91,6 +91,11 @@ SELECT 'in ' || 'riders'::regclass, format('%s %I', 'app.trips'::regclass, 'int4
     to_jsonb('riders'::regclass), (indkey::int2[])[0:0] FROM pg_index WHERE indexrelid = 'app.trips_pkey'::regclass;
 DO $$ BEGIN RAISE NOTICE '%', 'riders'::regclass; END $$;
 SELECT last_value, is_called FROM tickets;
+SELECT 'app._mood'::regtype, '{sad}'::app._mood, 'shardline.app.trips'::regclass,
+    pg_get_serial_sequence('spending', 'name'), count(*) FROM shardline.public.riders;
+SELECT 'array_in(cstring,oid,integer)'::regprocedure::oid, obj_description(reltype, 'pg_type') FROM pg_class
+    WHERE relname = 'riders';
+SELECT schemaname, relname FROM pg_statio_all_tables WHERE schemaname = 'app' ORDER BY 2;
 SELECT * FROM pg_sequences WHERE sequencename = 'tickets';
 SELECT * FROM pg_tables WHERE schemaname IN ('public', 'app') ORDER BY tablename;
 SELECT * FROM pg_user ORDER BY 1 LIMIT 0;
@@ -122,3 +127,5 @@ SET ROLE gate;
 SELECT table_name FROM tables WHERE table_schema IN ('public', 'app') ORDER BY 1;
 \set VERBOSITY sqlstate
 SELECT * FROM pg_authid;
+SELECT * FROM postgres.public.riders;
+CREATE TABLE postgres.public.elsewhere ();

@@ -69,6 +69,8 @@ pub struct Binder<'a> {
     slots: Slots,
     /// The queries being bound, the innermost last.
     levels: Vec<Level>,
+    /// Those of the query that was finished last.
+    origins: Vec<Option<(Oid, usize)>>,
     common_tables: Vec<CommonTable>,
     /// The fields of each type of record that has been made.
     row_types: rustc_hash::FxHashMap<Type, RowType>,
@@ -131,6 +133,7 @@ impl<'a> Binder<'a> {
             variables: Vec::new(),
             precedence: Precedence::Neither,
             levels: Vec::new(),
+            origins: Vec::new(),
             common_tables: Vec::new(),
             row_types: Default::default(),
             depth: 0,

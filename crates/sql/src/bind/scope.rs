@@ -39,6 +39,8 @@ pub struct Level {
     /// Whether its `FROM` names the recursive query that it is part of.
     pub is_recursive_term: bool,
     pub windows: Vec<(String, super::window::Definition)>,
+    /// The [`Name::origin`] of each of its targets.
+    pub origins: Vec<Option<(Oid, usize)>>,
 }
 
 #[derive(Clone)]
@@ -167,7 +169,8 @@ impl Binder<'_> {
         self.levels
             .push(Level { outer_common_tables: self.common_tables.len(), ..Level::default() });
         let bound = self.nested(bind);
-        let level = self.levels.pop().unwrap_or_default();
+        let mut level = self.levels.pop().unwrap_or_default();
+        self.origins = std::mem::take(&mut level.origins);
         Ok((bound?, level))
     }
 

@@ -149,6 +149,12 @@ impl Binder<'_> {
             let name = target.name().or_else(|| column_name(target.val())).unwrap_or("?column?");
             targets.push((name.to_string(), value));
         }
+        let level = self.level();
+        let origin = |value: &Typed| {
+            let is_it = |name: &&Name| name.value.expr == value.expr && name.value.ty == value.ty;
+            level.names.iter().find(is_it)?.origin
+        };
+        level.origins = targets.iter().map(|(_, value)| origin(value)).collect();
         Ok(targets)
     }
 

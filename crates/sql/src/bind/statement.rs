@@ -16,7 +16,7 @@ use crate::catalog::{Database, Operation, Table};
 use crate::parse::lexer::{Kind, Lexer};
 use crate::parse::tree::{self, Tree};
 use crate::plan::{self, Action, Expr, Footprint, Operator, Order, Plan, Scan, Slot, Write};
-use crate::{Column, Tag, bail, refuse};
+use crate::{Column, Origin, Tag, bail, refuse};
 
 /// The protocol counts parameters in 16 bits.
 const MOST_PARAMETERS: usize = u16::MAX as usize;
@@ -32,6 +32,8 @@ pub struct Planned {
     /// For `COPY FROM`, the columns. Its rows are its one parameter.
     pub copied: Option<Vec<Column>>,
     pub columns: Option<Rc<[Column]>>,
+    /// For each column, or for none.
+    pub origins: Rc<[Origin]>,
     /// A digest of the types that it exchanges with the client.
     pub shape: u32,
     pub footprint: Footprint,
@@ -91,7 +93,13 @@ pub fn plan_statement(database: &Database, text: &str, declared: Vec<Type>) -> R
     let mut binder = Binder { text: Some(text), ..Binder::new(database, declared.clone()) };
     let mut footprint = Footprint::default();
     let (mut plan, mut tag, mut columns, mut copied) = (None, Tag::from(""), None, None);
-    match binder.statement(tree.root())? {
+    let bound = binder.statement(tree.root())?;
+    let origins = match tree.root() {
+        Node::ExplainStmt(_) | Node::CallStmt(_) => &[][..],
+        _ => &binder.origins,
+    };
+    let origins = origins.iter().map(|&it| Origin::new(&database.schema, it)).collect();
+    match bound {
         Some(mut bound) => {
             bound.rows = binder.rows_as_shown(bound.rows)?;
             let optimized = binder.optimize(bound.rows.plan)?;
@@ -121,6 +129,7 @@ pub fn plan_statement(database: &Database, text: &str, declared: Vec<Type>) -> R
         untyped,
         copied,
         columns,
+        origins,
         shape,
         footprint,
         needs: binder.needs,

@@ -55,7 +55,10 @@ impl Deref for Target<'_> {
 
 impl<'a> Target<'a> {
     fn new(table: Cow<'a, Table>, is_view: bool) -> Target<'a> {
-        let (relations, exposed) = (vec![table.id], table_names(&table, &table.name));
+        let (relations, mut exposed) = (vec![table.id], table_names(&table, &table.name));
+        for name in &mut exposed {
+            name.origin = name.value.expr.as_column().map(|position| (table.id, position));
+        }
         Target { table, is_view, relations, exposed, conditions: Vec::new(), checks: Vec::new() }
     }
 

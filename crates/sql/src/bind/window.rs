@@ -32,6 +32,9 @@ fn function_named(name: &str) -> Option<WindowFunction> {
         "row_number" => WindowFunction::RowNumber,
         "rank" => WindowFunction::Rank,
         "dense_rank" => WindowFunction::DenseRank,
+        "percent_rank" => WindowFunction::PercentRank,
+        "cume_dist" => WindowFunction::CumulativeDistribution,
+        "nth_value" => WindowFunction::Nth,
         "ntile" => WindowFunction::Tile,
         "lag" => WindowFunction::Lag,
         "lead" => WindowFunction::Lead,
@@ -109,6 +112,12 @@ impl Binder<'_> {
         };
         let (arguments, ty) = match (function, values.len()) {
             (RowNumber | Rank | DenseRank, 0) => (Vec::new(), Type::INT8),
+            (PercentRank | CumulativeDistribution, 0) => (Vec::new(), Type::FLOAT8),
+            (Nth, 2) => {
+                let number = self.cast(values.remove(1), Type::INT4, Coercion::Implicit)?;
+                let (value, ty) = self.unify(name, values)?;
+                ([value, vec![number]].concat(), ty)
+            }
             (Tile, 1) => (self.cast_all(values, &[Type::INT4])?, Type::INT4),
             (First | Last, 1) => self.unify(name, values)?,
             (Lag | Lead, 1..=3) => {

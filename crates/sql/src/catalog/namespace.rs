@@ -7,7 +7,7 @@ use shardline_value::{Result, SqlError, quote_identifier};
 
 use super::{Index, Oid, Routine, Schema, Sequence, Table};
 use crate::parse::QualifiedName;
-use crate::{bail, error};
+use crate::{bail, error, refuse};
 
 /// Holds all that is built in. It is searched first, unless the path puts it later.
 pub const PG_CATALOG: &str = "pg_catalog";
@@ -66,8 +66,20 @@ impl Schema {
             .ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))
     }
 
+    fn is_elsewhere(&self, name: QualifiedName) -> bool {
+        name.database.is_some_and(|database| database != self.database_name())
+    }
+
+    pub fn check_database(&self, name: QualifiedName) -> Result<()> {
+        if self.is_elsewhere(name) {
+            refuse!("a reference to another database");
+        }
+        Ok(())
+    }
+
     /// Fails if a name is qualified by a namespace that is missing, or that may not be looked into.
     pub fn check_namespace(&self, name: QualifiedName) -> Result<()> {
+        self.check_database(name)?;
         match name.namespace {
             Some(namespace) if self.barred.contains(&self.namespace_named(namespace)?) => {
                 bail!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {namespace}")
@@ -78,6 +90,7 @@ impl Schema {
 
     /// The same for a query, to which a missing namespace is only a missing relation.
     pub fn check_usage(&self, name: QualifiedName) -> Result<()> {
+        self.check_database(name)?;
         if self.searched(name).is_empty() { Ok(()) } else { self.check_namespace(name) }
     }
 
@@ -88,6 +101,7 @@ impl Schema {
     /// The namespaces that a name may be in, in the order in which they are tried.
     pub fn searched(&self, name: QualifiedName) -> Vec<Oid> {
         match name.namespace {
+            _ if self.is_elsewhere(name) => Vec::new(),
             Some(namespace) => self.find_namespace(namespace).into_iter().collect(),
             None => self.path.0.iter().filter_map(|name| self.find_namespace(name)).collect(),
         }

@@ -80,7 +80,12 @@ impl Schema {
             _ => Err(error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")),
         };
         // As in PostgreSQL, even a type that we lack hides a user's of the same name.
-        match (built_in, self.find_type(name)) {
+        let array = || {
+            let element =
+                self.find_type(QualifiedName { name: name.name.strip_prefix('_')?, ..name });
+            Some(Oid(element?.0 | Type::USER_ARRAY)).filter(|id| self.type_with_oid(id.0).is_some())
+        };
+        match (built_in, self.find_type(name).or_else(array)) {
             (Err(error), Some(id)) if error.code == SqlState::UNDEFINED_OBJECT => {
                 self.written_type(id, written)
             }

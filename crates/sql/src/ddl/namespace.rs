@@ -52,6 +52,7 @@ impl Editor<'_> {
 
     /// The namespace that a new object of this name goes into.
     pub(super) fn place(&self, name: QualifiedName) -> Result<Oid> {
+        self.schema.check_database(name)?;
         let current = || self.schema.current_namespace().map(|id| self.schema.namespace_name(id));
         match name.namespace.or_else(current) {
             Some(namespace) => self.creatable(namespace),

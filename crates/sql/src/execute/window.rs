@@ -31,6 +31,15 @@ impl Run {
                         WindowFunction::RowNumber => Value::Int(position as i64 + 1),
                         WindowFunction::Rank => Value::Int(peers.start as i64 + 1),
                         WindowFunction::DenseRank => Value::Int(dense_rank),
+                        WindowFunction::PercentRank => {
+                            Value::Float(peers.start as f64 / (rows.len() - 1).max(1) as f64)
+                        }
+                        WindowFunction::CumulativeDistribution => {
+                            Value::Float(peers.end as f64 / rows.len() as f64)
+                        }
+                        WindowFunction::Nth => {
+                            nth(&rows[seen], &row[window.arguments.start + 1])?.map(argument).into()
+                        }
                         WindowFunction::Tile => tile(&argument(&rows[0]), position, rows.len())?,
                         WindowFunction::Lag => neighbour(window, rows, position, -1),
                         WindowFunction::Lead => neighbour(window, rows, position, 1),
@@ -100,6 +109,17 @@ fn neighbour(window: &Window, rows: &[Row], position: usize, direction: i64) -> 
         .and_then(|other| rows.get(other))
         .map_or(&own[2], |row| &row[window.arguments.start])
         .clone()
+}
+
+fn nth<'r>(frame: &'r [Row], number: &Value) -> Result<Option<&'r Row>> {
+    match number.as_int() {
+        None => Ok(None),
+        Some(..=0) => bail!(
+            INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION,
+            "argument of nth_value must be greater than zero"
+        ),
+        Some(number) => Ok(frame.get(number as usize - 1)),
+    }
 }
 
 /// The first tiles are one row bigger, if the rows do not divide evenly.

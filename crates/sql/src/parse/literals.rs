@@ -16,7 +16,8 @@ const LONGEST_TEXT: usize = 4096;
 const VERBS: &[&str] = &["select", "insert", "update", "delete", "merge", "call", "with"];
 const BEFORE_A_VALUE: &[&str] =
     &["(", ",", "=", "<", ">", "<=", ">=", "<>", "!=", "+", "-", "*", "/", "and", "between"];
-const NEED_LITERALS: &[&str] = &["group", "distinct", "union", "intersect", "except"];
+const NEED_LITERALS: &[&str] =
+    &["group", "distinct", "union", "intersect", "except", "preceding", "following"];
 const SIZED_TYPES: &[&str] = &[
     "numeric",
     "decimal",

@@ -5,10 +5,12 @@ use std::fmt;
 use shardline_value::Result;
 
 use super::lexer::Lexer;
-use crate::{bail, refuse};
+use crate::bail;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct QualifiedName<'a> {
+    /// It can only be the current one.
+    pub database: Option<&'a str>,
     pub namespace: Option<&'a str>,
     pub name: &'a str,
 }
@@ -17,9 +19,12 @@ impl<'a> QualifiedName<'a> {
     pub fn new(parts: &[&'a str]) -> Result<QualifiedName<'a>> {
         match *parts {
             [name] => Ok(name.into()),
-            [namespace, name] => Ok(QualifiedName { namespace: Some(namespace), name }),
+            [namespace, name] => Ok(QualifiedName { namespace: Some(namespace), ..name.into() }),
+            [database, namespace, name] => {
+                Ok(QualifiedName { database: Some(database), namespace: Some(namespace), name })
+            }
             [] => bail!(INVALID_NAME, "invalid name syntax"),
-            _ => refuse!("a reference to another database"),
+            _ => bail!(SYNTAX_ERROR, "improper qualified name (too many dotted names)"),
         }
     }
 
@@ -33,7 +38,7 @@ impl<'a> QualifiedName<'a> {
 
 impl<'a> From<&'a str> for QualifiedName<'a> {
     fn from(name: &'a str) -> QualifiedName<'a> {
-        QualifiedName { namespace: None, name }
+        QualifiedName { database: None, namespace: None, name }
     }
 }
 

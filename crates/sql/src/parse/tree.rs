@@ -134,7 +134,11 @@ pub fn relation_name(relation: Option<&RangeVar>) -> Result<QualifiedName<'_>> {
         ),
         (namespace, _) => namespace,
     };
-    Ok(QualifiedName { namespace, name: relation.relname().unwrap_or_default() })
+    Ok(QualifiedName {
+        database: relation.catalogname(),
+        namespace,
+        name: relation.relname().unwrap_or_default(),
+    })
 }
 
 /// The `INTO` of a query, which the parser leaves on its leftmost part.

@@ -24,11 +24,14 @@ pub enum WindowFunction {
     RowNumber,
     Rank,
     DenseRank,
+    PercentRank,
+    CumulativeDistribution,
     Tile,
     Lag,
     Lead,
     First,
     Last,
+    Nth,
     Aggregate(Aggregate),
 }
 

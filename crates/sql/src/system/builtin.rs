@@ -167,8 +167,8 @@ impl Builtin {
                 value.into()
             }
             Builtin::SerialSequence => {
-                let table =
-                    QualifiedName::within(text(0), |name| database.schema.table_named(name))?;
+                let id = QualifiedName::within(text(0), |it| database.schema.relation_named(it))?;
+                let Some(table) = database.schema.tables.get(&id) else { return Ok(Value::Null) };
                 let owner = Some((table.id, table.column_named(text(1))?));
                 let sequence = database.schema.sequences.values().find(|s| s.owner == owner);
                 sequence

@@ -15,6 +15,7 @@ use std::sync::LazyLock;
 
 pub use builtin::Builtin;
 pub use lookup::set_columns;
+pub use pg_catalog::column_number;
 use postgres::PostgresRelation;
 pub use session::Function as SessionFunction;
 use shardline_value::{Result, SqlError};

@@ -49,6 +49,11 @@ impl Call<'_> {
     }
 
     pub(super) fn comment(&self) -> Option<&str> {
+        // A table shares its OID with its row type, but not its comment.
+        let catalog = self.arguments.get(1).and_then(Value::as_str);
+        if catalog == Some("pg_type") && self.schema().relation_name(self.oid()).is_some() {
+            return None;
+        }
         let column = match self.int(1) {
             None | Some(0) => None,
             Some(number) => Some(column_at(self.schema(), self.oid(), number)?),

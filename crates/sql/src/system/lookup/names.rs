@@ -140,11 +140,17 @@ impl Call<'_> {
             };
             let names = cuts.windows(2).map(|cut| text[cut[0] + 1..cut[1]].trim());
             let types = names.filter(|name| !name.is_empty()).map(|name| self.type_named(name));
-            let types = types.map(|ty| ty.map(Type::as_parameter)).collect::<Result<Vec<_>>>()?;
+            let types = types.map(|ty| ty.map(Type::as_parameter)).collect::<Result<Vec<_>>>();
             QualifiedName::within(&text[..open], |name| {
+                let built_in = PostgresRoutine::named(name.name).map(|it| Oid(it.oid));
+                // One of PostgreSQL's may take a type that we lack.
+                let types = match (types, built_in) {
+                    (Err(_), Some(id)) => return Ok(id),
+                    (types, _) => types?,
+                };
                 let mut own = self.schema().routines_named(name).into_iter();
                 let own = own.find(|routine| routine.signature() == types).map(|it| it.id);
-                own.or(PostgresRoutine::named(name.name).map(|built_in| Oid(built_in.oid)))
+                own.or(built_in)
                     .ok_or_else(|| error!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"))
             })
         })

@@ -12,7 +12,7 @@ mod routines;
 mod types;
 
 pub use dependencies::object_in;
-pub use relations::{column_at, columns_of};
+pub use relations::{column_at, column_number, columns_of};
 pub use roles::default_acl;
 
 use shardline_value::EXTENSIONS;

@@ -27,7 +27,7 @@ fn is_numbered(column: &Attribute) -> bool {
 }
 
 /// `attnum`, for the column at a position.
-pub(super) fn column_number(schema: &Schema, relation: Oid, position: usize) -> usize {
+pub fn column_number(schema: &Schema, relation: Oid, position: usize) -> usize {
     match schema.tables.get(&relation) {
         Some(table) => table.columns[..=position].iter().filter(|it| is_numbered(it)).count(),
         None => position + 1,

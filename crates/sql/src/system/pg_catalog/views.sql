@@ -45,14 +45,26 @@ FROM pg_roles
 WHERE NOT rolcanlogin;
 
 -- No statistics are gathered, so these only list the tables and the indexes.
-CREATE VIEW pg_stat_user_tables AS
+CREATE VIEW pg_stat_all_tables AS
 SELECT c.oid AS relid, nspname AS schemaname, relname
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-WHERE relkind = 'r' AND nspname <> 'pg_catalog';
+WHERE relkind IN ('r', 'p');
+
+CREATE VIEW pg_stat_all_indexes AS
+SELECT relid, indexrelid, schemaname, t.relname, i.relname AS indexrelname
+FROM pg_stat_all_tables t JOIN pg_index ON indrelid = relid JOIN pg_class i ON i.oid = indexrelid;
+
+CREATE VIEW pg_stat_user_tables AS
+SELECT * FROM pg_stat_all_tables WHERE schemaname <> 'pg_catalog';
+
+CREATE VIEW pg_stat_user_indexes AS
+SELECT * FROM pg_stat_all_indexes WHERE schemaname <> 'pg_catalog';
+
+CREATE VIEW pg_statio_all_tables AS
+SELECT relid, schemaname, relname FROM pg_stat_all_tables;
 
 CREATE VIEW pg_statio_user_tables AS
 SELECT relid, schemaname, relname FROM pg_stat_user_tables;
 
-CREATE VIEW pg_stat_user_indexes AS
-SELECT relid, indexrelid, schemaname, t.relname, i.relname AS indexrelname
-FROM pg_stat_user_tables t JOIN pg_index ON indrelid = relid JOIN pg_class i ON i.oid = indexrelid;
+CREATE VIEW pg_statio_user_indexes AS
+SELECT relid, indexrelid, schemaname, relname, indexrelname FROM pg_stat_user_indexes;

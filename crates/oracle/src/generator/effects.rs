@@ -1,5 +1,5 @@
 //! Statements whose parts can see each other's writes: functions that write inside statements, and
-//! writes in `WITH` over views and foreign keys.
+//! writes in `WITH` over views, foreign keys and triggers.
 //!
 //! The order of rows is undefined. So in a statement about several rows, a volatile function is
 //! given only the id of the row at hand, and touches only rows with that id.
@@ -22,8 +22,13 @@ impl Generator {
     pub fn effects(&mut self) {
         self.drop_effects();
         self.emit("CREATE TABLE elog (what text, id int)");
+        self.trigger_functions();
+        let has_triggers = self.chance(60);
         for (position, table) in TABLES.into_iter().enumerate() {
             self.effect_table(table, position.checked_sub(1).map(|parent| TABLES[parent]));
+            if has_triggers {
+                self.triggers(table);
+            }
         }
         for round in 0..LENGTH {
             if round % 10 == 0 {
@@ -44,7 +49,10 @@ impl Generator {
             let (delete, update) = (self.pick(&actions), self.pick(&actions));
             format!("REFERENCES {parent} ON DELETE {delete} ON UPDATE {update}")
         });
-        self.emit(format!("CREATE TABLE {table} (id int PRIMARY KEY, v int, k int {key})"));
+        let deferral = self.pick(&["", "", " DEFERRABLE", " INITIALLY DEFERRED"]);
+        let generated = self.pick(&["", "", ", g int GENERATED ALWAYS AS (id + v) STORED"]);
+        let columns = format!("id int PRIMARY KEY, v int, k int {key}{deferral}{generated}");
+        self.emit(format!("CREATE TABLE {table} ({columns})"));
         if self.chance(20) {
             self.emit(format!("SELECT 1 FROM create_reference_table('{table}')"));
         }
@@ -86,12 +94,20 @@ impl Generator {
         let kinds = ["bump", "remove", "log", "latest", "stable"];
         let functions = TABLES.map(|table| kinds.map(|kind| format!("{kind}_{table}")).join(", "));
         self.emit("DROP TABLE IF EXISTS eg, ec, ep, elog CASCADE").cleans_up = true;
-        self.emit(format!("DROP FUNCTION IF EXISTS {}", functions.join(", "))).cleans_up = true;
+        let functions =
+            format!("{}, {}", functions.join(", "), super::triggers::FUNCTIONS.join(", "));
+        self.emit(format!("DROP FUNCTION IF EXISTS {functions}")).cleans_up = true;
     }
 
     pub fn effect_statement(&mut self) -> String {
         let table = self.pick(&TABLES);
-        match self.rng.u8(..10) {
+        match self.rng.u8(..13) {
+            10 => self.merge(),
+            11 | 12 => {
+                let (first, second) = (self.effect_write(true), self.effect_write(true));
+                let mode = self.pick(&["IMMEDIATE", "DEFERRED"]);
+                format!("{first}; SET CONSTRAINTS ALL {mode}; {second}")
+            }
             0 => format!("SELECT {}", self.effect_list(Ids::Any)),
             1 => {
                 let (list, limit) = (self.effect_list(Ids::Any), self.rng.u8(..4));
@@ -135,6 +151,7 @@ impl Generator {
             false => (format!("id <= {id}"), Ids::None),
         };
         let value = self.effect_value(ids);
+        let table = if self.chance(25) { format!("{table}_view AS {table}") } else { table.into() };
         let (write, ids) = match self.rng.u8(..10) {
             0 | 1 => (format!("DELETE FROM {table} WHERE {filter}"), ids),
             2 => (format!("UPDATE {table} SET k = {other} WHERE id = {id}"), Ids::Any),
@@ -178,7 +195,7 @@ fn races_with_cascade(sql: &str) -> bool {
         |prefix: &str, table: &str, suffix: &str| sql.contains(&format!("{prefix}{table}{suffix}"));
     TABLES.iter().enumerate().any(|(position, parent)| {
         let removes = has("DELETE FROM ", parent, "")
-            || has("UPDATE ", parent, " SET id")
+            || has("", parent, " SET id")
             || has("remove_", parent, "");
         let writes = |child| ["UPDATE ", "INTO ", "bump_"].iter().any(|verb| has(verb, child, ""));
         removes && TABLES[position + 1..].iter().copied().any(writes)

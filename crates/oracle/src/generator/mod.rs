@@ -11,6 +11,7 @@ mod expression;
 mod query;
 mod roles;
 mod schema;
+mod triggers;
 mod write;
 
 use std::fmt;

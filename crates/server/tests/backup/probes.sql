@@ -42,3 +42,6 @@ SELECT enum_range(NULL::"Stage")::text, uuid_nil()::text
 /* fails */ INSERT INTO typed (stage, n) VALUES ('shut', 0)
 /* fails */ INSERT INTO typed (stage) VALUES ('shut')
 /* fails */ INSERT INTO typed DEFAULT VALUES
+UPDATE low SET id = id * 2 WHERE id = 1 RETURNING writes
+/* fails */ INSERT INTO low VALUES (10)
+SELECT pg_get_triggerdef(oid), tgenabled, obj_description(oid) FROM pg_trigger ORDER BY 1

@@ -129,3 +129,8 @@ SELECT table_name FROM tables WHERE table_schema IN ('public', 'app') ORDER BY 1
 SELECT * FROM pg_authid;
 SELECT * FROM postgres.public.riders;
 CREATE TABLE postgres.public.elsewhere ();
+SELECT tgname, tgtype, tgenabled, tgdeferrable, tgnargs, tgattr, tgargs FROM pg_trigger WHERE NOT tgisinternal ORDER BY 1;
+SELECT table_name, check_option, is_updatable, is_trigger_deletable FROM information_schema.views WHERE table_schema = 'public' ORDER BY 1;
+SELECT column_name, is_updatable FROM information_schema.columns WHERE table_name = 'named' ORDER BY 1;
+SELECT trigger_name, event_manipulation, action_timing FROM information_schema.triggers ORDER BY 1, 2;
+\dft app.*

@@ -72,3 +72,13 @@ SET search_path = public, crypto;
 CREATE TABLE sealed (id int PRIMARY KEY, salt bytea DEFAULT gen_random_bytes(4), flags bit(3), more varbit);
 INSERT INTO sealed VALUES (1, '\x01', B'101', B'');
 RESET search_path;
+
+CREATE FUNCTION app.shout() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.name := upper(NEW.name); RETURN NEW; END $$;
+CREATE TRIGGER shout BEFORE INSERT OR UPDATE OF name, born ON riders FOR EACH ROW
+    WHEN (new.born IS NULL) EXECUTE FUNCTION app.shout('a', 'it''s');
+CREATE CONSTRAINT TRIGGER late AFTER UPDATE ON riders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION app.shout();
+CREATE TRIGGER bulk AFTER UPDATE ON riders REFERENCING OLD TABLE was NEW TABLE "Now" EXECUTE FUNCTION app.shout();
+CREATE TRIGGER spend INSTEAD OF DELETE ON spending FOR EACH ROW EXECUTE FUNCTION app.shout();
+ALTER TABLE riders DISABLE TRIGGER bulk;
+COMMENT ON TRIGGER shout ON riders IS 'loudly';
+CREATE VIEW named AS SELECT id, name, twice(1) FROM riders WHERE name <> 'x' WITH LOCAL CHECK OPTION;

@@ -27,12 +27,6 @@ impl Binder<'_> {
         if let Some(target) = clause.infer() {
             self.keep_meant(table, target, &mut arbiters)?;
         }
-        if arbiters.iter().any(|&index| table.indexes[index].is_deferrable()) {
-            bail!(
-                OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters"
-            );
-        }
         if clause.action == OnConflictAction::ONCONFLICT_NOTHING {
             return Ok(Write::new(table.id, Action::InsertOrSkip(arbiters), Vec::new()));
         }

@@ -40,6 +40,7 @@ use statement::Reading;
 pub use statement::{Bound, Planned, count_parameters, plan_statement};
 pub use subscript::WITH_PART;
 use system::has_names;
+pub use target::Target;
 pub use trigger::{TRIGGER_CONDITION, trigger_condition};
 use with::CommonTable;
 

@@ -117,7 +117,7 @@ impl<'a> Binder<'a> {
         self.at(relation.map_or(-1, |relation| relation.location), found)
     }
 
-    pub(super) fn target(&mut self, id: Oid, operation: Operation) -> Result<Target<'a>> {
+    pub fn target(&mut self, id: Oid, operation: Operation) -> Result<Target<'a>> {
         self.target_beneath(id, operation, false)
     }
 

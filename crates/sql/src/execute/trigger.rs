@@ -55,7 +55,7 @@ impl Run {
         tables: [Value; 2],
         is_result_needed: bool,
     ) -> Flow<Value> {
-        let rows = [firing.record(change.new)?, firing.record(change.old)?];
+        let rows = firing.records(change.new, change.old)?;
         let arguments = rows.into_iter().chain(firing.variables(operation, tables)).collect();
         Box::pin(self.call(firing.trigger.id, arguments, is_result_needed)).await
     }

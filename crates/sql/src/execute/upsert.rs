@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use shardline_transaction::Mode;
-use shardline_value::Value;
+use shardline_value::{SqlError, Value};
 
 use super::access::{ROWS_AN_ACCESS, Spot, Verb};
 use super::escrow::Tried;
 use super::write::{Batch, affected_twice};
 use super::{Bulk, Flow, Frame, Row, Run, breathe};
 use crate::catalog::{Index, Relation};
+use crate::error;
 use crate::plan::{Action, Write};
 
 impl Run {
@@ -67,8 +68,11 @@ impl Run {
         rows: &[Row],
         taken: &mut BTreeSet<Spot>,
     ) -> Flow<Batch> {
+        // As in PostgreSQL, a deferrable index is an error only for a row that gets as far as it.
+        let usable = arbiters.iter().take_while(|index| !index.is_deferrable()).count();
         let spots_of = |row: &[Value]| -> Vec<Spot> {
-            let unique = arbiters.iter().filter(|index| Relation::must_be_unique(index, row));
+            let unique =
+                arbiters[..usable].iter().filter(|index| Relation::must_be_unique(index, row));
             unique.map(|index| Spot::of_entry(self, relation, index, row)).collect()
         };
         let mut spots = Vec::with_capacity(rows.len());
@@ -95,6 +99,9 @@ impl Run {
             let is_repeat = spots.iter().any(|spot| taken.contains(spot));
             let mut change = match occupant {
                 _ if is_repeat && updates => return Err(affected_twice(write).into()),
+                None if !is_repeat && usable < arbiters.len() => {
+                    return Err(deferrable_arbiter().into());
+                }
                 None if !is_repeat => Bulk(vec![[None, Some(row.clone())]]),
                 Some(old) if updates => {
                     let both = [&old[..], row].concat();
@@ -149,4 +156,11 @@ impl Run {
         }
         Ok(occupants)
     }
+}
+
+fn deferrable_arbiter() -> SqlError {
+    error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters"
+    )
 }

@@ -290,6 +290,7 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
         && write.triggers.is_empty()
         && input.plan.as_row().is_some()
         && table.indexes[arbiter].space.is_none()
+        && !table.indexes[arbiter].is_deferrable()
         && write.is_self_contained(table)
     {
         write.escrow = Escrow::recognize(&relation, &write, &write.conditions);

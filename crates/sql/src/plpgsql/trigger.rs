@@ -12,7 +12,7 @@ use shardline_value::{Record, Result, RowType, Type, Value};
 use super::compile::Function;
 use super::program::{Kind, Purpose, Target};
 use crate::bind::{self, Shape, Variable};
-use crate::catalog::{Database, Operation, Parameter, Returns, Routine, Trigger};
+use crate::catalog::{Database, Operation, Parameter, Returns, Routine, Timing, Trigger};
 use crate::parse::lexer::Lexer;
 use crate::plan::{Expr, Op, Slot};
 use crate::refuse;
@@ -28,6 +28,8 @@ pub struct Firing {
     row_type: RowType,
     /// Where each field of the row type is among the table's columns.
     columns: Vec<usize>,
+    /// The generated ones, if they are not yet worked out when the trigger fires.
+    pending: Vec<usize>,
     /// The values of the variables after `TG_OP`.
     constants: Vec<Value>,
 }
@@ -40,6 +42,9 @@ impl Firing {
             Some(table) => table.visible_columns().map(|(position, _)| position).collect(),
             None => (0..row_type.len()).collect(),
         };
+        let pending = table.filter(|_| trigger.timing == Timing::Before).into_iter();
+        let pending =
+            pending.flat_map(|it| it.visible_columns().filter(|(_, it)| it.is_generated()));
         let condition = trigger.condition.as_ref().zip(table);
         let condition = condition.map(|(it, table)| bind::trigger_condition(database, table, it));
         let name = schema.relation_name(relation).unwrap_or_default();
@@ -54,6 +59,7 @@ impl Firing {
             condition: condition.transpose()?,
             row_type,
             columns,
+            pending: pending.map(|(position, _)| position).collect(),
             constants,
         })
     }
@@ -70,18 +76,24 @@ impl Firing {
         self.columns.iter().map(|&column| row[column].clone()).collect()
     }
 
-    pub fn record(&self, row: Option<&[Value]>) -> Result<Value> {
-        row.map_or(Ok(Value::Null), |row| {
-            Ok(Record::new(self.row_type.clone(), self.fields(row))?.into())
-        })
+    /// `NEW` and `OLD`.
+    pub fn records(&self, new: Option<&[Value]>, old: Option<&[Value]>) -> Result<[Value; 2]> {
+        let record = |row: Option<&[Value]>, unknown: &[usize]| -> Result<Value> {
+            let Some(row) = row else { return Ok(Value::Null) };
+            let field =
+                |at: &usize| if unknown.contains(at) { Value::Null } else { row[*at].clone() };
+            let fields: Arc<[Value]> = self.columns.iter().map(field).collect();
+            Ok(Record::new(self.row_type.clone(), fields)?.into())
+        };
+        Ok([record(new, &self.pending)?, record(old, &[])?])
     }
 
     /// Puts a row that the function has returned in place of the table's.
     pub fn unpack(&self, record: &Record, row: &mut [Value]) -> Result<()> {
         let fields = record.fields(&self.row_type)?;
-        self.columns
-            .iter()
-            .zip(fields.as_array().unwrap_or_default())
+        let fields = self.columns.iter().zip(fields.as_array().unwrap_or_default());
+        fields
+            .filter(|(at, _)| !self.pending.contains(at))
             .for_each(|(&at, it)| row[at] = it.clone());
         Ok(())
     }
@@ -233,10 +245,11 @@ impl Function {
         let mut columns = Vec::new();
         for (unit, fragment) in self.units.iter().zip(&self.program.fragments) {
             let Ok(unit) = unit else { return firing.columns.clone() };
-            let is_plain = matches!(
-                unit.plan.as_ref().and_then(|it| it.as_row()),
-                Some([Expr::Variable(NEW) | Expr::Constant(Value::Null)])
-            );
+            let is_plain = match unit.plan.as_ref().and_then(|it| it.as_row()) {
+                Some([Expr::Apply(Op::Read(_), text)]) => text[..] == [Expr::NULL],
+                Some([result]) => [Expr::Variable(NEW), Expr::NULL].contains(result),
+                _ => false,
+            };
             let targets = match &fragment.purpose {
                 Purpose::Store(targets) | Purpose::Receive(targets) => &targets[..],
                 Purpose::Result if !is_plain => return firing.columns.clone(),

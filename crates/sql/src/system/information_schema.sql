@@ -3,7 +3,7 @@
 
 -- The relations that the role has anything to do with.
 CREATE VIEW information_schema._relations AS
-SELECT c.oid AS relid, relkind, relpersistence, relowner, relacl,
+SELECT c.oid AS relid, relkind, relpersistence, relowner, relacl, reloptions,
     current_database() AS table_catalog, nspname AS table_schema, relname AS table_name
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE relkind IN ('r', 'v', 'p') AND NOT pg_is_other_temp_schema(relnamespace) AND (pg_has_role(relowner, 'USAGE')
@@ -48,14 +48,18 @@ CREATE VIEW information_schema.tables AS
 SELECT table_catalog, table_schema, table_name,
     CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind = 'v' THEN 'VIEW'
         ELSE 'BASE TABLE' END AS table_type,
-    relkind <> 'v' AS is_insertable_into, false AS is_typed
+    pg_relation_is_updatable(relid, false) & 8 = 8 AS is_insertable_into, false AS is_typed
 FROM information_schema._relations;
 
 CREATE VIEW information_schema.views AS
 SELECT table_catalog, table_schema, table_name,
     CASE WHEN pg_has_role(relowner, 'USAGE') THEN pg_get_viewdef(relid) END AS view_definition,
-    'NONE' AS check_option, false AS is_updatable, false AS is_insertable_into,
-    false AS is_trigger_updatable, false AS is_trigger_deletable, false AS is_trigger_insertable_into
+    coalesce(upper(split_part(reloptions[1], '=', 2)), 'NONE') AS check_option,
+    pg_relation_is_updatable(relid, false) & 20 = 20 AS is_updatable,
+    pg_relation_is_updatable(relid, false) & 8 = 8 AS is_insertable_into,
+    relid IN (SELECT tgrelid FROM pg_trigger WHERE tgtype & 80 = 80) AS is_trigger_updatable,
+    relid IN (SELECT tgrelid FROM pg_trigger WHERE tgtype & 72 = 72) AS is_trigger_deletable,
+    relid IN (SELECT tgrelid FROM pg_trigger WHERE tgtype & 68 = 68) AS is_trigger_insertable_into
 FROM information_schema._relations
 WHERE relkind = 'v';
 
@@ -77,7 +81,7 @@ SELECT table_catalog, table_schema, table_name, attname AS column_name, attnum A
     seqmin AS identity_minimum, coalesce(seqcycle, false) AS identity_cycle,
     CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END AS is_generated,
     CASE WHEN attgenerated <> '' THEN adbin END AS generation_expression,
-    relkind <> 'v' AS is_updatable
+    pg_column_is_updatable(relid, attnum, false) AS is_updatable
 FROM information_schema._relations JOIN pg_attribute ON attrelid = relid
     JOIN information_schema._types ON typid = atttypid
     LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)

@@ -110,4 +110,4 @@ macro_rules! stories {
     )*};
 }
 
-stories!(deferring, joins, plans, kestrel);
+stories!(deferring, joins, plans, kestrel, triggers);

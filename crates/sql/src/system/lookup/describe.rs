@@ -3,6 +3,8 @@
 use shardline_value::{Context, Kind, Result, Value};
 
 use super::{Call, array};
+use crate::bind::{Binder, Target};
+use crate::catalog::Operation;
 use crate::system::definition::{self, constraints, domain_checks};
 use crate::system::pg_catalog::column_at;
 use crate::system::{postgres, table_with_oid};
@@ -106,6 +108,9 @@ impl Call<'_> {
         if let Some((_, check)) = domain_checks(self.schema()).find(|(_, it)| it.id == self.oid()) {
             return Some(definition::of_check(self.schema(), check, self.is_pretty()));
         }
+        if let Some(trigger) = self.schema().triggers.get(&self.oid()) {
+            return Some(format!("TRIGGER{}", trigger.deferral?.sql()));
+        }
         let (table, found) = constraints(self.schema()).find(|(_, it)| it.id() == self.oid())?;
         Some(definition::of_constraint(self.schema(), table, found, self.is_pretty()))
     }
@@ -130,8 +135,29 @@ impl Call<'_> {
         Some(parameter.default.as_ref()?.expression(self.schema()))
     }
 
-    pub(super) fn is_table(&self) -> bool {
-        self.schema().tables.contains_key(&self.oid())
+    pub(super) fn trigger_definition(&self) -> Option<String> {
+        let trigger = self.schema().triggers.get(&self.oid())?;
+        Some(definition::of_trigger(self.schema(), trigger, !self.is_pretty()))
+    }
+
+    /// The last argument says whether `INSTEAD OF` triggers count.
+    fn target(&self, operation: Operation) -> Option<Target<'_>> {
+        let target = Binder::new(self.database, Vec::new()).target(self.oid(), operation).ok()?;
+        let counts_triggers = self.arguments.last().and_then(Value::as_bool) == Some(true);
+        (counts_triggers || !target.is_view).then_some(target)
+    }
+
+    pub(super) fn possible_writes(&self) -> i32 {
+        let bits = [(Operation::Update, 4), (Operation::Insert, 8), (Operation::Delete, 16)];
+        bits.into_iter().filter_map(|(operation, bit)| self.target(operation).map(|_| bit)).sum()
+    }
+
+    pub(super) fn is_column_updatable(&self) -> bool {
+        let column = self.int(1).and_then(|number| column_at(self.schema(), self.oid(), number));
+        let view = self.schema().views.get(&self.oid());
+        let name = view.zip(column).and_then(|(view, at)| Some(&view.columns.get(at)?.name));
+        self.target(Operation::Update)
+            .is_some_and(|target| name.is_none_or(|name| target.column_named(name).is_ok()))
     }
 
     pub(super) fn length_limit(&self) -> Option<i64> {

@@ -89,7 +89,7 @@ static LOOKUPS: &[Lookup] = lookups! {
     to_regnamespace(TEXT) -> REGNAMESPACE = call.namespace_oid().ok();
     to_regrole(TEXT) -> REGROLE = call.role_oid().ok();
     regclassout(OID) -> TEXT = call.named(call.relation_name());
-    regtypeout(OID) -> TEXT = call.named(call.ty().map(|ty| call.type_name(ty)));
+    regtypeout(OID) -> TEXT = call.named(call.any_type_name());
     regprocout(OID) -> TEXT = call.named(call.routine_name());
     regprocedureout(OID) -> TEXT = call.named(call.routine_signature());
     regnamespaceout(OID) -> TEXT = call.named(call.namespace_name());
@@ -106,7 +106,8 @@ static LOOKUPS: &[Lookup] = lookups! {
     obj_description(OID) | obj_description(OID, NAME) | shobj_description(OID, NAME)
         | col_description(OID, INT4) -> TEXT = call.comment();
     pg_get_expr(TEXT, OID) | pg_get_expr(TEXT, OID, BOOL) -> TEXT = call.expression();
-    pg_get_triggerdef(OID) | pg_get_triggerdef(OID, BOOL) | pg_get_partkeydef(OID)
+    pg_get_triggerdef(OID) | pg_get_triggerdef(OID, BOOL) -> TEXT = call.trigger_definition();
+    pg_get_partkeydef(OID)
         | pg_get_partition_constraintdef(OID) | pg_get_statisticsobjdef(OID)
         | pg_get_statisticsobjdef_columns(OID) -> TEXT = Value::Null;
     pg_get_indexdef(OID) | pg_get_indexdef(OID, INT4, BOOL) -> TEXT = call.index_definition();
@@ -123,8 +124,8 @@ static LOOKUPS: &[Lookup] = lookups! {
         call.of_routine(|schema, it| Some(definition::of_arguments(schema, it, false)));
     pg_get_function_arg_default(OID, INT4) -> TEXT = call.parameter_default();
     pg_index_column_has_property(REGCLASS, INT4, TEXT) -> BOOL = call.element_property();
-    pg_relation_is_updatable(REGCLASS, BOOL) -> INT4 = if call.is_table() { 4 | 8 | 16 } else { 0 };
-    pg_column_is_updatable(REGCLASS, INT2, BOOL) -> BOOL = call.is_table();
+    pg_relation_is_updatable(REGCLASS, BOOL) -> INT4 = call.possible_writes();
+    pg_column_is_updatable(REGCLASS, INT2, BOOL) -> BOOL = call.is_column_updatable();
 
     _pg_char_max_length(OID, INT4) -> INT4 = call.length_limit();
     _pg_char_octet_length(OID, INT4) -> INT4 = call.octet_limit();

@@ -8,6 +8,7 @@ use crate::bind::Binder;
 use crate::catalog::{Oid, PG_CATALOG, named_by};
 use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
+use crate::system::pg_catalog::TRIGGER_TYPE;
 use crate::system::{TABLES, find_table, table_with_oid};
 use crate::{bail, error};
 
@@ -74,7 +75,10 @@ impl Call<'_> {
     }
 
     pub(super) fn type_oid(&self, at: usize) -> Result<Oid> {
-        self.object(at, |text| Ok(Oid(self.type_named(text)?.declared_oid())))
+        self.object(at, |text| match text {
+            "trigger" | "pg_catalog.trigger" => Ok(TRIGGER_TYPE),
+            _ => Ok(Oid(self.type_named(text)?.declared_oid())),
+        })
     }
 
     fn type_with_oid(&self, id: i64) -> Option<Type> {
@@ -96,10 +100,15 @@ impl Call<'_> {
         match self.ty() {
             // Without a modifier, even -1, the name need not be read back.
             Some(ty) if self.int(1).is_none() && named_by(ty).is_none() => ty.to_string(),
-            Some(ty) => self.type_name(ty),
             None if self.oid().0 == 0 => "-".into(),
-            None => "???".into(),
+            _ => self.any_type_name().unwrap_or("???".into()),
         }
+    }
+
+    /// No value has the type `trigger`, but functions are declared to return it.
+    pub(super) fn any_type_name(&self) -> Option<String> {
+        let own = self.ty().map(|ty| self.type_name(ty));
+        own.or_else(|| (self.oid() == TRIGGER_TYPE).then(|| "trigger".into()))
     }
 
     pub(super) fn type_list(&self) -> String {

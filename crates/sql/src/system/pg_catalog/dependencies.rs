@@ -16,6 +16,7 @@ const PG_EXTENSION: Oid = Oid(3079);
 const PG_NAMESPACE: Oid = Oid(2615);
 const PG_PROC: Oid = Oid(1255);
 const PG_REWRITE: Oid = Oid(2618);
+const PG_TRIGGER: Oid = Oid(2620);
 const PG_TYPE: Oid = Oid(1247);
 
 type Address = (Oid, Oid, usize);
@@ -27,6 +28,7 @@ fn classes(schema: &Schema) -> BTreeMap<Oid, Oid> {
     classes.extend(schema.relations().map(|(id, ..)| (id, PG_CLASS)));
     classes.extend(constraints(schema).map(|(_, it)| (it.id(), PG_CONSTRAINT)));
     classes.extend(schema.routines.keys().map(|&id| (id, PG_PROC)));
+    classes.extend(schema.triggers.keys().map(|&id| (id, PG_TRIGGER)));
     classes.extend(schema.types.keys().map(|&id| (id, PG_TYPE)));
     classes.extend(schema.all_extensions().map(|(id, ..)| (id, PG_EXTENSION)));
     classes.extend(domain_checks(schema).map(|(_, check)| (check.id, PG_CONSTRAINT)));
@@ -102,6 +104,9 @@ pub fn dependencies(schema: &Schema) -> Vec<Record> {
     }
     for &view in schema.views.keys() {
         edges.insert(((PG_REWRITE, view, 0), (PG_CLASS, view, 0), "i"));
+    }
+    for trigger in schema.triggers.values().filter(|trigger| trigger.deferral.is_some()) {
+        edges.insert(((PG_CONSTRAINT, trigger.id, 0), (PG_TRIGGER, trigger.id, 0), "i"));
     }
     for (_, key) in schema.indexes().filter(|(_, index)| index.is_constraint()) {
         edges.insert(((PG_CLASS, key.id, 0), (PG_CONSTRAINT, key.id, 0), "i"));

@@ -9,6 +9,7 @@ mod dependencies;
 mod relations;
 mod roles;
 mod routines;
+mod triggers;
 mod types;
 
 pub use dependencies::object_in;
@@ -75,6 +76,7 @@ pub fn tables() -> Vec<SystemTable> {
         catalog("pg_sequence", "", relations::sequences),
         catalog("pg_shdescription", "", dependencies::shared_descriptions),
         catalog("pg_tablespace", "spcowner=10", tablespaces),
+        catalog("pg_trigger", "", triggers::triggers),
         catalog("pg_type", types::DEFAULTS, types::types),
     ];
     for relation in PostgresRelation::all().filter(|relation| relation.schema == "pg_catalog") {

@@ -85,16 +85,21 @@ pub fn classes(schema: &Schema) -> Vec<Record> {
             relpersistence: if schema.temporaries.contains_key(&namespace) { "t" } else { "p" },
             relnatts: columns_of(schema, id).len(), relacl: acl(schema, id, GrantKind::Table),
         };
+        let has_triggers = schema.triggers_on(id).next().is_some();
         row.extend(if let Some(table) = schema.tables.get(&id) {
             // In PostgreSQL a foreign key is a trigger, and psql looks for none without this.
             let has_keys = !table.foreign_keys.is_empty() || schema.references_to(id).count() > 0;
             record! {
                 relkind: "r", reltype: id, relam: HEAP, relfilenode: id, relreplident: "d",
                 relchecks: table.checks.len(), relhasindex: table.all_indexes().count() > 0,
-                relhastriggers: has_keys,
+                relhastriggers: has_keys || has_triggers,
             }
-        } else if schema.views.contains_key(&id) {
-            record! { relkind: "v", reltype: id, relhasrules: true }
+        } else if let Some(view) = schema.views.get(&id) {
+            let option = view.check_option.map(|it| format!("check_option={}", it.sql()));
+            record! {
+                relkind: "v", reltype: id, relhasrules: true, relhastriggers: has_triggers,
+                reloptions: option.map(|option| vec![option.to_lowercase()]),
+            }
         } else if schema.types.contains_key(&id) {
             record! { relkind: "c", reltype: id, relacl: None::<bool> }
         } else if schema.sequences.contains_key(&id) {
@@ -223,7 +228,8 @@ pub fn all_constraints(schema: &Schema) -> Vec<Record> {
             conbin: definition::of_condition(&check.condition.expression(schema), false),
         }
     });
-    constraints(schema).map(|(table, it)| constraint(schema, table, it)).chain(of_domains).collect()
+    let of_tables = constraints(schema).map(|(table, it)| constraint(schema, table, it));
+    of_tables.chain(of_domains).chain(super::triggers::constraints(schema)).collect()
 }
 
 fn constraint(schema: &Schema, table: &Table, constraint: Constraint) -> Record {

@@ -2,6 +2,7 @@
 
 use shardline_value::{PostgresRoutine, Type};
 
+use super::TRIGGER_TYPE;
 use super::roles::acl;
 use super::{C_COLLATION, DEFAULT_COLLATION};
 use crate::access::GrantKind;
@@ -118,7 +119,8 @@ pub fn types(schema: &Schema) -> Vec<Record> {
     let own = schema.types.values().map(|ty| (ty.id, ty.namespace, &*ty.name));
     let own =
         own.chain(schema.relations()).flat_map(|(id, at, name)| user_type(schema, id, at, name));
-    built_in.map(type_row).chain(own).collect()
+    let trigger = record! { oid: TRIGGER_TYPE, typname: "trigger", typtype: "p", typcategory: "P" };
+    built_in.map(type_row).chain([trigger]).chain(own).collect()
 }
 
 pub fn labels(schema: &Schema) -> Vec<Record> {

@@ -145,6 +145,26 @@ fn advisory_locks_exclude_across_nodes() {
 }
 
 #[test]
+fn lock_table_follows_postgresqls_modes() {
+    let cluster = start(3);
+    let [mut a, mut b, mut c] = [0, 1, 2].map(|node| cluster.connect(node));
+    ask(
+        &mut a,
+        "CREATE TABLE t (k int); CREATE TABLE r (k int); SELECT create_reference_table('r')",
+    );
+    ask(&mut a, "BEGIN; LOCK t, r IN SHARE UPDATE EXCLUSIVE MODE");
+    assert_eq!(ask(&mut b, "LOCK r IN ROW EXCLUSIVE MODE NOWAIT; INSERT INTO t VALUES (1)"), "");
+    assert_eq!(ask(&mut b, "SELECT; LOCK r IN SHARE UPDATE EXCLUSIVE MODE NOWAIT"), "55P03");
+    let waiter = wait_in(b, "BEGIN; LOCK r, t", "relation", &mut c);
+    ask(&mut a, "COMMIT");
+    let (_b, answer) = waiter();
+    assert_eq!(answer, "");
+    let locks = "SELECT relation::regclass::text, mode FROM pg_locks ORDER BY 1";
+    assert_eq!(ask(&mut c, locks), "r|AccessExclusiveLock\nt|AccessExclusiveLock");
+    assert_eq!(ask(&mut c, "SET statement_timeout = 100; INSERT INTO t VALUES (2)"), "57014");
+}
+
+#[test]
 fn an_advisory_lock_serializes_work_that_no_transaction_covers() {
     let cluster = start(3);
     ask(

@@ -15,7 +15,9 @@ use crate::access::{Need, Privilege};
 use crate::catalog::{Database, Operation, Table};
 use crate::parse::lexer::{Kind, Lexer};
 use crate::parse::tree::{self, Tree};
-use crate::plan::{self, Action, Expr, Footprint, Operator, Order, Plan, Scan, Slot, Write};
+use crate::plan::{self, Action, Expr, Footprint, Op, Operator, Order, Plan, Scan, Slot, Write};
+use crate::session::LockMode;
+use crate::system::{Builtin, SessionFunction};
 use crate::{Column, Origin, Tag, bail, refuse};
 
 /// The protocol counts parameters in 16 bits.
@@ -160,23 +162,21 @@ impl Binder<'_> {
         Ok(Some(Bound { rows: rows.settled(), tag, returns_rows, copied: None }))
     }
 
-    /// Starts a scan of each table, which locks all of it. The modes weaker than `SHARE` only keep
-    /// the schema from changing, as any statement does.
+    /// Each table is locked twice. Its mode excludes other `LOCK`s, by PostgreSQL's rules. From
+    /// `SHARE` on, a scan is started too, which excludes the statements that need its rows.
     fn lock_tables(&mut self, lock: &LockStmt) -> Result<Rows> {
-        const ACCESS_SHARE: i32 = 1;
-        const ROW_EXCLUSIVE: i32 = 3;
-        const SHARE: i32 = 5;
-        if lock.nowait {
+        let (wanted, may_wait) = (LockMode(lock.mode as u8), !lock.nowait);
+        if lock.nowait && wanted >= LockMode::SHARE {
             refuse!("NOWAIT");
         }
-        let mode = if lock.mode <= SHARE { Mode::Shared } else { Mode::Exclusive };
-        let privilege = match lock.mode {
-            ACCESS_SHARE => Privilege::Select,
-            ROW_EXCLUSIVE => Privilege::AnyWrite,
+        let mode = if wanted <= LockMode::SHARE { Mode::Shared } else { Mode::Exclusive };
+        let privilege = match wanted {
+            LockMode::ACCESS_SHARE => Privilege::Select,
+            LockMode::ROW_EXCLUSIVE => Privilege::AnyWrite,
             _ => Privilege::AnyChange,
         };
         self.check_depth(lock.relations().len())?;
-        let mut plan = Plan::row(Vec::new());
+        let (mut plan, mut scans) = (Plan::row(Vec::new()), Vec::new());
         for relation in lock.relations() {
             let Node::RangeVar(relation) = relation else { continue };
             let id = self.written_relation(Some(relation))?;
@@ -185,12 +185,22 @@ impl Binder<'_> {
             }
             let table = self.database.schema.table(id)?;
             self.needs.push((table.id, privilege));
-            let (count, offset) = (Expr::constant(i64::from(lock.mode >= SHARE)), Expr::NULL);
+            // This mode only keeps the schema from changing, as any statement does.
+            if wanted != LockMode::ACCESS_SHARE {
+                let function = SessionFunction::LockTable { mode: wanted, may_wait };
+                let id = Expr::constant(i64::from(table.id.0));
+                plan = plan
+                    .filter(vec![Expr::Apply(Op::Builtin(Builtin::Session(function)), vec![id])]);
+            }
+            let (count, offset) =
+                (Expr::constant(i64::from(wanted >= LockMode::SHARE)), Expr::NULL);
             let first = Order { keys: Vec::new(), count, offset, is_partial: false };
             let scan =
                 Scan::whole(table, mode).project(Vec::new()).then(Operator::Order(Box::new(first)));
-            plan = Plan { operator: Operator::Append, inputs: vec![plan, scan], width: 0 };
+            scans.push(scan);
         }
+        let append = |a, b| Plan { operator: Operator::Append, inputs: vec![a, b], width: 0 };
+        let plan = scans.into_iter().fold(plan, append);
         Ok(Rows { plan, columns: Vec::new() })
     }
 

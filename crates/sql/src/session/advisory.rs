@@ -1,4 +1,4 @@
-//! Advisory locks.
+//! Advisory locks, and those by which `LOCK TABLE` statements exclude each other.
 //!
 //! A lock is a row that holds its queue, and is changed by short transactions of its own. So it
 //! outlives the transaction that took it, and a failover. Each entry in a queue has a number, and
@@ -15,10 +15,10 @@ use shardline_value::Result;
 
 use super::backend::{Effect, State, now};
 use super::lease::{Lease, unless};
+use super::queue::{Entry, Lock};
 use super::registry::Request;
 use super::rows::Operation;
 use super::{Backend, Sessions, Settings};
-use crate::catalog::Oid;
 use crate::execute::Flow;
 use crate::{bail, error};
 
@@ -26,89 +26,12 @@ use crate::{bail, error};
 const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MOST_LOCKS: usize = 50_000;
 
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
-pub struct LockKey {
-    pub database: Oid,
-    pub number: i64,
-    /// Whether it was given as two integers. The two kinds of key are apart.
-    pub is_pair: bool,
-}
-
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
-pub struct Lock {
-    pub key: LockKey,
-    pub is_shared: bool,
-}
-
-/// One request for a lock.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
-pub struct Entry {
-    lease: Lease,
-    pub pid: u32,
-    number: u64,
-    lock: Lock,
-}
-
-/// Entries in the order that they came, each with whether it is granted.
-pub type Queue = Vec<(Entry, bool)>;
-
 /// What a session says of itself to one that waits for it.
 #[derive(Deserialize, Serialize)]
 pub struct Holder {
     waits_for: Vec<Entry>,
     /// For how long its statement has been at work, or waiting for rows.
     busy_for: Duration,
-}
-
-impl Entry {
-    fn is_of_same_session(&self, other: &Entry) -> bool {
-        (self.lease, self.pid) == (other.lease, other.pid)
-    }
-
-    /// Who keeps it from being granted: holders, or else the first waiter that it may not pass.
-    fn blockers(&self, queue: &Queue) -> Vec<Entry> {
-        let conflicts = |other: &Entry| {
-            !(self.is_of_same_session(other) || self.lock.is_shared && other.lock.is_shared)
-        };
-        let holders = queue.iter().filter(|(_, is_granted)| *is_granted).map(|(entry, _)| *entry);
-        let mut blockers: Vec<Entry> = holders.clone().filter(conflicts).collect();
-        // Those who wait may be waiting for this very session.
-        if blockers.is_empty() && !holders.clone().any(|it| self.is_of_same_session(&it)) {
-            let ahead = queue.iter().map(|(entry, _)| *entry).take_while(|entry| entry != self);
-            blockers.extend(ahead.filter(conflicts).take(1));
-        }
-        blockers
-    }
-}
-
-/// Returns the entry's blockers, of which there are none once it is granted.
-pub fn enqueue(queue: &mut Queue, entry: Entry, may_wait: bool) -> Vec<Entry> {
-    let blockers = entry.blockers(queue);
-    match queue.iter_mut().find(|(known, _)| *known == entry) {
-        Some((_, true)) => return Vec::new(),
-        Some((_, is_granted)) => *is_granted = blockers.is_empty(),
-        None if may_wait || blockers.is_empty() => queue.push((entry, blockers.is_empty())),
-        None => {}
-    }
-    blockers
-}
-
-/// Returns the entries that are granted in its place.
-pub fn dequeue(queue: &mut Queue, entry: Entry) -> Vec<Entry> {
-    queue.retain(|(known, _)| *known != entry);
-    let holders: Vec<Entry> = queue.iter().filter(|it| it.1).map(|it| it.0).collect();
-    let (mut granted, mut is_blocked) = (Vec::new(), false);
-    for position in 0..queue.len() {
-        let (waiter, false) = queue[position] else { continue };
-        if is_blocked && !holders.iter().any(|holder| holder.is_of_same_session(&waiter)) {
-            continue;
-        }
-        shardline_fiber::step(queue.len());
-        let is_free = waiter.blockers(queue).is_empty();
-        (queue[position].1, is_blocked) = (is_free, is_blocked || !is_free);
-        granted.extend(is_free.then_some(waiter));
-    }
-    granted
 }
 
 /// One session's locks.

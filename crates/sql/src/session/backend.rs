@@ -8,8 +8,9 @@ use std::task::{Context, Poll, Waker};
 use serde::{Deserialize, Serialize};
 use shardline_value::SqlError;
 
-use super::advisory::{Claims, Lock};
+use super::advisory::Claims;
 use super::notify::{Inbox, Notification};
+use super::queue::Lock;
 use super::{Sessions, Settings};
 use crate::catalog::Oid;
 use crate::error;

@@ -10,19 +10,20 @@ mod cursors;
 mod lease;
 mod notify;
 mod parameters;
+mod queue;
 mod registry;
 mod rows;
 mod settings;
 
 use std::rc::Rc;
 
-pub(crate) use advisory::{Lock, LockKey};
 pub(crate) use backend::Activity;
 pub use backend::{Backend, State};
 pub use cursors::{Cursor, CursorOptions, Cursors, Direction};
 pub use notify::{Commit, Notification};
 pub(crate) use parameters::parameters;
 pub use parameters::{boolean, on_or_off};
+pub(crate) use queue::{KeyKind, Lock, LockKey, LockMode};
 pub use registry::{MOST_SESSIONS, Registration, Sessions};
 pub(crate) use rows::Operation;
 use serde::{Deserialize, Serialize};

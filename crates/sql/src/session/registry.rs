@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use shardline_transaction::replication::NodeId;
 use shardline_transaction::{Client, Task};
 
-use super::advisory::Entry;
 use super::backend::{Activity, now};
 use super::lease::{Keeper, Lease};
+use super::queue::Entry;
 use super::{Backend, Settings};
 use crate::{Query, Script, Session, SqlEngine, job};
 

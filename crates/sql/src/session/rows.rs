@@ -11,16 +11,16 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_store::Space;
 use shardline_transaction::replication::NodeId;
-use shardline_transaction::{FIRST_ENGINE_SPACE, Mode, PartitionId, Txn};
+use shardline_transaction::{FIRST_ENGINE_SPACE, Failure, Mode, PartitionId, Txn};
 use shardline_value::{Context, Result};
 
-use super::advisory::{self, Entry, LockKey};
 use super::lease::Lease;
 use super::notify::Notification;
+use super::queue::{self, Entry, LockKey};
 use super::{Sessions, Settings, TransactionModes};
-use crate::error;
 use crate::execute::Flow;
 use crate::job::{self, Header, Job};
+use crate::{Reply, error};
 
 /// Its number is the schema's in the catalog, whose spaces are apart from the partitions'.
 const SPACE: Space = FIRST_ENGINE_SPACE;
@@ -113,11 +113,12 @@ impl Operation {
         let rows = Rows(txn);
         Ok(match self {
             Operation::Enqueue { key, entry, may_wait } => {
-                let enqueue = |queue: &mut _| advisory::enqueue(queue, entry, may_wait);
+                rows.check_room()?;
+                let enqueue = |queue: &mut _| queue::enqueue(queue, entry, may_wait);
                 job::encode(&rows.edit_queue(key, enqueue).await?)
             }
             Operation::Dequeue { key, entry } => {
-                job::encode(&rows.edit_queue(key, |queue| advisory::dequeue(queue, entry)).await?)
+                job::encode(&rows.edit_queue(key, |queue| queue::dequeue(queue, entry)).await?)
             }
             Operation::Sync(sync) => job::encode(&rows.sync(sync).await?),
             Operation::Check(lease) => job::encode(&rows.stands(lease, Mode::Shared).await?),
@@ -148,6 +149,9 @@ impl Sessions {
         let partition = operation.partition(self.client.partition_count());
         match self.client.submit(partition, operation.into_job()).await {
             Ok(reply) => job::decode(&reply),
+            Err(Failure::Error(reply)) if let Some(error) = Reply::decode(&reply).error => {
+                Err(error)
+            }
             Err(_) => {
                 Err(error!(SERIALIZATION_FAILURE, "partition {} is unavailable", partition.0)
                     .with_detail(
@@ -161,6 +165,15 @@ impl Sessions {
 struct Rows<'a>(&'a Txn);
 
 impl Rows<'_> {
+    fn check_room(&self) -> Result<()> {
+        if self.0.memory_is_short() {
+            let detail =
+                "The node that would hold the lock or notification is at its memory limit.";
+            return Err(error!(OUT_OF_MEMORY, "out of memory").with_detail(detail));
+        }
+        Ok(())
+    }
+
     async fn get<T: DeserializeOwned>(&self, key: &[u8], mode: Mode) -> Flow<Option<T>> {
         Ok(self.0.get(SPACE, key, mode).await?.map(|row| job::decode(&row)).transpose()?)
     }
@@ -203,10 +216,10 @@ impl Rows<'_> {
     async fn edit_queue<T>(
         &self,
         key: LockKey,
-        edit: impl FnOnce(&mut advisory::Queue) -> T,
+        edit: impl FnOnce(&mut queue::Queue) -> T,
     ) -> Flow<T> {
         let key = job::encode(&Key::Queue(key));
-        let mut queue: advisory::Queue = self.get(&key, Mode::Exclusive).await?.unwrap_or_default();
+        let mut queue: queue::Queue = self.get(&key, Mode::Exclusive).await?.unwrap_or_default();
         let result = edit(&mut queue);
         self.set(&key, Some(&queue).filter(|queue| !queue.is_empty())).await?;
         Ok(result)
@@ -270,6 +283,7 @@ impl Rows<'_> {
             }
         }
         for (lease, notifications) in &mail {
+            self.check_room()?;
             let key = job::encode(&(Key::Mailbox(lease.node), time.to_be_bytes(), pid));
             self.set(&key, Some(notifications)).await?;
         }

@@ -9,8 +9,9 @@ use shardline_value::{Result, Type, Value};
 use super::Builtin;
 use super::builtin::Signature;
 use super::table::{Record, SystemTable, record};
+use crate::catalog::Oid;
 use crate::execute::{Flow, Run};
-use crate::session::{Activity, Lock, LockKey, State, parameters};
+use crate::session::{Activity, KeyKind, Lock, LockKey, LockMode, State, parameters};
 use crate::{Severity, bail, error};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -20,14 +21,19 @@ pub enum Function {
         terminates: bool,
     },
     Lock {
-        is_shared: bool,
+        mode: LockMode,
         is_for_transaction: bool,
         may_wait: bool,
     },
     Unlock {
-        is_shared: bool,
+        mode: LockMode,
     },
     UnlockAll,
+    /// Takes a relation's id, and gives true.
+    LockTable {
+        mode: LockMode,
+        may_wait: bool,
+    },
     Notify,
     /// The session's, as an array.
     Channels,
@@ -44,10 +50,10 @@ pub enum Function {
 pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
     const NONE: &[&[Type]] = &[&[]];
     const KEY: &[&[Type]] = &[&[Type::INT8], &[Type::INT4, Type::INT4]];
+    let mode = if name.ends_with("_shared") { LockMode::SHARE } else { LockMode::EXCLUSIVE };
     let lock = |is_for_transaction, may_wait| {
-        let is_shared = name.ends_with("_shared");
         let result = if may_wait { Type::VOID } else { Type::BOOL };
-        (Function::Lock { is_shared, is_for_transaction, may_wait }, KEY, result)
+        (Function::Lock { mode, is_for_transaction, may_wait }, KEY, result)
     };
     let (function, overloads, result): (_, &[&[Type]], _) = match name {
         "pg_backend_pid" => (Function::Pid, NONE, Type::INT4),
@@ -63,8 +69,9 @@ pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
         "pg_try_advisory_lock" | "pg_try_advisory_lock_shared" => lock(false, false),
         "pg_advisory_xact_lock" | "pg_advisory_xact_lock_shared" => lock(true, true),
         "pg_try_advisory_xact_lock" | "pg_try_advisory_xact_lock_shared" => lock(true, false),
-        "pg_advisory_unlock" => (Function::Unlock { is_shared: false }, KEY, Type::BOOL),
-        "pg_advisory_unlock_shared" => (Function::Unlock { is_shared: true }, KEY, Type::BOOL),
+        "pg_advisory_unlock" | "pg_advisory_unlock_shared" => {
+            (Function::Unlock { mode }, KEY, Type::BOOL)
+        }
         "pg_advisory_unlock_all" => (Function::UnlockAll, NONE, Type::VOID),
         "pg_notify" => (Function::Notify, &[&[Type::TEXT, Type::TEXT]], Type::VOID),
         "inet_client_addr" => (Function::Address { is_client: true }, NONE, Type::INET),
@@ -90,29 +97,40 @@ impl Function {
         let text = |position: usize| arguments[position].as_str().unwrap_or_default();
         let (database, first) = (run.settings().database, int(0).unwrap_or_default());
         let key = match int(1) {
-            Some(second) => {
-                LockKey { database, number: first << 32 | second & 0xFFFF_FFFF, is_pair: true }
-            }
-            None => LockKey { database, number: first, is_pair: false },
+            Some(second) => LockKey {
+                database,
+                number: first << 32 | second & 0xFFFF_FFFF,
+                kind: KeyKind::Pair,
+            },
+            None => LockKey { database, number: first, kind: KeyKind::Number },
         };
         match self {
             Function::Pid => return Ok(Value::Int(run.pid.into())),
             Function::Signal { terminates } => {
                 return Ok(signal(run, first, terminates, int(1).unwrap_or(0)).await?.into());
             }
-            Function::Lock { is_shared, is_for_transaction, may_wait } => {
-                let (backend, lock) = (run.backend()?, Lock { key, is_shared });
+            Function::Lock { mode, is_for_transaction, may_wait } => {
+                let (backend, lock) = (run.backend()?, Lock { key, mode });
                 let has_it =
                     backend.lock(lock, is_for_transaction, may_wait, &run.settings()).await?;
                 if !may_wait {
                     return Ok(has_it.into());
                 }
             }
-            Function::Unlock { is_shared } => {
-                let lock = Lock { key, is_shared };
+            Function::LockTable { mode, may_wait } => {
+                let lock = Lock { key: LockKey { kind: KeyKind::Relation, ..key }, mode };
+                if !run.backend()?.lock(lock, true, may_wait, &run.settings()).await? {
+                    let database = run.database();
+                    let (_, name) = database.schema.kind_and_name(Oid(first as u32));
+                    bail!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{name}\"");
+                }
+                return Ok(true.into());
+            }
+            Function::Unlock { mode } => {
+                let lock = Lock { key, mode };
                 let had_it = run.backend()?.unlock(lock);
                 if !had_it {
-                    warn(run, format!("you don't own a lock of type {}", mode_of(lock)))?;
+                    warn(run, format!("you don't own a lock of type {}", lock.mode.name()))?;
                 }
                 return Ok(had_it.into());
             }
@@ -148,10 +166,6 @@ fn inet(address: SocketAddr) -> Value {
 
 fn warn(run: &Run, message: String) -> Result<()> {
     run.notify(Severity::Warning, error!(WARNING, "{message}"))
-}
-
-fn mode_of(lock: Lock) -> &'static str {
-    if lock.is_shared { "ShareLock" } else { "ExclusiveLock" }
 }
 
 /// With a timeout in milliseconds, it waits for the session to end.
@@ -224,10 +238,10 @@ pub fn tables() -> Vec<SystemTable> {
         ),
         SystemTable::remote(
             "pg_locks",
-            "locktype text advisory, database oid, relation oid null, page int4 null,
-             tuple int2 null, virtualxid text, transactionid oid null, classid oid, objid oid,
-             objsubid int2, virtualtransaction text, pid int4, mode text, granted bool,
-             fastpath bool, waitstart timestamptz",
+            "locktype text, database oid, relation oid null, page int4 null,
+             tuple int2 null, virtualxid text, transactionid oid null, classid oid null,
+             objid oid null, objsubid int2 null, virtualtransaction text, pid int4,
+             mode text, granted bool, fastpath bool, waitstart timestamptz",
             |run| Box::pin(async { Ok(list(run).await?.iter().flat_map(locks).collect()) }),
         ),
     ]
@@ -257,6 +271,14 @@ fn activity(run: &Run, it: &Activity) -> Record {
         }
         State::Active => ("active", None),
         State::Sleeping => ("active", Some(("Timeout", "PgSleep"))),
+        State::WaitingForLock
+            if it
+                .locks
+                .iter()
+                .any(|(lock, is_granted)| !is_granted && lock.key.kind == KeyKind::Relation) =>
+        {
+            ("active", Some(("Lock", "relation")))
+        }
         State::WaitingForLock => ("active", Some(("Lock", "advisory"))),
     };
     let ((wait_type, wait_event), time) = (wait.unzip(), Value::TimestampTz);
@@ -274,12 +296,19 @@ fn activity(run: &Run, it: &Activity) -> Record {
 
 fn locks(session: &Activity) -> impl Iterator<Item = Record> {
     session.locks.iter().map(|&(lock, is_granted)| {
-        let LockKey { database, number, is_pair } = lock.key;
-        record! {
-            database: database, classid: (number >> 32) as u32, objid: number as u32,
-            objsubid: 1 + u32::from(is_pair), virtualtransaction: format!("{}/0", session.pid),
-            pid: session.pid, mode: mode_of(lock), granted: is_granted,
-        }
+        let LockKey { database, number, kind } = lock.key;
+        let mut record = match kind {
+            KeyKind::Relation => record! { locktype: "relation", relation: number },
+            KeyKind::Number | KeyKind::Pair => record! {
+                locktype: "advisory", classid: (number >> 32) as u32, objid: number as u32,
+                objsubid: if kind == KeyKind::Pair { 2 } else { 1 },
+            },
+        };
+        record.extend(record! {
+            database: database, virtualtransaction: format!("{}/0", session.pid), pid: session.pid,
+            mode: lock.mode.name(), granted: is_granted,
+        });
+        record
     })
 }
 

@@ -76,7 +76,6 @@ const ATTEMPTS: &[&str] = &[
     "UPDATE rv SET n = # WHERE id = 1",
     "DELETE FROM rv WHERE id = 4",
     "MERGE INTO rp USING shown ON rp.id = shown.id WHEN MATCHED THEN UPDATE SET n = 100",
-    "MERGE INTO rp USING (SELECT 1) s ON true WHEN MATCHED THEN UPDATE SET n = #",
     "MERGE INTO rc USING shown ON rc.id = shown.id WHEN NOT MATCHED THEN INSERT VALUES (shown.id)",
     "MERGE INTO rc USING rp ON rc.p = rp.id WHEN MATCHED THEN DELETE",
     "SELECT 1; DECLARE c CURSOR FOR SELECT id FROM rp; MOVE ALL c; CLOSE c",

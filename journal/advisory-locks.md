@@ -45,6 +45,8 @@ nothing until the next one confirms it, so one whose outcome is unknown loses no
 Counts of locks and lists of notifications could have travelled with a job, as settings do. But a job may be run again,
 or canceled with its reply lost, and a lock taken by such a run would leak. So a job that needs its session stops, and is
 run on the session's node, where an earlier run can be taken back. A payment never meets any of this.
+That alone made the first row of a table with a notifying trigger get the serial number 2. So the planner now foresees the
+need where it can, and stopping is left for dynamic SQL.
 
 A pid has 14 bits of its node's id, so a login needs no message and works while partitions are down. Two nodes can share
 those bits; a signal to a pid that two sessions have is refused.

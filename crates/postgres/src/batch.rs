@@ -10,7 +10,7 @@
 
 use std::mem::{swap, take};
 
-use shardline_sql::{Reply, Script, Session};
+use shardline_sql::{Coordinator, Reply, Script, Session};
 use shardline_transaction::{Abort, Failure};
 use shardline_value::{SqlError, SqlState};
 
@@ -161,7 +161,12 @@ impl Connection<'_> {
         let (client, is_whole) = (&frontend.client, first && then == Then::Commit);
         let find_coordinator =
             || frontend.engine.coordinator(&client.catalog(), client.partition_count(), script);
-        let coordinator = is_whole.then(|| self.alarm.during(limit, find_coordinator)).flatten();
+        let coordinator = match is_whole && !self.backend.holds_locks() {
+            true => self.alarm.during(limit, find_coordinator),
+            // The advisory locks of a session are checked by its own node, as it commits.
+            false => Coordinator::Gateway,
+        };
+        let (is_sent, coordinator) = (coordinator != Coordinator::Gateway, coordinator.partition());
         let queue = coordinator.map(|coordinator| frontend.partition_queues.queue(coordinator));
         let mut slots = [None, None];
         for (slot, queue) in
@@ -176,8 +181,7 @@ impl Connection<'_> {
         }
         self.transaction.has_run = true;
 
-        // The advisory locks of a session are checked by its own node, as it commits.
-        if is_whole && !self.backend.holds_locks() {
+        if is_sent {
             self.transaction.block = None;
             let mut request =
                 client.submit(coordinator.unwrap_or_else(|| client.nearby()), script.encode());

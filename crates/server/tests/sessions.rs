@@ -238,6 +238,12 @@ fn notifications_arrive_once_in_order_and_only_on_commit() {
     }
     assert_eq!(received(&mut listener, 4), ["a:1", "c:2", "a:3", "a:"]);
 
+    let send = "RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NOTIFY c; RETURN NULL; END'";
+    ask(&mut sender, &format!("CREATE TABLE job (id serial); CREATE FUNCTION send() {send}"));
+    ask(&mut sender, "CREATE TRIGGER t AFTER INSERT ON job FOR EACH ROW EXECUTE FUNCTION send()");
+    assert_eq!(ask(&mut sender, "INSERT INTO job DEFAULT VALUES RETURNING id"), "1");
+    assert_eq!(received(&mut listener, 1), ["c:"]);
+
     ask(&mut both, "LISTEN a; NOTIFY a, 'own'");
     assert_eq!(both.notifications().len(), 1);
     (0..100).for_each(|number| _ = ask(&mut sender, &format!("NOTIFY a, '{number}'")));

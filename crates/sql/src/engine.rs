@@ -38,6 +38,21 @@ struct Caches {
     sessions: RefCell<Weak<Sessions>>,
 }
 
+/// Where a whole transaction is best run.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum Coordinator {
+    Partition(PartitionId),
+    Any,
+    /// It may need its session. Anywhere else it would be run in vain, and skip serial numbers.
+    Gateway,
+}
+
+impl Coordinator {
+    pub fn partition(self) -> Option<PartitionId> {
+        if let Coordinator::Partition(partition) = self { Some(partition) } else { None }
+    }
+}
+
 impl SqlEngine {
     pub fn new() -> SqlEngine {
         SqlEngine::default()
@@ -102,8 +117,9 @@ impl SqlEngine {
         catalog: &Catalog,
         partition_count: u32,
         script: &Script,
-    ) -> Option<PartitionId> {
-        guard(|| self.find_coordinator(catalog, partition_count, script)).ok()?
+    ) -> Coordinator {
+        let found = guard(|| self.find_coordinator(catalog, partition_count, script));
+        found.ok().flatten().unwrap_or(Coordinator::Any)
     }
 
     fn find_coordinator(
@@ -111,13 +127,16 @@ impl SqlEngine {
         catalog: &Catalog,
         partition_count: u32,
         script: &Script,
-    ) -> Option<PartitionId> {
+    ) -> Option<Coordinator> {
         let database = self.database_for(catalog, &script.session.settings).ok()?;
         let context = &RefCell::new(script.session.context.clone());
         let mut best: Option<(Stake, PartitionId)> = None;
         for entry in &script.entries {
             let Entry::Statement { query, values, .. } = entry else { continue };
             let Ok(planned) = database.plan(&query.source.key) else { break };
+            if planned.footprint.needs_session {
+                return Some(Coordinator::Gateway);
+            }
             let better = planned
                 .footprint
                 .coordinator()
@@ -129,7 +148,7 @@ impl SqlEngine {
                 best = Some((stake, execute::partition_of(&value, partition_count)?));
             }
         }
-        best.map(|(_, partition)| partition)
+        best.map(|(_, partition)| Coordinator::Partition(partition))
     }
 
     /// The one row of a query that needs neither a table nor a transaction, if it is such a query.

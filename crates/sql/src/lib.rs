@@ -28,7 +28,7 @@ mod session;
 mod system;
 
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
-pub use engine::SqlEngine;
+pub use engine::{Coordinator, SqlEngine};
 pub use parse::{Control, Copy, CursorCommand, Modes, Query, Statement};
 pub use reply::{Notice, Outcome, Reply, Severity, Tag};
 pub use script::{Origin, Prepared, Script};

@@ -222,7 +222,8 @@ impl Session {
             return rows(reply(block.step(script.encode()).await)?);
         }
         let Shared { client, engine, .. } = &*self.shared;
-        let coordinator = engine.coordinator(&client.catalog(), client.partition_count(), &script);
+        let coordinator =
+            engine.coordinator(&client.catalog(), client.partition_count(), &script).partition();
         let mut request =
             client.submit(coordinator.unwrap_or_else(|| client.nearby()), script.encode());
         // A client sends nothing while it waits, so the next thing to come is its hanging up.

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::rc::Rc;
 
 use pg_raw_parse::Node;
-use pg_raw_parse::nodes::{CopyStmt, ExplainStmt, LockStmt};
+use pg_raw_parse::nodes::{CopyStmt, ExplainStmt, LockStmt, NotifyStmt};
 use pg_raw_parse::raw::OverridingKind;
 use shardline_transaction::Mode;
 use shardline_value::{Context, Result, Type, Value};
@@ -153,6 +153,7 @@ impl Binder<'_> {
                 (self.procedure_call(call)?.0, "CALL".into())
             }
             Node::LockStmt(lock) => (self.lock_tables(lock)?, "LOCK TABLE".into()),
+            Node::NotifyStmt(statement) => (notify(statement), "NOTIFY".into()),
             Node::ExplainStmt(explain) => (self.explain(explain)?, "EXPLAIN".into()),
             Node::CopyStmt(copy) if copy.is_from => return self.copy_from(copy).map(Some),
             Node::CopyStmt(copy) => (self.copy_to(copy)?, Tag::Copy(0)),
@@ -288,4 +289,13 @@ fn copied_columns(table: &Table, copy: &CopyStmt) -> Result<Vec<usize>> {
         _ => bail!(INVALID_COLUMN_REFERENCE, "column \"{name}\" is a generated column"),
     };
     tree::names(copy.attlist()).into_iter().map(column).collect()
+}
+
+/// A call of `pg_notify`, in a condition so that it has no result.
+fn notify(statement: &NotifyStmt) -> Rows {
+    let arguments = [statement.conditionname(), statement.payload()];
+    let arguments = arguments.map(|text| Expr::constant(text.unwrap_or_default())).into();
+    let call = Expr::Apply(Op::Builtin(Builtin::Session(SessionFunction::Notify)), arguments);
+    let plan = Plan::row(Vec::new()).filter(vec![Expr::Apply(Op::IsNull, vec![call])]);
+    Rows { plan, columns: Vec::new() }
 }

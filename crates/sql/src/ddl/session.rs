@@ -1,5 +1,5 @@
-//! Statements about the session that the connection does not carry out itself: those of `LISTEN` and
-//! `NOTIFY`, and a `SET` that is in a function's body, or is kept with a function or a role.
+//! Statements about the session that the connection does not carry out itself: `LISTEN`,
+//! `UNLISTEN`, and a `SET` that is in a function's body, or is kept with a function or a role.
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::VariableSetStmt;
@@ -18,11 +18,6 @@ pub fn run(run: &Run, statement: Node) -> Result<Option<&'static str>> {
         }
         Node::UnlistenStmt(unlisten) => {
             run.backend()?.change_channel(unlisten.conditionname(), false).map(|()| "UNLISTEN")?
-        }
-        Node::NotifyStmt(notify) => {
-            let [channel, payload] =
-                [notify.conditionname(), notify.payload()].map(Option::unwrap_or_default);
-            run.backend()?.notify(channel, payload).map(|()| "NOTIFY")?
         }
         _ => return Ok(None),
     }))

@@ -23,6 +23,8 @@ pub struct Footprint {
     pub touches: Vec<Touch>,
     /// Whether it may visit other partitions too, or needs something that only the coordinator has.
     roams: bool,
+    /// Whether it is known to call something that only its session's node can.
+    pub needs_session: bool,
     /// Whether it cannot avoid reading all partitions.
     scatters: bool,
     /// The ranges for which it reads all partitions, unless they turn out to be short.
@@ -139,6 +141,7 @@ impl Footprint {
             },
             Expr::Apply(Op::Builtin(builtin), _) => {
                 self.roams = true;
+                self.needs_session |= builtin.needs_session();
                 self.writes |= builtin.writes();
             }
             _ => {}
@@ -237,6 +240,7 @@ impl Footprint {
         }
         other.tables.iter().for_each(|&table| self.add_table(table));
         self.roams |= other.roams;
+        self.needs_session |= other.needs_session;
         self.scatters |= other.scatters;
         self.writes |= other.writes;
         self.changes_rows |= other.changes_rows;

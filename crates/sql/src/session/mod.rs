@@ -2,7 +2,7 @@
 //!
 //! A session's settings and sequences are values, which travel with its jobs. The rest stays on its
 //! node, in a [`Backend`]: what it is doing, its advisory locks and its channels. A whole transaction
-//! that turns out to need those is run again on that node.
+//! that needs those is run on that node, even if that shows only once it has begun elsewhere.
 
 mod advisory;
 mod backend;

@@ -90,6 +90,11 @@ impl Builtin {
         all.filter(|signature| signature.name == name).chain(session::signatures(name)).collect()
     }
 
+    pub fn needs_session(self) -> bool {
+        use session::Function::{ClearSnapshot, Pid};
+        matches!(self, Builtin::Session(function) if function != Pid && function != ClearSnapshot)
+    }
+
     /// Whether it changes something, or sees what the same statement has changed.
     pub fn writes(self) -> bool {
         if let Builtin::Session(function) = self {

@@ -136,8 +136,10 @@ impl TestNode {
 
     pub fn submit(&self, script: &Script) -> Request {
         let client = self.node.client();
-        let coordinator =
-            self.engine.coordinator(&client.catalog(), client.partition_count(), script);
+        let coordinator = self
+            .engine
+            .coordinator(&client.catalog(), client.partition_count(), script)
+            .partition();
         client.submit(coordinator.unwrap_or_else(|| client.nearby()), script.encode())
     }
 

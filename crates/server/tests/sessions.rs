@@ -9,6 +9,7 @@ use std::time::Duration;
 use harness::{Cluster, eventually, fail};
 use postgres::fallible_iterator::FallibleIterator;
 use postgres::{Client, Error, NoTls, SimpleQueryMessage};
+use rustix::process::Signal;
 
 fn start(nodes: u16) -> Cluster {
     Cluster::start_with(nodes, &["--partitions", "8"])
@@ -89,7 +90,7 @@ fn sessions_are_seen_and_stopped_from_other_nodes_by_those_who_may() {
     let (mut a, answer) = sleeper();
     assert_eq!(answer, "57014");
 
-    ask(&mut a, "ROLLBACK; BEGIN; SELECT 1");
+    ask(&mut a, "ROLLBACK; BEGIN; ALTER ROLE a PASSWORD 'other'");
     assert_eq!(ask(&mut admin, &format!("SELECT pg_terminate_backend({pid}, 60000)")), "t");
     assert_eq!(ask(&mut admin, &format!("ALTER ROLE a NOLOGIN; {row}")), "");
     assert!(a.simple_query("COMMIT").is_err() && a.is_closed());
@@ -215,6 +216,35 @@ fn locks_and_channels_outlive_a_failover_and_not_their_own_node() {
     assert_eq!(ask(&mut other, free), "0");
     assert_eq!(ask(&mut other, "NOTIFY news, 'after'"), "");
     assert_eq!(received(&mut holder, 1), ["news:after"]);
+}
+
+#[test]
+fn a_session_whose_lock_was_taken_while_its_node_was_paused_cannot_commit() {
+    let cluster = start(4);
+    let (mut old, mut new) = (cluster.connect(3), cluster.connect(0));
+    ask(&mut old, "CREATE TABLE log (who text); SELECT pg_advisory_lock(1)");
+    cluster.signal(3, Signal::STOP);
+    assert_eq!(ask(&mut new, "SELECT pg_advisory_lock(1); INSERT INTO log VALUES ('new')"), "");
+    let late = spawn(move || ask(&mut old, "INSERT INTO log VALUES ('old')"));
+    cluster.signal(3, Signal::CONT);
+    assert_ne!(late.join().unwrap(), "");
+    assert_eq!(ask(&mut new, "SELECT who FROM log"), "new");
+}
+
+#[test]
+fn a_step_that_is_run_again_under_a_new_schema_keeps_what_came_before() {
+    let cluster = start(3);
+    let [mut a, mut b, mut c] = [0, 1, 2].map(|node| cluster.connect(node));
+    ask(&mut b, "CREATE TABLE t (k int); SELECT pg_advisory_lock(2)");
+    ask(&mut c, "LISTEN n");
+    ask(&mut a, "BEGIN; SELECT pg_advisory_xact_lock(1); NOTIFY n, 'before'");
+    let waiter = wait_in(a, "SELECT pg_advisory_lock(2); SELECT * FROM t", "advisory", &mut c);
+    ask(&mut b, "ALTER TABLE t ADD v int DEFAULT 7; INSERT INTO t VALUES (1)");
+    ask(&mut b, "SELECT pg_advisory_unlock(2)");
+    let (mut a, answer) = waiter();
+    assert_eq!((&*answer, &*ask(&mut b, "SELECT pg_try_advisory_lock(1)")), ("\n1|7", "f"));
+    assert_eq!(ask(&mut a, "COMMIT; SELECT pg_advisory_unlock(2), pg_advisory_unlock(2)"), "t|f");
+    assert_eq!(received(&mut c, 1), ["n:before"]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use shardline_fiber::{guard_future, step};
 use shardline_store::Space;
-use shardline_transaction::{Halt, Txn};
+use shardline_transaction::{Abort, Halt, Txn};
 use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
 
@@ -70,10 +70,12 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
                 return Err(fail(error!(SERIALIZATION_FAILURE, "{message}")));
             }
             let reply = run.script(steps, &sequences, is_only_step, commits).await;
-            if let (Err(Halt::Abort(_)), Some(backend)) = (&reply, &run.backend) {
-                // It may now wait for the winner of a conflict, who may want these locks.
-                backend.undo_effects(0);
+            if let (Err(Halt::Abort(why)), Some(backend)) = (&reply, &run.backend)
+                && *why != Abort::StaleCatalog
+            {
+                // It may now wait for another transaction, which may want this step's locks.
                 backend.restart_step();
+                backend.release_unused();
             }
             return reply;
         }

@@ -237,12 +237,11 @@ impl Backend {
     }
 
     /// Takes back what an earlier run of the current step has done. Returns whether it could.
+    /// The locks that it took stay for now, so that the next run need not queue for them again.
     pub(crate) fn restart_step(&self) -> bool {
         let before_step = self.transaction.borrow().before_step;
         self.undo_effects(before_step);
-        let is_restored = self.claims.borrow_mut().restore();
-        self.release_unused();
-        is_restored
+        self.claims.borrow_mut().restore()
     }
 
     /// The current step will not be run again.

@@ -11,7 +11,9 @@ impl Generator {
         let total = "DECLARE n int; BEGIN EXECUTE 'SELECT sum(v) FROM ' || TG_TABLE_NAME INTO n;";
         let bodies = [
             "BEGIN NEW.v := NEW.v + 100; RETURN NEW;".into(),
-            "BEGIN IF coalesce(NEW.v, OLD.v) % 3 = 0 THEN RETURN NULL; END IF; RETURN coalesce(NEW, OLD);"
+            // Skipping a cascade would leave an orphan, which PostgreSQL notices only now and then.
+"BEGIN IF coalesce(NEW.v, OLD.v) % 3 = 0 AND pg_trigger_depth() = 1 THEN RETURN NULL; END IF;
+                RETURN coalesce(NEW, OLD);"
                 .into(),
             format!("BEGIN {log}, OLD, NEW), 0; RETURN coalesce(NEW, OLD);"),
             format!("{total} {log}), n; RETURN NULL;"),

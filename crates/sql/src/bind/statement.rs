@@ -10,7 +10,7 @@ use shardline_transaction::Mode;
 use shardline_value::{Context, Result, Type, Value};
 
 use super::target::Target;
-use super::{Binder, Rows};
+use super::{Binder, Rows, Variable};
 use crate::access::{Need, Privilege};
 use crate::catalog::{Database, Operation, Table};
 use crate::parse::lexer::{Kind, Lexer};
@@ -90,9 +90,16 @@ pub fn count_parameters(text: &str) -> usize {
     numbers.filter(|&number| number <= MOST_PARAMETERS).max().unwrap_or(0)
 }
 
-pub fn plan_statement(database: &Database, text: &str, declared: Vec<Type>) -> Result<Planned> {
+/// Any transition `tables` are passed as its last parameters.
+pub fn plan_statement(
+    database: &Database,
+    text: &str,
+    declared: Vec<Type>,
+    tables: Vec<Variable>,
+) -> Result<Planned> {
     let tree = Tree::parse(text)?;
-    let mut binder = Binder { text: Some(text), ..Binder::new(database, declared.clone()) };
+    let mut binder =
+        Binder { text: Some(text), variables: tables, ..Binder::new(database, declared.clone()) };
     let mut footprint = Footprint::default();
     let (mut plan, mut tag, mut columns, mut copied) = (None, Tag::from(""), None, None);
     let bound = binder.statement(tree.root())?;

@@ -115,7 +115,7 @@ impl Database {
     pub fn plan(&self, key: &[u8]) -> Result<Rc<Planned>> {
         self.statements.get_or_make(key, || {
             let (text, types): (&str, Vec<Type>) = job::decode(key)?;
-            Ok(Rc::new(bind::plan_statement(self, text, types)?))
+            Ok(Rc::new(bind::plan_statement(self, text, types, Vec::new())?))
         })
     }
 

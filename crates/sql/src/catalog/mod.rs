@@ -178,6 +178,10 @@ impl Schema {
             if job::encode(&versions[0]) != job::encode(&versions[1]) {
                 altered.push(*id);
             }
+            let triggers = [self, later].map(|schema| Vec::from_iter(schema.triggers_on(*id)));
+            if job::encode(&triggers[0]) != job::encode(&triggers[1]) {
+                altered.push(*id);
+            }
             // A parent's deletes have to check its children.
             let keys = versions.map(|table| table.map_or(&[][..], |table| &table.foreign_keys));
             if job::encode(&keys[0]) != job::encode(&keys[1]) {

@@ -11,7 +11,7 @@ use shardline_value::{Result, Type, Value};
 use super::compile::{self, Function};
 use super::interpreter::{Interpreter, check_count, check_reads_only};
 use super::program::*;
-use crate::bind::{Binder, Typed};
+use crate::bind::{self, Binder, Shape, Typed, Variable};
 use crate::execute::Flow;
 use crate::plan::{Expr, Slot};
 use crate::{Column, Cursor, CursorOptions, Outcome, bail, error};
@@ -38,9 +38,14 @@ impl Interpreter<'_> {
             types.extend(self.planned(&function, arguments)?.0.columns.iter().map(|it| it.ty));
             values = self.row(arguments).await?;
         }
-        let mut last = None;
+        let (mut last, tables) = (None, self.pass_transition_tables(text, &mut types, &mut values));
         for statement in crate::parse::split(text) {
-            let planned = self.run.database().plan_text(statement, &types)?;
+            let database = self.run.database();
+            let planned = match tables.is_empty() {
+                true => database.plan_text(statement, &types)?,
+                false => bind::plan_statement(&database, statement, types.clone(), tables.clone())?
+                    .into(),
+            };
             if self.function.borrow().routine.is_stable {
                 check_reads_only(planned.plan.as_ref())?;
             }
@@ -48,6 +53,25 @@ impl Interpreter<'_> {
             last = Some(Outcome { columns: planned.columns.clone(), ..outcome });
         }
         Ok(last)
+    }
+
+    /// Adds a trigger's transition tables to the parameters, where the text cannot name them by number.
+    fn pass_transition_tables(
+        &self,
+        text: &str,
+        types: &mut Vec<Type>,
+        values: &mut Vec<Value>,
+    ) -> Vec<Variable> {
+        let is_table = |it: &&Variable| matches!(it.shape, Shape::Table(_)) && !it.name.is_empty();
+        let mut tables =
+            Vec::from_iter(self.function.borrow().variables.iter().filter(is_table).cloned());
+        tables.retain(|_| bind::count_parameters(text) <= types.len());
+        for table in &mut tables {
+            values.push(self.frame.get(table.slot));
+            table.slot = Slot(types.len());
+            types.push(Type::TEXT);
+        }
+        tables
     }
 
     pub(super) async fn rows(&self, source: &Source) -> Flow<(Rc<[Column]>, Vec<Vec<Value>>)> {

@@ -128,3 +128,15 @@ fn a_sequence_that_is_being_altered_gives_no_number_twice() {
     node.wait(change.commit()).unwrap();
     assert_eq!(reply(node.wait(waiting)).outcomes[0].rows, [[11.into()]]);
 }
+
+#[test]
+fn a_new_trigger_waits_for_those_who_wrote_without_it() {
+    let node = shop();
+    let function =
+        "CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'";
+    assert_eq!(node.run(function).error, None);
+    let _writer = open(&node, "INSERT INTO a VALUES (3, 0)");
+    let trigger = |table| format!("CREATE TRIGGER t AFTER INSERT ON {table} EXECUTE FUNCTION t()");
+    assert!(goes_through(&node, &trigger("b")));
+    assert!(!goes_through(&node, &trigger("a")));
+}

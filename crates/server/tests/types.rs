@@ -111,3 +111,36 @@ fn values_and_their_types_survive_a_failover_and_a_restart() {
     cluster.run(&["start"]);
     assert_eq!(contents(&mut cluster.connect(0), "t"), expected);
 }
+
+#[test]
+fn nesting_without_end_costs_one_statement() {
+    let cluster = Cluster::start_with(1, &["--", "--memory-limit", "1GiB"]);
+    let mut client = cluster.connect(0);
+    let nested = "repeat('[', 200000) || repeat(']', 200000)";
+    for (body, code) in [
+        (format!("PERFORM ({nested})::jsonb"), "54001"),
+        ("LOOP j := jsonb_build_array(j); END LOOP".into(), "54001"),
+        ("LOOP j := j || j; j := to_jsonb(j::text || j::text); END LOOP".into(), "54000"),
+        ("j[2000000000] := '1'".into(), "54000"),
+        ("a[2000000000] := 1".into(), "54000"),
+        ("LOOP a := ARRAY[a]; END LOOP".into(), "54000"),
+        (
+            "WITH RECURSIVE w (f) AS (SELECT ROW(1)::record UNION ALL SELECT ROW(f)::record FROM w)
+             SELECT count(*) INTO r FROM w"
+                .into(),
+            "54000",
+        ),
+        (
+            "CREATE TYPE t0 AS (n int); FOR n IN 1..99 LOOP
+             EXECUTE format('CREATE TYPE t%s AS (f t%s)', n, n - 1); END LOOP"
+                .into(),
+            "54000",
+        ),
+    ] {
+        let block = format!(
+            "DO $$ DECLARE j jsonb := '[]'; a int[] := '{{1}}'; r record; BEGIN {body}; END $$"
+        );
+        let error = client.batch_execute(&block).unwrap_err();
+        assert_eq!(error.code().map(|code| code.code()), Some(code), "{body}: {error:?}");
+    }
+}

@@ -1,44 +1,39 @@
-//! Calls: of built-in functions, of aggregates, of generators of sets, and of users' routines.
+//! Calls: what a name means, and those of built-in functions and of generators of sets.
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::FuncCall;
 use shardline_value::{
     Coercion, Extension, NoOverload, PostgresRoutine, Result, Type, choose_overload, is_aggregate,
-    is_function, resolve_aggregate, resolve_function, resolve_operator,
+    is_function, resolve_function, resolve_operator,
 };
 
+use super::aggregate::INSIDE;
 use super::row::{packed, unpack_row};
-use super::scope::Level;
-use super::select::sort_key;
 use super::system::prints_names;
 use super::window::is_window_function;
 use super::{Binder, Rows, Typed};
-use crate::catalog::{
-    Binding, Object, Oid, PG_CATALOG, Parameter, Returns, Routine, SYSTEM_NAMESPACES,
-};
+use crate::catalog::{Binding, Object, Oid, PG_CATALOG, Routine, SYSTEM_NAMESPACES};
 use crate::parse::{QualifiedName, tree};
-use crate::plan::{AggregateCall, Expr, Generator, Op, Plan};
+use crate::plan::{Expr, Generator, Op, Plan};
 use crate::system::{self, Builtin};
 use crate::{Column, bail, error, refuse};
 
-const INSIDE: &str = "the arguments of an aggregate";
-
-struct Arguments<'n> {
-    values: Vec<Typed>,
+pub(super) struct Arguments<'n> {
+    pub values: Vec<Typed>,
     /// One for each value, if it was given as `name => value`.
-    names: Vec<Option<&'n str>>,
+    pub names: Vec<Option<&'n str>>,
     /// The last value is an array, after `VARIADIC`.
-    is_spread: bool,
+    pub is_spread: bool,
 }
 
 /// A function that returns a set, with the arguments that it is given.
 pub struct Set {
     pub generator: Generator,
     pub arguments: Vec<Expr>,
-    columns: Vec<Column>,
+    pub(super) columns: Vec<Column>,
 }
 
-enum Callee {
+pub(super) enum Callee {
     Scalar(Typed),
     /// An array of these columns.
     Row(Expr, Vec<Column>),
@@ -46,38 +41,12 @@ enum Callee {
 }
 
 impl Arguments<'_> {
-    fn types(&self) -> Vec<Type> {
+    pub fn types(&self) -> Vec<Type> {
         self.values.iter().map(|value| value.ty).collect()
-    }
-
-    fn are_elements_of(&self, parameter: &Parameter) -> bool {
-        parameter.is_variadic && !self.is_spread
-    }
-
-    /// The type that a value must have to be given for a parameter.
-    fn type_for(&self, parameter: &Parameter) -> Type {
-        parameter.ty.element().filter(|_| self.are_elements_of(parameter)).unwrap_or(parameter.ty)
-    }
-
-    /// Which of the routine's arguments each value is for, if that leaves only ones with defaults.
-    fn positions_in(&self, routine: &Routine) -> Option<Vec<usize>> {
-        let parameters: Vec<&Parameter> = routine.arguments().collect();
-        let positions = self.names.iter().enumerate().map(|(position, name)| match name {
-            None if position < parameters.len() => Some(position),
-            None => parameters.iter().position(|it| self.are_elements_of(it)),
-            Some(name) => parameters.iter().position(|parameter| parameter.name == *name),
-        });
-        let positions = positions.collect::<Option<Vec<_>>>()?;
-        let is_supplied =
-            |position: usize| match positions.iter().filter(|&&p| p == position).count() {
-                0 => parameters[position].default.is_some(),
-                count => count == 1 || self.are_elements_of(parameters[position]),
-            };
-        (0..parameters.len()).all(is_supplied).then_some(positions)
     }
 }
 
-impl<'a> Binder<'a> {
+impl Binder<'_> {
     pub(super) fn call(&mut self, call: &FuncCall) -> Result<Typed> {
         match self.callee(call)? {
             Callee::Scalar(value) => Ok(Typed::new(self.hoist_if_stable(value.expr), value.ty)),
@@ -172,41 +141,7 @@ impl<'a> Binder<'a> {
         self.database.schema.routines.get(id)?.returns_rows_of
     }
 
-    /// The plan of a `CALL`, the columns that it returns, and the arguments that those are for.
-    pub fn procedure_call<'n>(&mut self, call: &'n FuncCall) -> Result<(Rows, Vec<Node<'n>>)> {
-        let (bound, _) = self.in_level(|binder| {
-            binder.level().clause = Some("CALL arguments");
-            let name = tree::qualified(call.funcname())?;
-            let arguments = binder.arguments(call)?;
-            let Some((routine, positions)) = binder.choose_routine(call, &arguments)? else {
-                let types: Vec<_> = arguments.types().iter().map(Type::to_string).collect();
-                bail!(UNDEFINED_FUNCTION, "procedure {name}({}) does not exist", types.join(", "))
-            };
-            if !routine.is_procedure {
-                bail!(WRONG_OBJECT_TYPE, "{} is not a procedure", routine.describe());
-            }
-            let outputs = routine.arguments().enumerate().filter(|(_, p)| p.is_output);
-            let outputs = outputs.map(|(position, _)| {
-                match positions.iter().position(|&p| p == position).and_then(|p| call.args().get(p))
-                {
-                    Some(Node::NamedArgExpr(named)) => named.arg(),
-                    other => other.unwrap_or(Node::None),
-                }
-            });
-            let outputs = outputs.collect();
-            let rows = match binder.routine_call(routine, &positions, &arguments)? {
-                Callee::Row(row, columns) => unpack_row(row, columns),
-                Callee::Scalar(value) => {
-                    Rows { plan: Plan::row(vec![value.expr]), columns: vec![] }
-                }
-                Callee::Set(_) => refuse!("a procedure that returns a set"),
-            };
-            Ok((rows, outputs))
-        })?;
-        Ok(bound)
-    }
-
-    fn arguments<'n>(&mut self, call: &'n FuncCall) -> Result<Arguments<'n>> {
+    pub(super) fn arguments<'n>(&mut self, call: &'n FuncCall) -> Result<Arguments<'n>> {
         let mut arguments =
             Arguments { values: Vec::new(), names: Vec::new(), is_spread: call.func_variadic };
         for node in call.args() {
@@ -268,7 +203,16 @@ impl<'a> Binder<'a> {
             }
             return self.routine_call(routine, &positions, &arguments);
         }
-        if !may_be_built_in {
+        if types.len() == 1
+            && !system::is_built_in(name)
+            && self
+                .database
+                .schema
+                .find_type(written)
+                .is_some_and(|id| self.database.schema.types.contains_key(&id))
+        {
+            refuse!("a cast to {written} that is written as a call");
+        } else if !may_be_built_in {
             return Err(NoOverload::Missing.for_function(&written.to_string(), &types));
         }
         if let Some(extension) = extension.filter(|_| is_hidden) {
@@ -279,6 +223,12 @@ impl<'a> Binder<'a> {
         }
         if name == "make_interval" {
             arguments = interval_arguments(arguments);
+        }
+        // These two are often given their last argument by name.
+        if let ("jsonb_set", [.., flag @ Some("create_if_missing")])
+        | ("jsonb_insert", [.., flag @ Some("insert_after")]) = (name, &mut arguments.names[..])
+        {
+            *flag = None;
         }
         if arguments.names.iter().any(Option::is_some) {
             return Err(NoOverload::Missing.for_function(name, &types));
@@ -361,17 +311,6 @@ impl<'a> Binder<'a> {
         is_meant.then_some(id)
     }
 
-    /// `mode` or a percentile, which is a function of the array of its values in their order.
-    fn ordered_set(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
-        let function = format!("[{name}]");
-        if !is_function(&function) || call.agg_order().len() != 1 || call.over().is_some() {
-            refuse!("this use of {name} as an ordered-set aggregate");
-        }
-        let mut values = vec![self.aggregate("array_agg", call)?];
-        values.extend(self.expressions(call.args())?);
-        self.scalar_function(&function, values)
-    }
-
     /// A call of a built-in function whose last arguments are the elements of an array.
     fn spread_call(&mut self, name: &str, mut values: Vec<Typed>) -> Result<Typed> {
         let mut types: Vec<Type> = values.iter().map(|value| value.ty).collect();
@@ -424,102 +363,6 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Chooses between the best of a user's routines and the best built-in of that name.
-    fn prefers_built_in(
-        &self,
-        routine: &Routine,
-        positions: &[usize],
-        arguments: &Arguments,
-    ) -> Result<bool> {
-        let (name, types) = (&routine.name, arguments.types());
-        let signatures: Vec<_> = Builtin::named(name).iter().map(|it| it.arguments).collect();
-        let built_in = match (choose_overload(&signatures, &types), resolve_function(name, &types))
-        {
-            _ if arguments.names.iter().any(Option::is_some) => return Ok(false),
-            (Ok(chosen), _) => signatures[chosen].to_vec(),
-            (_, Ok(resolved)) => resolved.arguments.to_vec(),
-            (Err(_), Err(_)) => return Ok(false),
-        };
-        let own: Vec<Type> = routine.arguments().take(positions.len()).map(|it| it.ty).collect();
-        if own == built_in {
-            return Ok(!self.database.schema.precedes_built_ins(routine.namespace));
-        }
-        let chosen = choose_overload(&[&built_in, &own], &types);
-        Ok(chosen.map_err(|problem| problem.for_function(name, &types))? == 0)
-    }
-
-    fn choose_routine(
-        &self,
-        call: &FuncCall,
-        arguments: &Arguments,
-    ) -> Result<Option<(&'a Routine, Vec<usize>)>> {
-        let (schema, written) = (&self.database.schema, tree::qualified(call.funcname())?);
-        let name = written.name;
-        let routines = match self.recall(call.location) {
-            Some(Some(Binding::Routine(id))) => schema.routines.get(id).into_iter().collect(),
-            Some(_) => Vec::new(),
-            None => {
-                schema.check_namespace(written)?;
-                schema.routines_named(written)
-            }
-        };
-        let routines = routines.into_iter();
-        let mut candidates: Vec<_> = routines
-            .filter_map(|routine| Some((routine, arguments.positions_in(routine)?)))
-            .collect();
-        let signatures = candidates.iter().map(|(routine, positions)| {
-            let types: Vec<Type> = routine.arguments().map(|it| arguments.type_for(it)).collect();
-            positions.iter().map(|&position| types[position]).collect::<Vec<_>>()
-        });
-        let signatures: Vec<_> = signatures.collect();
-        let signatures: Vec<_> = signatures.iter().map(Vec::as_slice).collect();
-        match choose_overload(&signatures, &arguments.types()) {
-            Ok(chosen) => Ok(Some(candidates.swap_remove(chosen))),
-            Err(NoOverload::Missing) => Ok(None),
-            Err(problem) => Err(problem.for_function(name, &arguments.types())),
-        }
-    }
-
-    fn routine_call(
-        &mut self,
-        routine: &Routine,
-        positions: &[usize],
-        given: &Arguments,
-    ) -> Result<Callee> {
-        let (values, mut arguments) = (&given.values, Vec::new());
-        for (position, parameter) in routine.arguments().enumerate() {
-            let value = match positions.iter().position(|&given| given == position) {
-                Some(first) if given.are_elements_of(parameter) => {
-                    let types = vec![given.type_for(parameter); values.len()];
-                    let elements = self.cast_all(values[first..].to_vec(), &types)?;
-                    Typed::new(Expr::apply(Op::Array, elements), parameter.ty)
-                }
-                Some(first) => values[first].clone(),
-                None => match &parameter.default {
-                    Some(default) => self.stored(default, None, "DEFAULT expressions")?,
-                    None => Typed::new(Expr::NULL, Type::UNKNOWN),
-                },
-            };
-            // The argument for a procedure's `OUT` parameter is checked, but not evaluated.
-            let value = self.cast(value, parameter.ty, Coercion::Assignment)?;
-            arguments.push(if parameter.is_input { value } else { Expr::NULL });
-        }
-        self.needs.push((routine.id, crate::access::Privilege::Execute));
-        let call = Expr::Apply(Op::Routine(routine.id), arguments);
-        Ok(match &routine.returns {
-            _ if routine.returns_set => {
-                let (arguments, columns) = (vec![call], routine.columns());
-                Callee::Set(Set { generator: Generator::Rows, arguments, columns })
-            }
-            Returns::Trigger => {
-                bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers")
-            }
-            Returns::Nothing => Callee::Scalar(Typed::new(call, Type::VOID)),
-            Returns::Scalar(ty) => Callee::Scalar(Typed::new(call, *ty)),
-            Returns::Row(columns) => Callee::Row(call, columns.clone()),
-        })
-    }
-
     pub(super) fn series(&mut self, mut values: Vec<Typed>) -> Result<Set> {
         let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
         let signatures: [&[Type]; 8] = [
@@ -544,93 +387,6 @@ impl<'a> Binder<'a> {
             arguments,
             columns: vec![Column { name: "generate_series".into(), ty }],
         })
-    }
-
-    /// An aggregate is over the rows of the innermost query whose columns it names. That is known
-    /// only once it is bound, so one that belongs to an outer query is bound again there.
-    fn aggregate(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
-        let mark = |level: &Level| (level.references, level.captures.len(), level.hoisted.len());
-        let before: Vec<_> = self.levels.iter().map(mark).collect();
-        let bound = self.aggregate_here(name, call)?;
-        let mut levels = self.levels.iter().zip(&before);
-        let owner = levels.rposition(|(level, before)| level.references > before.0);
-        let Some(depth) = owner.filter(|depth| depth + 1 < self.levels.len()) else {
-            return match self.level().clause {
-                None => Ok(bound),
-                Some(INSIDE) => bail!(GROUPING_ERROR, "aggregate function calls cannot be nested"),
-                Some(clause) => {
-                    bail!(GROUPING_ERROR, "aggregate functions are not allowed in {clause}")
-                }
-            };
-        };
-        for (level, (_, captures, hoisted)) in self.levels.iter_mut().zip(before) {
-            level.captures.truncate(captures);
-            level.hoisted.truncate(hoisted);
-        }
-        let inner_levels = self.levels.split_off(depth + 1);
-        let inner_tables = self.common_tables.split_off(inner_levels[0].outer_common_tables);
-        let bound = self.aggregate(name, call);
-        self.levels.extend(inner_levels);
-        self.common_tables.extend(inner_tables);
-        Ok(self.taken_from(depth, bound?))
-    }
-
-    fn aggregate_here(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
-        let nodes: Vec<Node> = match call.agg_within_group {
-            true => call.agg_order().iter().map(|item| item.node()).collect(),
-            false => call.args().iter().collect(),
-        };
-        let values = nodes.into_iter().map(|node| self.in_clause(INSIDE, node));
-        let values = values.collect::<Result<Vec<_>>>()?;
-        if call.agg_within_group && values[0].ty.element().is_some() {
-            refuse!("an ordered-set aggregate of arrays");
-        }
-        let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
-        if values.is_empty() && !call.agg_star {
-            bail!(
-                WRONG_OBJECT_TYPE,
-                "{name}(*) must be used to call a parameterless aggregate function"
-            );
-        }
-        let resolved = resolve_aggregate(name, &types)?;
-        let mut inputs = self.cast_all(values, &resolved.arguments)?;
-        let arguments = 0..inputs.len();
-        let mut order = Vec::new();
-        for item in call.agg_order() {
-            order.push(sort_key(item, inputs.len())?);
-            inputs.push(self.in_clause(INSIDE, item.node())?.expr);
-        }
-        let filter = self.filter_inputs(call, &mut inputs)?;
-        let is_distinct = call.agg_distinct;
-        let call =
-            AggregateCall { aggregate: resolved.routine, arguments, filter, is_distinct, order };
-        Ok(Typed::new(Expr::Apply(Op::Aggregate(Box::new(call)), inputs), resolved.result))
-    }
-
-    /// Adds a call's `FILTER` to its inputs, and gives its position.
-    pub(super) fn filter_inputs(
-        &mut self,
-        call: &FuncCall,
-        inputs: &mut Vec<Expr>,
-    ) -> Result<Option<usize>> {
-        let conditions = self.conditions("FILTER", call.agg_filter())?;
-        Ok((!conditions.is_empty()).then(|| {
-            // The arguments of a row that is left out are not evaluated, so they raise no errors.
-            let mut condition = super::expression::all_of(conditions);
-            for input in inputs.iter_mut().filter(|input| matches!(input, Expr::Apply(..))) {
-                let test = match condition.is_volatile() {
-                    true => {
-                        let slot = self.slots.take();
-                        let first = std::mem::replace(&mut condition, Expr::Variable(slot));
-                        Expr::Apply(Op::Assign(slot), vec![first])
-                    }
-                    false => condition.clone(),
-                };
-                *input = Expr::Apply(Op::Case, vec![test, input.clone(), Expr::NULL]);
-            }
-            inputs.push(condition);
-            inputs.len() - 1
-        }))
     }
 }
 

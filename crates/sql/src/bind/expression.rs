@@ -102,6 +102,9 @@ impl Binder<'_> {
 
     /// An operation whose arguments and result are all of one type.
     pub(super) fn uniform(&mut self, construct: &str, op: Op, values: Vec<Typed>) -> Result<Typed> {
+        if matches!(op, Op::Greatest | Op::Least) {
+            values.windows(2).try_for_each(|pair| self.check_alike(pair[0].ty, pair[1].ty))?;
+        }
         let (arguments, ty) = self.unify(construct, values)?;
         Ok(Typed::new(Expr::apply(op, arguments), ty))
     }

@@ -3,6 +3,7 @@
 //! An expression is bound over the row of its query's `FROM`, which is the rows of its items end to
 //! end. A reference to an outer query becomes a variable, which that query sets for each of its rows.
 
+mod aggregate;
 mod call;
 mod conflict;
 mod definition;
@@ -13,6 +14,7 @@ mod introspection;
 mod locking;
 mod merge;
 mod operator;
+mod routine;
 mod row;
 mod scope;
 mod select;

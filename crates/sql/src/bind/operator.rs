@@ -79,9 +79,13 @@ impl Binder<'_> {
                 let left = self.fields(left)?;
                 self.compare_with_subquery(symbol, left, link)
             }
-            AEXPR_OP | AEXPR_LIKE | AEXPR_ILIKE | AEXPR_SIMILAR => {
+            AEXPR_OP if matches!((left, right), (Node::RowExpr(_), Node::RowExpr(_))) => {
                 let (left, right) = (self.fields(left)?, self.fields(right)?);
                 self.compare_rows(symbol, left, right)
+            }
+            AEXPR_OP | AEXPR_LIKE | AEXPR_ILIKE | AEXPR_SIMILAR => {
+                let (left, right) = (self.expression(left)?, self.expression(right)?);
+                self.binary(symbol, left, right)
             }
             AEXPR_OP_ANY | AEXPR_OP_ALL => {
                 let (value, array) = (self.expression(left)?, self.expression(right)?);
@@ -89,6 +93,7 @@ impl Binder<'_> {
                 let Some(element) = array.ty.element().or(untyped) else {
                     bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side")
                 };
+                self.check_alike(value.ty, element)?;
                 let binary = Binary::resolve(symbol, value.ty, element)?;
                 let value = self.cast(value, binary.left, Coercion::Implicit)?;
                 let array = match self.cast(array, binary.right.array(), Coercion::Implicit)? {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{ColumnDef, FuncCall};
-use shardline_value::{Coercion, Kind, Layout, NoOverload, Result, RowType, Type};
+use shardline_value::{Coercion, Kind, Layout, NoOverload, Result, RowType, SqlError, Type};
 
 use super::scope::Name;
 use super::select::Targets;
@@ -192,10 +192,7 @@ impl Binder<'_> {
             let is_alike =
                 |(a, b): (&Column, &Column)| a.ty == Type::UNKNOWN || a.ty.base() == b.ty.base();
             if fields.len() != model.len() || !fields.iter().zip(model.iter()).all(is_alike) {
-                bail!(
-                    DATATYPE_MISMATCH,
-                    "cannot compare rows whose columns differ in number or type"
-                );
+                return Err(dissimilar());
             } else if unknowns(&fields) > unknowns(model) {
                 let bare = |it: &Column| Column { name: it.name.clone(), ty: it.ty.base() };
                 let layout = self.database.schema.row_layout(model.iter().map(bare).collect())?;
@@ -203,6 +200,16 @@ impl Binder<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The same test for rows that cannot be converted, as when one is an array's element.
+    pub(super) fn check_alike(&mut self, a: Type, b: Type) -> Result<()> {
+        let (Some(a), Some(b)) = (self.row_type(a)?, self.row_type(b)?) else { return Ok(()) };
+        let types = |fields: &RowType| {
+            let settled = |ty: Type| if ty == Type::UNKNOWN { Type::TEXT } else { ty.base() };
+            fields.iter().map(|field| settled(field.ty)).collect::<Vec<_>>()
+        };
+        if types(&a) == types(&b) { Ok(()) } else { Err(dissimilar()) }
     }
 
     /// Gives each column of a function in `FROM` that is a row a column for each of its fields.
@@ -303,6 +310,10 @@ impl Binder<'_> {
         });
         Ok(spread?.0.settled())
     }
+}
+
+fn dissimilar() -> SqlError {
+    error!(DATATYPE_MISMATCH, "cannot compare rows whose columns differ in number or type")
 }
 
 /// The argument type of a function such as `jsonb_to_recordset`, and whether it returns a set.

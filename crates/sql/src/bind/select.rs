@@ -1,7 +1,7 @@
 //! Queries: `SELECT`, `VALUES`, and set operations between them.
 
 use pg_raw_parse::nodes::{ResTarget, SelectStmt, SortBy};
-use pg_raw_parse::raw::{LimitOption, SetOperation, SortByDir, SortByNulls};
+use pg_raw_parse::raw::{CoercionForm, LimitOption, SetOperation, SortByDir, SortByNulls};
 use pg_raw_parse::{ConstValue, Node};
 use shardline_value::{Coercion, Result, Type, common_type};
 
@@ -81,7 +81,14 @@ impl Binder<'_> {
             bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
         }
 
-        let keys = select.group_clause().iter().map(|node| self.group_key(node, &targets));
+        // `GROUP BY (a, b)` is `GROUP BY a, b`.
+        let keys = select.group_clause().iter().flat_map(|node| match node {
+            Node::RowExpr(row) if row.row_format == CoercionForm::COERCE_IMPLICIT_CAST => {
+                row.args().iter().collect()
+            }
+            _ => vec![node],
+        });
+        let keys = keys.map(|node| self.group_key(node, &targets));
         let mut keys = keys.collect::<Result<Vec<_>>>()?;
         let having = tree::present(select.having_clause()).map(|node| {
             let condition = self.expression(node)?;

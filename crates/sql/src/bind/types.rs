@@ -7,7 +7,7 @@ use shardline_value::{Coercion, Kind, NoOverload, Result, Type, Value};
 
 use super::definition::as_check;
 use super::{Binder, Precedence, Shape, Typed, Variable};
-use crate::catalog::{Binding, Definition, Object, named_by};
+use crate::catalog::{Binding, Definition, Object, Oid, named_by};
 use crate::error;
 use crate::plan::{DomainConstraint, Expr, Op, Slot};
 
@@ -23,7 +23,10 @@ impl Binder<'_> {
         };
         if let Some(id) = named_by(ty) {
             self.depend_on(Object::Whole(id));
-            self.record(location, Binding::Type(id));
+            // The name may be that of the type's array, as in `_mood`.
+            let is_array_name =
+                ty.domain().is_none() && written.is_some_and(|it| it.array_bounds().is_empty());
+            self.record(location, Binding::Type(if is_array_name { Oid(ty.oid()) } else { id }));
         }
         Ok(ty)
     }
@@ -51,6 +54,7 @@ impl Binder<'_> {
         let schema = &self.database.schema;
         let name = schema.type_name(ty);
         let domains: Vec<_> = schema.domains_of(ty).map(|(_, domain)| domain).collect();
+        self.check_depth(domains.iter().map(|domain| domain.checks.len()).sum())?;
         let mut require = |condition, violation| {
             let constraint = Box::new(DomainConstraint { condition, violation });
             value = Expr::apply(

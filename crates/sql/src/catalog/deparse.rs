@@ -82,7 +82,9 @@ impl Printer<'_> {
                 let now = schema.layout(*ty).and_then(|layout| layout.read(value, &context));
                 self.literal(first, &now.as_ref().unwrap_or(value).to_text(&context), *ty)
             }
-            Binding::Type(id) => schema.show_type(*id).unwrap_or_default(),
+            Binding::Type(id) => {
+                schema.type_with_oid(id.0).map(|ty| schema.type_name(ty)).unwrap_or_default()
+            }
             Binding::RegClass(id) => self.literal(first, &schema.show(*id), Type::REGCLASS),
             Binding::Column(table, column) => {
                 let name = quote_identifier(&schema.tables[table].columns[*column].name);

@@ -98,12 +98,8 @@ impl Schema {
         let ty = self.type_with_oid(id.0).ok_or_else(|| dropped(id))?;
         if !written.typmods().is_empty() {
             bail!(SYNTAX_ERROR, "type modifier is not allowed for type \"{ty}\"");
-        } else if written.array_bounds().is_empty() {
-            return Ok(ty);
-        } else if ty.domain().is_some() {
-            refuse!("an array of a domain");
         }
-        Ok(ty.array())
+        if written.array_bounds().is_empty() { Ok(ty) } else { array_of(ty) }
     }
 
     /// A type as it is written in SQL.
@@ -193,6 +189,13 @@ impl Schema {
             || self.domains_of(ty).any(|(own, _)| own == id)
             || fields.is_some_and(|fields| fields.iter().any(|it| self.is_made_of(it.ty, id)))
     }
+}
+
+fn array_of(ty: Type) -> Result<Type> {
+    if ty.domain().is_some() {
+        refuse!("an array of a domain");
+    }
+    Ok(ty.array())
 }
 
 fn dropped(id: Oid) -> SqlError {

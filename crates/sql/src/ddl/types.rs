@@ -8,7 +8,7 @@ use pg_raw_parse::nodes::{
     self, AlterEnumStmt, AlterTableStmt, ColumnDef, CompositeTypeStmt, CreateEnumStmt,
 };
 use pg_raw_parse::raw::AlterTableType;
-use shardline_value::{Kind, Label, Result, Type};
+use shardline_value::{Kind, Label, Layout, Result, Type};
 
 use super::{Editor, LONGEST_NAME};
 use crate::catalog::{Object, Oid, TypeBody, UserType};
@@ -20,6 +20,9 @@ use crate::{Column, bail, error, refuse};
 const GAP: u32 = 1 << 16;
 /// As much room again is left before the first.
 const FIRST_RANK: u32 = 1 << 28;
+
+/// Plans hold layouts, and are encoded by recursion that has no checkpoint.
+const DEEPEST_NESTING: usize = 16;
 
 impl Editor<'_> {
     pub(super) fn add_type(&mut self, name: QualifiedName, body: TypeBody) -> Result<Oid> {
@@ -139,6 +142,8 @@ impl Editor<'_> {
             bail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
         } else if ty.domain().is_some() {
             refuse!("a domain as a field of a composite type");
+        } else if depth(&self.schema.layout(ty)?) >= DEEPEST_NESTING {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "composite types are nested too deeply");
         }
         Ok(Column { name: name.into(), ty })
     }
@@ -202,6 +207,14 @@ impl Editor<'_> {
 
 pub fn dotted(parts: &CastNodeList<nodes::String>) -> Result<QualifiedName<'_>> {
     QualifiedName::new(&parts.iter().filter_map(|part| part.sval()).collect::<Vec<_>>())
+}
+
+fn depth(layout: &Layout) -> usize {
+    match layout {
+        Layout::Builtin(_) | Layout::Enum(..) => 0,
+        Layout::Array(element) => depth(element),
+        Layout::Row(_, fields) => 1 + fields.iter().map(depth).max().unwrap_or(0),
+    }
 }
 
 fn label(rank: u32, name: &str) -> Result<Arc<Label>> {

@@ -280,7 +280,14 @@ impl<'a> Compiler<'a> {
             (Purpose::Store(_), _) if !bound.returns_rows => {
                 bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data")
             }
-            (Purpose::Store(targets), _) => stores = self.stores(&mut binder, targets, &rows)?,
+            (Purpose::Store(targets), _) => {
+                let is_record =
+                    |it: &Target| it.field.is_none() && self.variables[it.slot.0].is_record();
+                if fragment.has_elements && (targets.len() > 1 || targets.iter().all(is_record)) {
+                    rows = binder.spread_columns(rows)?;
+                }
+                stores = self.stores(&mut binder, targets, &rows)?;
+            }
             (Purpose::Effect, Node::CallStmt(call))
                 if self.routine.language == Language::PlPgSql =>
             {

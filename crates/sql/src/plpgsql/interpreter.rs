@@ -141,14 +141,21 @@ impl Interpreter<'_> {
             Kind::Return(Some(value)) => {
                 let returns_row = matches!(self.function.borrow().routine.returns, Returns::Row(_));
                 return Ok(Next::Return(Some(match returns_row {
+                    // The row NULL has no columns.
+                    true if self.unit(&*self.current()?, *value)?.columns.is_empty() => Value::Null,
                     true => Value::Array(Box::pin(self.row(*value)).await?.into()),
                     false => self.value(*value).await?,
                 })));
             }
             Kind::ReturnFirst(query) => {
                 let function = self.current()?;
-                let (row, _) = self.first_row(self.planned(&function, *query)?.1, false).await?;
-                return Ok(Next::Return(Some(self.result(row))));
+                let (row, count) =
+                    self.first_row(self.planned(&function, *query)?.1, false).await?;
+                return Ok(Next::Return(Some(if count == 0 {
+                    Value::Null
+                } else {
+                    self.result(row)
+                })));
             }
             Kind::ReturnNext(value) => Box::pin(self.return_next(*value)).await?,
             Kind::ReturnQuery(query) => Box::pin(self.return_query(*query)).await?,

@@ -186,6 +186,7 @@ impl Parser<'_> {
             scope: self.mentioned_in(sql),
             purpose,
             is_whole: false,
+            has_elements: false,
         });
         Ok(FragmentId(self.program.fragments.len() - 1))
     }

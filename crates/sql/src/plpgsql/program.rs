@@ -49,6 +49,8 @@ pub struct Fragment {
     pub purpose: Purpose,
     /// Whether it is an expression that is assigned or returned, and so may be a whole row.
     pub is_whole: bool,
+    /// Whether it lists the elements of an array, for `FOREACH`.
+    pub has_elements: bool,
 }
 
 pub enum Purpose {

@@ -194,7 +194,9 @@ impl Parser<'_> {
         let kind = failure(SqlState::NULL_VALUE_NOT_ALLOWED, message, Vec::new());
         let branches = vec![(is_null, vec![Statement { line, kind }])];
         kinds.push(Kind::If { branches, otherwise: Vec::new() });
-        Ok(Iteration::Elements(self.select(&format!("unnest({name})"), purpose)?))
+        let elements = self.select(&format!("unnest({name})"), purpose)?;
+        self.program.fragments[elements.0].has_elements = true;
+        Ok(Iteration::Elements(elements))
     }
 
     fn for_header(&mut self) -> Result<Iteration> {

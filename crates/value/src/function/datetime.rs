@@ -80,7 +80,7 @@ fn local(zone: &TimeZone, utc: i64) -> Result<Value> {
     time::checked_timestamp(Some(zone.to_local(utc))).map(Value::Timestamp)
 }
 
-fn fixed_zone(offset: Interval) -> Result<TimeZone> {
+pub(super) fn fixed_zone(offset: Interval) -> Result<TimeZone> {
     let zone = TimeZone::fixed(offset.micros).filter(|_| offset.months == 0 && offset.days == 0);
     zone.ok_or_else(|| {
         SqlError::invalid_parameter("interval time zone must not include months or days")

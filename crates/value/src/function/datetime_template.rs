@@ -2,7 +2,7 @@
 
 use super::define::Table;
 use crate::time::{self, Day, HOUR, MINUTE, MONTHS, SECOND, Unit, WEEKDAYS, overflow};
-use crate::{Context, Interval, Result, SqlError, SqlState, TimeZone, Value};
+use crate::{Context, Interval, Result, SqlError, SqlState, TimeZone, Type, Value};
 
 pub(super) fn define(table: &mut Table) {
     functions! {
@@ -231,6 +231,9 @@ struct Reading {
     year: i64,
     month: i64,
     day: i64,
+    day_of_year: i64,
+    /// How many digits of a second `FF1` to `FF6` keep.
+    second_digits: Option<i32>,
     hour: i64,
     minute: i64,
     second: i64,
@@ -314,7 +317,10 @@ impl Reading {
             "DY" => word(&WEEKDAYS, 3),
             "AM" | "PM" => word(&["AM", "PM"], 2),
             "YYYY" => number(4),
-            "MS" => number(3),
+            "MS" | "DDD" => number(3),
+            fraction if fraction.starts_with("FF") => {
+                number(usize::from(fraction.as_bytes()[2] - b'0'))
+            }
             "US" => number(6),
             "YY" | "MM" | "DD" | "HH24" | "HH12" | "HH" | "MI" | "SS" | "TZH" | "TZM" => number(2),
             _ => Err(unsupported(field)),
@@ -333,6 +339,11 @@ impl Reading {
             "MI" => self.minute = value,
             "SS" => self.second = value,
             "MS" => self.micros += value * 10i64.pow(6 - digits.min(3)),
+            "DDD" => self.day_of_year = value,
+            _ if let Some(kept) = field.pattern.strip_prefix("FF") => {
+                self.micros += value * 10i64.pow(6 - digits.min(6));
+                self.second_digits = kept.parse().ok();
+            }
             "US" => self.micros += value * 10i64.pow(6 - digits.min(6)),
             "TZH" => self.offset = Some((input.starts_with('-'), value * HOUR)),
             "TZM" => self.offset.get_or_insert_default().1 += value * MINUTE,
@@ -346,12 +357,18 @@ impl Reading {
             let message = format!("hour \"{}\" is invalid for the 12-hour clock", self.hour);
             return Err(SqlError::new(SqlState::INVALID_DATETIME_FORMAT, message));
         }
-        (Day::from_parts(self.year, self.month.max(1), self.day.max(1)))
-            .filter(|_| {
-                self.hour < 24 && self.minute < 60 && self.second < 60 && self.micros < SECOND
-            })
-            .filter(|_| self.offset.is_none_or(|(_, offset)| offset < 16 * HOUR))
-            .ok_or_else(|| overflow(format!("date/time field value out of range: \"{input}\"")))
+        let day = match (self.day_of_year, self.month.max(self.day)) {
+            (0, _) => Day::from_parts(self.year, self.month.max(1), self.day.max(1)),
+            (number, 0) if self.year != 0 => (Day::from_parts(self.year, 1, 1))
+                .map(|first| Day::new(first.number() + number - 1))
+                .filter(|day| day.year() == self.year),
+            _ => return Err(SqlError::unsupported("DDD with a month, or without a year,")),
+        };
+        day.filter(|_| {
+            self.hour < 24 && self.minute < 60 && self.second < 60 && self.micros < SECOND
+        })
+        .filter(|_| self.offset.is_none_or(|(_, offset)| offset < 16 * HOUR))
+        .ok_or_else(|| overflow(format!("date/time field value out of range: \"{input}\"")))
     }
 
     fn instant(&self, input: &str, context: &Context) -> Result<i64> {
@@ -361,7 +378,8 @@ impl Reading {
             self.hour
         };
         let time = hour * HOUR + self.minute * MINUTE + self.second * SECOND + self.micros;
-        let local = self.day(input)?.at(time)?;
+        let ty = Type::from_name("timestamp", self.second_digits.as_slice())?;
+        let local = time::round_seconds(self.day(input)?.at(time)?, ty);
         match self.offset {
             Some((west, offset)) => time::shifted(local, if west { offset } else { -offset }),
             None => context.time_zone.to_utc(local),

@@ -1,6 +1,6 @@
 //! Operators and functions on `time` and `timetz`, and `OVERLAPS`.
 
-use super::datetime::make_time;
+use super::datetime::{fixed_zone, make_time};
 use super::define::{Body, Definition, Table};
 use crate::overload::Parameter;
 use crate::time::{self, DAY, HOUR, MINUTE, SECOND, Unit, midnight};
@@ -26,6 +26,10 @@ pub(super) fn define(table: &mut Table) {
         "extract"(unit: text, (at, zone): timetz) -> numeric = extract(unit, at, Some(zone))?;
         "date_part"(unit: text, at: time_of_day) -> float8 = extract(unit, at, None)?.to_float();
         "date_part"(unit: text, (at, zone): timetz) -> float8 = extract(unit, at, Some(zone))?.to_float();
+        "timezone"(zone: interval, at: timetz) -> timetz = {
+            let offset = fixed_zone(zone)?.offset_at(0);
+            time::time_in_zone((in_utc(at) + offset).rem_euclid(DAY), offset)
+        };
         stable "timezone"(zone: text, at: timetz) -> timetz = {
             let offset = TimeZone::lookup(zone)?.offset_at(context.now);
             time::time_in_zone((in_utc(at) + offset).rem_euclid(DAY), offset)

@@ -1,0 +1,113 @@
+//! Calls of aggregates.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::FuncCall;
+use shardline_value::{Result, Type, is_function, resolve_aggregate};
+
+use super::scope::Level;
+use super::select::sort_key;
+use super::{Binder, Typed};
+use crate::plan::{AggregateCall, Expr, Op};
+use crate::{bail, refuse};
+
+pub const INSIDE: &str = "the arguments of an aggregate";
+
+impl Binder<'_> {
+    /// An aggregate is over the rows of the innermost query whose columns it names. That is known
+    /// only once it is bound, so one that belongs to an outer query is bound again there.
+    pub(super) fn aggregate(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
+        let mark = |level: &Level| (level.references, level.captures.len(), level.hoisted.len());
+        let before: Vec<_> = self.levels.iter().map(mark).collect();
+        let bound = self.aggregate_here(name, call)?;
+        let mut levels = self.levels.iter().zip(&before);
+        let owner = levels.rposition(|(level, before)| level.references > before.0);
+        let Some(depth) = owner.filter(|depth| depth + 1 < self.levels.len()) else {
+            return match self.level().clause {
+                None => Ok(bound),
+                Some(INSIDE) => bail!(GROUPING_ERROR, "aggregate function calls cannot be nested"),
+                Some(clause) => {
+                    bail!(GROUPING_ERROR, "aggregate functions are not allowed in {clause}")
+                }
+            };
+        };
+        for (level, (_, captures, hoisted)) in self.levels.iter_mut().zip(before) {
+            level.captures.truncate(captures);
+            level.hoisted.truncate(hoisted);
+        }
+        let inner_levels = self.levels.split_off(depth + 1);
+        let inner_tables = self.common_tables.split_off(inner_levels[0].outer_common_tables);
+        let bound = self.aggregate(name, call);
+        self.levels.extend(inner_levels);
+        self.common_tables.extend(inner_tables);
+        Ok(self.taken_from(depth, bound?))
+    }
+
+    fn aggregate_here(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
+        let nodes: Vec<Node> = match call.agg_within_group {
+            true => call.agg_order().iter().map(|item| item.node()).collect(),
+            false => call.args().iter().collect(),
+        };
+        let values = nodes.into_iter().map(|node| self.in_clause(INSIDE, node));
+        let values = values.collect::<Result<Vec<_>>>()?;
+        if call.agg_within_group && values[0].ty.element().is_some() {
+            refuse!("an ordered-set aggregate of arrays");
+        }
+        let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
+        if values.is_empty() && !call.agg_star {
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "{name}(*) must be used to call a parameterless aggregate function"
+            );
+        }
+        let resolved = resolve_aggregate(name, &types)?;
+        let mut inputs = self.cast_all(values, &resolved.arguments)?;
+        let arguments = 0..inputs.len();
+        let mut order = Vec::new();
+        for item in call.agg_order() {
+            order.push(sort_key(item, inputs.len())?);
+            inputs.push(self.in_clause(INSIDE, item.node())?.expr);
+        }
+        let filter = self.filter_inputs(call, &mut inputs)?;
+        let is_distinct = call.agg_distinct;
+        let call =
+            AggregateCall { aggregate: resolved.routine, arguments, filter, is_distinct, order };
+        Ok(Typed::new(Expr::Apply(Op::Aggregate(Box::new(call)), inputs), resolved.result))
+    }
+
+    /// `mode` or a percentile, which is a function of the array of its values in their order.
+    pub(super) fn ordered_set(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
+        let function = format!("[{name}]");
+        if !is_function(&function) || call.agg_order().len() != 1 || call.over().is_some() {
+            refuse!("this use of {name} as an ordered-set aggregate");
+        }
+        let mut values = vec![self.aggregate("array_agg", call)?];
+        values.extend(self.expressions(call.args())?);
+        self.scalar_function(&function, values)
+    }
+
+    /// Adds a call's `FILTER` to its inputs, and gives its position.
+    pub(super) fn filter_inputs(
+        &mut self,
+        call: &FuncCall,
+        inputs: &mut Vec<Expr>,
+    ) -> Result<Option<usize>> {
+        let conditions = self.conditions("FILTER", call.agg_filter())?;
+        Ok((!conditions.is_empty()).then(|| {
+            // The arguments of a row that is left out are not evaluated, so they raise no errors.
+            let mut condition = super::expression::all_of(conditions);
+            for input in inputs.iter_mut().filter(|input| matches!(input, Expr::Apply(..))) {
+                let test = match condition.is_volatile() {
+                    true => {
+                        let slot = self.slots.take();
+                        let first = std::mem::replace(&mut condition, Expr::Variable(slot));
+                        Expr::Apply(Op::Assign(slot), vec![first])
+                    }
+                    false => condition.clone(),
+                };
+                *input = Expr::Apply(Op::Case, vec![test, input.clone(), Expr::NULL]);
+            }
+            inputs.push(condition);
+            inputs.len() - 1
+        }))
+    }
+}

@@ -1,0 +1,174 @@
+//! Calls of users' functions and procedures.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::FuncCall;
+use shardline_value::{Coercion, NoOverload, Result, Type, choose_overload, resolve_function};
+
+use super::call::{Arguments, Callee, Set};
+use super::row::unpack_row;
+use super::{Binder, Rows, Typed};
+use crate::catalog::{Binding, Parameter, Returns, Routine};
+use crate::parse::tree;
+use crate::plan::{Expr, Generator, Op, Plan};
+use crate::system::Builtin;
+use crate::{bail, refuse};
+
+impl Arguments<'_> {
+    fn are_elements_of(&self, parameter: &Parameter) -> bool {
+        parameter.is_variadic && !self.is_spread
+    }
+
+    /// The type that a value must have to be given for a parameter.
+    fn type_for(&self, parameter: &Parameter) -> Type {
+        parameter.ty.element().filter(|_| self.are_elements_of(parameter)).unwrap_or(parameter.ty)
+    }
+
+    /// Which of the routine's arguments each value is for, if that leaves only ones with defaults.
+    fn positions_in(&self, routine: &Routine) -> Option<Vec<usize>> {
+        let parameters: Vec<&Parameter> = routine.arguments().collect();
+        let positions = self.names.iter().enumerate().map(|(position, name)| match name {
+            None if position < parameters.len() => Some(position),
+            None => parameters.iter().position(|it| self.are_elements_of(it)),
+            Some(name) => parameters.iter().position(|parameter| parameter.name == *name),
+        });
+        let positions = positions.collect::<Option<Vec<_>>>()?;
+        let is_supplied =
+            |position: usize| match positions.iter().filter(|&&p| p == position).count() {
+                0 => parameters[position].default.is_some(),
+                count => count == 1 || self.are_elements_of(parameters[position]),
+            };
+        (0..parameters.len()).all(is_supplied).then_some(positions)
+    }
+}
+
+impl<'a> Binder<'a> {
+    /// The plan of a `CALL`, the columns that it returns, and the arguments that those are for.
+    pub fn procedure_call<'n>(&mut self, call: &'n FuncCall) -> Result<(Rows, Vec<Node<'n>>)> {
+        let (bound, _) = self.in_level(|binder| {
+            binder.level().clause = Some("CALL arguments");
+            let name = tree::qualified(call.funcname())?;
+            let arguments = binder.arguments(call)?;
+            let Some((routine, positions)) = binder.choose_routine(call, &arguments)? else {
+                let types: Vec<_> = arguments.types().iter().map(Type::to_string).collect();
+                bail!(UNDEFINED_FUNCTION, "procedure {name}({}) does not exist", types.join(", "))
+            };
+            if !routine.is_procedure {
+                bail!(WRONG_OBJECT_TYPE, "{} is not a procedure", routine.describe());
+            }
+            let outputs = routine.arguments().enumerate().filter(|(_, p)| p.is_output);
+            let outputs = outputs.map(|(position, _)| {
+                match positions.iter().position(|&p| p == position).and_then(|p| call.args().get(p))
+                {
+                    Some(Node::NamedArgExpr(named)) => named.arg(),
+                    other => other.unwrap_or(Node::None),
+                }
+            });
+            let outputs = outputs.collect();
+            let rows = match binder.routine_call(routine, &positions, &arguments)? {
+                Callee::Row(row, columns) => unpack_row(row, columns),
+                Callee::Scalar(value) => {
+                    Rows { plan: Plan::row(vec![value.expr]), columns: vec![] }
+                }
+                Callee::Set(_) => refuse!("a procedure that returns a set"),
+            };
+            Ok((rows, outputs))
+        })?;
+        Ok(bound)
+    }
+
+    /// Chooses between the best of a user's routines and the best built-in of that name.
+    pub(super) fn prefers_built_in(
+        &self,
+        routine: &Routine,
+        positions: &[usize],
+        arguments: &Arguments,
+    ) -> Result<bool> {
+        let (name, types) = (&routine.name, arguments.types());
+        let signatures: Vec<_> = Builtin::named(name).iter().map(|it| it.arguments).collect();
+        let built_in = match (choose_overload(&signatures, &types), resolve_function(name, &types))
+        {
+            _ if arguments.names.iter().any(Option::is_some) => return Ok(false),
+            (Ok(chosen), _) => signatures[chosen].to_vec(),
+            (_, Ok(resolved)) => resolved.arguments.to_vec(),
+            (Err(_), Err(_)) => return Ok(false),
+        };
+        let own: Vec<Type> = routine.arguments().take(positions.len()).map(|it| it.ty).collect();
+        if own == built_in {
+            return Ok(!self.database.schema.precedes_built_ins(routine.namespace));
+        }
+        let chosen = choose_overload(&[&built_in, &own], &types);
+        Ok(chosen.map_err(|problem| problem.for_function(name, &types))? == 0)
+    }
+
+    pub(super) fn choose_routine(
+        &self,
+        call: &FuncCall,
+        arguments: &Arguments,
+    ) -> Result<Option<(&'a Routine, Vec<usize>)>> {
+        let (schema, written) = (&self.database.schema, tree::qualified(call.funcname())?);
+        let name = written.name;
+        let routines = match self.recall(call.location) {
+            Some(Some(Binding::Routine(id))) => schema.routines.get(id).into_iter().collect(),
+            Some(_) => Vec::new(),
+            None => {
+                schema.check_namespace(written)?;
+                schema.routines_named(written)
+            }
+        };
+        let routines = routines.into_iter();
+        let mut candidates: Vec<_> = routines
+            .filter_map(|routine| Some((routine, arguments.positions_in(routine)?)))
+            .collect();
+        let signatures = candidates.iter().map(|(routine, positions)| {
+            let types: Vec<Type> = routine.arguments().map(|it| arguments.type_for(it)).collect();
+            positions.iter().map(|&position| types[position]).collect::<Vec<_>>()
+        });
+        let signatures: Vec<_> = signatures.collect();
+        let signatures: Vec<_> = signatures.iter().map(Vec::as_slice).collect();
+        match choose_overload(&signatures, &arguments.types()) {
+            Ok(chosen) => Ok(Some(candidates.swap_remove(chosen))),
+            Err(NoOverload::Missing) => Ok(None),
+            Err(problem) => Err(problem.for_function(name, &arguments.types())),
+        }
+    }
+
+    pub(super) fn routine_call(
+        &mut self,
+        routine: &Routine,
+        positions: &[usize],
+        given: &Arguments,
+    ) -> Result<Callee> {
+        let (values, mut arguments) = (&given.values, Vec::new());
+        for (position, parameter) in routine.arguments().enumerate() {
+            let value = match positions.iter().position(|&given| given == position) {
+                Some(first) if given.are_elements_of(parameter) => {
+                    let types = vec![given.type_for(parameter); values.len()];
+                    let elements = self.cast_all(values[first..].to_vec(), &types)?;
+                    Typed::new(Expr::apply(Op::Array, elements), parameter.ty)
+                }
+                Some(first) => values[first].clone(),
+                None => match &parameter.default {
+                    Some(default) => self.stored(default, None, "DEFAULT expressions")?,
+                    None => Typed::new(Expr::NULL, Type::UNKNOWN),
+                },
+            };
+            // The argument for a procedure's `OUT` parameter is checked, but not evaluated.
+            let value = self.cast(value, parameter.ty, Coercion::Assignment)?;
+            arguments.push(if parameter.is_input { value } else { Expr::NULL });
+        }
+        self.needs.push((routine.id, crate::access::Privilege::Execute));
+        let call = Expr::Apply(Op::Routine(routine.id), arguments);
+        Ok(match &routine.returns {
+            _ if routine.returns_set => {
+                let (arguments, columns) = (vec![call], routine.columns());
+                Callee::Set(Set { generator: Generator::Rows, arguments, columns })
+            }
+            Returns::Trigger => {
+                bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers")
+            }
+            Returns::Nothing => Callee::Scalar(Typed::new(call, Type::VOID)),
+            Returns::Scalar(ty) => Callee::Scalar(Typed::new(call, *ty)),
+            Returns::Row(columns) => Callee::Row(call, columns.clone()),
+        })
+    }
+}

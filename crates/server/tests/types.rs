@@ -144,3 +144,28 @@ fn nesting_without_end_costs_one_statement() {
         assert_eq!(error.code().map(|code| code.code()), Some(code), "{body}: {error:?}");
     }
 }
+
+#[test]
+fn a_writer_cannot_slip_past_a_change_to_its_columns_type() {
+    let cluster = Cluster::start(3);
+    let mut admin = cluster.connect(0);
+    admin.batch_execute(SCHEMA).unwrap();
+    for (change, invariant, n) in [
+        ("ALTER DOMAIN positive ADD CHECK (VALUE < 50)", "n < 50", 50),
+        ("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'", "mood::text <> 'sad'", 49),
+    ] {
+        let mut writer = cluster.connect(1);
+        let insert = format!("BEGIN; INSERT INTO t (mood, leg, n) VALUES ('sad', '({n},,)', {n})");
+        writer.batch_execute(&insert).unwrap();
+        let is_changed = std::thread::scope(|scope| {
+            let changing = scope.spawn(|| admin.batch_execute(change).is_ok());
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            let is_written = writer.batch_execute("COMMIT").is_ok();
+            let is_changed = changing.join().unwrap();
+            assert!(is_written || is_changed);
+            is_changed
+        });
+        let broken = admin.query(&format!("SELECT FROM t WHERE NOT ({invariant})"), &[]).unwrap();
+        assert!(!is_changed || broken.is_empty(), "{change}");
+    }
+}

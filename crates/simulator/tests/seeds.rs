@@ -4,8 +4,9 @@
 use std::num::NonZero;
 
 use shardline_simulator::{
-    Campaign, FIRST_CROWDED_SEED, FIRST_HOT_SEED, crowd_at_a_stranded_primary, report_orphaned,
-    reports_during_moves, scale,
+    Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED,
+    FIRST_TWO_DISKS_SEED, crowd_at_a_stranded_primary, report_orphaned, reports_during_moves,
+    scale,
 };
 
 const LEAST_SEEDS: u64 = 2000;
@@ -97,6 +98,30 @@ fn every_promise_holds_and_every_rare_path_runs() {
     assert!(campaign.failures.is_empty(), "{} seeds failed", campaign.failures.len());
     let missed: Vec<_> = RARE_PATHS.iter().filter(|path| campaign.counts.get(path) == 0).collect();
     assert!(missed.is_empty(), "never ran: {missed:?}");
+}
+
+/// Runs the seeds of one directed theme, which must reach these paths.
+fn run_theme(first: u64, count: u64, paths: &[&str]) {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let campaign = Campaign::run(first..first + count, cores, |it| !it.failures.is_empty());
+    assert_eq!(campaign.failures, []);
+    paths.iter().for_each(|path| assert!(campaign.counts.get(path) > 0, "never ran: {path}"));
+}
+
+#[test]
+fn last_agent_commit_survives_a_fault_at_every_step() {
+    run_theme(FIRST_LAST_AGENT_SEED, 150, &["step interrupted", "last_agent_replaced"]);
+}
+
+#[test]
+fn a_change_of_the_catalog_survives_a_fault_at_every_step() {
+    run_theme(FIRST_CATALOG_SEED, 100, &["step interrupted", "step_run_again"]);
+}
+
+#[test]
+fn after_two_lost_disks_data_is_refused_or_right() {
+    let paths = ["refused after two lost disks", "served after two lost disks"];
+    run_theme(FIRST_TWO_DISKS_SEED, 300, &paths);
 }
 
 #[test]

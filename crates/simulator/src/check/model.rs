@@ -106,6 +106,14 @@ impl Run<'_> {
             Step::ReadCatalog => {
                 self.seen.push(Seen::Catalog(self.get(Key::Catalog).unwrap_or_default()));
             }
+            Step::ReadSchema => {
+                let Row(_, truncated_by) = self.get(Key::Catalog).unwrap_or_default();
+                self.seen.push(Seen::Catalog(Row(0, truncated_by)));
+            }
+            Step::WriteReference => {
+                self.step(here, &Step::ReadCatalog)?;
+                self.alter(false);
+            }
             Step::Try { steps, undo } => {
                 let mark = self.model.mark();
                 if self.steps(here, steps).is_err() || *undo {

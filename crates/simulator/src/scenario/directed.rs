@@ -19,7 +19,7 @@ use crate::workload::program::{Step, Table, Write};
 use crate::world::{Bait, Death, Effect, HostId};
 
 /// How long a directed test waits for a step, before it gives up.
-const WAIT: Duration = seconds(2);
+pub(super) const WAIT: Duration = seconds(2);
 /// For faults that last until the directed test ends them.
 const FOREVER: Duration = Duration::MAX;
 
@@ -50,11 +50,11 @@ enum DirectedTest {
 
 /// Who has which role in a partition.
 #[derive(Clone, Copy)]
-struct Cast {
-    partition: PartitionId,
-    primary: HostId,
-    backup: HostId,
-    arbiter: HostId,
+pub(super) struct Cast {
+    pub partition: PartitionId,
+    pub primary: HostId,
+    pub backup: HostId,
+    pub arbiter: HostId,
 }
 
 impl Scenario {
@@ -269,12 +269,17 @@ impl Scenario {
     }
 
     /// Sends a write, and waits for it this long at most.
-    async fn append(&self, to: PartitionId, gateway: HostId, wait: Duration) -> Option<EntryId> {
+    pub(super) async fn append(
+        &self,
+        to: PartitionId,
+        gateway: HostId,
+        wait: Duration,
+    ) -> Option<EntryId> {
         let append = Step::Visit(vec![(to, vec![Step::Write(0, Write::Append)])]);
         self.transact(gateway, to, vec![append, Step::Sign(to)], wait).await
     }
 
-    async fn spoil_in_blackout(&self, spoilt: HostId, late: HostId) {
+    pub(super) async fn spoil_in_blackout(&self, spoilt: HostId, late: HostId) {
         self.cut_all_power();
         self.spoil_disks(&[spoilt], self.rng.pick(&[Fault::EmptyDisk, Fault::OldDisk]));
         self.stall_all_but(&self.hosts_but(&[]));
@@ -282,20 +287,20 @@ impl Scenario {
         self.keep_busy(seconds(1)).await;
     }
 
-    fn cut_all_power(&self) {
+    pub(super) fn cut_all_power(&self) {
         self.hosts_but(&[]).into_iter().for_each(|host| self.world().stop(host, Death::PowerLoss));
     }
 
-    async fn bounce(&self, host: HostId) {
+    pub(super) async fn bounce(&self, host: HostId) {
         self.outage(&[host], Death::Kill, millis(100)).await;
     }
 
-    async fn await_step(&self, step: &'static str) -> Option<HostId> {
+    pub(super) async fn await_step(&self, step: &'static str) -> Option<HostId> {
         self.lie_in_wait(Bait::Step(step), WAIT).await
     }
 
     /// Long enough for a node to sync and for its message to arrive.
-    fn moment(&self) -> Duration {
+    pub(super) fn moment(&self) -> Duration {
         let parameters = self.world().parameters;
         2 * (parameters.sync + parameters.turn) + parameters.delay
     }
@@ -306,12 +311,12 @@ impl Scenario {
         }
     }
 
-    fn hosts_but(&self, these: &[HostId]) -> Vec<HostId> {
+    pub(super) fn hosts_but(&self, these: &[HostId]) -> Vec<HostId> {
         self.world().present().into_iter().filter(|host| !these.contains(host)).collect()
     }
 
     /// As one host sees it. None with fewer than three machines.
-    fn cast(&self, partition: PartitionId, observer: HostId) -> Option<Cast> {
+    pub(super) fn cast(&self, partition: PartitionId, observer: HostId) -> Option<Cast> {
         let world = self.world();
         let placement = *world.node(observer)?.placements().get(partition.index())?;
         let host = |node: NodeId| world.host_of(node);

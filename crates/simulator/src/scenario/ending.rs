@@ -110,9 +110,14 @@ impl Scenario {
                 return Err(Wrong(format!("a partition with no copy left was served: {entry}")));
             }
         }
+        self.accept_loss(&holders).await
+    }
+
+    /// An operator gives these hosts up with their data. The cluster must then serve again.
+    pub(super) async fn accept_loss(&self, hosts: &[HostId]) -> Result<(), Violation> {
         self.world().ledger = None;
-        self.lose(&holders);
-        for &host in &holders {
+        self.lose(hosts);
+        for &host in hosts {
             self.declare(host, MemberState::LostWithData).await?;
         }
         self.until_whole(PATIENCE).await?;

@@ -4,6 +4,7 @@
 //! A scenario is an async function that runs between the world's events. It never holds the world
 //! across an await.
 
+mod commit_steps;
 mod directed;
 mod ending;
 mod faults;
@@ -14,6 +15,7 @@ mod reports;
 mod scale;
 mod service;
 mod slowness;
+mod two_disks;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -27,7 +29,10 @@ use futures::channel::oneshot;
 use futures::future::{join, join_all};
 pub use outage::crowd_at_a_stranded_primary;
 use plan::Theme;
-pub use plan::{FIRST_CROWDED_SEED, FIRST_HOT_SEED, Plan};
+pub use plan::{
+    FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED,
+    FIRST_TWO_DISKS_SEED, Plan,
+};
 pub use reports::{report_orphaned, reports_during_moves};
 pub use scale::{ScaleReport, scale};
 use shardline_transaction::PartitionId;
@@ -113,6 +118,9 @@ impl Scenario {
         match plan.theme {
             Theme::Calm => self.calm(plan).await?,
             Theme::OneFault => self.single_faults().await?,
+            Theme::LastAgent => self.interrupt(commit_steps::LAST_AGENT).await?,
+            Theme::Catalog => self.interrupt(commit_steps::CATALOG).await?,
+            Theme::TwoDisks => return self.lose_two_disks().await,
             Theme::Storm | Theme::Churn => {
                 let saboteurs = join_all((0..plan.saboteurs).map(|_| self.sabotage(plan)));
                 join(saboteurs, self.change_members(plan)).await;

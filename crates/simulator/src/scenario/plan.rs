@@ -12,8 +12,12 @@ use crate::world::{Parameters, World};
 /// Seeds from here on have the same scenarios as the others, but their clients do little else than
 /// add to a few rows and read them. An ordinary workload seldom has two such reads close together.
 pub const FIRST_HOT_SEED: u64 = 1_000_000_000;
-/// From here on they queue for a few rows instead, and so share commits; and many fail or give up.
+/// From here on they queue for a few rows instead, which turn hot; and many fail or give up.
 pub const FIRST_CROWDED_SEED: u64 = 2_000_000_000;
+/// Each of these begins the seeds of one directed theme.
+pub const FIRST_LAST_AGENT_SEED: u64 = 3_000_000_000;
+pub const FIRST_CATALOG_SEED: u64 = 4_000_000_000;
+pub const FIRST_TWO_DISKS_SEED: u64 = 5_000_000_000;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Theme {
@@ -25,6 +29,12 @@ pub enum Theme {
     Storm,
     /// A storm of many short faults, aimed at the changes of epoch of one or two partitions.
     Churn,
+    /// One fault at a time, each aimed at a step of last-agent commit.
+    LastAgent,
+    /// The same, for the commit of a change to the catalog.
+    Catalog,
+    /// Two of a partition's three nodes lose their disks at once.
+    TwoDisks,
 }
 
 #[derive(Debug)]
@@ -52,8 +62,11 @@ impl Plan {
     pub fn draw(seed: u64) -> (Plan, World) {
         let rng = Rng::new(seed);
         let is_hot = (FIRST_HOT_SEED..FIRST_CROWDED_SEED).contains(&seed);
-        let is_crowded = seed >= FIRST_CROWDED_SEED;
+        let is_crowded = (FIRST_CROWDED_SEED..FIRST_TWO_DISKS_SEED).contains(&seed);
         let theme = match rng.below(10) {
+            _ if seed >= FIRST_TWO_DISKS_SEED => Theme::TwoDisks,
+            _ if seed >= FIRST_CATALOG_SEED => Theme::Catalog,
+            _ if seed >= FIRST_LAST_AGENT_SEED => Theme::LastAgent,
             0 => Theme::Calm,
             1 | 2 => Theme::OneFault,
             3..=6 => Theme::Storm,
@@ -62,7 +75,8 @@ impl Plan {
         let stormy = matches!(theme, Theme::Storm | Theme::Churn);
         let churning = theme == Theme::Churn;
         let count = match theme {
-            Theme::OneFault => rng.pick(&[3, 4, 4, 5, 6]),
+            Theme::OneFault | Theme::TwoDisks => rng.pick(&[3, 4, 4, 5, 6]),
+            Theme::LastAgent | Theme::Catalog => rng.pick(&[3, 4, 4, 5]),
             Theme::Churn => rng.pick(&[3, 4, 4, 4, 5]),
             Theme::Calm | Theme::Storm => rng.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6]),
         };
@@ -88,12 +102,12 @@ impl Plan {
             })),
             membership_changes: match theme {
                 Theme::Calm => rng.within(2..=5),
-                Theme::OneFault => 0,
+                Theme::OneFault | Theme::LastAgent | Theme::Catalog | Theme::TwoDisks => 0,
                 Theme::Storm | Theme::Churn => rng.pick(&[0, 0, 1, 2, 4]) + u32::from(count == 1),
             },
             machines,
         };
-        let parameters = Parameters {
+        let mut parameters = Parameters {
             delay: micros(rng.pick(if stormy { &[100, 1000, 8000] } else { &[100, 1000] })),
             sync: micros(rng.pick(if stormy { &[200, 2000, 20_000] } else { &[200, 2000] })),
             turn: micros(rng.pick(&[10, 100, 500])),
@@ -117,6 +131,7 @@ impl Plan {
             onlookers: rng.chance(0.5),
             deferred: 0.4,
             payments: 0.0,
+            catalog_work: 0.0,
         };
         let most_clients = if churning { 1 } else { (12 / plan.machines.len() as u32).clamp(1, 4) };
         let mut clients = rng.within(1..=most_clients);
@@ -126,6 +141,10 @@ impl Plan {
             let clients_in_all = if stormy { 16 } else { 12 };
             (repertoire, clients) =
                 (crowd(repertoire, &rng), clients_in_all / plan.machines.len() as u32);
+        }
+        if matches!(theme, Theme::LastAgent | Theme::Catalog) {
+            repertoire = spread(repertoire, theme, &rng);
+            (parameters.crowd, parameters.polls_per_turn) = (1, rng.pick(&[1, 3, 2048]));
         }
         let rest = millis(rng.pick(&[200, 600]) * u64::from(clients));
         let think = millis(rng.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));
@@ -160,5 +179,19 @@ fn crowd(ordinary: Repertoire, rng: &Rng) -> Repertoire {
         deferred: rng.pick(&[0.8, 1.0]),
         payments: 0.85,
         ..ordinary
+    }
+}
+
+/// Hot rows in several partitions, so that a coordinator, its last agent and a lender all differ.
+fn spread(crowded: Repertoire, theme: Theme, rng: &Rng) -> Repertoire {
+    use Motif::*;
+    let motifs = [Transfer, EditLists, EditLists, ReadThenWrite, ReadLists, Sweep, Try, Raise];
+    Repertoire {
+        partitions: rng.within(3..=4),
+        motifs: [rng.taste(&motifs), vec![EditLists]].concat(),
+        length: rng.within(1..=2),
+        payments: rng.pick(&[0.2, 0.6]),
+        catalog_work: if theme == Theme::Catalog { 0.5 } else { 0.0 },
+        ..crowded
     }
 }

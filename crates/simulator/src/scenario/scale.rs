@@ -56,6 +56,7 @@ impl Scenario {
             motifs: vec![Motif::Transfer],
             deferred: 0.4,
             payments: 0.0,
+            catalog_work: 0.0,
             length: 1,
             blocks: 0.0,
             frozen: 0.0,

@@ -48,6 +48,8 @@ pub struct Repertoire {
     pub deferred: f64,
     /// The share that begin by locking a row at their home, and go on to another partition.
     pub payments: f64,
+    /// The share that change the schema or a reference row, or read one.
+    pub catalog_work: f64,
     /// Whether each node has one more client, which only reads.
     pub onlookers: bool,
 }
@@ -82,6 +84,9 @@ impl Repertoire {
             defers: false,
             tries: 0,
         };
+        if self.catalog_work > 0.0 && rng.chance(self.catalog_work) {
+            return author.catalog_work();
+        }
         if self.payments > 0.0 && rng.chance(self.payments) {
             return author.payment();
         }
@@ -134,6 +139,22 @@ impl Author<'_> {
         }
         steps.extend(self.arrange(vec![(other, vec![Step::Claim(other_slot, amount)])]));
         let parts = vec![steps, vec![Step::Sign(self.partition())]];
+        Draft { parts, home: Some(home), frozen: false }
+    }
+
+    fn catalog_work(mut self) -> Draft {
+        let (home, other) = (self.partition(), self.partition());
+        let sign = vec![Step::Sign(self.partition())];
+        let parts = match self.rng.below(8) {
+            0 => vec![vec![Step::ReadCatalog, Step::Alter { truncate: true }], sign],
+            1 => vec![vec![Step::WriteReference], sign],
+            2..=4 => vec![vec![Step::ReadSchema]],
+            _ => {
+                let read = Step::Visit(vec![(other, vec![Step::ReadCatalog])]);
+                let read = if self.rng.chance(0.5) { read } else { Step::ReadCatalog };
+                vec![vec![read], self.any_motif(), sign]
+            }
+        };
         Draft { parts, home: Some(home), frozen: false }
     }
 

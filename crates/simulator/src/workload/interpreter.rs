@@ -114,6 +114,17 @@ impl Run {
                     self.txn.lock_reference_rows(SETTINGS.0, &[SETTINGS.1], Mode::Shared).await?;
                 self.report.seen.push(Seen::Catalog(settings(&catalog)));
             }
+            Step::ReadSchema => {
+                self.report.seen.push(Seen::Catalog(Row(0, settings(&self.txn.catalog()).1)));
+            }
+            Step::WriteReference => {
+                let (space, key) = SETTINGS;
+                let catalog = self.txn.lock_reference_rows(space, &[key], Mode::Exclusive).await?;
+                let (old, mut changes) = (settings(&catalog), Batch::new());
+                self.report.seen.push(Seen::Catalog(old));
+                changes.put(space, key, &encode(&old.altered(self.id, false)));
+                self.txn.change_reference_rows(changes)?;
+            }
             Step::Try { steps, undo } => self.attempt(steps, *undo).await?,
             Step::Raise => return Err(self.fail(Fact::Raised)),
             Step::Pause => self.txn.pause().await?,

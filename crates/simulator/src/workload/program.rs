@@ -95,6 +95,12 @@ pub enum Step {
     FileReceipt(Vec<Seen>),
     CollectReceipts,
     DropTables,
+
+    // The steps below are for the seeds that aim at the catalog.
+    /// Reports which truncation it was planned for. That takes no lock, so it must be the only step.
+    ReadSchema,
+    /// As an `Alter` that does not truncate, but with no change of schema.
+    WriteReference,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]

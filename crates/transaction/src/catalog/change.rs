@@ -168,6 +168,7 @@ impl Txn {
     /// Before a commit: locks what the draft changes, in every partition.
     pub(crate) async fn lock_catalog_changes(&self) -> Result<(), Abort> {
         let targets = self.with_attempt(|attempt, _| attempt.catalog.targets())?;
+        self.shared.state().replication.count("catalog_commit_begun");
         self.lock_everywhere(Op::Lock(targets, Mode::Exclusive)).await
     }
 
@@ -187,6 +188,7 @@ impl Txn {
 
     pub(super) fn queue_everywhere(&self, mut change: CatalogChange) -> Result<(), Abort> {
         self.with_attempt(|attempt, replication| {
+            replication.count("catalog_published");
             for partition in (0..replication.partition_count()).map(PartitionId) {
                 attempt.queue(partition, Op::SetCatalog(Box::new(change.clone())));
                 change.delta.take_if(|delta| delta.0.len() > SMALL_DELTA);
@@ -230,6 +232,7 @@ impl Txn {
             self.shared.state().catalogs.learn(version, base, &delta.0);
         }
         self.with_primary(|primary, replication| {
+            replication.count("catalog_pointer_written");
             let pointer = match base {
                 Some(base) if base != primary.catalog.version => return Err(Abort::StaleCatalog),
                 Some(_) => primary.catalog.advanced(version, &altered),

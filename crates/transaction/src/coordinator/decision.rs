@@ -166,6 +166,7 @@ impl State {
                 if primary.replace_writes(replication, id, &last).is_none() {
                     return;
                 }
+                replication.count("last_agents_writes_applied");
                 let FinalWrites { reply, onward, .. } = *last;
                 if let Some((request, reply)) = reply {
                     // The gateway may have given up, and used the slot again.

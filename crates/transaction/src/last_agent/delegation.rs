@@ -56,6 +56,14 @@ impl Txn {
         }
         self.all_answered().await?;
         let (agent, registration) = self.last_agent()?.expect("some branch is speculative");
+        if prepared.is_some_and(|(chosen, _)| chosen != agent) {
+            self.shared.state().replication.count("last_agent_replaced");
+            // The first choice is to prepare for the coordinator. If the coordinator's log still said
+            // that it had prepared for that one, each would wait for the other after a failover.
+            let barrier = self.prepare_for_agent(agent, request, None).await?;
+            self.shared.passed(here, barrier).await?;
+            prepared = Some((agent, barrier));
+        }
         let has_lenders = self.with_attempt(|attempt, replication| {
             let lend = Finish::Lend { coordinator: here, borrower: registration.borrower };
             attempt.send_to(replication, lend, |id, it| it.registration.is_some() && id != agent);
@@ -63,8 +71,8 @@ impl Txn {
         })?;
         let barrier = match prepared {
             _ if agent == here => None,
-            Some((chosen, barrier)) if chosen == agent => Some(barrier),
-            _ => Some(
+            Some((_, barrier)) => Some(barrier),
+            None => Some(
                 self.prepare_for_agent(agent, request, is_lender.then_some(registration)).await?,
             ),
         };
@@ -99,6 +107,7 @@ impl Txn {
         // The outcome brings the writes, so the record needs only the locks.
         self.with_branch(|branch| branch.writes = Default::default())?;
         let barrier = self.prepare(agent, batch)?;
+        self.shared.state().replication.count("prepared_for_last_agent");
         // To ask the agent would erase the registration.
         self.with_branch(|branch| branch.poll_at = Time(u64::MAX / 2))?;
         Ok(barrier)
@@ -169,6 +178,7 @@ impl Txn {
         let (here, id) = (self.partition(), self.attempt);
         self.with_primary(|primary, node| primary.branch(id).poll_at = node.now() + POLL)?;
         self.with_attempt(|attempt, replication| {
+            replication.count("decision_delegated");
             attempt.phase = Phase::Delegated(agent);
             attempt.participants.entry(agent).or_default().heard_at = replication.now();
             tell(replication, agent, ToPrimary::Decide(Box::new(delegation)));

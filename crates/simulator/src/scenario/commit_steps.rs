@@ -1,0 +1,105 @@
+//! Aims one fault at a time at each step of a commit protocol.
+//!
+//! A storm comes upon these steps too, but seldom with just the fault that makes one matter.
+
+use std::time::Duration;
+
+use strum::VariantArray;
+
+use super::Scenario;
+use crate::Violation;
+use crate::rng::{micros, millis};
+use crate::world::{Death, Effect, HostId};
+
+/// The events that nodes count, in the order of the protocol.
+pub const LAST_AGENT: &[&str] = &[
+    "speculation",
+    "prepared_for_last_agent",
+    "last_agent_replaced",
+    "loan_begun",
+    "loan_shared",
+    "decision_delegated",
+    "rerun",
+    "commit_by_last_agent",
+    "last_agents_writes_applied",
+    "outcome_overtaken",
+];
+
+pub const CATALOG: &[&str] = &[
+    "catalog_commit_begun",
+    "locks_everywhere_given_back",
+    "catalog_published",
+    "catalog_pointer_written",
+    "commit_across_partitions",
+    "step_run_again",
+];
+
+const ROUNDS: u32 = 6;
+/// Longer than a failover takes.
+const OUTAGE: Duration = millis(900);
+
+#[derive(Clone, Copy, Debug, strum::VariantArray)]
+enum Blow {
+    Kill,
+    /// What it sends to one host is lost, and it goes on with the others for a moment before it dies.
+    /// If that host is its backup, the next primary lacks records that others have acted on.
+    LoseTail,
+    /// It is deposed while it still believes that it leads.
+    Isolate,
+    /// What it sends to one host arrives only after the others have moved on.
+    Delay,
+    /// Another host's disk stalls. Then its own is lost, as the whole cluster loses power.
+    LoseDisk,
+}
+
+impl Scenario {
+    pub(super) async fn interrupt(&self, steps: &[&'static str]) -> Result<(), Violation> {
+        for _ in 0..ROUNDS {
+            self.copy_disks();
+            self.world().rush(40);
+            // Rows take a while to turn hot.
+            self.sleep_between(self.moment(), 6 * self.moment()).await;
+            let (step, blow) = (self.rng.pick(steps), self.rng.pick(Blow::VARIANTS));
+            if let Some(host) = self.await_step(step).await {
+                // Another node may be the other end of the step.
+                let victim = if self.rng.chance(0.75) { host } else { self.any_host() };
+                tracing::info!("fault: {blow:?} of {victim}, after {step} on {host}");
+                self.count("step interrupted");
+                self.strike(victim, blow).await;
+            }
+            self.recover().await?;
+        }
+        Ok(())
+    }
+
+    async fn strike(&self, victim: HostId, blow: Blow) {
+        let (others, until) = (self.hosts_but(&[victim]), self.now() + OUTAGE);
+        let one = [self.rng.pick(&others)];
+        if self.rng.chance(0.5) {
+            self.sleep_between(micros(20), self.moment()).await;
+        }
+        match blow {
+            Blow::Kill => self.outage(&[victim], Death::Kill, OUTAGE).await,
+            Blow::LoseTail => {
+                self.obstruct(&[victim], &one, Effect::Loses(1.0), until);
+                self.sleep_between(self.moment() / 2, 3 * self.moment()).await;
+                self.outage(&[victim], Death::Kill, OUTAGE).await;
+            }
+            Blow::Isolate => {
+                let cut = self.rng.pick(&[Effect::Loses(1.0), Effect::Holds]);
+                self.obstruct_both_ways(&[victim], &others, cut, until);
+                self.keep_busy(OUTAGE).await;
+            }
+            Blow::Delay => {
+                self.obstruct(&[victim], &one, Effect::Holds, until);
+                self.keep_busy(OUTAGE).await;
+            }
+            Blow::LoseDisk => {
+                self.world().stall_disk(one[0], true);
+                self.sleep_between(self.moment(), 3 * self.moment()).await;
+                self.spoil_in_blackout(victim, one[0]).await;
+                self.world().start(one[0]);
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Two of a partition's three nodes lose their disks at once. Every partition must then be refused
+//! or right, since the old copies lack more than the last second.
+//!
+//! A node sets a damaged log aside and starts empty, so `Spoilt::Empty` stands for damage too.
+
+use shardline_transaction::PartitionId;
+use shardline_transaction::replication::Status;
+use strum::VariantArray;
+
+use super::directed::{Cast, WAIT};
+use super::{PATIENCE, Scenario};
+use crate::Violation::{self, Wrong};
+use crate::check::{AUDIT, Outcome};
+use crate::rng::{millis, seconds};
+use crate::workload::program::{Step, TxnId};
+use crate::world::{Contents, World};
+
+#[derive(Clone, Copy, Debug, strum::VariantArray)]
+enum Spoilt {
+    Empty,
+    /// A copy from just before the writes that must not vanish, and so of the current epoch.
+    Recent,
+    /// Any copy, perhaps from before some failovers.
+    Old,
+}
+
+impl Scenario {
+    pub(super) async fn lose_two_disks(&self) -> Result<(), Violation> {
+        for _ in 0..self.rng.pick(&[0, 0, 1, 2]) {
+            self.copy_disks();
+            self.bounce(self.any_host()).await;
+            self.recover().await?;
+        }
+        self.copy_disks();
+        let receipts = self.sign_everywhere().await?;
+        self.outlast_window().await?;
+
+        let (partition, _) = self.rng.pick(&receipts);
+        let cast = self.cast(partition, self.any_host());
+        let Some(Cast { primary, backup, arbiter, .. }) = cast else { return Ok(()) };
+        let mut hosts = [primary, backup, arbiter];
+        hosts.rotate_left(self.rng.pick(&[0, 0, 1, 2]));
+        let [one, other, third] = hosts;
+        if self.rng.chance(0.5) {
+            self.cut_all_power();
+        }
+        for host in [one, other] {
+            let (how, copies) = (self.rng.pick(Spoilt::VARIANTS), &self.old_disks.borrow()[&host]);
+            tracing::info!("fault: the disk of {host} is {how:?}");
+            let contents = match how {
+                Spoilt::Empty => Contents::default(),
+                Spoilt::Recent => copies[copies.len() - 1].clone(),
+                Spoilt::Old => copies[self.rng.below(copies.len())].clone(),
+            };
+            self.replace_disk(host, contents);
+        }
+
+        // After a power cut the two meet first, without the one node that knows better.
+        self.hosts_but(&[third]).into_iter().for_each(|host| self.world().start(host));
+        self.sleep_between(millis(1), seconds(1)).await;
+        self.refusals(&receipts[partition.index()..][..1]).await?;
+        self.world().start(third);
+        self.keep_busy(seconds(2)).await;
+        if self.refusals(&receipts).await? == 0 {
+            self.count("served after two lost disks");
+            return self.heal().await;
+        }
+        self.count("refused after two lost disks");
+        self.accept_loss(&[one, other]).await
+    }
+
+    async fn sign_everywhere(&self) -> Result<Vec<(PartitionId, TxnId)>, Violation> {
+        let mut receipts = Vec::new();
+        for partition in (0..self.workload.repertoire.partitions).map(PartitionId) {
+            let entry = self.must_commit(self.any_host(), vec![Step::Sign(partition)]).await?;
+            receipts.push((partition, self.workload.history.borrow().get(entry).job.id));
+        }
+        Ok(receipts)
+    }
+
+    /// Waits for a second, or as `shardline cluster wait` does.
+    async fn outlast_window(&self) -> Result<(), Violation> {
+        if self.rng.chance(0.5) {
+            self.keep_busy(seconds(1)).await;
+            return Ok(());
+        }
+        let earlier = self.world().statuses();
+        let lag = |world: &World| {
+            (!Status::is_witnessed(&earlier, &world.statuses())).then(|| "not witnessed".into())
+        };
+        self.wait_out(PATIENCE, lag).await?;
+        self.until_whole(PATIENCE).await
+    }
+
+    /// Counts the partitions that do not answer. Each of the others must have its receipt.
+    async fn refusals(&self, receipts: &[(PartitionId, TxnId)]) -> Result<usize, Violation> {
+        let mut refusals = 0;
+        for &(partition, id) in receipts {
+            let gateway = self.rng.pick(&self.world().running());
+            let read = vec![Step::Visit(vec![(partition, AUDIT.to_vec())])];
+            let entry = self.transact(gateway, partition, read, WAIT).await;
+            let history = self.workload.history.borrow();
+            match entry.map(|entry| &history.get(entry).outcome) {
+                Some(Outcome::Committed(found)) if found.receipts.iter().any(|it| it.0 == id) => {}
+                Some(Outcome::Committed(_)) => {
+                    return Err(Wrong(format!("old rows were served: {partition} lacks {id:?}")));
+                }
+                _ => refusals += 1,
+            }
+        }
+        Ok(refusals)
+    }
+}

@@ -24,6 +24,11 @@ drivers' queries on both systems and compares the output, which is what catches 
 | A `COMMENT` | Accepted, but it takes the place of the user's own |
 | **An SQL comment inside a column's option** | `pg_dump` copies the option as it is; PostgreSQL skips the comment |
 
+**A dump must not block writers.** `pg_dump` asks for `REPEATABLE READ, READ ONLY`, which here takes
+shared locks. A snapshot pauses the whole cluster for a moment, so it would be wrong for the short
+transactions that applications open with the same words. So a session named `pg_dump` gets one, as if
+it had said `DEFERRABLE`. The special case can go once snapshots are cheap.
+
 **Cursors** run their query to its end when they are opened. A cursor that ran as it was fetched would
 keep a job, its locks and its snapshot alive between statements and across failovers. The cost is
 memory on the client's node, the same as for any big result.

@@ -3,14 +3,19 @@
 mod harness;
 
 use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use harness::{Cluster, Payments, succeed};
 use shardline_oracle::Reference;
 
 const SCHEMA: &str = "tests/catalog/schema.sql";
 const ROLES: &str = "CREATE ROLE gate LOGIN; CREATE ROLE clerks; GRANT clerks TO gate";
+/// Counts the accounts that disagree with the ledger of [`Payments`].
+const WRONG_BALANCES: &str = "SELECT count(*) FROM accounts a WHERE balance <>
+    (SELECT count(*) FILTER (WHERE l.id * 7919 % 97 = a.id) - count(*) FILTER (WHERE l.id % 100 = a.id)
+     FROM ledger l)";
 
 /// A database on a server of either kind.
 struct Database {
@@ -138,15 +143,62 @@ fn a_dump_under_load_is_consistent_and_keeps_the_distribution() {
     payments.finish().check_none_failed(&cluster, 0);
     ours.copy_to(&theirs, "plain");
 
-    let wrong_balances = "SELECT count(*) FROM accounts a WHERE balance <>
-        (SELECT count(*) FILTER (WHERE l.id * 7919 % 97 = a.id) - count(*) FILTER (WHERE l.id % 100 = a.id)
-         FROM ledger l)";
-    assert_eq!(theirs.ask(wrong_balances), "0\n");
+    assert_eq!(theirs.ask(WRONG_BALANCES), "0\n");
     let all = "SELECT count(*) > 0, count(*), sum(id) FROM ledger; TABLE fares; SELECT sum(rider) FROM trips";
     assert!(ours.ask(all).starts_with("t|"));
     assert_eq!(ours.ask(all), theirs.ask(all));
     let distribution = "SELECT * FROM shardline_tables ORDER BY 1";
     assert_eq!(ours.ask(distribution), source.ask(distribution));
+}
+
+/// The dump is held up between the accounts and the ledger, by a table that overfills its pipe.
+#[test]
+fn a_dump_that_a_failover_interrupts_fails_or_is_consistent() {
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    let source = Database::of_cluster(&cluster);
+    Payments::create_tables(&cluster);
+    source
+        .ask("CREATE TABLE filler AS SELECT n, repeat('x', 1000) FROM generate_series(1, 1000) n");
+    let payments = Payments::start(&cluster, &[1, 2]);
+    for (name, victim) in [("undisturbed", None), ("interrupted", Some(3)), ("afterwards", None)] {
+        let before = source.ask("SELECT count(*) FROM ledger");
+        let mut dump = source.tool("pg_dump").stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(dump.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let mut script = Vec::new();
+        while !script.last().is_some_and(|line: &String| line.starts_with("COPY public.filler")) {
+            script.push(lines.next().unwrap());
+        }
+        victim.into_iter().for_each(|node| cluster.kill(node));
+        payments.await_more();
+        script.extend(lines);
+        if !dump.wait().unwrap().success() {
+            assert!(victim.is_some(), "the dump {name} failed");
+            continue;
+        }
+        let (copy, file) = (source.create(name), tempfile::NamedTempFile::new().unwrap());
+        std::fs::write(file.path(), script.join("\n")).unwrap();
+        copy.run(file.path());
+        assert_eq!(copy.ask(WRONG_BALANCES), "0\n", "{name}");
+        assert_eq!(copy.ask(&format!("SELECT count(*) >= {before} FROM ledger")), "t\n", "{name}");
+    }
+    payments.finish().check(&cluster, 0);
+}
+
+#[test]
+fn every_psql_listing_runs() {
+    const LISTINGS: &str = "d da dA dAc dAf dAo dAp db dc dconfig dC dd dD ddp dE des det deu dew \
+        df dfa dfn dfp dft dfw dF dFd dFp dFt dg di dl dL dm dn do dO dp dP dPi dPt dPn drds dRp \
+        dRs ds dt dT du dv dx dX dy l z";
+    let cluster = Cluster::start_with(1, &["--partitions", "4"]);
+    let database = Database::of_cluster(&cluster);
+    database.ask(ROLES);
+    database.run(SCHEMA);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let variants = |it| format!("\\{it}\n\\{it}S\n\\{it}+\n\\{it}+ *r*s\n");
+    std::fs::write(file.path(), String::from_iter(LISTINGS.split(' ').map(variants))).unwrap();
+    let output = database.tool("psql").arg("-Xqf").arg(file.path()).output().unwrap();
+    let complaints = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && !complaints.contains("ERROR"), "{complaints}");
 }
 
 #[test]

@@ -315,7 +315,9 @@ impl Settings {
             idle_session_timeout: timeout("idle_session_timeout"),
             default_modes: TransactionModes {
                 read_only: self.get("default_transaction_read_only") == "on",
-                deferrable: self.get("default_transaction_deferrable") == "on",
+                // Otherwise a dump would lock out the writers of every table until it ends.
+                deferrable: self.get("default_transaction_deferrable") == "on"
+                    || self.get("application_name") == "pg_dump",
             },
         }
     }

@@ -103,11 +103,14 @@ impl Generator {
         let table = self.pick(&TABLES);
         match self.rng.u8(..13) {
             10 => self.merge(),
-            11 | 12 => {
+            11 | 12 => loop {
                 let (first, second) = (self.effect_write(true), self.effect_write(true));
                 let mode = self.pick(&["IMMEDIATE", "DEFERRED"]);
-                format!("{first}; SET CONSTRAINTS ALL {mode}; {second}")
-            }
+                // PostgreSQL checks the key of any row that its transaction writes a second time.
+                if !races_with_cascade(&second) {
+                    break format!("{first}; SET CONSTRAINTS ALL {mode}; {second}");
+                }
+            },
             0 => format!("SELECT {}", self.effect_list(Ids::Any)),
             1 => {
                 let (list, limit) = (self.effect_list(Ids::Any), self.rng.u8(..4));

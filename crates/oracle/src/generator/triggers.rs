@@ -8,7 +8,8 @@ pub const FUNCTIONS: [&str; 6] = ["adjust", "veto", "note", "total", "summary", 
 impl Generator {
     pub(super) fn trigger_functions(&mut self) {
         let log = "INSERT INTO elog SELECT concat_ws(' ', TG_NAME, TG_TABLE_NAME, TG_OP";
-        let total = "DECLARE n int; BEGIN EXECUTE 'SELECT sum(v) FROM ' || TG_TABLE_NAME INTO n;";
+        let total = "DECLARE n int; BEGIN EXECUTE 'SELECT count(*) + sum(v * (id = $1)::int) FROM '
+            || TG_TABLE_NAME INTO n USING coalesce(NEW.id, OLD.id);";
         let bodies = [
             "BEGIN NEW.v := NEW.v + 100; RETURN NEW;".into(),
             // Skipping a cascade would leave an orphan, which PostgreSQL notices only now and then.

@@ -11,6 +11,7 @@ use pg_raw_parse::{ConstValue, Node};
 use shardline_value::{Coercion, NoOverload, Result, Type, is_aggregate, resolve_aggregate};
 
 use super::select::{position_in, sort_key};
+use super::sets::has_set;
 use super::{Binder, Typed};
 use crate::parse::tree;
 use crate::plan::{Edge, Expr, Op, Operator, Order, Plan, SortKey, Window, WindowFunction};
@@ -89,6 +90,9 @@ impl Binder<'_> {
         }
         if inputs.iter().any(has_window) {
             bail!(WINDOWING_ERROR, "window function calls cannot be nested");
+        }
+        if inputs.iter().any(has_set) {
+            refuse!("a set-returning function in a window or in the arguments of its function");
         }
         let order = columns.end..inputs.len();
         let window = Window { function, arguments, filter, partition: columns, order, frame };

@@ -1,6 +1,7 @@
 //! What a write leaves to be done at the end of its statement, as PostgreSQL's queue of AFTER
 //! triggers does. The events of work that was sent to a partition come back with its reply.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,8 @@ pub enum Cause {
     },
     /// A row for the transition tables.
     Transition { operation: Operation, old: Option<Rc<[Value]>>, new: Option<Rc<[Value]>> },
+    /// A trigger has been given the transition tables. Later cascades count as another statement.
+    Closed { operation: Operation },
     /// A `BEFORE` trigger for a statement has run.
     Fired { trigger: Oid, operation: Operation },
 }
@@ -48,7 +51,7 @@ impl Cause {
                 *id
             }
             Cause::Trigger { trigger, .. } => *trigger,
-            Cause::Transition { .. } | Cause::Fired { .. } => return None,
+            Cause::Transition { .. } | Cause::Closed { .. } | Cause::Fired { .. } => return None,
             Cause::LostParent { foreign_key, new, .. } => {
                 let (_, key) = schema.foreign_key(*foreign_key)?;
                 (key.reaction(new.is_none()) == Reaction::NoAction).then_some(key.id)?
@@ -87,8 +90,8 @@ impl Run {
         Ok(result)
     }
 
-    pub(super) fn has_event_from(&self, start: usize, cause: &Cause) -> bool {
-        self.events.borrow()[start..].iter().any(|event| event.cause == *cause)
+    pub(super) fn has_event_in(&self, range: Range<usize>, cause: &Cause) -> bool {
+        self.events.borrow()[range].iter().any(|event| event.cause == *cause)
     }
 
     pub(super) async fn command(
@@ -140,7 +143,7 @@ impl Run {
             }
             Cause::Duplicate { index, row } => self.check_unique(*index, row).await,
             Cause::Trigger { .. } => self.fire_queued(&event, position, tables).await,
-            Cause::Transition { .. } | Cause::Fired { .. } => Ok(()),
+            Cause::Transition { .. } | Cause::Closed { .. } | Cause::Fired { .. } => Ok(()),
         }
     }
 

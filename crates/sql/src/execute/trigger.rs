@@ -1,5 +1,6 @@
 //! Firing triggers. `BEFORE` triggers run as their rows come, and `AFTER` triggers are queued as events.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use shardline_value::{Result, SqlError, Value};
@@ -11,7 +12,7 @@ use crate::plan::{Plan, StatementTriggers, Write};
 use crate::plpgsql::Firing;
 
 /// The transition tables that were last made, and from which of the queue's events.
-pub(super) type TransitionTables = Option<((Oid, Operation, usize), [Value; 2])>;
+pub(super) type TransitionTables = Option<((Oid, Operation, Range<usize>), [Value; 2])>;
 
 impl Change<'_> {
     fn operation(&self) -> Operation {
@@ -132,7 +133,8 @@ impl Run {
     pub async fn before_statement(&self, triggers: &StatementTriggers) -> Flow<()> {
         for &(operation, trigger) in &triggers.before {
             let fired = Cause::Fired { trigger, operation };
-            if self.has_event_from(self.first_event.get(), &fired) {
+            let end = self.events.borrow().len();
+            if self.has_event_in(self.events_around(end, triggers.relation, operation), &fired) {
                 continue;
             }
             self.queue(triggers.relation, fired);
@@ -172,28 +174,50 @@ impl Run {
             return Ok(());
         }
         let firing = self.trigger(*trigger)?;
+        let around = || self.events_around(position, event.table, *operation);
         // If cascades have queued a statement trigger again, it waits for the last of them.
-        if !firing.trigger.is_for_each_row && self.has_event_from(position + 1, &event.cause) {
+        if !firing.trigger.is_for_each_row
+            && self.has_event_in(position + 1..around().end, &event.cause)
+        {
             return Ok(());
         }
         let mut tables = NO_TABLES;
         if firing.trigger.has_transition_tables() {
-            let source = (event.table, *operation, self.events.borrow().len());
-            known.take_if(|(its, _)| *its != source);
-            tables = known
-                .get_or_insert_with(|| (source, self.transition_tables(&firing, *operation)))
-                .1
-                .clone();
+            known.take_if(|((table, its, range), _)| {
+                (*table, *its) != (event.table, *operation) || !range.contains(&position)
+            });
+            let (_, made) = known.get_or_insert_with(|| {
+                let range = around();
+                if range.end == self.events.borrow().len() {
+                    self.queue(event.table, Cause::Closed { operation: *operation });
+                }
+                (
+                    (event.table, *operation, range.clone()),
+                    self.transition_tables(&firing, *operation, range),
+                )
+            });
+            tables = made.clone();
         }
         let change = Change { old: old.as_deref(), new: new.as_deref() };
         self.fire(&firing, *operation, change, tables, false).await.map(drop)
     }
 
-    fn transition_tables(&self, firing: &Firing, wanted: Operation) -> [Value; 2] {
+    /// The part of the queue that counts as one statement for this operation on a table.
+    fn events_around(&self, position: usize, table: Oid, operation: Operation) -> Range<usize> {
+        let (events, first) = (self.events.borrow(), self.first_event.get());
+        let closes = |it: &Event| it.table == table && it.cause == Cause::Closed { operation };
+        let start = events[first..position].iter().rposition(closes).map_or(first, |at| first + at);
+        start..events[position..].iter().position(closes).map_or(events.len(), |at| position + at)
+    }
+
+    fn transition_tables(
+        &self,
+        firing: &Firing,
+        wanted: Operation,
+        range: Range<usize>,
+    ) -> [Value; 2] {
         let events = self.events.borrow();
-        let events = events[self.first_event.get()..]
-            .iter()
-            .filter(|it| it.table == firing.trigger.relation);
+        let events = events[range].iter().filter(|it| it.table == firing.trigger.relation);
         [0, 1].map(|side| {
             let rows = events.clone().filter_map(|event| match &event.cause {
                 Cause::Transition { operation, old, new } if *operation == wanted => {

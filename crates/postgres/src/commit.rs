@@ -1,21 +1,21 @@
 //! The commit of a transaction that has run on this node.
 
 use shardline_sql::Backend;
-use shardline_transaction::{Client, Interactive, PartitionId};
+use shardline_transaction::{Abort, Client, Failure, Interactive, PartitionId};
 use shardline_value::Result;
 
 use crate::connection::Connection;
-use crate::link::Watch;
+use crate::link::{Watch, within};
 use crate::refusal;
 
 impl Connection<'_> {
     pub async fn commit_block(&mut self) -> Result<()> {
         let Some(mut block) = self.transaction.block.take() else { return Ok(()) };
         let (age, limit) = (block.age(), self.settings.current.statement_timeout);
-        let locked = Watch::new(self.link, &self.backend, limit)
-            .over(Box::pin(block.lock_for_commit()))
-            .await;
-        locked.map_err(refusal::interrupted)?.map_err(refusal::failed)?;
+        let locking = within(self.settings.current.lock_timeout, block.lock_for_commit());
+        let locked = Watch::new(self.link, &self.backend, limit).over(Box::pin(locking)).await;
+        let locked = locked.map_err(refusal::interrupted)?;
+        locked.unwrap_or(Err(Failure::Aborted(Abort::LockTimeout))).map_err(refusal::failed)?;
         let committed = Box::pin(commit(block, &self.backend, &self.frontend.client)).await;
         committed.inspect_err(|_| self.inherited_age = Some(age))
     }

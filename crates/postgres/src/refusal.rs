@@ -41,7 +41,10 @@ fn aborted(abort: Abort) -> SqlError {
         Abort::Deadlock => {
             SqlError::new(SqlState::DEADLOCK_DETECTED, "deadlock detected").with_hint(RETRY)
         }
-        Abort::Mispredicted | Abort::Diverged | Abort::LockTimeout => {
+        Abort::LockTimeout => {
+            SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
+        }
+        Abort::Mispredicted | Abort::Diverged => {
             retry("could not serialize access due to a concurrent transaction")
         }
         Abort::Overloaded(partition) => {

@@ -29,6 +29,8 @@ pub struct Header<'a> {
     pub command: CommandId,
     /// The sender has gone on without waiting, so the job must fail if it has anything to report.
     pub is_assumed: bool,
+    /// It is part of a scan under `NOWAIT`.
+    pub is_nowait: bool,
 }
 
 #[derive(Deserialize, Serialize)]

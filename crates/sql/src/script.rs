@@ -141,6 +141,7 @@ impl Script {
             modes: *modes,
             command: Default::default(),
             is_assumed: false,
+            is_nowait: false,
         };
         let sequences = Cow::Borrowed(sequences);
         job::encode(&(

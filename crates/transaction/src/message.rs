@@ -7,6 +7,8 @@
 
 use std::borrow::Cow;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shardline_replication::{EpochNumber, Incarnation, LogicalTime, PartitionId, Peer};
 use shardline_store::Space;
@@ -357,15 +359,15 @@ pub(crate) enum Op {
     Assumed(Bytes),
     /// Undoes the writes of all but the first so many ops.
     RollBack(u32),
-    /// Takes all these locks, and replies with the version of the partition's catalog.
-    Lock(Vec<Target>, Mode),
+    /// Takes all these locks within a timeout, and replies with the version of the partition's catalog.
+    Lock(Vec<Target>, Mode, Option<Duration>),
     /// Locks whole spaces for reading, and checks that the partition has the attempt's catalog.
     LockForSnapshot(Vec<Space>),
     /// Undoes the last of those two.
     Unlock,
     /// Pins these spaces, unlocks, and from then on reads what was pinned.
     Snapshot(Vec<Space>),
-    LockSchema(SchemaPriority),
+    LockSchema(SchemaPriority, Option<Duration>),
     CloseCounter(u64),
     SetCatalog(Box<CatalogChange>),
 }

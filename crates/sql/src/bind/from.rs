@@ -85,12 +85,9 @@ impl Binder<'_> {
 
     pub(super) fn source(&mut self, item: Node) -> Result<Source> {
         let first_lockable = self.lockables.len();
-        let source = self.item(item)?;
+        let mut source = self.item(item)?;
         if !matches!(item, Node::JoinExpr(_)) {
-            self.name_lockables(
-                first_lockable,
-                source.names.first().and_then(|it| it.table.as_deref()),
-            );
+            self.lock_item(first_lockable, &mut source)?;
         }
         Ok(source)
     }

@@ -1,21 +1,22 @@
 //! `FOR UPDATE` and `FOR SHARE`: which tables they lock, and the rights that this needs.
 
+use std::mem::{replace, take};
+
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::SelectStmt;
 use pg_raw_parse::raw::{LockClauseStrength, LockWaitPolicy};
 use shardline_transaction::Mode;
 use shardline_value::Result;
 
+use super::from::Source;
 use super::{Binder, Rows};
 use crate::access::Privilege;
-use crate::catalog::Oid;
-use crate::plan::{Operator, Plan};
+use crate::catalog::{Oid, Schema};
+use crate::plan::{Expr, JoinKind, LockRows, Operator, Order, Plan, Wait};
 use crate::{bail, refuse};
 
 /// A table whose rows an item of `FROM` shows. Those of a `WITH` query are never locked.
 pub struct Lockable {
-    /// The name of the item, as `OF` would give it.
-    item: String,
     table: Oid,
     /// What the query names to reach it: the table, or a view.
     named: Oid,
@@ -23,10 +24,17 @@ pub struct Lockable {
     owners_may: Result<()>,
 }
 
+#[derive(Clone)]
+pub struct LockingClause {
+    /// Those after `OF`.
+    items: Vec<String>,
+    mode: Mode,
+    wait: Wait,
+}
+
 impl Binder<'_> {
     pub(super) fn add_lockable(&mut self, table: Oid) {
-        let item = String::new();
-        self.lockables.push(Lockable { item, table, named: table, owners_may: Ok(()) });
+        self.lockables.push(Lockable { table, named: table, owners_may: Ok(()) });
     }
 
     pub(super) fn add_lockable_view(&mut self, view: Oid, inner: Vec<Lockable>) {
@@ -45,61 +53,149 @@ impl Binder<'_> {
         Ok(rows)
     }
 
-    /// Gives all but the first so many to one item.
-    pub(super) fn name_lockables(&mut self, first: usize, item: Option<&str>) {
-        self.lockables[first..].iter_mut().for_each(|it| it.item = item.unwrap_or("").into());
+    /// Binds a query's `FROM` under its locking clauses. Also returns the columns that hold the marks
+    /// of the rows to lock, if it skips locked ones.
+    pub(super) fn locked_sources(&mut self, select: &SelectStmt) -> Result<(Source, Vec<usize>)> {
+        let outer = replace(&mut self.locking, locking_clauses(select));
+        let source = self.sources(None, select.from_clause());
+        let (clauses, mut source) = (replace(&mut self.locking, outer), source?);
+        let is_known =
+            |item: &&String| source.names.iter().any(|it| it.table.as_ref() == Some(item));
+        if let Some(item) = clauses.iter().flat_map(|it| &it.items).find(|it| !is_known(it)) {
+            bail!(
+                UNDEFINED_TABLE,
+                "relation \"{item}\" in FOR UPDATE clause not found in FROM clause"
+            );
+        }
+        let width = source.plan.width;
+        if clauses.iter().any(|clause| clause.wait == Wait::Skip) {
+            source.plan = with_marks(&self.database.schema, source.plan)?;
+        }
+        let marks = (width..source.plan.width).collect();
+        Ok((source, marks))
     }
 
-    /// Locks the query's own lockables, which begin at `first`. Every read already takes the lock
-    /// that `FOR SHARE` asks for.
-    pub(super) fn lock(
-        &mut self,
-        select: &SelectStmt,
-        first: usize,
-        plan: &mut Plan,
-    ) -> Result<()> {
-        for clause in select.locking_clause() {
-            if clause.wait_policy != LockWaitPolicy::LockWaitBlock {
-                refuse!("NOWAIT or SKIP LOCKED");
+    /// Applies the clauses to one item of `FROM`, whose lockables begin at `first`.
+    pub(super) fn lock_item(&mut self, first: usize, source: &mut Source) -> Result<()> {
+        let name = source.names.first().and_then(|it| it.table.as_ref());
+        for LockingClause { items, mode, wait } in &self.locking {
+            if !items.is_empty() && !name.is_some_and(|name| items.contains(name)) {
+                continue;
             }
-            let items = clause.locked_rels().iter().filter_map(|item| match item {
-                Node::RangeVar(item) => item.relname(),
-                _ => None,
-            });
-            let items: Vec<&str> = items.collect();
-            let names = &self.level().names;
-            if let Some(item) = items
-                .iter()
-                .find(|&&it| !names.iter().any(|name| name.table.as_deref() == Some(it)))
-            {
-                bail!(
-                    UNDEFINED_TABLE,
-                    "relation \"{item}\" in FOR UPDATE clause not found in FROM clause"
-                );
-            }
-            let mut tables = Vec::new();
             for lockable in &self.lockables[first..] {
-                if items.is_empty() || items.contains(&lockable.item.as_str()) {
-                    if !self.is_defining() {
-                        lockable.owners_may.clone()?;
-                    }
-                    self.needs.push((lockable.named, Privilege::Update));
-                    tables.push(lockable.table);
+                if !self.is_defining() {
+                    lockable.owners_may.clone()?;
                 }
-            }
-            if clause.strength > LockClauseStrength::LCS_FORSHARE {
-                make_exclusive(plan, &tables);
+                self.needs.push((lockable.named, Privilege::Update));
+                lock_scans(&mut source.plan, lockable.table, *mode, *wait);
             }
         }
         Ok(())
     }
+
+    /// Sorts a plan's rows, and locks those that the limit lets through.
+    pub(super) fn lock_rows(&mut self, plan: Plan, marks: Vec<usize>, order: Order) -> Plan {
+        // Reading more candidates means reading them all again, and telling the new by their marks.
+        let repeats_rows =
+            |it: &Plan| matches!(it.operator, Operator::Join(_) | Operator::Expand(..));
+        let candidates =
+            (order.count != Expr::NULL && plan.is_repeatable() && !plan.contains(&repeats_rows))
+                .then(|| self.slots.take());
+        let count = candidates.map_or(Expr::NULL, Expr::Variable);
+        let first = Order { count, offset: Expr::NULL, ..order.clone() };
+        let plan = plan.then(Operator::Order(Box::new(first)));
+        plan.then(Operator::LockRows(Box::new(LockRows { marks, order, candidates })))
+    }
 }
 
-fn make_exclusive(plan: &mut Plan, tables: &[Oid]) {
+fn locking_clauses(select: &SelectStmt) -> Vec<LockingClause> {
+    let clauses = select.locking_clause().iter().map(|clause| {
+        let items = clause.locked_rels().iter().filter_map(|item| match item {
+            Node::RangeVar(item) => item.relname().map(String::from),
+            _ => None,
+        });
+        let is_exclusive = clause.strength > LockClauseStrength::LCS_FORSHARE;
+        LockingClause {
+            items: items.collect(),
+            mode: if is_exclusive { Mode::Exclusive } else { Mode::Shared },
+            wait: match clause.wait_policy {
+                LockWaitPolicy::LockWaitSkip => Wait::Skip,
+                LockWaitPolicy::LockWaitError => Wait::Fail,
+                _ => Wait::Block,
+            },
+        }
+    });
+    clauses.collect()
+}
+
+/// Every read already takes the lock that `FOR SHARE` asks for.
+fn lock_scans(plan: &mut Plan, table: Oid, mode: Mode, wait: Wait) {
     if let Operator::Scan(scan) = &mut plan.operator
-        && tables.contains(&scan.table)
+        && scan.table == table
     {
-        scan.mode = Mode::Exclusive;
+        scan.wait = scan.wait.max(wait);
+        if mode == Mode::Exclusive {
+            scan.mode = mode;
+        }
     }
-    plan.inputs.iter_mut().for_each(|input| make_exclusive(input, tables));
+    plan.inputs.iter_mut().for_each(|input| lock_scans(input, table, mode, wait));
+}
+
+/// Adds a column at the end for each scan that skips locked rows, and is under no `LockRows` yet.
+fn with_marks(schema: &Schema, mut plan: Plan) -> Result<Plan> {
+    let width = plan.width;
+    match &mut plan.operator {
+        Operator::LockRows(_) => return Ok(plan),
+        Operator::Scan(scan) if scan.wait == Wait::Skip => {
+            if schema.tables[&scan.table].is_reference() {
+                refuse!("SKIP LOCKED on a reference table");
+            }
+            scan.wanted.push(true);
+            return Ok(Plan { width: width + 1, ..plan });
+        }
+        _ => {}
+    }
+    let before = Vec::from_iter(plan.inputs.iter().map(|input| input.width));
+    let inputs = take(&mut plan.inputs).into_iter().map(|input| with_marks(schema, input));
+    plan.inputs = inputs.collect::<Result<_>>()?;
+    let added = Vec::from_iter(plan.inputs.iter().zip(&before).map(|(it, was)| it.width - was));
+    if added.iter().all(|&count| count == 0) {
+        return Ok(plan);
+    }
+    plan.width += added.iter().sum::<usize>();
+    let first_marks = before[0]..before[0] + added[0];
+    match &mut plan.operator {
+        Operator::Filter(_) | Operator::Order(_) | Operator::Let(_) => {}
+        Operator::With(_) if added[0] == 0 => {}
+        Operator::Project(exprs) => exprs.extend(first_marks.map(Expr::Column)),
+        Operator::Append => {
+            plan.width = width + added[0].max(added[1]);
+            let padded = |input: Plan| {
+                let columns =
+                    (0..input.width).map(Expr::Column).chain(std::iter::repeat(Expr::NULL));
+                input.project(columns.take(plan.width).collect())
+            };
+            plan.inputs = take(&mut plan.inputs).into_iter().map(padded).collect();
+        }
+        Operator::Join(join)
+            if join.kind == JoinKind::Full || join.kind == JoinKind::Left && added[1] > 0 =>
+        {
+            refuse!("SKIP LOCKED on the nullable side of an outer join")
+        }
+        // These put more columns behind those of their first input.
+        Operator::Join(_) | Operator::Expand(..) => {
+            let moved = |it| Expr::Column(if it < before[0] { it } else { it + added[0] });
+            if let Operator::Join(join) = &mut plan.operator {
+                join.conditions = take(&mut join.conditions)
+                    .into_iter()
+                    .map(|it| it.with_columns(moved))
+                    .collect();
+            }
+            let marks = first_marks.chain(width + added[0]..plan.width).map(Expr::Column);
+            let columns = (0..width).map(moved).chain(marks).collect();
+            return Ok(plan.project(columns));
+        }
+        _ => refuse!("SKIP LOCKED over rows that are grouped or combined"),
+    }
+    Ok(plan)
 }

@@ -83,6 +83,8 @@ pub struct Binder<'a> {
     /// The privileges that its own text needs. A view or a default acts with its owner's.
     pub needs: Vec<Need>,
     lockables: Vec<locking::Lockable>,
+    /// Those of the query whose `FROM` is being bound.
+    locking: Vec<locking::LockingClause>,
 }
 
 #[derive(Clone, Debug)]
@@ -143,6 +145,7 @@ impl<'a> Binder<'a> {
             reads: Vec::new(),
             needs: Vec::new(),
             lockables: Vec::new(),
+            locking: Vec::new(),
         }
     }
 

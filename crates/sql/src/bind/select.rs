@@ -54,16 +54,14 @@ impl Binder<'_> {
             binder.level().names = names.collect();
             binder.level().clause = Some("ORDER BY");
             let arrangement = binder.arrangement(select, &targets)?;
-            Ok(binder.arrange(rows.plan, targets, arrangement))
+            Ok(binder.arrange(rows.plan, targets, arrangement, Vec::new()))
         })
     }
 
     fn select(&mut self, select: &SelectStmt, expected: &[Type]) -> Result<Rows> {
-        let first_lockable = self.lockables.len();
-        let source = self.sources(None, select.from_clause())?;
+        let (source, marks) = self.locked_sources(select)?;
         let mut plan = source.plan;
         self.level().names = source.names;
-        self.lock(select, first_lockable, &mut plan)?;
         plan = plan.filter(self.conditions("WHERE", select.where_clause())?);
 
         self.name_windows(select)?;
@@ -106,6 +104,10 @@ impl Binder<'_> {
                 "aggregate functions are not allowed in a recursive query's recursive term"
             );
         }
+        let is_combined = is_grouped || is_aggregated || !select.distinct_clause().is_empty();
+        if !marks.is_empty() && (is_combined || exprs.iter().any(|expr| has_window(expr))) {
+            refuse!("SKIP LOCKED over rows that are grouped or combined");
+        }
         if is_grouped || is_aggregated {
             let count = keys.len();
             let mut all: Vec<&mut Expr> = keys.iter_mut().chain(exprs).collect();
@@ -130,7 +132,7 @@ impl Binder<'_> {
         if is_distinct {
             plan = distinct(plan, &mut targets, &mut arrangement)?;
         }
-        Ok(self.arrange(plan, targets, arrangement))
+        Ok(self.arrange(plan, targets, arrangement, marks))
     }
 
     pub(super) fn targets<'n>(
@@ -385,7 +387,13 @@ fn distinct(plan: Plan, targets: &mut Targets, arrangement: &mut Arrangement) ->
 impl Binder<'_> {
     /// Sorts and limits before computing the targets, so that a function in them runs only for the
     /// rows that are returned.
-    fn arrange(&mut self, mut plan: Plan, targets: Targets, arrangement: Arrangement) -> Rows {
+    fn arrange(
+        &mut self,
+        mut plan: Plan,
+        targets: Targets,
+        arrangement: Arrangement,
+        marks: Vec<usize>,
+    ) -> Rows {
         let Arrangement { mut order, distinct_on, exprs } = arrangement;
         let mut row: Vec<Expr> = (0..plan.width).map(Expr::Column).collect();
         let positions: Vec<_> = exprs.into_iter().map(|expr| position_in(&mut row, expr)).collect();
@@ -398,6 +406,15 @@ impl Binder<'_> {
         });
         let mut outputs: Vec<Expr> = outputs.collect();
         plan = plan.project(row);
+        if !marks.is_empty() {
+            let (count, offset) = (Expr::NULL, Expr::NULL);
+            let mut first = Order { keys: std::mem::take(&mut order.keys), count, offset, ..order };
+            if !outputs.iter().any(has_set) {
+                std::mem::swap(&mut first.count, &mut order.count);
+                std::mem::swap(&mut first.offset, &mut order.offset);
+            }
+            plan = self.lock_rows(plan, marks, first);
+        }
         let ordered = |plan: Plan, order: Order| match order.keys.is_empty() && !order.is_limited()
         {
             true => plan,

@@ -15,7 +15,9 @@ use crate::access::{Need, Privilege};
 use crate::catalog::{Database, Operation, Table};
 use crate::parse::lexer::{Kind, Lexer};
 use crate::parse::tree::{self, Tree};
-use crate::plan::{self, Action, Expr, Footprint, Op, Operator, Order, Plan, Scan, Slot, Write};
+use crate::plan::{
+    self, Action, Expr, Footprint, Op, Operator, Order, Plan, Scan, Slot, Wait, Write,
+};
 use crate::session::LockMode;
 use crate::system::{Builtin, SessionFunction};
 use crate::{Column, Origin, Tag, bail, refuse};
@@ -174,9 +176,6 @@ impl Binder<'_> {
     /// `SHARE` on, a scan is started too, which excludes the statements that need its rows.
     fn lock_tables(&mut self, lock: &LockStmt) -> Result<Rows> {
         let (wanted, may_wait) = (LockMode(lock.mode as u8), !lock.nowait);
-        if lock.nowait && wanted >= LockMode::SHARE {
-            refuse!("NOWAIT");
-        }
         let mode = if wanted <= LockMode::SHARE { Mode::Shared } else { Mode::Exclusive };
         let privilege = match wanted {
             LockMode::ACCESS_SHARE => Privilege::Select,
@@ -203,9 +202,11 @@ impl Binder<'_> {
             let (count, offset) =
                 (Expr::constant(i64::from(wanted >= LockMode::SHARE)), Expr::NULL);
             let first = Order { keys: Vec::new(), count, offset, is_partial: false };
-            let scan =
-                Scan::whole(table, mode).project(Vec::new()).then(Operator::Order(Box::new(first)));
-            scans.push(scan);
+            let mut scan = Scan::whole(table, mode);
+            if let (Operator::Scan(scan), false) = (&mut scan.operator, may_wait) {
+                scan.wait = Wait::Fail;
+            }
+            scans.push(scan.project(Vec::new()).then(Operator::Order(Box::new(first))));
         }
         let append = |a, b| Plan { operator: Operator::Append, inputs: vec![a, b], width: 0 };
         let plan = scans.into_iter().fold(plan, append);

@@ -77,6 +77,18 @@ pub enum Verb {
         #[serde(with = "serde_bytes")]
         to: Vec<u8>,
     },
+    /// The same, without a lock.
+    Peek {
+        #[serde(with = "serde_bytes")]
+        to: Vec<u8>,
+    },
+    /// Reads a row without a lock, unless it would have to wait for one.
+    PeekIfFree(Mode),
+    /// Fails if it would have to wait, or if the row no longer has this digest.
+    LockIfUnchanged {
+        mode: Mode,
+        digest: u64,
+    },
     /// Fails if several keys start with this one.
     Alone,
     /// Asks how many bytes the space holds.
@@ -251,8 +263,11 @@ impl Run {
         for Access { space, key, verb } in accesses {
             breathe!(self, ROWS_AN_ACCESS);
             let mode = match &verb {
-                Verb::Range { to } => {
-                    let tree = self.lock_range(space, &key, to, Mode::Shared).await?;
+                Verb::Range { to } | Verb::Peek { to } => {
+                    let tree = match verb {
+                        Verb::Peek { .. } => self.peek_range(space, &key, to).await?,
+                        _ => self.lock_range(space, &key, to, Mode::Shared).await?,
+                    };
                     let mut rows = Vec::new();
                     for (_, row) in tree.range(&key, Some(to)) {
                         shardline_fiber::step(row.len());
@@ -260,6 +275,16 @@ impl Run {
                         breathe!(self);
                     }
                     answers.push(Answer::Rows(rows));
+                    continue;
+                }
+                &Verb::PeekIfFree(mode) => {
+                    let row = self.txn.get_if_free(space, &key, mode)?;
+                    answers.push(Answer::rows(self.visible_row(space, &key, row).as_deref()));
+                    continue;
+                }
+                &Verb::LockIfUnchanged { mode, digest } => {
+                    let is_locked = self.lock_if_unchanged((space, &key), mode, digest).await?;
+                    answers.push(if is_locked { Answer::Done } else { Answer::Failed });
                     continue;
                 }
                 Verb::Alone => {
@@ -365,6 +390,7 @@ impl Run {
         }
         if !changes.is_empty() && !is_refused {
             self.check_catalog_room(&changes)?;
+            self.check_commit_can_time_out()?;
             self.txn.change_reference_rows(changes)?;
         }
         Ok(answers)

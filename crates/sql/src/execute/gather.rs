@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use shardline_transaction::{Call, Halt, PartitionId};
 use shardline_value::{Result, SqlError, Value, row};
@@ -391,6 +392,7 @@ impl Run {
                 modes: self.modes,
                 command: self.txn.command(),
                 is_assumed,
+                is_nowait: self.txn.lock_timeout() == Some(Duration::ZERO),
             },
             job,
         ))

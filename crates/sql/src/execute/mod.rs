@@ -29,6 +29,7 @@ mod sequence;
 mod serve;
 mod session;
 mod size;
+mod skip_locked;
 mod snapshot;
 mod trigger;
 mod update;
@@ -225,6 +226,7 @@ impl Run {
     ) -> Flow<()> {
         self.check_writable("a change of schema")?;
         self.check_no_events(schema)?;
+        self.check_commit_can_time_out()?;
         let mut changes = Batch::new();
         schema.save(&mut changes);
         // The space may have been a reference table's.
@@ -232,6 +234,14 @@ impl Run {
         self.txn.change_schema(changes, dropped, priority).await?;
         self.txn.alter_spaces(self.database().schema.spaces_altered_by(schema))?;
         Ok(self.reload_schema()?)
+    }
+
+    /// A change of the catalog waits as it commits, and only a gateway can limit that wait.
+    fn check_commit_can_time_out(&self) -> Result<()> {
+        if self.here.is_some() && self.settings().lock_timeout.is_some() {
+            self.backend()?;
+        }
+        Ok(())
     }
 
     fn reload_schema(&self) -> Result<()> {

@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_value::{Function, Interval, Result, Value};
 
 use super::{Boxed, Buffer, Bulk, Flow, Frame, Row, Run, Sink, breathe};
-use crate::plan::{Action, Expr, Generator, Operator, Plan, Route, Slot};
+use crate::plan::{Action, Expr, Generator, Operator, Plan, Route, Slot, Wait};
 use crate::{bail, system};
 
 impl Run {
@@ -19,7 +19,11 @@ impl Run {
         let inputs = &plan.inputs;
         match &plan.operator {
             Operator::Values(rows) => Box::pin(self.values(frame, rows, sink)),
-            Operator::Scan(scan) => self.scan(frame, scan, sink),
+            Operator::Scan(scan) => match scan.wait {
+                Wait::Block => self.scan(frame, scan, sink),
+                Wait::Fail => Box::pin(self.scan_at_once(frame, scan, sink)),
+                Wait::Skip => Box::pin(self.scan_skipping(frame, scan, sink)),
+            },
             Operator::System(table) => {
                 Box::pin(async { self.emit(&system::TABLES[*table].rows(self).await?, sink).await })
             }
@@ -41,6 +45,7 @@ impl Run {
                 Box::pin(self.window_function(frame, window, &inputs[0], sink))
             }
             Operator::Order(order) => Box::pin(self.order(frame, order, &inputs[0], sink)),
+            Operator::LockRows(lock) => Box::pin(self.lock_rows(frame, lock, &inputs[0], sink)),
             Operator::Distinct(columns) => {
                 Box::pin(self.distinct(frame, &inputs[0], columns, sink))
             }

@@ -45,7 +45,7 @@ impl Run {
     }
 
     /// The positions of the first row wanted and of the one after the last.
-    async fn window(&self, frame: &Frame<'_>, order: &Order) -> Flow<(usize, usize)> {
+    pub(super) async fn window(&self, frame: &Frame<'_>, order: &Order) -> Flow<(usize, usize)> {
         let offset = self.evaluate(frame, &order.offset, &[]).await?.as_int().unwrap_or(0);
         let count = self.evaluate(frame, &order.count, &[]).await?.as_int().unwrap_or(i64::MAX);
         match (usize::try_from(offset), usize::try_from(count)) {

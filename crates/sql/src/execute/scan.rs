@@ -1,14 +1,17 @@
 //! Reading a table, by its own key or through an index.
 
+use std::time::Duration;
+
 use shardline_store::{Space, Tree};
 use shardline_transaction::{Mode, PartitionId};
-use shardline_value::{Result, Value, key};
+use shardline_value::{Result, SqlState, Value, key};
 
 use super::access::{Access, Place, Spot, Verb};
 use super::escrow::Tried;
-use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, breathe, nulls};
+use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe, nulls};
 use crate::access::Privilege;
 use crate::catalog::{Index, Relation, Table};
+use crate::error;
 use crate::plan::{Intent, KeyPart, Scan, few_between};
 
 /// No encoded value starts with this, so it ends the range of keys that share a prefix.
@@ -17,10 +20,10 @@ const AFTER_ALL: u8 = 0xFF;
 const MOST_COMBINATIONS: usize = 10_000;
 
 #[derive(Clone)]
-struct KeyRange {
-    from: Vec<u8>,
+pub(super) struct KeyRange {
+    pub from: Vec<u8>,
     /// `None` for the one key `from`.
-    to: Option<Vec<u8>>,
+    pub to: Option<Vec<u8>>,
     /// The partition that it lies in, if it names the distribution column.
     partition: Option<PartitionId>,
 }
@@ -85,6 +88,26 @@ impl Run {
                 None => Box::pin(self.read_ranges(reader, ranges, sink)).await,
             }
         })
+    }
+
+    /// `NOWAIT`.
+    pub(super) async fn scan_at_once(
+        &self,
+        frame: &Frame<'_>,
+        scan: &Scan,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let usual = self.txn.set_lock_timeout(Some(Duration::ZERO));
+        let outcome = self.scan(frame, scan, sink).await;
+        self.txn.set_lock_timeout(usual);
+        match outcome {
+            Err(Stop::Error(error)) if error.code == SqlState::LOCK_NOT_AVAILABLE => {
+                let name = &self.relation(frame, scan.table)?.table.name;
+                let message = format!("could not obtain lock on row in relation \"{name}\"");
+                Err(error!(LOCK_NOT_AVAILABLE, "{message}").into())
+            }
+            outcome => outcome,
+        }
     }
 
     async fn read_key(&self, reader: &mut Reader<'_>, key: &[u8], sink: Sink<'_>) -> Flow<bool> {
@@ -179,7 +202,7 @@ impl Run {
         Ok(ranges.filter(|range| self.may_hold(range)).map(|range| range.from).collect())
     }
 
-    fn may_hold(&self, range: &KeyRange) -> bool {
+    pub(super) fn may_hold(&self, range: &KeyRange) -> bool {
         range.partition.is_none() || range.partition == self.here
     }
 
@@ -191,28 +214,10 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let (relation, mode) = (reader.relation, reader.scan.mode);
-        let table = &relation.table;
-        let mut lookups = Vec::new();
-        for range in ranges {
-            let places: Vec<Place> = match range.partition {
-                _ if table.is_reference() => vec![Place::Catalog],
-                _ if table.is_beside_rows(index) => self
-                    .here
-                    .into_iter()
-                    .filter(|_| self.may_hold(&range))
-                    .map(Place::Partition)
-                    .collect(),
-                Some(partition) => vec![Place::Partition(partition)],
-                None => self.partitions().map(Place::Partition).collect(),
-            };
-            // The entries are only read, whatever becomes of their rows.
-            let verb = range.to.map_or(Verb::Read(Mode::Shared), |to| Verb::Range { to });
-            let access =
-                Access { space: index.space.unwrap_or(table.space), key: range.from, verb };
-            lookups.extend(places.into_iter().map(|place| (place, access.clone())));
-        }
-        let keys: Vec<_> =
-            self.exchange(lookups).await?.into_iter().flat_map(|a| a.into_rows()).collect();
+        // The entries are only read, whatever becomes of their rows.
+        let verb =
+            |_: &[u8], to: Option<_>| to.map_or(Verb::Read(Mode::Shared), |to| Verb::Range { to });
+        let keys = self.read_entries(&relation.table, index, ranges, verb).await?;
         // The lock on an entry keeps its row in being, so a row's key can be had without the row.
         let is_key_enough = mode == Mode::Shared
             && !relation.stored.iter().any(|&column| reader.scan.wanted[column]);
@@ -236,8 +241,42 @@ impl Run {
         Ok(true)
     }
 
+    /// The keys of the rows that some ranges of an index lead to.
+    pub(super) async fn read_entries(
+        &self,
+        table: &Table,
+        index: &Index,
+        ranges: Vec<KeyRange>,
+        verb: impl Fn(&[u8], Option<Vec<u8>>) -> Verb,
+    ) -> Flow<Vec<Vec<u8>>> {
+        let mut lookups = Vec::new();
+        for range in ranges {
+            let places: Vec<Place> = match range.partition {
+                _ if table.is_reference() => vec![Place::Catalog],
+                _ if table.is_beside_rows(index) => self
+                    .here
+                    .into_iter()
+                    .filter(|_| self.may_hold(&range))
+                    .map(Place::Partition)
+                    .collect(),
+                Some(partition) => vec![Place::Partition(partition)],
+                None => self.partitions().map(Place::Partition).collect(),
+            };
+            let verb = verb(&range.from, range.to);
+            let access =
+                Access { space: index.space.unwrap_or(table.space), key: range.from, verb };
+            lookups.extend(places.into_iter().map(|place| (place, access.clone())));
+        }
+        Ok(self.exchange(lookups).await?.into_iter().flat_map(|a| a.into_rows()).collect())
+    }
+
     /// The ranges of keys that a scan covers, in order and without overlap.
-    fn key_ranges(&self, frame: &Frame, scan: &Scan, table: &Table) -> Result<Vec<KeyRange>> {
+    pub(super) fn key_ranges(
+        &self,
+        frame: &Frame,
+        scan: &Scan,
+        table: &Table,
+    ) -> Result<Vec<KeyRange>> {
         let index = scan.index.map(|index| &table.indexes[index]);
         let routing =
             index.map_or(table.distribution_column(), |index| table.routing_column(index));
@@ -315,4 +354,9 @@ fn extended(prefix: &[u8], value: &Value, is_after: bool) -> Vec<u8> {
 /// What follows all the keys that start with these values.
 pub(super) fn after_prefix(prefix: &[u8]) -> Vec<u8> {
     [prefix, &[AFTER_ALL]].concat()
+}
+
+/// The least key that follows this one.
+pub(super) fn after_key(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
 }

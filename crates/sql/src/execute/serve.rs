@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use shardline_fiber::{guard_future, step};
 use shardline_store::Space;
@@ -29,7 +30,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     let is_coordinator = matches!(job, Job::Script { .. });
     let current = engine.settings(header.settings).map_err(fail)?;
     txn.set_command(header.command);
-    txn.set_lock_timeout(current.lock_timeout);
+    txn.set_lock_timeout(header.is_nowait.then_some(Duration::ZERO).or(current.lock_timeout));
     let database = engine.database(&txn.catalog(), current.database).map_err(fail)?;
     let pid = if let Job::Script { pid, .. } = job { pid } else { 0 };
     let run = Run {

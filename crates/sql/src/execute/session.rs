@@ -117,6 +117,7 @@ impl Run {
 
     pub(super) fn replace_settings(&self, assigned: Assigned) {
         assigned.current.configure(&mut self.context.borrow_mut());
+        self.txn.set_lock_timeout(assigned.current.lock_timeout);
         self.assigned.replace(assigned);
     }
 }

@@ -23,7 +23,7 @@ pub fn restricted(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -
     let scan = narrowed(relation, scan, conditions);
     let alternatives =
         || scan.conditions.iter().find_map(|condition| either(relation, &scan, condition));
-    scan.prefix.is_empty().then(alternatives).flatten().unwrap_or_else(|| leaf(relation, scan))
+    scan.prefix.is_empty().then(alternatives).flatten().unwrap_or_else(|| leaf(scan))
 }
 
 /// Makes an update by a unique column into two steps: find the row's key, then update by that. The
@@ -47,8 +47,7 @@ pub fn find_key_first(database: &Database, slots: &mut Slots, plan: &mut Plan) -
     if !is_simple || has_nulls || !scan.is_distant_point(table) {
         return Ok(());
     }
-    let lookup =
-        leaf(&relation, Scan { mode: Mode::Shared, conditions: Vec::new(), ..(**scan).clone() });
+    let lookup = leaf(Scan { mode: Mode::Shared, conditions: Vec::new(), ..(**scan).clone() });
     let key = Expr::Apply(Op::Array, table.key.iter().copied().map(Expr::Column).collect());
     let subquery =
         Subquery { kind: SubqueryKind::Scalar, slots: Vec::new(), plan: lookup.project(vec![key]) };
@@ -71,8 +70,9 @@ fn narrowed(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -> Scan
     scan
 }
 
-fn leaf(relation: &Relation, scan: Scan) -> Plan {
-    Plan::leaf(Operator::Scan(Box::new(scan)), relation.width())
+fn leaf(scan: Scan) -> Plan {
+    let width = scan.wanted.len();
+    Plan::leaf(Operator::Scan(Box::new(scan)), width)
 }
 
 /// For `a OR b` where each names a key, though not the same one: the rows of `a`, then those of `b`
@@ -84,11 +84,11 @@ fn either(relation: &Relation, scan: &Scan, condition: &Expr) -> Option<Plan> {
     for choice in (choices.len() <= MOST_CHOICES).then_some(choices)? {
         let own =
             narrowed(relation, scan, [choice.clone().into_conjuncts(), earlier.clone()].concat());
-        scans.push((!own.prefix.is_empty()).then(|| leaf(relation, own))?);
+        scans.push((!own.prefix.is_empty()).then(|| leaf(own))?);
         earlier.push(Expr::Apply(Op::IsDistinct, vec![choice.clone(), Expr::constant(true)]));
     }
     let append =
-        |a, b| Plan { operator: Operator::Append, inputs: vec![a, b], width: relation.width() };
+        |a, b| Plan { operator: Operator::Append, inputs: vec![a, b], width: scan.wanted.len() };
     scans.into_iter().reduce(append)
 }
 

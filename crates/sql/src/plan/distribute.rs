@@ -114,6 +114,7 @@ fn place(database: &Database, mut top: Plan) -> Result<Placed> {
         Operator::Write(write) => place_write(database, (**write).clone(), inputs.remove(0))?,
         Operator::System(_)
         | Operator::Window(_)
+        | Operator::LockRows(_)
         | Operator::Triggers(_)
         | Operator::Command
         | Operator::With(_)

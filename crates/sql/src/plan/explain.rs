@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shardline_transaction::Mode;
 
 use super::{
-    Action, Expr, Intent, Op, Operator, Plan, Reach, Route, Scan, Slot, Slots, Stage, Write,
+    Action, Expr, Intent, Op, Operator, Plan, Reach, Route, Scan, Slot, Slots, Stage, Wait, Write,
 };
 use crate::catalog::{Database, Oid};
 use crate::system;
@@ -128,6 +128,7 @@ impl Explainer<'_> {
                 (false, true) => "Top-N Sort",
                 (false, false) => "Sort",
             },
+            Operator::LockRows(_) => "Lock Rows",
             Operator::Values(_) => "Values",
             Operator::Measure(_) | Operator::Report { .. } => "Analyze",
             Operator::Window(_) => "Window",
@@ -165,6 +166,7 @@ impl Explainer<'_> {
         };
         let lock = match scan.mode {
             _ if table.is_reference() => "none, a reference table".into(),
+            _ if scan.wait == Wait::Skip => "none, skipping locked rows".into(),
             Mode::Shared => match scan.intent {
                 Intent::Read => format!("shared, on the {extent}"),
                 Intent::Write => "exclusive, for the write that follows".into(),

@@ -4,7 +4,6 @@
 //! one partition, and whether a read can be served from a snapshot. It errs only by claiming more.
 
 use shardline_store::Space;
-use shardline_transaction::Mode;
 
 use super::distribute::first_new_value;
 use super::locking::Touch;
@@ -182,7 +181,7 @@ impl Footprint {
                 self.add_table(scan.table);
                 let table = &database.schema.tables[&scan.table];
                 // `FOR UPDATE` must keep its locks, which a snapshot would not.
-                self.writes |= scan.mode != Mode::Shared;
+                self.writes |= scan.locks_explicitly();
                 if !is_sent && !table.is_reference() {
                     self.add_route(&scan.route_by(table, scan.key_columns(table)[0]));
                     self.roams = true;

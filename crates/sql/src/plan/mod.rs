@@ -37,9 +37,8 @@ pub use footprint::{Footprint, Reach, Stake};
 pub use gather::{Credit, Gather, Piece, Route};
 pub use locking::fit_locks;
 pub use range::{IntegerRange, few_between};
-pub use scan::{Intent, KeyPart, Scan};
+pub use scan::{Intent, KeyPart, Scan, Wait};
 use serde::{Deserialize, Serialize};
-use shardline_transaction::Mode;
 use shardline_value::{Function, Result, Value};
 pub use trigger::{RowTriggers, StatementTriggers};
 pub use window::{Edge, Window, WindowFunction};
@@ -72,6 +71,7 @@ pub enum Operator {
     Aggregate(Aggregation),
     Window(Box<Window>),
     Order(Box<Order>),
+    LockRows(Box<LockRows>),
     /// The first row for each value of these columns.
     Distinct(Vec<usize>),
     Append,
@@ -166,6 +166,22 @@ pub struct Order {
     pub offset: Expr,
     /// Yields the rows before the offset too, since it sees only a share of the input.
     pub is_partial: bool,
+}
+
+/// Locks the first rows of its sorted input that it can, and yields those. See `execute::skip_locked`.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct LockRows {
+    /// The columns that name the stored rows which a row was made from.
+    pub marks: Vec<usize>,
+    pub order: Order,
+    /// The variable that limits its input, if that can be run again for more.
+    pub candidates: Option<Slot>,
+}
+
+impl LockRows {
+    pub fn marks_in<'a>(&'a self, row: &'a [Value]) -> impl Iterator<Item = &'a Value> {
+        self.marks.iter().map(|&column| &row[column]).filter(|mark| !mark.is_null())
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -332,7 +348,7 @@ impl Plan {
         let mut found = false;
         self.visit_plans(&mut |plan| match &plan.operator {
             operator if operator.writes() => found = true,
-            Operator::Scan(scan) => found |= scan.mode != Mode::Shared,
+            Operator::Scan(scan) => found |= scan.locks_explicitly(),
             _ => {}
         });
         found
@@ -347,7 +363,10 @@ impl Plan {
 
     /// Whether running it twice is as good as running it once.
     pub fn is_repeatable(&self) -> bool {
-        let is_volatile = |plan: &Plan| plan.operator.exprs().into_iter().any(Expr::is_volatile);
+        let is_volatile = |plan: &Plan| {
+            matches!(plan.operator, Operator::LockRows(_))
+                || plan.operator.exprs().into_iter().any(Expr::is_volatile)
+        };
         !self.writes() && !self.contains(&is_volatile)
     }
 
@@ -376,6 +395,7 @@ macro_rules! list_exprs {
                     keys.chain(lateral).chain(&$($mut)? join.conditions).collect()
                 }
                 Operator::Order(order) => vec![&$($mut)? order.count, &$($mut)? order.offset],
+                Operator::LockRows(lock) => vec![&$($mut)? lock.order.count, &$($mut)? lock.order.offset],
                 Operator::Let(variables) => variables.$iter().map(|(_, expr)| expr).collect(),
                 Operator::Gather(gather) => match &$($mut)? gather.route {
                     Route::One(expr) | Route::Several(expr) | Route::Numbered(expr) => vec![expr],
@@ -392,9 +412,9 @@ macro_rules! list_exprs {
                 | Operator::Distinct(_)
                 | Operator::Append
                 | Operator::Triggers(_)
-| Operator::Command
- | Operator::With(_)
- | Operator::CommonTable(_)
+                | Operator::Command
+                | Operator::With(_)
+                | Operator::CommonTable(_)
                 | Operator::Measure(_)
                 | Operator::Report { .. }
                 | Operator::Intersect { .. }

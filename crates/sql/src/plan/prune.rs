@@ -26,6 +26,10 @@ pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
             mark(&mut wanted, &*exprs);
         }
         Operator::Order(order) => order.keys.iter().for_each(|key| wanted[key.column] = true),
+        Operator::LockRows(lock) => {
+            let sorted = lock.order.keys.iter().map(|key| &key.column);
+            lock.marks.iter().chain(sorted).for_each(|&column| wanted[column] = true);
+        }
         Operator::Distinct(columns) => columns.iter().for_each(|&column| wanted[column] = true),
         Operator::Join(join) => {
             wanted.resize(width + plan.inputs[1].width, false);

@@ -142,6 +142,8 @@ impl Pusher<'_> {
     pub(super) fn cost(&self, plan: &Plan) -> usize {
         match (&plan.operator, plan.inputs.as_slice()) {
             (Operator::Scan(scan), _) => scan.cost(&self.database.schema.tables[&scan.table]),
+            // Looking up the matches of its few rows locks less than any other order.
+            (Operator::LockRows(_), _) => 0,
             (Operator::Join(_), [left, _, narrowed]) => self.cost(left).max(self.cost(narrowed)),
             (_, inputs) => inputs.iter().map(|input| self.cost(input)).max().unwrap_or(0),
         }

@@ -24,6 +24,7 @@ pub struct Scan {
     /// All the conditions but those that the prefix's leading [`KeyPart::Is`] stand for.
     pub conditions: Vec<Expr>,
     pub mode: Mode,
+    pub wait: Wait,
     pub intent: Intent,
     pub is_backward: bool,
     /// The columns that anyone reads. The others are left NULL.
@@ -35,6 +36,16 @@ pub enum KeyPart {
     Is(Expr),
     /// Any element of an array.
     In(Expr),
+}
+
+/// What to do about a row that another transaction has locked.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum Wait {
+    Block,
+    /// `NOWAIT`.
+    Fail,
+    /// `SKIP LOCKED`. The scan locks nothing, and yields one more column for a `LockRows` above it.
+    Skip,
 }
 
 /// What else the transaction does, where that bears on how a shared read of one row is locked.
@@ -60,11 +71,17 @@ impl Scan {
             partition: None,
             conditions: Vec::new(),
             mode,
+            wait: Wait::Block,
             intent: Intent::Read,
             is_backward: false,
             wanted: vec![true; width],
         };
         Plan::leaf(Operator::Scan(Box::new(scan)), width)
+    }
+
+    /// Whether it is for `FOR UPDATE`, for a write, or has a clause about others' locks.
+    pub fn locks_explicitly(&self) -> bool {
+        self.mode != Mode::Shared || self.wait != Wait::Block
     }
 
     pub fn key_columns<'a>(&self, table: &'a Table) -> &'a [usize] {

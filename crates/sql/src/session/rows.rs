@@ -91,6 +91,7 @@ impl Operation {
             modes,
             command: Default::default(),
             is_assumed: false,
+            is_nowait: false,
         };
         job::encode(&(header, Job::Session(Box::new(self))))
     }

@@ -1,6 +1,7 @@
 //! Changing the catalog. Changes are a private draft until the commit, and hold up no reader.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardline_replication::PartitionId;
@@ -115,7 +116,7 @@ impl Txn {
     ) -> Result<(), Abort> {
         self.stop_speculating()?;
         if let Err(Halt::Abort(abort)) =
-            self.do_op(PartitionId::SYSTEM, Op::LockSchema(priority)).await
+            self.do_op(PartitionId::SYSTEM, Op::LockSchema(priority, self.lock_timeout.get())).await
         {
             return Err(abort);
         }
@@ -169,7 +170,7 @@ impl Txn {
     pub(crate) async fn lock_catalog_changes(&self) -> Result<(), Abort> {
         let targets = self.with_attempt(|attempt, _| attempt.catalog.targets())?;
         self.shared.state().replication.count("catalog_commit_begun");
-        self.lock_everywhere(Op::Lock(targets, Mode::Exclusive)).await
+        self.lock_everywhere(Op::Lock(targets, Mode::Exclusive, None)).await
     }
 
     /// After that: makes the draft the next version, and queues it for every partition.
@@ -197,11 +198,19 @@ impl Txn {
     }
 
     /// In the system partition.
-    pub(crate) async fn lock_schema(&self, priority: SchemaPriority) -> Result<(), Abort> {
+    pub(crate) async fn lock_schema(
+        &self,
+        priority: SchemaPriority,
+        mut timeout: Option<Duration>,
+    ) -> Result<(), Abort> {
         self.with_branch(|branch| branch.schema_priority = branch.schema_priority.max(priority))?;
-        let lock = || self.lock(Target::Key(Key::schema()), Mode::Exclusive, Some(PREEMPT));
-        while let Err(abort) = lock().await {
-            if abort != Abort::LockTimeout {
+        let lock = |timeout: Option<Duration>| {
+            let span = timeout.map_or(PREEMPT, |left| left.min(PREEMPT));
+            self.lock(Target::Key(Key::schema()), Mode::Exclusive, Some(span))
+        };
+        while let Err(abort) = lock(timeout).await {
+            timeout = timeout.map(|left| left.saturating_sub(PREEMPT));
+            if abort != Abort::LockTimeout || timeout == Some(Duration::ZERO) {
                 return Err(abort);
             }
             self.with_primary(|primary, replication| {

@@ -161,7 +161,7 @@ impl Txn {
         targets: Vec<Target>,
         mode: Mode,
     ) -> Result<CatalogVersion, Abort> {
-        let reply = self.do_op(partition, Op::Lock(targets, mode)).await;
+        let reply = self.do_op(partition, Op::Lock(targets, mode, self.lock_timeout.get())).await;
         match reply.map(|reply| postcard::from_bytes(&reply)) {
             Ok(Ok(version)) => Ok(version),
             Err(Halt::Abort(abort)) => Err(abort),

@@ -33,7 +33,7 @@ impl Txn {
         let own = self.lock_in(PartitionId::SYSTEM, name(), Mode::Exclusive).await?;
         let others = (1..self.partition_count()).map(PartitionId);
         let calls: Vec<_> =
-            others.map(|p| self.do_op(p, Op::Lock(name(), Mode::Exclusive))).collect();
+            others.map(|p| self.do_op(p, Op::Lock(name(), Mode::Exclusive, None))).collect();
         let mut votes = BTreeMap::from([(own, 1)]);
         for call in calls {
             let named = postcard::from_bytes(&call.await?).map_err(|_| Abort::StaleCatalog)?;

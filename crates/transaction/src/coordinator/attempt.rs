@@ -330,6 +330,8 @@ impl Attempt {
         match result {
             // An interactive transaction runs just the step again.
             Err(Halt::Abort(Abort::StaleCatalog)) if self.coordinator.is_none() => {}
+            Err(Halt::Abort(Abort::LockTimeout))
+                if self.replies.contains_key(&(partition, step)) => {}
             Err(Halt::Abort(why)) => return Err(why),
             Ok(_) | Err(Halt::Error(_)) => self.must_check_schema = false,
         }

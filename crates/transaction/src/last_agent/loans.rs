@@ -125,7 +125,10 @@ impl Txn {
         let skipped = self.with_primary(|primary, _| primary.end_speculation(self.attempt))?;
         for read in &skipped {
             let mode = if read.is_hot { LockMode::Lent(borrower) } else { read.lock_mode() };
-            self.lock(read.target.clone(), mode, None).await?;
+            match self.lock(read.target.clone(), mode, read.timeout).await {
+                Err(Abort::LockTimeout) => return Err(Abort::Diverged),
+                locked => locked?,
+            }
         }
         self.with_primary(|primary, replication| {
             for read in &skipped {

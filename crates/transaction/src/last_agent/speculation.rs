@@ -3,6 +3,8 @@
 //! Not even on cold rows: their keys may be made from the hot value, as a ledger's sequence number
 //! is, and then every concurrent attempt would predict the same key and queue for it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shardline_replication::{Lsn, Replication};
 use shardline_store::Batch;
@@ -30,6 +32,8 @@ pub(crate) struct Skipped {
     pub target: Target,
     pub mode: Mode,
     pub is_hot: bool,
+    /// The job's limit on waiting for it.
+    pub timeout: Option<Duration>,
 }
 
 impl Skipped {
@@ -57,6 +61,7 @@ impl Primary {
         attempt: AttemptId,
         target: &Target,
         mode: Mode,
+        timeout: Option<Duration>,
     ) -> Result<bool, Abort> {
         let heat = match target {
             Target::Key(key) => self.hot_keys.visit(key, mode, replication),
@@ -84,6 +89,7 @@ impl Primary {
                     target: target.clone(),
                     mode,
                     is_hot: heat.is_some(),
+                    timeout,
                 });
             }
         }
@@ -161,7 +167,11 @@ impl Txn {
         let unchanged = || self.with_primary(|primary, _| primary.unchanged_reads(self.attempt));
         let Some(skipped) = unchanged()? else { return Ok(false) };
         for read in &skipped {
-            self.lock(read.target.clone(), read.lock_mode(), None).await?;
+            match self.lock(read.target.clone(), read.lock_mode(), read.timeout).await {
+                // Only the job can make an error of that, so it is run again.
+                Err(Abort::LockTimeout) => return Ok(false),
+                locked => locked?,
+            }
         }
         if unchanged()?.is_none() {
             return Ok(false);

@@ -241,6 +241,14 @@ impl LockTable {
         Grant::Queued
     }
 
+    /// What `acquire` would do.
+    pub fn would_queue(&self, owner: Owner, target: &Target, mode: LockMode) -> bool {
+        let own = self.queues(target).next().filter(|_| matches!(target, Target::Key(_)));
+        let held = own.and_then(|(_, queue)| queue.mode_of(owner.attempt));
+        let mode = held.map_or(mode, |held| held.join(mode));
+        held != Some(mode) && self.is_blocked(target, &Request { owner, mode, yields: false })
+    }
+
     fn has_range_over(&self, attempt: AttemptId, target: &Target, mode: LockMode) -> bool {
         self.ranges.iter().any(|RangeLock { target: range, request, granted }| {
             *granted

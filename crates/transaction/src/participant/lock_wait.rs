@@ -126,7 +126,12 @@ impl Txn {
     }
 
     /// Takes all the locks, and holds none of them while it waits long for another.
-    pub(crate) async fn lock_all(&self, mut targets: Vec<Target>, mode: Mode) -> Result<(), Abort> {
+    pub(crate) async fn lock_all(
+        &self,
+        mut targets: Vec<Target>,
+        mode: Mode,
+        timeout: Option<Duration>,
+    ) -> Result<(), Abort> {
         let (mark, limit) = self.with_primary(|primary, replication| {
             let mark = primary.locks.targets_of(self.attempt).len();
             primary.branch(self.attempt).lock_mark = Some(mark);
@@ -134,9 +139,9 @@ impl Txn {
         })?;
         let (mut next, mut limit) = (0, limit);
         while let Some(target) = targets.get(next) {
-            match self.lock(target.clone(), mode, (next > 0).then_some(limit)).await {
+            match self.lock(target.clone(), mode, (next > 0).then_some(limit).or(timeout)).await {
                 Ok(()) => next += 1,
-                Err(Abort::LockTimeout) => {
+                Err(Abort::LockTimeout) if next > 0 => {
                     self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))?;
                     targets.rotate_left(std::mem::take(&mut next));
                     limit = FAILOVER.min(2 * limit);

@@ -32,7 +32,7 @@ impl Txn {
     /// A snapshot includes the catalog. If no change of that has even prepared here, none has
     /// committed, and so nothing in these spaces depends on one.
     pub(crate) async fn lock_for_snapshot(&self, spaces: Vec<Space>) -> Result<(), Abort> {
-        self.lock_all(spaces.into_iter().map(Target::space).collect(), Mode::Shared).await?;
+        self.lock_all(spaces.into_iter().map(Target::space).collect(), Mode::Shared, None).await?;
         self.wait_for_writer(Key::catalog_name()).await?;
         self.with_primary(|primary, _| {
             let sequence = primary.branch(self.attempt).catalog_sequence;

@@ -210,8 +210,8 @@ impl Txn {
                     branch.writes.roll_back(mark);
                 }
             })?,
-            Op::Lock(targets, mode) => {
-                Box::pin(self.lock_all(targets, mode)).await?;
+            Op::Lock(targets, mode, timeout) => {
+                Box::pin(self.lock_all(targets, mode, timeout)).await?;
                 return Ok(self.with_primary(|primary, _| encode(&primary.catalog.version))?);
             }
             Op::LockForSnapshot(spaces) => Box::pin(self.lock_for_snapshot(spaces)).await?,
@@ -221,7 +221,9 @@ impl Txn {
                 }
             })?,
             Op::Snapshot(spaces) => self.take_snapshot(spaces)?,
-            Op::LockSchema(priority) => Box::pin(self.lock_schema(priority)).await?,
+            Op::LockSchema(priority, timeout) => {
+                Box::pin(self.lock_schema(priority, timeout)).await?
+            }
             Op::CloseCounter(counter) => {
                 return Ok(Box::pin(self.close_counter_here(counter)).await?);
             }

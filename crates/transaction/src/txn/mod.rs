@@ -4,6 +4,7 @@ pub mod calls;
 pub mod commands;
 pub mod counters;
 pub mod everywhere;
+pub mod nowait;
 pub mod rows;
 pub mod savepoint;
 
@@ -68,9 +69,13 @@ impl Txn {
     }
 
     /// Limits each of this job's later waits for a lock, and returns the limit so far. A job that it
-    /// sends on starts with none.
+    /// sends on starts with none. For zero, see [`nowait`].
     pub fn set_lock_timeout(&self, timeout: Option<Duration>) -> Option<Duration> {
         self.lock_timeout.replace(timeout)
+    }
+
+    pub fn lock_timeout(&self) -> Option<Duration> {
+        self.lock_timeout.get()
     }
 
     /// A handle that can reach only this partition.

@@ -1,5 +1,7 @@
 //! Reading and writing the rows of the partition that a job runs in.
 
+use std::time::Duration;
+
 use shardline_store::{Space, Tree};
 
 use crate::ids::{Key, Row};
@@ -21,9 +23,13 @@ impl Txn {
                 .then_some(())
                 .ok_or(Abort::Diverged);
         }
+        let timeout = self.lock_timeout.get();
+        if timeout == Some(Duration::ZERO) {
+            Box::pin(self.require_free(&target, mode)).await?;
+        }
         let (key, is_range) = (target.start().clone(), matches!(target, Target::Range(_)));
         let must_wait = self.with_primary(|primary, replication| {
-            if primary.speculates(replication, self.attempt, &target, mode)? {
+            if primary.speculates(replication, self.attempt, &target, mode, timeout)? {
                 return primary.note_read(self.attempt, &key, is_range).map(|_| false);
             }
             let hot_rows = primary.branch(self.attempt).policy.hot_rows;
@@ -36,7 +42,7 @@ impl Txn {
             }
         })??;
         if must_wait {
-            Box::pin(self.wait_for_lock(self.lock_timeout.get())).await?;
+            Box::pin(self.wait_for_lock(timeout)).await?;
             self.with_primary(|primary, _| {
                 primary.note_read(self.attempt, &key, is_range).map(drop)
             })??;
@@ -104,6 +110,7 @@ impl Txn {
         if self.is_shadow() {
             return Err(Abort::Diverged);
         }
+        self.await_outcomes(space).await?;
         self.with_primary(|primary, _| primary.note_read(self.attempt, &from, true).map(drop))??;
         match from < to {
             true => self.with_rows(|writes, rows, engine| writes.view(rows, &from, &to, engine)),

@@ -1,0 +1,145 @@
+//! `SKIP LOCKED`, `NOWAIT` and `lock_timeout`, on several nodes.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use shardline_transaction::Interactive;
+
+use crate::node::{TestNode, reply};
+use crate::render;
+
+const JOBS: usize = 60;
+/// Longer than any statement here takes, unless it waits for a lock.
+const A_WHILE: Duration = Duration::from_millis(300);
+
+fn jobs(index: &str) -> TestNode {
+    let node = TestNode::with_peers(8, 2);
+    let setup = format!(
+        "CREATE TABLE jobs (id int PRIMARY KEY, queue int, state text, rank int, taken int DEFAULT 0);
+        CREATE TABLE queues (id int PRIMARY KEY, is_open bool);
+        CREATE TABLE rates (id int PRIMARY KEY, rate int);
+        SELECT create_reference_table('rates');
+        CREATE VIEW ready AS SELECT j.id, rank FROM queues q JOIN jobs j ON q.id = queue WHERE state = 'new';
+        INSERT INTO rates VALUES (1, 1);
+        INSERT INTO queues VALUES (1, true);
+        INSERT INTO jobs SELECT n, 1, 'new', n FROM generate_series(1, {JOBS}) n; {index}"
+    );
+    assert_eq!(node.run(&setup).error, None);
+    node
+}
+
+fn ask(node: &TestNode, block: &mut Interactive, text: &str) -> String {
+    let reply = node.wait_at_most(A_WHILE, node.step(block, text));
+    reply.map_or("waits".into(), |reply| render(&reply).trim().replace('\n', ","))
+}
+
+fn open(node: &TestNode, text: &str, expected: &str) -> Interactive {
+    let mut block = node.node.client().begin(None);
+    assert_eq!(ask(node, &mut block, text), expected, "{text}");
+    block
+}
+
+const INDEXES: [&str; 4] = [
+    "",
+    "CREATE INDEX ON jobs (state, rank)",
+    "CREATE INDEX ON jobs (queue, rank) WHERE state = 'new'",
+    "SELECT create_distributed_table('jobs', 'queue'); CREATE INDEX ON jobs (queue, state)",
+];
+const NEXT: &str = "SELECT id FROM jobs WHERE queue = 1 AND state = 'new' ORDER BY rank LIMIT 2 FOR UPDATE SKIP LOCKED";
+
+fn ways_to_take() -> [String; 4] {
+    let update = "UPDATE jobs j SET state = 'done', taken = taken + 1";
+    [
+        format!("WITH next AS ({NEXT}) {update} FROM next WHERE j.id = next.id RETURNING j.id"),
+        format!("{update} FROM ({NEXT}) next WHERE j.id = next.id RETURNING j.id"),
+        format!("{update} WHERE id IN ({NEXT}) RETURNING id"),
+        format!("{update} WHERE id = ANY (ARRAY({NEXT})) RETURNING id"),
+    ]
+}
+
+#[test]
+fn workers_lock_only_the_rows_that_they_return_and_hold_up_no_insert() {
+    for index in INDEXES {
+        let node = jobs(index);
+        let pairs = (1..40).step_by(2).map(|id| open(&node, NEXT, &format!("{id},{}", id + 1)));
+        let mut workers = Vec::from_iter(pairs);
+        for take in ways_to_take() {
+            let mut worker = node.node.client().begin(None);
+            let mut ids =
+                Vec::from_iter(ask(&node, &mut worker, &take).split(',').map(String::from));
+            ids.sort();
+            let first = 2 * workers.len() + 1;
+            assert_eq!(ids, [first.to_string(), (first + 1).to_string()], "{index}: {take}");
+            workers.push(worker);
+        }
+        let insert = open(&node, "INSERT INTO jobs VALUES (0, 1, 'new', 0)", "INSERT 0 1");
+        open(&node, "UPDATE jobs SET rank = 0 WHERE id = 49", "UPDATE 1");
+        node.wait(insert.commit()).unwrap();
+        workers.remove(3);
+        open(&node, NEXT, "0,7");
+    }
+}
+
+#[test]
+fn racing_workers_take_each_job_once() {
+    for (index, take) in INDEXES.into_iter().zip(ways_to_take()) {
+        let node = jobs(index);
+        let workers = (0..JOBS / 2).map(|_| node.submit(&node.script(&take).unwrap()));
+        for result in node.wait(join_all(workers)) {
+            assert_eq!(reply(result).outcomes[0].rows.len(), 2, "{index}");
+        }
+        assert_eq!(render(&node.run("SELECT min(taken), max(taken) FROM jobs")), "1 | 1\n");
+    }
+}
+
+#[test]
+fn skipping_goes_through_joins_views_and_offsets() {
+    let node = jobs("");
+    let _first = open(&node, "SELECT id FROM jobs WHERE id = 1 FOR UPDATE SKIP LOCKED", "1");
+    open(&node, "SELECT id FROM jobs WHERE id IN (1, 2) FOR SHARE SKIP LOCKED", "2");
+    let join =
+        "SELECT j.id FROM jobs j JOIN queues q ON q.id = queue AND is_open ORDER BY rank LIMIT 1";
+    let of_jobs = format!("{join} FOR UPDATE OF j SKIP LOCKED");
+    let sharers = [open(&node, &of_jobs, "2"), open(&node, &of_jobs, "3")];
+    open(&node, &format!("{join} FOR UPDATE SKIP LOCKED"), "SELECT 0");
+    drop(sharers);
+    let view = "SELECT id FROM ready ORDER BY rank LIMIT 1 OFFSET 1 FOR SHARE SKIP LOCKED";
+    let _sharers = [open(&node, view, "3"), open(&node, view, "3")];
+    open(&node, NEXT, "4,5");
+    let grouped = render(&node.run("SELECT DISTINCT state FROM jobs FOR UPDATE SKIP LOCKED"));
+    assert!(grouped.starts_with("ERROR 0A000"));
+}
+
+#[test]
+fn nowait_fails_on_a_held_lock_and_not_on_one_that_is_being_let_go() {
+    let node = jobs("CREATE INDEX ON jobs (rank)");
+    let refusal = "ERROR 55P03: could not obtain lock on row in relation \"jobs\"";
+    for condition in ["id = 1", "rank = 1", "state = 'new' ORDER BY id LIMIT 1"] {
+        let nowait = format!("SELECT id FROM jobs WHERE {condition} FOR UPDATE NOWAIT");
+        let holder = open(&node, "UPDATE jobs SET taken = 1 WHERE id IN (1, 2, 3)", "UPDATE 3");
+        let mut refused = open(&node, &nowait, refusal);
+        assert_eq!(ask(&node, &mut refused, "SELECT id FROM jobs WHERE id = 1"), "waits");
+        drop(refused);
+        assert_eq!(render(&node.run(&nowait)).trim(), refusal);
+        node.wait(holder.commit()).unwrap();
+        open(&node, &nowait, "1");
+    }
+}
+
+#[test]
+fn every_wait_ends_at_the_lock_timeout() {
+    let node = jobs("");
+    for statement in [
+        "UPDATE jobs SET taken = 1 WHERE id = 1",
+        "UPDATE jobs SET taken = 1 WHERE rank = 1",
+        "UPDATE rates SET rate = 2 WHERE id = 1",
+        "CREATE TABLE other ()",
+    ] {
+        let mut holder = node.node.client().begin(None);
+        assert_eq!(node.wait(node.step(&mut holder, statement)).error, None);
+        let limited = format!("SELECT set_config('lock_timeout', '50', true); {statement}");
+        let timeout = "ERROR 55P03: canceling statement due to lock timeout";
+        let mut waiter = open(&node, &limited, timeout);
+        assert_eq!(ask(&node, &mut waiter, "SELECT 1"), "1");
+    }
+}

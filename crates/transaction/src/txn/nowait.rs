@@ -1,0 +1,68 @@
+//! For a job that would rather do without a row than queue for it.
+//!
+//! A client hears of its commit or rollback while the news is still on its way to the participants.
+//! Locks that linger so must not count as held, so they are given a commit's time to go.
+
+use shardline_store::Space;
+
+use crate::ids::{AttemptId, Key, Row};
+use crate::locks::{Owner, Target};
+use crate::participant::primary::Primary;
+use crate::timeouts::{TICK, commit_time};
+use crate::{Abort, Mode, Txn};
+
+impl Primary {
+    fn would_queue(&self, attempt: AttemptId, target: &Target, mode: Mode) -> bool {
+        let owner = Owner { age: self.branches[&attempt].age, attempt };
+        self.locks.would_queue(owner, target, mode.into())
+    }
+}
+
+impl Txn {
+    /// Whether `get` would have to wait.
+    pub fn is_locked(&self, space: Space, key: &[u8], mode: Mode) -> Result<bool, Abort> {
+        if self.is_shadow() {
+            return Err(Abort::Diverged);
+        }
+        let target = Target::Key(Key::new(space, key));
+        self.with_primary(|primary, _| primary.would_queue(self.attempt, &target, mode))
+    }
+
+    /// Reads a row without a lock, unless `get` would have to wait for it.
+    pub fn get_if_free(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
+        if self.is_locked(space, key, mode)? {
+            return Ok(None);
+        }
+        let key = Key::new(space, key);
+        self.with_primary(|primary, _| primary.note_read(self.attempt, &key, false).map(drop))??;
+        self.with_rows(|writes, rows, engine| writes.read(rows, &key, engine))
+    }
+
+    /// With a lock timeout of zero a job joins no queue, and so is in no deadlock.
+    pub(crate) async fn require_free(&self, target: &Target, mode: Mode) -> Result<(), Abort> {
+        let is_free = self.poll_briefly(|primary| !primary.would_queue(self.attempt, target, mode));
+        is_free.await?.then_some(()).ok_or(Abort::LockTimeout)
+    }
+
+    /// Waits for the outcomes of those that have prepared with locks in a space.
+    pub(crate) async fn await_outcomes(&self, space: Space) -> Result<(), Abort> {
+        let prepared = self.with_primary(|Primary { branches, locks, .. }, _| {
+            let others =
+                branches.iter().filter(|&(&id, it)| id != self.attempt && it.is_prepared());
+            let uses_space = |id| locks.targets_of(id).iter().any(|it| it.start().space() == space);
+            Vec::from_iter(others.map(|(&id, _)| id).filter(|&id| uses_space(id)))
+        })?;
+        let have_ended = |it: &Primary| !prepared.iter().any(|id| it.branches.contains_key(id));
+        self.poll_briefly(have_ended).await.map(drop)
+    }
+
+    async fn poll_briefly(&self, holds: impl Fn(&Primary) -> bool) -> Result<bool, Abort> {
+        let deadline = self.with_primary(|_, node| node.now() + commit_time(node))?;
+        loop {
+            match self.with_primary(|primary, node| (holds(primary), node.now() < deadline))? {
+                (false, true) => self.rest(TICK / 10).await?,
+                (holds, _) => return Ok(holds),
+            }
+        }
+    }
+}

@@ -133,7 +133,12 @@ impl Binder<'_> {
         change: impl FnOnce(&mut Self, Typed) -> Result<Typed>,
     ) -> Result<Typed> {
         let (ty, old) = (row.ty, self.field_of(row.clone(), name)?);
-        let new = change(self, old)?;
+        let mut new = change(self, old)?;
+        for field in self.row_type(ty.base())?.iter().flat_map(|fields| fields.iter()) {
+            if field.name == name {
+                new.expr = self.constrain(new.expr, field.ty)?;
+            }
+        }
         let mut fields = self.fields_of(row)?;
         fields.iter_mut().filter(|(own, _)| own == name).for_each(|field| field.1 = new.clone());
         Ok(Typed::new(record(fields).expr, ty))

@@ -80,7 +80,11 @@ impl Run {
             else {
                 return Ok(false);
             };
-            new.iter_mut().try_for_each(|row| firing.unpack(&record, row))?;
+            let Some(row) = &mut new else { continue };
+            firing.unpack(&record, row)?;
+            for check in &firing.domain_checks {
+                self.evaluate(&self.frame(Vec::new()), check, row).await?;
+            }
         }
         Ok(true)
     }

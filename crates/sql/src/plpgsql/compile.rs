@@ -495,8 +495,8 @@ pub(super) fn stores(
             }
             (Shape::Record(Some(fields)), Some(name)) => {
                 variable.field(name)?;
-                let values = variable.fields()?.into_iter().map(|(own, value)| {
-                    if own == *name { column(position, value.ty) } else { Ok(value.expr) }
+                let values = fields.iter().zip(variable.fields()?).map(|(own, (_, value))| {
+                    if own.name == *name { column(position, own.ty) } else { Ok(value.expr) }
                 });
                 record(fields, values.collect::<Result<_>>()?)
             }

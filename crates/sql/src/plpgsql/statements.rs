@@ -19,13 +19,16 @@ impl Parser<'_> {
         if self.sees_assignment() {
             let start = self.tokens.at;
             let target = self.target()?;
-            let is_whole = self.tokens.sees(&[":=", "="]);
+            let part = self.tokens.text_until(&[":=", "="]);
             self.tokens.at = start;
-            let part = self.tokens.until(&[":=", "="])?;
+            let path = self.tokens.until(&[":=", "="])?;
+            let variable = path.strip_suffix(part).unwrap_or(path);
             self.tokens.advance();
             let value = self.tokens.until(&[])?;
-            let whole = format!("\"{WITH_PART}\"({part}, ({value}))");
-            return Ok(vec![self.assignment(target, if is_whole { value } else { &whole })?]);
+            let whole = format!("\"{WITH_PART}\"(({variable}){part}, ({value}))");
+            return Ok(vec![
+                self.assignment(target, if part.is_empty() { value } else { &whole })?,
+            ]);
         }
         let word = self.tokens.advance();
         let kind = match word.text.to_ascii_lowercase().as_str() {

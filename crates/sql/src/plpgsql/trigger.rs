@@ -11,7 +11,7 @@ use shardline_value::{Record, Result, RowType, Type, Value};
 
 use super::compile::Function;
 use super::program::{Kind, Purpose, Target};
-use crate::bind::{self, Shape, Variable};
+use crate::bind::{self, Binder, Shape, Variable};
 use crate::catalog::{Database, Operation, Parameter, Returns, Routine, Timing, Trigger};
 use crate::parse::lexer::Lexer;
 use crate::plan::{Expr, Op, Slot};
@@ -25,6 +25,8 @@ pub struct Firing {
     pub trigger: Trigger,
     /// `WHEN`, over the old row and then the new one.
     pub condition: Option<Expr>,
+    /// Over the row that a `BEFORE` trigger returns: each fails if a value is outside its domain.
+    pub domain_checks: Vec<Expr>,
     row_type: RowType,
     /// Where each field of the row type is among the table's columns.
     columns: Vec<usize>,
@@ -47,6 +49,11 @@ impl Firing {
             pending.flat_map(|it| it.visible_columns().filter(|(_, it)| it.is_generated()));
         let condition = trigger.condition.as_ref().zip(table);
         let condition = condition.map(|(it, table)| bind::trigger_condition(database, table, it));
+        let set = table.filter(|_| trigger.timing == Timing::Before).into_iter();
+        let set = set.flat_map(|it| it.visible_columns().filter(|(_, it)| !it.is_generated()));
+        let mut binder = Binder::new(database, Vec::new());
+        let checks = set.map(|(position, it)| binder.constrain(Expr::Column(position), it.ty));
+        let checks = checks.filter(|check| !matches!(check, Ok(Expr::Column(_))));
         let name = schema.relation_name(relation).unwrap_or_default();
         let namespace = schema.namespace_of(relation).map_or("", |it| schema.namespace_name(it));
         let arguments = Vec::from_iter(trigger.arguments.iter().map(|it| Value::from(it.as_str())));
@@ -57,6 +64,7 @@ impl Firing {
         Ok(Firing {
             trigger: trigger.clone(),
             condition: condition.transpose()?,
+            domain_checks: checks.collect::<Result<_>>()?,
             row_type,
             columns,
             pending: pending.map(|(position, _)| position).collect(),

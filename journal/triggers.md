@@ -27,3 +27,5 @@ then an ordinary write for each clause. A write through a view is bound as one o
 **Evidence.** The generator puts random triggers, deferrable keys and generated columns on the tables of
 its statements. It found that PostgreSQL shows a `BEFORE` trigger NULL for a generated column, and
 rejects a deferrable arbiter only when a row gets as far as that index.
+A ledger kept by triggers, with one hot account, makes 30 commits in a round trip under escrow, and 10 when
+a trigger reads the balance (`crates/sql/tests/engine/triggered_ledger.rs`).

@@ -14,6 +14,7 @@ mod locks;
 mod node;
 mod queues;
 mod round_trips;
+mod triggered_ledger;
 
 use std::fmt::Write;
 use std::path::Path;

@@ -3,8 +3,10 @@
 mod harness;
 
 use std::io::{Read, Write};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
 
-use harness::Cluster;
+use harness::{Cluster, eventually};
 use postgres::types::{FromSql, IsNull, ToSql, Type, private::BytesMut, to_sql_checked};
 
 const SCHEMA: &str = "
@@ -168,4 +170,83 @@ fn a_writer_cannot_slip_past_a_change_to_its_columns_type() {
         let broken = admin.query(&format!("SELECT FROM t WHERE NOT ({invariant})"), &[]).unwrap();
         assert!(!is_changed || broken.is_empty(), "{change}");
     }
+}
+
+/// Each wallet's balance is kept four times, in values of different types.
+const WALLETS: &str = "
+    CREATE TYPE side AS ENUM ('payer', 'payee');
+    CREATE TYPE transfer AS (id int, payer int, payee int, amount int);
+    CREATE TYPE money_in AS (amount int, side side);
+    CREATE DOMAIN funds AS int CHECK (VALUE >= 0);
+    CREATE TABLE wallets (id int PRIMARY KEY, funds funds, body jsonb, held money_in, list int[]);
+    CREATE INDEX ON wallets (held);
+    CREATE TABLE transfers (t transfer PRIMARY KEY);
+    INSERT INTO wallets SELECT n, 20, '{\"n\": 20}', '(20,payer)', '{20}'
+        FROM generate_series(0, 15) n;
+    CREATE FUNCTION pay(t transfer) RETURNS void LANGUAGE plpgsql AS $$
+    DECLARE wallet int; change int;
+    BEGIN
+        FOREACH wallet IN ARRAY ARRAY[least(t.payer, t.payee), greatest(t.payer, t.payee)] LOOP
+            change := CASE wallet WHEN t.payer THEN -t.amount ELSE t.amount END;
+            UPDATE wallets SET funds = funds + change, list[1] = list[1] + change,
+                body['n'] = to_jsonb((body->'n')::int + change),
+                held.amount = (held).amount + change WHERE id = wallet;
+        END LOOP;
+        INSERT INTO transfers VALUES (t);
+    END $$";
+
+#[test]
+fn transfers_in_users_types_add_up_while_a_node_fails_and_a_label_changes() {
+    let cluster = Cluster::start(4);
+    cluster.wait();
+    let mut admin = cluster.connect(3);
+    admin.batch_execute(WALLETS).unwrap();
+    let (ids, is_done) = (AtomicI32::new(0), AtomicBool::new(false));
+    let (paid, refused) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+    let pay_through = |node| {
+        let mut client = cluster.connect(node);
+        while !is_done.load(Relaxed) {
+            let id = ids.fetch_add(1, Relaxed);
+            let (payer, payee, amount) = (id % 16, (id + 1 + id / 16 % 15) % 16, 1 + id % 13);
+            let transfer = format!("({id},{payer},{payee},{amount})");
+            match client.execute("SELECT pay($1::text::transfer)", &[&transfer]) {
+                Ok(_) => paid.lock().unwrap().push(id),
+                Err(error) => match error.code().map(|code| code.code()) {
+                    Some("23514" | "40001" | "40P01") => refused.lock().unwrap().push(id),
+                    None if node == 0 => return,
+                    _ => panic!("{transfer}: {error:?}"),
+                },
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..12).for_each(|client| drop(scope.spawn(move || pay_through(client % 4))));
+        let faults = scope.spawn(|| {
+            let await_more = || {
+                let wanted = paid.lock().unwrap().len() + 100;
+                eventually("more transfers", || paid.lock().unwrap().len() > wanted);
+            };
+            await_more();
+            cluster.kill(0);
+            admin.batch_execute("ALTER TYPE side RENAME VALUE 'payer' TO 'owner'").unwrap();
+            await_more();
+            cluster.restart(0);
+            await_more();
+        });
+        let outcome = faults.join();
+        is_done.store(true, Relaxed);
+        outcome.unwrap();
+    });
+
+    let mut client = cluster.connect(0);
+    let stored = client.query("SELECT (t).id FROM transfers", &[]).unwrap();
+    let stored: Vec<i32> = stored.iter().map(|row| row.get(0)).collect();
+    assert!(paid.into_inner().unwrap().iter().all(|id| stored.contains(id)));
+    assert!(refused.into_inner().unwrap().iter().all(|id| !stored.contains(id)));
+    let balanced = "SELECT FROM wallets w WHERE funds >= 0 AND list = ARRAY[funds::int]
+        AND body = jsonb_build_object('n', funds)
+        AND id IN (SELECT id FROM wallets WHERE held = (w.funds, 'owner')::money_in)
+        AND funds = 20 + (SELECT sum((t).amount * (((t).payee = id)::int - ((t).payer = id)::int))
+            FROM transfers)";
+    assert_eq!(client.query(balanced, &[]).unwrap().len(), 16);
 }

@@ -11,7 +11,7 @@ use shardline_value::{Context, Result, SqlError, Type, Value, row};
 use crate::access::{DATABASE_ID, Privilege};
 use crate::cache::Cache;
 use crate::catalog::{Database, Oid, Schema, Stamp};
-use crate::execute::{self, Frame, SequenceBlocks};
+use crate::execute::{self, Frame, SequenceBlocks, Upgrades};
 use crate::plan::Expr;
 use crate::plan::Stake;
 use crate::script::Entry;
@@ -34,6 +34,7 @@ struct Caches {
     /// The last catalog seen and its stamp, which spares each job a lookup.
     latest: Cell<Option<(CatalogVersion, Stamp)>>,
     sequence_blocks: SequenceBlocks,
+    upgrades: Upgrades,
     settings: Cache<Rc<Settings>>,
     sessions: RefCell<Weak<Sessions>>,
 }
@@ -260,6 +261,10 @@ impl SqlEngine {
     /// `None` on a node that takes no connections.
     pub(crate) fn sessions(&self) -> Option<Rc<Sessions>> {
         self.0.sessions.borrow().upgrade()
+    }
+
+    pub(crate) fn upgrades(&self) -> &Upgrades {
+        &self.0.upgrades
     }
 
     pub(crate) fn sequence_blocks(&self) -> &SequenceBlocks {

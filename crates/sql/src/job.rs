@@ -31,6 +31,8 @@ pub struct Header<'a> {
     pub is_assumed: bool,
     /// It is part of a scan under `NOWAIT`.
     pub is_nowait: bool,
+    /// A digest of the statement that it is part of, if that is a step of an open transaction.
+    pub open_statement: Option<u32>,
 }
 
 #[derive(Deserialize, Serialize)]

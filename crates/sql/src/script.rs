@@ -142,6 +142,7 @@ impl Script {
             command: Default::default(),
             is_assumed: false,
             is_nowait: false,
+            open_statement: None,
         };
         let sequences = Cow::Borrowed(sequences);
         job::encode(&(

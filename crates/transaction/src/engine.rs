@@ -89,10 +89,24 @@ pub enum Failure {
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
 pub enum Mode {
+    /// Keeps a row as it is, but for additions to the counters that its holder has not pinned by a
+    /// claim. It conflicts only with `Exclusive`, as PostgreSQL's `FOR KEY SHARE` does.
+    KeyShare,
     Shared,
-    /// Lets many transactions add to one row's counters at once. Compatible only with itself.
+    /// Lets many transactions add to one row's counters at once. It conflicts with `Shared`.
     Escrow,
     Exclusive,
+}
+
+impl Mode {
+    pub fn is_read(self) -> bool {
+        matches!(self, Mode::KeyShare | Mode::Shared)
+    }
+
+    /// The weakest mode that is at least both.
+    pub(crate) fn join(self, other: Mode) -> Mode {
+        crate::locks::LockMode::from(self).join(other.into()).access()
+    }
 }
 
 /// Asks to add `delta` to a counter, provided that the sum lies in `min..=max` in whichever order

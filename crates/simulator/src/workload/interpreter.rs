@@ -218,13 +218,17 @@ impl Run {
     }
 
     async fn pin(&mut self, slot: Slot) -> Result<(), Abort> {
-        let mut row = self.get(Table::Accounts, slot, Mode::Escrow).await?;
+        let [weak, strong] = match slot % 2 {
+            0 => [Mode::KeyShare, Mode::Shared],
+            _ => [Mode::Escrow, Mode::Exclusive],
+        };
+        let mut row = self.get(Table::Accounts, slot, weak).await?;
         let pin = |Row(balance, _)| {
             let claim = Claim { column: 0, delta: 0, min: balance.into(), max: balance.into() };
             self.txn.claim(ACCOUNTS, &[slot], &[claim])
         };
         if !row.is_some_and(pin) {
-            row = self.get(Table::Accounts, slot, Mode::Exclusive).await?;
+            row = self.get(Table::Accounts, slot, strong).await?;
         }
         self.report.seen.push(Seen::Balance(row.unwrap_or(Row::NEW_ACCOUNT).0));
         Ok(())

@@ -12,7 +12,7 @@ use super::from::Source;
 use super::{Binder, Rows};
 use crate::access::Privilege;
 use crate::catalog::{Oid, Schema};
-use crate::plan::{Expr, JoinKind, LockRows, Operator, Order, Plan, Wait};
+use crate::plan::{Expr, Intent, JoinKind, LockRows, Operator, Order, Plan, Wait};
 use crate::{bail, refuse};
 
 /// A table whose rows an item of `FROM` shows. Those of a `WITH` query are never locked.
@@ -114,10 +114,13 @@ fn locking_clauses(select: &SelectStmt) -> Vec<LockingClause> {
             Node::RangeVar(item) => item.relname().map(String::from),
             _ => None,
         });
-        let is_exclusive = clause.strength > LockClauseStrength::LCS_FORSHARE;
         LockingClause {
             items: items.collect(),
-            mode: if is_exclusive { Mode::Exclusive } else { Mode::Shared },
+            mode: match clause.strength {
+                LockClauseStrength::LCS_FORKEYSHARE => Mode::KeyShare,
+                LockClauseStrength::LCS_FORSHARE => Mode::Shared,
+                _ => Mode::Exclusive,
+            },
             wait: match clause.wait_policy {
                 LockWaitPolicy::LockWaitSkip => Wait::Skip,
                 LockWaitPolicy::LockWaitError => Wait::Fail,
@@ -128,14 +131,16 @@ fn locking_clauses(select: &SelectStmt) -> Vec<LockingClause> {
     clauses.collect()
 }
 
-/// Every read already takes the lock that `FOR SHARE` asks for.
+/// Every read already takes the lock that `FOR KEY SHARE` asks for.
 fn lock_scans(plan: &mut Plan, table: Oid, mode: Mode, wait: Wait) {
     if let Operator::Scan(scan) = &mut plan.operator
         && scan.table == table
     {
         scan.wait = scan.wait.max(wait);
-        if mode == Mode::Exclusive {
-            scan.mode = mode;
+        match mode {
+            Mode::KeyShare => {}
+            Mode::Shared => scan.intent = Intent::Share,
+            Mode::Escrow | Mode::Exclusive => scan.mode = Mode::Exclusive,
         }
     }
     plan.inputs.iter_mut().for_each(|input| lock_scans(input, table, mode, wait));

@@ -12,7 +12,7 @@ use shardline_value::{Result, Type, Value, key, row};
 use super::{Database, Index, Presence, Table};
 use crate::bind;
 use crate::execute::Frame;
-use crate::plan::{Expr, Write};
+use crate::plan::{Expr, Scan, Write};
 
 pub struct Relation {
     pub table: Table,
@@ -70,6 +70,10 @@ impl Relation {
     pub fn is_counter(&self, column: usize) -> bool {
         let ty = self.table.columns[column].ty;
         (ty.is_integer() || ty.base() == Type::NUMERIC) && !self.table.key.contains(&column)
+    }
+
+    pub fn reads_counters(&self, scan: &Scan) -> bool {
+        scan.wanted_columns().any(|column| self.is_counter(column))
     }
 
     /// A column, or what it is derived as.

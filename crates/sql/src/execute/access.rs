@@ -302,7 +302,7 @@ impl Run {
                 Verb::Get(mode) | Verb::Read(mode) | Verb::Require(mode) => *mode,
                 Verb::ChangedBy | Verb::Insert(_) | Verb::Put(_) | Verb::Delete => Mode::Exclusive,
             };
-            let latest = self.txn.get(space, &key, mode).await?;
+            let latest = self.get(space, &key, mode).await?;
             let answer = match verb {
                 Verb::Read(_) => verb.answer(self.visible_row(space, &key, latest).as_deref()),
                 Verb::ChangedBy => self
@@ -339,12 +339,9 @@ impl Run {
     }
 
     async fn access_catalog(&self, accesses: Vec<Access>) -> Flow<Vec<Answer>> {
-        let is_read = |access: &Access| {
-            use Mode::Shared;
-            matches!(
-                access.verb,
-                Verb::Range { .. } | Verb::Read(Shared) | Verb::Get(Shared) | Verb::Require(Shared)
-            )
+        let is_read = |access: &Access| match access.verb {
+            Verb::Read(mode) | Verb::Get(mode) | Verb::Require(mode) => mode.is_read(),
+            _ => matches!(access.verb, Verb::Range { .. }),
         };
         let mode = if accesses.iter().all(is_read) { Mode::Shared } else { Mode::Exclusive };
         // None for a space that is locked whole.

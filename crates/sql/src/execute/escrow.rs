@@ -7,7 +7,7 @@ use shardline_transaction::{Claim, Mode};
 use shardline_value::{Kind, Type, Value};
 use smallvec::SmallVec;
 
-use super::{Flow, Frame, Run};
+use super::{Flow, Frame, Run, nulls};
 use crate::catalog::Relation;
 use crate::plan::{Comparison, Escrow, Expr, Limit, Scan, Step, Sum};
 
@@ -17,8 +17,8 @@ const LARGEST_COUNT: i128 = 10_i128.pow(30);
 type Claims = SmallVec<[Claim; 2]>;
 
 /// What came of trying an escrow lock.
-pub enum Tried<T> {
-    Done(T),
+pub enum Tried {
+    Done,
     Absent,
     Refused,
 }
@@ -33,46 +33,40 @@ impl Run {
         key: &[u8],
         wanted: impl Fn(usize) -> bool,
         row: &mut [Value],
-    ) -> Flow<Tried<()>> {
+    ) -> Flow<Tried> {
         for column in escrow.columns() {
             if !relation.escrowed.borrow().contains(&column) {
                 relation.escrowed.borrow_mut().push(column);
             }
         }
         let space = relation.table.space;
-        let Some(stored) = self.txn.get(space, key, Mode::Escrow).await? else {
+        let Some(stored) = self.get(space, key, Mode::Escrow).await? else {
             return Ok(Tried::Absent);
         };
         relation.decode(key, &stored, wanted, row);
         Ok(match (Claimant { frame, relation, row }).claims(escrow, guards) {
-            Some(claims) if self.txn.claim(space, key, &claims) => Tried::Done(()),
+            Some(claims) if self.txn.claim(space, key, &claims) => Tried::Done,
             _ => Tried::Refused,
         })
     }
 
     /// Reads a row without holding up those that add to its other columns.
-    pub(super) async fn read_in_escrow(
+    pub(super) async fn read_pinning(
         &self,
         frame: &Frame<'_>,
         relation: &Relation,
         scan: &Scan,
         key: &[u8],
-    ) -> Flow<Tried<shardline_transaction::Row>> {
-        if relation.escrowed.borrow().iter().any(|&column| scan.wanted[column]) {
-            return Ok(Tried::Refused);
-        }
+    ) -> Flow<Option<shardline_transaction::Row>> {
         let space = relation.table.space;
-        let Some(stored) = self.txn.get(space, key, Mode::Escrow).await? else {
-            return Ok(Tried::Absent);
-        };
-        let row = relation.decode_whole(key, &stored);
+        let Some(stored) = self.get(space, key, Mode::KeyShare).await? else { return Ok(None) };
         let counters = scan.wanted_columns().filter(|&column| relation.is_counter(column));
-        Ok(match (Claimant { frame, relation, row: &row }).pinning(Claims::new(), counters) {
-            Some(pins) if pins.is_empty() || self.txn.claim(space, key, &pins) => {
-                Tried::Done(stored)
-            }
-            _ => Tried::Refused,
-        })
+        let mut row = nulls(relation.width());
+        relation.decode(key, &stored, |it| scan.wanted[it] && relation.is_counter(it), &mut row);
+        match (Claimant { frame, relation, row: &row }).pinning(Claims::new(), counters) {
+            Some(pins) if pins.is_empty() || self.txn.claim(space, key, &pins) => Ok(Some(stored)),
+            _ => Ok(self.get(space, key, Mode::Shared).await?),
+        }
     }
 }
 

@@ -26,11 +26,8 @@ impl Run {
     ) -> Result<Option<(Spot, Verb)>> {
         let index = parent.table.indexes.iter().find(|index| index.id == key.parent_index);
         let index = index.ok_or_else(|| SqlError::internal("a foreign key has lost its index"))?;
-        // Either lock keeps the key from going away. Take the one that the parent's other users share.
-        let is_escrowed = !parent.escrowed.borrow().is_empty() && index.space.is_none();
-        let mode = if is_escrowed { Mode::Escrow } else { Mode::Shared };
         let row = spread(parent, &key.parent_columns, values);
-        let probe = || (Spot::of_entry(self, parent, index, &row), Verb::Require(mode));
+        let probe = || (Spot::of_entry(self, parent, index, &row), Verb::Require(Mode::KeyShare));
         Ok(Relation::must_be_unique(index, &row).then(probe))
     }
 

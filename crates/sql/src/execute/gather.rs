@@ -392,6 +392,7 @@ impl Run {
                 modes: self.modes,
                 command: self.txn.command(),
                 is_assumed,
+                open_statement: self.open_statement.get(),
                 is_nowait: self.txn.lock_timeout() == Some(Duration::ZERO),
             },
             job,

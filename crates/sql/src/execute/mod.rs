@@ -33,6 +33,7 @@ mod skip_locked;
 mod snapshot;
 mod trigger;
 mod update;
+mod upgrades;
 mod upsert;
 mod wait;
 mod window;
@@ -52,6 +53,7 @@ use shardline_store::{Batch, Space};
 use shardline_transaction::{Abort, PartitionId, Savepoint, SchemaPriority, Txn};
 use shardline_value::{Context, Result, SqlError, Value, key};
 pub use size::Extent;
+pub use upgrades::Upgrades;
 pub use write::Change;
 
 use crate::catalog::{Database, Oid, Relation, Schema};
@@ -119,6 +121,8 @@ pub struct Run {
     /// Present in a script that runs on its session's node.
     backend: Option<Rc<Backend>>,
     needs_gateway: Cell<bool>,
+    /// See [`crate::job::Header::open_statement`].
+    open_statement: Cell<Option<u32>>,
     context: RefCell<Context>,
     assigned: RefCell<Assigned>,
     engine: SqlEngine,

@@ -7,7 +7,6 @@ use shardline_transaction::{Mode, PartitionId};
 use shardline_value::{Result, SqlState, Value, key};
 
 use super::access::{Access, Place, Spot, Verb};
-use super::escrow::Tried;
 use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe, nulls};
 use crate::access::Privilege;
 use crate::catalog::{Index, Relation, Table};
@@ -120,24 +119,35 @@ impl Run {
                 .map_or(Ok(true), |row| reader.read(key, row, sink))?
         } else {
             let Reader { frame, relation, scan, .. } = *reader;
-            let intent = if self.modes.read_only { Intent::Read } else { scan.intent };
-            if intent == Intent::WriteElsewhere
-                && !relation.escrowed.borrow().is_empty()
-                && !self.has_snapshot()
-            {
-                match Box::pin(self.read_in_escrow(frame, relation, scan, key)).await? {
-                    Tried::Done(row) => return Ok(reader.read(key, &row, sink)?),
-                    Tried::Absent => return Ok(true),
-                    Tried::Refused => {}
+            let row = match self.row_lock(relation, scan, true) {
+                Mode::KeyShare if relation.reads_counters(scan) => {
+                    Box::pin(self.read_pinning(frame, relation, scan, key)).await?
                 }
-            }
-            // The write that the lock is taken for may be one that the role has no right to.
-            let will_write = intent == Intent::Write && self.may(table.id, Privilege::AnyChange);
-            let mode = if will_write { Mode::Exclusive } else { scan.mode };
-            let row = self.txn.get(table.space, key, mode).await?;
+                mode => self.get(table.space, key, mode).await?,
+            };
             let row = self.visible_row(table.space, key, row);
             row.map_or(Ok(true), |row| reader.read(key, &row, sink))?
         })
+    }
+
+    /// The lock for one row of a scan. `KeyShare` must come with pins on the counters that it reads.
+    fn row_lock(&self, relation: &Relation, scan: &Scan, can_pin: bool) -> Mode {
+        // The write that the lock is taken for may be one that the role has no right to.
+        let may_write =
+            || !self.modes.read_only && self.may(relation.table.id, Privilege::AnyChange);
+        let is_worth_pinning = || {
+            let escrowed = relation.escrowed.borrow();
+            (self.open_statement.get().is_some() || !escrowed.is_empty())
+                && !escrowed.iter().any(|&column| scan.wanted[column])
+        };
+        match scan.intent {
+            _ if scan.mode != Mode::Shared || relation.table.is_reference() => scan.mode,
+            Intent::Write if may_write() => Mode::Exclusive,
+            Intent::Read if !relation.reads_counters(scan) || can_pin && is_worth_pinning() => {
+                Mode::KeyShare
+            }
+            Intent::Read | Intent::Share | Intent::Write => Mode::Shared,
+        }
     }
 
     async fn read_ranges(
@@ -185,6 +195,7 @@ impl Run {
         to: &[u8],
         mode: Mode,
     ) -> Flow<Tree> {
+        let mode = self.lock_mode(space, from, Some(to), mode);
         let to = Some(to).filter(|to| *to != [AFTER_ALL]);
         let mut tree = self.txn.scan(space, from, to, mode).await?;
         self.txn.rewind(&mut tree, space, from, to);
@@ -213,13 +224,15 @@ impl Run {
         ranges: Vec<KeyRange>,
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let (relation, mode) = (reader.relation, reader.scan.mode);
+        let (relation, mode) =
+            (reader.relation, self.row_lock(reader.relation, reader.scan, false));
         // The entries are only read, whatever becomes of their rows.
         let verb =
             |_: &[u8], to: Option<_>| to.map_or(Verb::Read(Mode::Shared), |to| Verb::Range { to });
         let keys = self.read_entries(&relation.table, index, ranges, verb).await?;
         // The lock on an entry keeps its row in being, so a row's key can be had without the row.
-        let is_key_enough = mode == Mode::Shared
+        let is_key_enough = mode.is_read()
+            && reader.scan.intent == Intent::Read
             && !relation.stored.iter().any(|&column| reader.scan.wanted[column]);
         let fetches =
             keys.iter().map(|key| Spot::of_key(self, relation, key).access(Verb::Read(mode)));

@@ -1,10 +1,12 @@
 //! Where a job comes in and its answer goes out.
 
 use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use rustc_hash::FxBuildHasher;
 use shardline_fiber::{guard_future, step};
 use shardline_store::Space;
 use shardline_transaction::{Abort, Halt, Txn};
@@ -37,6 +39,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         pid,
         backend: txn.here().is_none().then(|| engine.sessions()?.find(pid)).flatten(),
         needs_gateway: Cell::default(),
+        open_statement: Cell::new(header.open_statement),
         here: txn.here(),
         modes: header.modes,
         context: RefCell::new(header.context.into_owned()),
@@ -201,6 +204,8 @@ impl Run {
                     .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
                     .map(|()| outcome("COMMIT".into())),
                 Some(Step::Statement { key, shape, values }) => {
+                    self.open_statement
+                        .set((!is_whole).then(|| FxBuildHasher.hash_one(key) as u32));
                     let statement =
                         pin!(self.statement(key, shape, values.into_owned(), &mut size));
                     guard_future(statement)

@@ -57,7 +57,7 @@ impl Run {
     /// Only another write of the same statement can have, since no function is concerned.
     async fn has_changed(&self, space: Space, write: &Write, key: &[u8]) -> Flow<bool> {
         let mode = if write.escrow.is_some() { Mode::Escrow } else { Mode::Exclusive };
-        self.txn.get(space, key, mode).await?;
+        self.get(space, key, mode).await?;
         Ok(self.txn.overwritten(space, key).is_some())
     }
 
@@ -82,16 +82,16 @@ impl Run {
                 .await?
             {
                 // No trigger reads the columns that have changed.
-                Tried::Done(()) if write.triggers.queue_events() => {
+                Tried::Done if write.triggers.queue_events() => {
                     Box::pin(self.after_update(write, relation, &row, &row)).await?;
                     return Ok(sink(&row)?);
                 }
-                Tried::Done(()) => return Ok(sink(&row)?),
+                Tried::Done => return Ok(sink(&row)?),
                 Tried::Absent => return Ok(true),
                 Tried::Refused => {}
             }
         }
-        let Some(stored) = self.txn.get(space, bytes, Mode::Exclusive).await? else {
+        let Some(stored) = self.get(space, bytes, Mode::Exclusive).await? else {
             return Ok(true);
         };
         relation.decode(bytes, &stored, wanted, &mut row);

@@ -37,7 +37,7 @@ impl Run {
                     &mut both,
                 )
                 .await?;
-            if let Tried::Done(()) = tried {
+            if let Tried::Done = tried {
                 both.truncate(relation.width());
                 return Ok(Bulk(vec![[None, Some(both)]]));
             }

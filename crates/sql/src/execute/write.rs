@@ -205,7 +205,7 @@ impl Run {
         relation.append_row(&row, &mut bytes);
         check_size(bytes.len())?;
         let (key, stored) = bytes.split_at(key_length);
-        if self.txn.get(table.space, key, Mode::Exclusive).await?.is_some() {
+        if self.get(table.space, key, Mode::Exclusive).await?.is_some() {
             return Err(self.duplicate(&relation, &row, None).into());
         }
         self.txn.put(table.space, key, stored);

@@ -167,12 +167,9 @@ impl Explainer<'_> {
         let lock = match scan.mode {
             _ if table.is_reference() => "none, a reference table".into(),
             _ if scan.wait == Wait::Skip => "none, skipping locked rows".into(),
-            Mode::Shared => match scan.intent {
-                Intent::Read => format!("shared, on the {extent}"),
+            Mode::KeyShare | Mode::Shared => match scan.intent {
+                Intent::Read | Intent::Share => format!("shared, on the {extent}"),
                 Intent::Write => "exclusive, for the write that follows".into(),
-                Intent::WriteElsewhere => {
-                    "shared, or escrow if other columns are being added to".into()
-                }
             },
             Mode::Escrow | Mode::Exclusive => format!("exclusive, on the {extent}"),
         };

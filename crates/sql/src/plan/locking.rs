@@ -1,14 +1,13 @@
 //! Chooses each lock of a function with an eye to its other statements.
 //!
 //! Two transactions that both read a row and then write it deadlock, and one must start again. So a
-//! row that will need an exclusive lock gets it at once. The other way round, a function that only
-//! reads a hot row's steady columns need not hold up those that add to its counters.
+//! row that will need an exclusive lock gets it at once.
 //!
 //! Rows are matched by how their keys are written. A wrong match costs speed and nothing else.
 
 use shardline_transaction::Mode;
 
-use super::{Action, Expr, Intent, KeyPart, Operator, Plan, Scan};
+use super::{Action, Expr, Intent, KeyPart, Operator, Plan};
 use crate::catalog::{Oid, Schema};
 
 /// One statement's use of a row that it names by key.
@@ -73,14 +72,8 @@ pub fn fit_locks(schema: &Schema, plan: &mut Plan, touches: &[Touch]) {
     let clashes =
         touch.as_ref().is_some_and(|own| touches.iter().any(|other| own.clashes_with(other)));
     match &mut plan.operator {
-        Operator::Scan(scan) if touch.is_some() => fit_read(scan, clashes),
+        Operator::Scan(scan) if clashes && scan.mode == Mode::Shared => scan.intent = Intent::Write,
         Operator::Write(write) if clashes => write.escrow = None,
         _ => plan.inputs.iter_mut().for_each(|input| fit_locks(schema, input, touches)),
-    }
-}
-
-fn fit_read(scan: &mut Scan, clashes: bool) {
-    if scan.mode == Mode::Shared {
-        scan.intent = if clashes { Intent::Write } else { Intent::WriteElsewhere };
     }
 }

@@ -51,11 +51,12 @@ pub enum Wait {
 /// What else the transaction does, where that bears on how a shared read of one row is locked.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Intent {
+    /// It need not hold up additions to the columns that it does not read.
     Read,
+    /// It has asked to hold up every change, by `FOR SHARE`.
+    Share,
     /// It is going to write the row, so it locks it exclusively now.
     Write,
-    /// It has a record to save anyway, so it can afford to pin what it reads under an escrow lock.
-    WriteElsewhere,
 }
 
 impl Scan {

@@ -92,6 +92,7 @@ impl Operation {
             command: Default::default(),
             is_assumed: false,
             is_nowait: false,
+            open_statement: None,
         };
         job::encode(&(header, Job::Session(Box::new(self))))
     }

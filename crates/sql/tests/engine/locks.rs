@@ -98,9 +98,57 @@ fn a_function_reads_steady_columns_beside_additions() {
 }
 
 #[test]
+fn an_open_transaction_reads_other_columns_beside_additions_and_beside_readers() {
+    let whole = "SELECT * FROM pools WHERE id = 1";
+    for read in
+        ["SELECT fee, name FROM pools WHERE id = 1", "SELECT name FROM pools WHERE name = 'main'"]
+    {
+        for other in [CREDIT, whole, "SELECT sum(balance) FROM pools"] {
+            assert!(!waits(read, other) && !waits(other, read), "{read} and {other}");
+        }
+        let both = format!("{CREDIT}; {read}; {CREDIT}");
+        assert!(!waits(&both, &both));
+        assert!(waits(read, "UPDATE pools SET name = 'other' WHERE id = 1"));
+        assert!(waits(&format!("{read} FOR SHARE"), CREDIT));
+    }
+    assert!(waits(
+        "SELECT fee FROM pools WHERE id = 1",
+        "UPDATE pools SET fee = fee + 1 WHERE id = 1"
+    ));
+    assert!(waits(whole, CREDIT));
+}
+
+#[test]
+fn a_read_locks_exclusively_for_as_long_as_a_write_usually_follows() {
+    for read in ["id = 1", "name = 'main'"].map(|it| format!("SELECT fee FROM pools WHERE {it}")) {
+        let node = pools();
+        assert_eq!(node.run("CREATE ROLE auditor; GRANT SELECT ON pools TO auditor").error, None);
+        let open = |text: &str| {
+            let mut block = node.node.client().begin(None);
+            assert_eq!(node.wait(node.step(&mut block, text)).error, None);
+            block
+        };
+        let is_exclusive = |text: &str| {
+            let (_first, mut second) = (open(text), node.node.client().begin(None));
+            node.wait_at_most(A_WHILE, node.step(&mut second, "SELECT * FROM pools")).is_none()
+        };
+        assert!(!is_exclusive(&read));
+        for _ in 0..10 {
+            node.wait(node.step(&mut open(&read), "UPDATE pools SET fee = 4 WHERE id = 1"));
+        }
+        assert!(is_exclusive(&read));
+        assert!(!is_exclusive(&format!("SELECT set_config('role', 'auditor', true); {read}")));
+        (0..10).for_each(|_| drop(open(&read)));
+        assert!(!is_exclusive(&read));
+    }
+}
+
+#[test]
 fn a_foreign_key_holds_up_only_the_removal_of_its_parent() {
     let child = format!("{CREDIT}; INSERT INTO entries VALUES (1, 1, 5)");
     assert!(!waits(&child, &format!("{CREDIT}; INSERT INTO entries VALUES (2, 1, 5)")));
+    assert!(!waits("INSERT INTO entries VALUES (1, 1, 5)", CREDIT));
+    assert!(!waits("INSERT INTO entries VALUES (1, 1, 5)", "SELECT * FROM pools"));
     assert!(waits("INSERT INTO entries VALUES (1, 1, 5)", "DELETE FROM pools WHERE id = 1"));
 }
 

@@ -64,7 +64,7 @@ impl Shadow {
     }
 
     pub fn holds(&self, target: &Target, mode: Mode) -> bool {
-        let allows = |held: Mode| held == mode || held == Mode::Exclusive;
+        let allows = |held: Mode| held.join(mode) == held;
         self.locks.iter().any(|(held, how, _)| held.covers(target) && allows(how.access()))
     }
 
@@ -78,7 +78,8 @@ impl Shadow {
     ) -> Option<()> {
         let (row, deltas) = (self.rows.get(key.space(), key.bytes())?, self.writes.deltas(&key)?);
         let target = Target::Key(key.clone());
-        if self.holds(&target, Mode::Exclusive) {
+        let only_pins = claims.iter().all(|claim| claim.delta == 0);
+        if self.holds(&target, if only_pins { Mode::Shared } else { Mode::Exclusive }) {
             hold_alone(row, &deltas, claims, engine).then_some(())?;
         } else {
             let (.., admitted) = self.locks.iter_mut().find(|(held, ..)| *held == target)?;

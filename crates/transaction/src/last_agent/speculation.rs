@@ -39,7 +39,7 @@ pub(crate) struct Skipped {
 impl Skipped {
     /// Its claims were not made in the lock table, so an escrow lock would not cover them.
     pub fn lock_mode(&self) -> LockMode {
-        if self.mode == Mode::Shared { LockMode::Shared } else { LockMode::Exclusive }
+        if self.mode.is_read() { LockMode::Shared } else { LockMode::Exclusive }
     }
 }
 
@@ -82,8 +82,7 @@ impl Primary {
         let BranchState::Speculative(speculation) = &mut branch.state else { return Ok(false) };
         speculation.heat = speculation.heat.max(heat.unwrap_or(0));
         match speculation.skipped.iter_mut().find(|it| it.target == *target) {
-            Some(known) if known.mode != mode => known.mode = Mode::Exclusive,
-            Some(_) => {}
+            Some(known) => known.mode = known.mode.join(mode),
             None => {
                 speculation.skipped.push(Skipped {
                     target: target.clone(),

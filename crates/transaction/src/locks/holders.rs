@@ -1,4 +1,4 @@
-//! Those who hold one key, in the order that they were granted it.
+//! Those who hold one key, in the order that they were granted it, but with the key-sharers last.
 //!
 //! Nearly every key has one holder, which is kept inline. A hot row has a holder for each payment in
 //! flight, so thousands after a stall. Finding or dropping one must not walk the others, or the
@@ -8,9 +8,11 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use super::Request;
+use super::{LockMode, Request};
 use crate::Claim;
 use crate::ids::AttemptId;
+
+const FIRST_KEY_SHARE_PLACE: u64 = 1 << 62;
 
 pub(super) struct Holder {
     pub request: Request,
@@ -33,6 +35,10 @@ struct Others {
 impl Holder {
     fn attempt(&self) -> AttemptId {
         self.request.owner.attempt
+    }
+
+    fn is_key_sharer(&self) -> bool {
+        self.request.mode == LockMode::KeyShare
     }
 }
 
@@ -63,26 +69,43 @@ impl Holders {
         })
     }
 
-    pub fn push(&mut self, request: Request) {
-        let holder = Holder { request, claims: Vec::new() };
-        if self.first.is_none() {
-            self.first = Some(holder);
-            return;
-        }
-        let others = self.others.get_or_insert_default();
-        let place = others.by_place.last_key_value().map_or(0, |(last, _)| last + 1);
-        others.places.insert(holder.attempt(), place);
-        others.by_place.insert(place, holder);
+    /// Whether two of them hold more than a key-share lock.
+    pub fn has_two_sharers(&self) -> bool {
+        self.iter().nth(1).is_some_and(|second| !second.is_key_sharer())
     }
 
-    pub fn remove(&mut self, attempt: AttemptId) {
-        let was_first = self.first.take_if(|first| first.attempt() == attempt).is_some();
-        let Some(others) = &mut self.others else { return };
-        if !was_first {
-            others.places.remove(&attempt).and_then(|place| others.by_place.remove(&place));
-        } else if let Some((_, next)) = others.by_place.pop_first() {
+    /// Adds a holder or strengthens its lock. Returns whether it is new.
+    pub fn grant(&mut self, request: Request) -> bool {
+        let earlier = self.remove(request.owner.attempt);
+        let is_new = earlier.is_none();
+        let mut holder =
+            Holder { request, claims: earlier.map(|it| it.claims).unwrap_or_default() };
+        let Some(first) = &mut self.first else {
+            self.first = Some(holder);
+            return is_new;
+        };
+        if first.is_key_sharer() && !holder.is_key_sharer() {
+            std::mem::swap(first, &mut holder);
+        }
+        let others = self.others.get_or_insert_default();
+        let start = if holder.is_key_sharer() { FIRST_KEY_SHARE_PLACE } else { 0 };
+        let last = others.by_place.range(start..start + FIRST_KEY_SHARE_PLACE).next_back();
+        let place = last.map_or(start, |(last, _)| last + 1);
+        others.places.insert(holder.attempt(), place);
+        others.by_place.insert(place, holder);
+        is_new
+    }
+
+    pub fn remove(&mut self, attempt: AttemptId) -> Option<Holder> {
+        let first = self.first.take_if(|first| first.attempt() == attempt);
+        let Some(others) = &mut self.others else { return first };
+        if first.is_none() {
+            return others.by_place.remove(&others.places.remove(&attempt)?);
+        }
+        if let Some((_, next)) = others.by_place.pop_first() {
             others.places.remove(&next.attempt());
             self.first = Some(next);
         }
+        first
     }
 }

@@ -1,8 +1,8 @@
 //! The lock table of one partition: who holds each key or range, and who waits for it.
 //!
 //! Invariant: the granted requests that overlap are all shared, all escrow, all lent to one last
-//! agent, or one owner's. Keys need not exist to be locked, and a range covers the keys that might be
-//! put in it, so there are no phantoms.
+//! agent, or one owner's. Key-share requests may go with the first two. Keys need not exist to be
+//! locked, and a range covers the keys that might be put in it, so there are no phantoms.
 //!
 //! Waiters are served oldest first, so none starves, and each takes along those of its own mode, as in
 //! a phase-fair lock. But one that is stuck behind an idle holder
@@ -39,6 +39,7 @@ pub(crate) struct Owner {
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
 pub(crate) enum LockMode {
+    KeyShare,
     Shared,
     Escrow,
     /// Exclusive, but for other attempts with this borrower, which puts them in order itself.
@@ -109,6 +110,7 @@ pub(crate) enum Grant {
 impl From<Mode> for LockMode {
     fn from(mode: Mode) -> LockMode {
         match mode {
+            Mode::KeyShare => LockMode::KeyShare,
             Mode::Shared => LockMode::Shared,
             Mode::Escrow => LockMode::Escrow,
             Mode::Exclusive => LockMode::Exclusive,
@@ -118,17 +120,25 @@ impl From<Mode> for LockMode {
 
 impl LockMode {
     fn conflicts_with(self, other: LockMode) -> bool {
-        self != other || self == LockMode::Exclusive
+        self.join(other) == LockMode::Exclusive
     }
 
     /// The weakest mode that is at least both.
-    fn join(self, other: LockMode) -> LockMode {
-        if self == other { self } else { LockMode::Exclusive }
+    pub fn join(self, other: LockMode) -> LockMode {
+        use LockMode::*;
+        match (self, other) {
+            _ if self == other => self,
+            (KeyShare, stronger @ (Shared | Escrow)) | (stronger @ (Shared | Escrow), KeyShare) => {
+                stronger
+            }
+            _ => Exclusive,
+        }
     }
 
     /// What it allows its holder.
     pub fn access(self) -> Mode {
         match self {
+            LockMode::KeyShare => Mode::KeyShare,
             LockMode::Shared => Mode::Shared,
             LockMode::Escrow => Mode::Escrow,
             LockMode::Lent(_) | LockMode::Exclusive => Mode::Exclusive,
@@ -262,10 +272,9 @@ impl LockTable {
         match &target {
             Target::Key(key) => {
                 let holders = &mut self.keys.entry(key.clone()).or_default().holders;
-                if let Some(held) = holders.get_mut(request.owner.attempt) {
-                    return held.request.mode = request.mode;
+                if !holders.grant(request) {
+                    return;
                 }
-                holders.push(request);
             }
             Target::Range(_) => {
                 self.ranges.push(RangeLock { target: target.clone(), request, granted: true });
@@ -289,7 +298,7 @@ impl LockTable {
         target: &'a Target,
         request: &'a Request,
     ) -> impl Iterator<Item = AttemptId> + 'a {
-        // A key's holders all have one mode, and a hot row has hundreds.
+        // A key's holders have one mode, but for the key-sharers at the end. A hot row has hundreds.
         let of_keys = self.queues(target).flat_map(|(_, queue)| {
             queue.holders.requests().take_while(|held| held.mode.conflicts_with(request.mode))
         });

@@ -97,8 +97,8 @@ impl LockTable {
         let Entry::Occupied(mut entry) = self.keys.entry(key) else { return };
         let queue = entry.get_mut();
         queue.holders.remove(attempt);
-        // While two holders are left, whoever waited for the holders still does.
-        if queue.holders.count() < 2 {
+        // While two sharers are left, whoever waited for the holders still does.
+        if !queue.holders.has_two_sharers() {
             // Nobody passes an exclusive waiter but those who hold the key, or a range over it.
             let is_barrier = |it: &Request| it.mode == LockMode::Exclusive && !it.yields;
             let barrier = queue.waiters.iter().position(is_barrier);

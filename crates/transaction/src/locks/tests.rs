@@ -31,6 +31,7 @@ fn run(table: &mut LockTable, command: &str, out: &mut String) -> std::fmt::Resu
         ["acquire", who, what, mode] => {
             let range = what.split_once("..").map(|(from, to)| Target::range(key(from), key(to)));
             let mode = match mode {
+                "key-share" => LockMode::KeyShare,
                 "shared" => LockMode::Shared,
                 "escrow" => LockMode::Escrow,
                 _ => LockMode::Exclusive,
@@ -86,8 +87,13 @@ fn nobody_waits_behind_nobody() {
             let who = owner(&format!("t{}", dice.u64(..OWNERS)));
             let borrower =
                 Borrower { partition: PartitionId(0), term: EpochNumber(1), generation: 0 };
-            let modes =
-                [LockMode::Shared, LockMode::Escrow, LockMode::Lent(borrower), LockMode::Exclusive];
+            let modes = [
+                LockMode::KeyShare,
+                LockMode::Shared,
+                LockMode::Escrow,
+                LockMode::Lent(borrower),
+                LockMode::Exclusive,
+            ];
             let mode = dice.choice(modes).unwrap();
             let (from, to) = (dice.u8(..keys), dice.u8(1..=keys));
             let [from, to] = [from, from + to].map(|it| key(&it.to_string()));

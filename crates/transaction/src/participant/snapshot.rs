@@ -23,7 +23,7 @@ impl Branch {
     /// What its snapshot has of a space, if it has one. That can be neither written nor extended.
     pub fn snapshot_of(&self, space: Space, mode: Mode) -> Result<Option<Tree>, Abort> {
         let BranchState::Snapshot(trees) = &self.state else { return Ok(None) };
-        let found = trees.iter().find(|(it, _)| *it == space && mode == Mode::Shared);
+        let found = trees.iter().find(|(it, _)| *it == space && mode.is_read());
         found.map(|(_, tree)| Some(tree.clone())).ok_or(Abort::Canceled)
     }
 }

@@ -55,6 +55,11 @@ impl Txn {
         Txn { shared, attempt, here, leads, catalog, task, rerun, command, lock_timeout }
     }
 
+    /// Tells apart the attempts that a node's jobs belong to.
+    pub fn id(&self) -> u128 {
+        u128::from_be_bytes(self.attempt.key())
+    }
+
     /// The partition whose rows this job can reach directly. None in an interactive transaction.
     pub fn here(&self) -> Option<PartitionId> {
         self.here

@@ -33,8 +33,8 @@ impl Txn {
                 return primary.note_read(self.attempt, &key, is_range).map(|_| false);
             }
             let hot_rows = primary.branch(self.attempt).policy.hot_rows;
-            if mode == Mode::Escrow && hot_rows == HotRows::SpeculateWithoutEscrow {
-                mode = Mode::Exclusive;
+            if hot_rows == HotRows::SpeculateWithoutEscrow {
+                mode = mode.join(Mode::Shared);
             }
             match primary.request_lock(replication, self.attempt, target, mode.into())? {
                 true => Ok(true),
@@ -51,7 +51,7 @@ impl Txn {
     }
 
     /// Locks a key, present or not, and reads it with this transaction's own writes.
-    /// Under `Mode::Escrow` the counters in the row may be changing: rely on one only by a claim.
+    /// Under `Escrow` or `KeyShare` its counters may be changing: rely on one only by a claim.
     pub async fn get(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
         self.run_deferred_here().await?;
         let (snapshot, lone_read) =
@@ -79,7 +79,7 @@ impl Txn {
         to: Option<&[u8]>,
         mode: Mode,
     ) -> Result<Tree, Abort> {
-        assert_ne!(mode, Mode::Escrow, "claims are made on single keys");
+        assert!(matches!(mode, Mode::Shared | Mode::Exclusive), "claims are made on single keys");
         self.run_deferred_here().await?;
         let (from, to) = (Key::new(space, from), Key::end(space, to));
         if from >= to {
@@ -145,8 +145,8 @@ impl Txn {
         assert_ne!(is_locked, Ok(None), "a write needs its lock");
     }
 
-    /// Makes all the claims or none, on a row just read under `Mode::Escrow`. On false, `get` it
-    /// exclusively and go by its exact value.
+    /// Makes all the claims or none, on a row just read under `Escrow`, or under `KeyShare` if they
+    /// add nothing. On false, `get` it under a stronger lock and go by its exact value.
     pub fn claim(&self, space: Space, key: &[u8], claims: &[Claim]) -> bool {
         let (key, state) = (Key::new(space, key), &mut *self.shared.state());
         let (engine, command) = (state.engine.clone(), self.command());

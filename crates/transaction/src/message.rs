@@ -58,6 +58,10 @@ impl Message<'_> {
                 }
                 Outcome::Abort | Outcome::Commit { .. } => coordinator,
             },
+            Message::About(
+                ..,
+                ToCoordinator::Done(Done { report: Report::Speculative(it), .. }),
+            ) => &it.best.partition,
             Message::For(_, ToPrimary::Ask { participant, .. }) => participant,
             Message::For(_, ToPrimary::Decide(it)) => {
                 it.read_sets.iter().map(|(it, _)| it).fold(&it.coordinator, Ord::max)
@@ -170,11 +174,20 @@ pub(crate) enum Report {
     ReadSet(Bytes),
 }
 
+/// A possible last agent. The greatest is chosen.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub(crate) struct Candidate {
+    /// The rank of its hottest row.
+    pub heat: u8,
+    pub partition: PartitionId,
+}
+
 /// A speculative branch's offer to be its attempt's last agent.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub(crate) struct Registration {
-    /// The rank of its hottest row.
-    pub heat: u8,
+    /// For itself, and for the agent that its hot rows are on loan to, if that outranks it.
+    pub own: Candidate,
+    pub best: Candidate,
     pub borrower: Borrower,
     /// Tells it from a later branch that a duplicated message could make.
     pub nonce: u64,
@@ -368,6 +381,8 @@ pub(crate) enum Op {
     /// Pins these spaces, unlocks, and from then on reads what was pinned.
     Snapshot(Vec<Space>),
     LockSchema(SchemaPriority, Option<Duration>),
+    /// Makes a new branch speculative, so that it can be the last agent, unless the partition is busy.
+    Register,
     CloseCounter(u64),
     SetCatalog(Box<CatalogChange>),
 }
@@ -402,6 +417,7 @@ pub(crate) enum Finish {
     Lend {
         coordinator: PartitionId,
         borrower: Borrower,
+        heat: u8,
     },
 }
 

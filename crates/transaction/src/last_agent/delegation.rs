@@ -3,20 +3,19 @@
 //! The commit is a tree. Participants prepare for the coordinator, as always, and the coordinator
 //! prepares for the agent. So the agent, whose node is the busiest, deals with one partition only.
 
-use std::cmp::Reverse;
-
 use shardline_replication::{Barrier, PartitionId, Peer, Time};
 use shardline_store::Batch;
+use smallvec::SmallVec;
 
 use super::rerun::Finished;
 use crate::coordinator::attempt::{Phase, Verdict};
 use crate::coordinator::commit::{Decided, Ending};
 use crate::coordinator::decision::Decision;
 use crate::coordinator::replies::record_reply;
-use crate::locks::Target;
+use crate::locks::{Borrower, Target};
 use crate::message::{
-    Bytes, Delegation, FinalWrites, Finish, Message, Registration, RequestId, ToCoordinator,
-    ToPrimary,
+    Bytes, Candidate, Delegation, FinalWrites, Finish, Message, Op, Registration, RequestId,
+    ToCoordinator, ToPrimary,
 };
 use crate::participant::primary::Then;
 use crate::state::{Shared, State, tell};
@@ -24,14 +23,46 @@ use crate::timeouts::POLL;
 use crate::{Abort, Failure, Halt, Mode, Txn};
 
 impl Txn {
-    /// The speculative branch with the hottest row, among those that have said so.
-    fn last_agent(&self) -> Result<Option<(PartitionId, Registration)>, Abort> {
-        let own = self.with_primary(|primary, _| primary.registration(self.attempt))?;
+    /// Of the speculative branches that have said so.
+    fn registrations(&self) -> Result<SmallVec<[Registration; 2]>, Abort> {
+        let own = self.with_primary(|primary, node| primary.registration(node, self.attempt))?;
         self.with_attempt(|attempt, _| {
-            let others =
-                attempt.participants.iter().filter_map(|(&id, it)| Some((id, it.registration?)));
-            let all = others.chain(own.map(|own| (self.partition(), own)));
-            all.max_by_key(|(partition, registration)| (registration.heat, Reverse(*partition)))
+            attempt.participants.values().filter_map(|it| it.registration).chain(own).collect()
+        })
+    }
+
+    /// The best candidate that has the attempt registered, or can be got to.
+    async fn choose_agent(&self) -> Result<(Candidate, Registration), Abort> {
+        let mut registrations = self.registrations()?;
+        let best =
+            registrations.iter().map(|it| it.best).max().expect("some branch is speculative");
+        let is_best = |it: &&Registration| it.own.partition == best.partition;
+        if !registrations.iter().any(|it| is_best(&it))
+            && Box::pin(self.register_with(best.partition)).await?
+        {
+            registrations = self.registrations()?;
+        }
+        let followed = registrations.iter().find(is_best).map(|&it| (best, it));
+        let hottest = || registrations.iter().map(|&it| (it.own, it)).max_by_key(|it| it.0);
+        Ok(followed.or_else(hottest).expect("some branch is speculative"))
+    }
+
+    async fn register_with(&self, partition: PartitionId) -> Result<bool, Abort> {
+        let is_new = self.with_attempt(|attempt, replication| {
+            !attempt.participants.contains_key(&partition)
+                && !replication.may_have_lost_messages(partition)
+        })?;
+        if !is_new || partition == self.partition() {
+            return Ok(false);
+        }
+        _ = self.do_op(partition, Op::Register).await;
+        self.with_attempt(|attempt, replication| {
+            let is_registered = attempt.participants[&partition].registration.is_some();
+            if !is_registered {
+                attempt.participants.remove(&partition);
+                tell(replication, partition, ToPrimary::Abandon(self.attempt));
+            }
+            is_registered
         })
     }
 
@@ -51,11 +82,13 @@ impl Txn {
         let is_lender = self.with_branch(|branch| branch.is_speculative())?;
         // Its own fsync can overlap the others'. Should a hotter row turn up, it prepares again.
         let mut prepared = None;
-        if !is_lender && let Some((agent, _)) = self.last_agent()? {
+        if !is_lender && let Some(best) = self.registrations()?.iter().map(|it| it.own).max() {
+            let agent = best.partition;
             prepared = Some((agent, self.prepare_for_agent(agent, request, None).await?));
         }
         self.all_answered().await?;
-        let (agent, registration) = self.last_agent()?.expect("some branch is speculative");
+        let (Candidate { partition: agent, heat }, registration) = self.choose_agent().await?;
+        let borrower = registration.borrower;
         if prepared.is_some_and(|(chosen, _)| chosen != agent) {
             self.shared.state().replication.count("last_agent_replaced");
             // The first choice is to prepare for the coordinator. If the coordinator's log still said
@@ -65,7 +98,7 @@ impl Txn {
             prepared = Some((agent, barrier));
         }
         let has_lenders = self.with_attempt(|attempt, replication| {
-            let lend = Finish::Lend { coordinator: here, borrower: registration.borrower };
+            let lend = Finish::Lend { coordinator: here, borrower, heat };
             attempt.send_to(replication, lend, |id, it| it.registration.is_some() && id != agent);
             attempt.unanswered > 0
         })?;
@@ -73,7 +106,7 @@ impl Txn {
             _ if agent == here => None,
             Some((_, barrier)) => Some(barrier),
             None => Some(
-                self.prepare_for_agent(agent, request, is_lender.then_some(registration)).await?,
+                self.prepare_for_agent(agent, request, is_lender.then_some((borrower, heat))).await?,
             ),
         };
         self.all_answered().await?;
@@ -96,12 +129,12 @@ impl Txn {
         &self,
         agent: PartitionId,
         request: RequestId,
-        lend_to: Option<Registration>,
+        lend_to: Option<(Borrower, u8)>,
     ) -> Result<Barrier, Abort> {
         // After a failover, this keeps the request from running again while it is in doubt.
         self.lock(Target::Key(request.lock_key()), Mode::Exclusive, None).await?;
         let batch = match lend_to {
-            Some(registration) => self.lend(registration.borrower).await?,
+            Some((borrower, heat)) => self.lend(borrower, heat).await?,
             None => Batch::with_capacity(250),
         };
         // The outcome brings the writes, so the record needs only the locks.
@@ -222,7 +255,9 @@ impl State {
     ) -> Option<u64> {
         let (task, now) = (self.next_number(), self.now());
         let primary = self.primaries.get_mut(&partition)?;
-        let nonce = primary.registration(it.attempt).map(|registration| registration.nonce);
+        let nonce = primary
+            .registration(&self.replication, it.attempt)
+            .map(|registration| registration.nonce);
         if nonce != Some(it.registration.nonce) || primary.branch(it.attempt).task.is_some() {
             self.replication.count("registration_lost");
             self.on_ask(from.node, partition, it.attempt, it.coordinator);

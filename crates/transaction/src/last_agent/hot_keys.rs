@@ -8,6 +8,7 @@ use shardline_replication::{Replication, Time};
 
 use crate::Mode;
 use crate::ids::Key;
+use crate::message::Candidate;
 use crate::timeouts::HEAT_WINDOW;
 
 const MOST_KEYS: usize = 256;
@@ -27,6 +28,7 @@ struct Heat {
     /// Set while it is hot. It is coarse and seldom changes, so that the transactions on the same
     /// rows agree on their last agent.
     rank: Option<u8>,
+    borrower: Option<Candidate>,
 }
 
 fn rank(count: u32) -> u8 {
@@ -44,6 +46,19 @@ impl HotKeys {
                 heat.rank.get_or_insert(rank(heat.count));
             }
         }
+    }
+
+    pub fn note_loan(&mut self, key: &Key, borrower: Candidate) {
+        if let Some(heat) = self.keys.get_mut(key) {
+            // A far hotter agent has enough to do.
+            heat.borrower =
+                Some(borrower).filter(|it| Some(it.heat) <= heat.rank.map(|own| own + 1));
+        }
+    }
+
+    /// The last to borrow a key, if it is worth following.
+    pub fn borrower_of(&self, key: &Key) -> Option<Candidate> {
+        self.keys.get(key)?.borrower
     }
 
     pub fn count_divergence(&mut self, key: &Key) {

@@ -8,6 +8,10 @@
 //! it is at least as new as the voted copy, and is used instead. Each write gets the next version,
 //! and the lender keeps the highest, so outcomes may arrive in any order.
 //!
+//! A row that is on loan recommends its borrower to the next attempts, even to those that need no row
+//! there. So a busy group of rows that are used in pairs settles on one agent, instead of being lent
+//! to each in turn.
+//!
 //! An agent that forgets, by a failover or to save memory, is a new [`Borrower`]. Its attempts then
 //! wait for the old loans to end, like anybody else.
 
@@ -18,7 +22,7 @@ use shardline_store::{Batch, Rows};
 
 use crate::ids::{AttemptId, Key, LOANS, Row};
 use crate::locks::{Borrower, LockMode};
-use crate::message::{FinalWrites, encode};
+use crate::message::{Candidate, FinalWrites, encode};
 use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, Writes};
 use crate::{Abort, Txn};
@@ -121,7 +125,7 @@ impl Primary {
 impl Txn {
     /// Takes the locks that a speculative branch has skipped. Returns the start of its prepare
     /// record, which must be appended at once.
-    pub(crate) async fn lend(&self, borrower: Borrower) -> Result<Batch, Abort> {
+    pub(crate) async fn lend(&self, borrower: Borrower, heat: u8) -> Result<Batch, Abort> {
         let skipped = self.with_primary(|primary, _| primary.end_speculation(self.attempt))?;
         for read in &skipped {
             let mode = if read.is_hot { LockMode::Lent(borrower) } else { read.lock_mode() };
@@ -139,6 +143,7 @@ impl Txn {
             let lent: Vec<Key> = lent.map(|(target, _)| target.start().clone()).collect();
             let mut batch = Batch::with_capacity(250);
             for key in &lent {
+                primary.hot_keys.note_loan(key, Candidate { heat, partition: borrower.partition });
                 let new = Loan { id: self.attempt, version: 0, holders: 0 };
                 let loan = Loan::of(primary.rows(replication), key).unwrap_or(new);
                 replication.count(if loan.holders == 0 { "loan_begun" } else { "loan_shared" });

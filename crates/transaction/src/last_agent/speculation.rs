@@ -13,7 +13,7 @@ use super::loans::Loan;
 use super::{MOST_BYTES, MOST_LOCKS};
 use crate::ids::{AttemptId, Key};
 use crate::locks::{LockMode, Target};
-use crate::message::{Bytes, HotRows, Registration, encode};
+use crate::message::{Bytes, Candidate, HotRows, Registration, encode};
 use crate::participant::branch::BranchState;
 use crate::participant::primary::{HeldLock, Primary};
 use crate::{Abort, CatalogVersion, Mode, Txn};
@@ -25,6 +25,16 @@ pub(crate) struct Speculation {
     nonce: u64,
     /// The last record before its first such read.
     since: Lsn,
+}
+
+/// With more branches than this, a partition is the agent only of attempts that need its own rows.
+const BUSY: usize = 256;
+
+impl Speculation {
+    fn begin(replication: &mut Replication, since: Lsn) -> BranchState {
+        let (skipped, nonce) = (Vec::new(), replication.random());
+        BranchState::Speculative(Box::new(Speculation { skipped, heat: 0, nonce, since }))
+    }
 }
 
 #[derive(Clone)]
@@ -75,9 +85,7 @@ impl Primary {
             && self.locks.targets_of(attempt).len() < MOST_LOCKS / 2
         {
             replication.count("speculation");
-            let (skipped, nonce) = (Vec::new(), replication.random());
-            let speculation = Speculation { skipped, heat: 0, nonce, since: self.tip };
-            branch.state = BranchState::Speculative(Box::new(speculation));
+            branch.state = Speculation::begin(replication, self.tip);
         }
         let BranchState::Speculative(speculation) = &mut branch.state else { return Ok(false) };
         speculation.heat = speculation.heat.max(heat.unwrap_or(0));
@@ -101,9 +109,24 @@ impl Primary {
         Ok(true)
     }
 
-    pub fn registration(&self, attempt: AttemptId) -> Option<Registration> {
+    pub fn registration(
+        &self,
+        replication: &Replication,
+        attempt: AttemptId,
+    ) -> Option<Registration> {
         let BranchState::Speculative(it) = &self.branches.get(&attempt)?.state else { return None };
-        Some(Registration { heat: it.heat, borrower: self.borrower(), nonce: it.nonce })
+        let own = Candidate { heat: it.heat, partition: self.partition };
+        let keys = it.skipped.iter().filter(|it| it.is_hot).map(|it| it.target.start());
+        let lent = keys.filter(|key| Loan::of(self.rows(replication), key).is_some());
+        let best = lent.filter_map(|key| self.hot_keys.borrower_of(key)).fold(own, Ord::max);
+        Some(Registration { own, best, borrower: self.borrower(), nonce: it.nonce })
+    }
+
+    pub fn register(&mut self, replication: &mut Replication, attempt: AttemptId) {
+        if self.branches.len() < BUSY && matches!(self.branch(attempt).state, BranchState::Active) {
+            replication.count("borrower_followed");
+            self.branch(attempt).state = Speculation::begin(replication, self.tip);
+        }
     }
 
     /// Makes a branch an ordinary one, which has yet to take the locks that are returned.

@@ -155,7 +155,9 @@ impl Txn {
             {
                 primary.read_set(replication, self.attempt).map_or(Report::Nothing, Report::ReadSet)
             }
-            _ => primary.registration(self.attempt).map_or(Report::Nothing, Report::Speculative),
+            _ => primary
+                .registration(replication, self.attempt)
+                .map_or(Report::Nothing, Report::Speculative),
         });
         let is_over = finish == Finish::Release || result.as_ref().is_err_and(Halt::ends_branch);
         let done = Done {
@@ -224,6 +226,9 @@ impl Txn {
             Op::LockSchema(priority, timeout) => {
                 Box::pin(self.lock_schema(priority, timeout)).await?
             }
+            Op::Register => {
+                self.with_primary(|primary, node| primary.register(node, self.attempt))?
+            }
             Op::CloseCounter(counter) => {
                 return Ok(Box::pin(self.close_counter_here(counter)).await?);
             }
@@ -252,8 +257,8 @@ impl Txn {
                 }
                 self.prepare(coordinator, Batch::with_capacity(250))?
             }
-            Finish::Lend { coordinator, borrower } => {
-                let batch = Box::pin(self.lend(borrower)).await?;
+            Finish::Lend { coordinator, borrower, heat } => {
+                let batch = Box::pin(self.lend(borrower, heat)).await?;
                 self.prepare(coordinator, batch)?
             }
         };

@@ -23,6 +23,7 @@ const RARE_PATHS: &[&str] = &[
     "aggregator_abandoned",
     "blocking_attempt_restarted",
     "borrowed_rows_forgotten",
+    "borrower_followed",
     "catalog_fetched",
     "catalog_repaired",
     "caught_up_from_log",

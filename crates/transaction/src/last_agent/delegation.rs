@@ -25,7 +25,7 @@ use crate::{Abort, Failure, Halt, Mode, Txn};
 impl Txn {
     /// Of the speculative branches that have said so.
     fn registrations(&self) -> Result<SmallVec<[Registration; 2]>, Abort> {
-        let own = self.with_primary(|primary, node| primary.registration(node, self.attempt))?;
+        let own = self.with_primary(|primary, _| primary.registration(self.attempt))?;
         self.with_attempt(|attempt, _| {
             attempt.participants.values().filter_map(|it| it.registration).chain(own).collect()
         })
@@ -106,7 +106,8 @@ impl Txn {
             _ if agent == here => None,
             Some((_, barrier)) => Some(barrier),
             None => Some(
-                self.prepare_for_agent(agent, request, is_lender.then_some((borrower, heat))).await?,
+                self.prepare_for_agent(agent, request, is_lender.then_some((borrower, heat)))
+                    .await?,
             ),
         };
         self.all_answered().await?;
@@ -255,9 +256,7 @@ impl State {
     ) -> Option<u64> {
         let (task, now) = (self.next_number(), self.now());
         let primary = self.primaries.get_mut(&partition)?;
-        let nonce = primary
-            .registration(&self.replication, it.attempt)
-            .map(|registration| registration.nonce);
+        let nonce = primary.registration(it.attempt).map(|registration| registration.nonce);
         if nonce != Some(it.registration.nonce) || primary.branch(it.attempt).task.is_some() {
             self.replication.count("registration_lost");
             self.on_ask(from.node, partition, it.attempt, it.coordinator);

@@ -28,11 +28,18 @@ struct Heat {
     /// Set while it is hot. It is coarse and seldom changes, so that the transactions on the same
     /// rows agree on their last agent.
     rank: Option<u8>,
-    borrower: Option<Candidate>,
+    /// The best agent that it has been lent to in this window, and in the last.
+    borrowers: [Option<Candidate>; 2],
 }
 
 fn rank(count: u32) -> u8 {
     (count.max(1).ilog2() / 3) as u8
+}
+
+impl Heat {
+    fn usable_rank(&self) -> Option<u8> {
+        self.rank.filter(|_| self.divergences * WRITES_PER_DIVERGENCE <= self.count)
+    }
 }
 
 impl HotKeys {
@@ -51,14 +58,18 @@ impl HotKeys {
     pub fn note_loan(&mut self, key: &Key, borrower: Candidate) {
         if let Some(heat) = self.keys.get_mut(key) {
             // A far hotter agent has enough to do.
-            heat.borrower =
-                Some(borrower).filter(|it| Some(it.heat) <= heat.rank.map(|own| own + 1));
+            let is_alike = Some(borrower.heat) <= heat.rank.map(|own| own + 1);
+            heat.borrowers[0] = heat.borrowers[0].max(is_alike.then_some(borrower));
         }
     }
 
-    /// The last to borrow a key, if it is worth following.
+    /// The best to have borrowed a key lately, if it is worth following.
     pub fn borrower_of(&self, key: &Key) -> Option<Candidate> {
-        self.keys.get(key)?.borrower
+        self.keys.get(key)?.borrowers.into_iter().max()?
+    }
+
+    pub fn is_hot(&self, key: &Key) -> bool {
+        self.keys.get(key).and_then(Heat::usable_rank).is_some()
     }
 
     pub fn count_divergence(&mut self, key: &Key) {
@@ -76,7 +87,7 @@ impl HotKeys {
         let heat = self.keys.get_mut(key).filter(|heat| heat.rank.is_some())?;
         heat.count += u32::from(mode == Mode::Exclusive);
         heat.rank = heat.rank.max(Some(rank(heat.count)));
-        heat.rank.filter(|_| heat.divergences * WRITES_PER_DIVERGENCE <= heat.count)
+        heat.usable_rank()
     }
 
     fn decay(&mut self, node: &Replication) {
@@ -88,6 +99,7 @@ impl HotKeys {
         self.keys.retain(|_, heat| {
             let stays = 2 * (heat.count >> (windows - 1).min(31)) >= node.config().hot_conflicts;
             heat.rank = heat.rank.filter(|_| stays).map(|_| rank(heat.count));
+            heat.borrowers = [None, heat.borrowers[0].filter(|_| windows == 1)];
             heat.count >>= windows.min(31);
             heat.divergences >>= windows.min(31);
             heat.count > 0 || heat.rank.is_some()

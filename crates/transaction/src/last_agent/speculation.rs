@@ -64,6 +64,21 @@ pub(crate) struct ReadSet<T> {
 }
 
 impl Primary {
+    fn may_speculate(&self, attempt: AttemptId, key: &Key) -> bool {
+        let branch = &self.branches[&attempt];
+        matches!(branch.state, BranchState::Active)
+            && branch.policy.hot_rows != HotRows::Lock
+            && !self.locks.is_exclusive(attempt, key)
+            && self.locks.targets_of(attempt).len() < MOST_LOCKS / 2
+    }
+
+    /// Whether a waiter's row has turned hot since it queued. Such a queue would take a round trip
+    /// for each waiter to drain.
+    pub fn had_better_speculate(&self, attempt: AttemptId) -> bool {
+        matches!(self.locks.wanted_by(attempt), Some((Target::Key(key), _))
+            if self.hot_keys.is_hot(key) && self.may_speculate(attempt, key))
+    }
+
     /// Returns whether a branch is to go without a lock, and if so remembers that.
     pub fn speculates(
         &mut self,
@@ -77,13 +92,9 @@ impl Primary {
             Target::Key(key) => self.hot_keys.visit(key, mode, replication),
             Target::Range(_) => None,
         };
+        let begins = heat.is_some() && self.may_speculate(attempt, target.start());
         let branch = self.branches.get_mut(&attempt).expect("the branch was just seen");
-        if heat.is_some()
-            && matches!(branch.state, BranchState::Active)
-            && branch.policy.hot_rows != HotRows::Lock
-            && !self.locks.is_exclusive(attempt, target.start())
-            && self.locks.targets_of(attempt).len() < MOST_LOCKS / 2
-        {
+        if begins {
             replication.count("speculation");
             branch.state = Speculation::begin(replication, self.tip);
         }
@@ -109,16 +120,12 @@ impl Primary {
         Ok(true)
     }
 
-    pub fn registration(
-        &self,
-        replication: &Replication,
-        attempt: AttemptId,
-    ) -> Option<Registration> {
+    pub fn registration(&self, attempt: AttemptId) -> Option<Registration> {
         let BranchState::Speculative(it) = &self.branches.get(&attempt)?.state else { return None };
         let own = Candidate { heat: it.heat, partition: self.partition };
         let keys = it.skipped.iter().filter(|it| it.is_hot).map(|it| it.target.start());
-        let lent = keys.filter(|key| Loan::of(self.rows(replication), key).is_some());
-        let best = lent.filter_map(|key| self.hot_keys.borrower_of(key)).fold(own, Ord::max);
+        let busy = keys.filter(|key| self.locks.is_in_use(key));
+        let best = busy.filter_map(|key| self.hot_keys.borrower_of(key)).fold(own, Ord::max);
         Some(Registration { own, best, borrower: self.borrower(), nonce: it.nonce })
     }
 

@@ -374,6 +374,10 @@ impl LockTable {
         holders.take_while(move |held| held.mode == mode).map(|held| held.owner.attempt)
     }
 
+    pub fn is_in_use(&self, key: &Key) -> bool {
+        self.keys.contains_key(key)
+    }
+
     pub fn writer_of(&self, key: &Key) -> Option<AttemptId> {
         self.holders(key, LockMode::Exclusive).next()
     }

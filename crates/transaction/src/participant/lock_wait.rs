@@ -120,7 +120,7 @@ impl Txn {
     ) -> Result<(), Abort> {
         let mode = mode.into();
         if self.with_primary(|it, node| it.request_lock(node, self.attempt, target, mode))?? {
-            Box::pin(self.wait_for_lock(timeout)).await?;
+            Box::pin(self.wait_for_lock(timeout, |_, _| false)).await?;
         }
         Ok(())
     }
@@ -165,8 +165,13 @@ impl Txn {
         self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))
     }
 
-    /// Waits for the lock that this branch has just been queued for.
-    pub(crate) async fn wait_for_lock(&self, timeout: Option<Duration>) -> Result<(), Abort> {
+    /// Waits for the lock that this branch has just been queued for. Returns false if it leaves the
+    /// queue instead.
+    pub(crate) async fn wait_for_lock(
+        &self,
+        timeout: Option<Duration>,
+        leaves: fn(&Primary, AttemptId) -> bool,
+    ) -> Result<bool, Abort> {
         let deadline = self.begin_wait(timeout)?;
         let mut round = 0u8;
         let result = loop {
@@ -178,7 +183,10 @@ impl Txn {
             let review_at = self.with_primary(|primary, _| primary.blocks_until(self.attempt))?;
             let pause = (TICK * (1 << round.min(6))).min(review_at - now);
             if let Some(result) = self.wait_ends_within(pause.min(deadline - now)).await {
-                break result;
+                break result.map(|()| true);
+            }
+            if self.with_primary(|primary, _| leaves(primary, self.attempt))? {
+                break Ok(false);
             }
             self.with_primary(|primary, node| {
                 primary.preempt_degraded(node, self.attempt);

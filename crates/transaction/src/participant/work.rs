@@ -155,9 +155,7 @@ impl Txn {
             {
                 primary.read_set(replication, self.attempt).map_or(Report::Nothing, Report::ReadSet)
             }
-            _ => primary
-                .registration(replication, self.attempt)
-                .map_or(Report::Nothing, Report::Speculative),
+            _ => primary.registration(self.attempt).map_or(Report::Nothing, Report::Speculative),
         });
         let is_over = finish == Finish::Release || result.as_ref().is_err_and(Halt::ends_branch);
         let done = Done {

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use shardline_replication::Replication;
 use shardline_store::{Space, Tree};
 
 use crate::ids::{Key, Row};
 use crate::locks::Target;
 use crate::message::HotRows;
 use crate::participant::lone_read::LoneRead;
+use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, hold_alone};
 use crate::{Abort, Claim, Mode, Txn};
 
@@ -28,24 +30,23 @@ impl Txn {
             Box::pin(self.require_free(&target, mode)).await?;
         }
         let (key, is_range) = (target.start().clone(), matches!(target, Target::Range(_)));
-        let must_wait = self.with_primary(|primary, replication| {
-            if primary.speculates(replication, self.attempt, &target, mode, timeout)? {
-                return primary.note_read(self.attempt, &key, is_range).map(|_| false);
+        let mut must_wait = |primary: &mut Primary, replication: &mut Replication| {
+            if !primary.speculates(replication, self.attempt, &target, mode, timeout)? {
+                let hot_rows = primary.branch(self.attempt).policy.hot_rows;
+                if hot_rows == HotRows::SpeculateWithoutEscrow {
+                    mode = mode.join(Mode::Shared);
+                }
+                if primary.request_lock(replication, self.attempt, target.clone(), mode.into())? {
+                    return Ok(true);
+                }
             }
-            let hot_rows = primary.branch(self.attempt).policy.hot_rows;
-            if hot_rows == HotRows::SpeculateWithoutEscrow {
-                mode = mode.join(Mode::Shared);
+            primary.note_read(self.attempt, &key, is_range).map(|_| false)
+        };
+        while self.with_primary(&mut must_wait)?? {
+            if Box::pin(self.wait_for_lock(timeout, Primary::had_better_speculate)).await? {
+                return self
+                    .with_primary(|it, _| it.note_read(self.attempt, &key, is_range).map(drop))?;
             }
-            match primary.request_lock(replication, self.attempt, target, mode.into())? {
-                true => Ok(true),
-                false => primary.note_read(self.attempt, &key, is_range).map(|_| false),
-            }
-        })??;
-        if must_wait {
-            Box::pin(self.wait_for_lock(timeout)).await?;
-            self.with_primary(|primary, _| {
-                primary.note_read(self.attempt, &key, is_range).map(drop)
-            })??;
         }
         Ok(())
     }

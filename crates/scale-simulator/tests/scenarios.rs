@@ -1,0 +1,19 @@
+//! Trouble on the network may cost only so much. `shardline-scale-simulator scenario NAME` shows why
+//! one fails.
+
+use shardline_scale_simulator::Scenario;
+
+fn assert_within_limits(scenario: Scenario) {
+    let (_, missed) = scenario.run(0).unwrap();
+    assert!(missed.is_empty(), "{missed:#?}");
+}
+
+#[test]
+fn no_row_collapses_on_a_slow_network_and_latency_recovers() {
+    assert_within_limits(Scenario::SlowNetwork);
+}
+
+#[test]
+fn a_machine_that_loses_packets_costs_two_seconds_at_most() {
+    assert_within_limits(Scenario::PacketLoss);
+}

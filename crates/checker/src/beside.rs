@@ -1,5 +1,5 @@
 //! The clients of the [`editions`](crate::editions), the [`deliveries`], the [`families`], the
-//! [`transfers`] and the sequences.
+//! [`transfers`], the [`ledger`], the [`bystanders`], the [`migrations`] and a few counters.
 //!
 //! A reader keeps to one node and one subject. So when its node is cut off, a reader whose row lives
 //! there is not stuck behind a request for some other row, and goes on asking. A writer moves to the
@@ -13,11 +13,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
+use crate::bystanders::{self, Hold};
 use crate::client::{self, Interruption};
 use crate::deliveries::{self, Delivery};
 use crate::editions::{Beside, CLERK, SCHEMA, Subject, VISITOR};
 use crate::families::{self, DEEDS_A_FAMILY, Deed};
 use crate::history::{Act, Aside, Line, Outcome, now};
+use crate::ledger::{self, MOST_PAYMENTS, Payment, Posting, Way};
+use crate::migrations::{self, Rule};
 use crate::record::{Recorder, TIMEOUT};
 use crate::transfers::{self, JARS, Transfer};
 use crate::wire::{Connection, Failure};
@@ -30,12 +33,22 @@ const BETWEEN_CANCELS_MS: Range<u64> = 0..40;
 const BETWEEN_TRESPASSES_MS: Range<u64> = 0..300;
 const BETWEEN_TRANSFERS_MS: Range<u64> = 0..40;
 const TRANSFERRERS_A_NODE: usize = 6;
+const BETWEEN_POSTINGS_MS: Range<u64> = 0..10;
+const POSTERS_A_NODE: usize = 6;
+const BETWEEN_INSPECTIONS_MS: Range<u64> = 0..40;
+const BETWEEN_TURNS_MS: Range<u64> = 0..100;
+const BETWEEN_RACES_MS: Range<u64> = 0..200;
 const WITHIN_REPORTS_MS: Range<u64> = 0..500;
 /// The families' clients all send on the same beat, so that they race.
 const BEAT_MICROS: u64 = 40_000;
 /// How far back a count of deliveries looks, and a visitor's memory of passwords.
 const RECENT_DELIVERIES: i64 = 300;
 const RECENT_PASSWORDS: i64 = 6;
+
+const TURNSTILE: [&str; 2] = [
+    "CREATE TABLE turnstile (id bigint PRIMARY KEY, turn bigint NOT NULL)",
+    "INSERT INTO turnstile VALUES (0, 0)",
+];
 
 /// How far the work has come, so that clients can aim at the latest of it.
 #[derive(Default)]
@@ -46,6 +59,9 @@ pub(crate) struct Progress {
     transfers: AtomicI64,
     /// Transfers of unknown outcome, for any client to send again.
     doubtful: Mutex<Vec<Transfer>>,
+    postings: AtomicI64,
+    payments: AtomicI64,
+    doubtful_postings: Mutex<Vec<Posting>>,
 }
 
 impl Progress {
@@ -58,6 +74,29 @@ impl Progress {
             })
         });
         Act::Transfer { transfer, interruption: (fastrand::u32(..12) == 0).then(Interruption::any) }
+    }
+
+    /// One payment in forty repeats a request so recent that it may still be in flight.
+    fn next_posting(&self) -> Act {
+        let payment = || {
+            Payment::of(match fastrand::u32(..40) {
+                0 => self.payments.load(Relaxed) - fastrand::i64(1..30),
+                _ => self.payments.fetch_add(1, Relaxed),
+            })
+        };
+        let count = if fastrand::u32(..4) == 0 { fastrand::usize(2..=MOST_PAYMENTS) } else { 1 };
+        let payments = match self.doubtful_postings.lock().unwrap().pop() {
+            Some(doubtful) => doubtful.payments,
+            None => std::array::from_fn(|i| (i < count).then(payment)),
+        };
+        let way = match fastrand::u32(..100) {
+            0 => Way::Block,
+            1..20 => Way::Message,
+            _ => Way::Pipeline,
+        };
+        let interruption = (fastrand::u32(..25) == 0).then(Interruption::any);
+        let id = self.postings.fetch_add(1, Relaxed) + 1;
+        Act::Post(Posting { id, payments, way, interruption })
     }
 }
 
@@ -105,12 +144,18 @@ impl Recorder {
             shared.chain(families::SCHEMA.iter().filter(|_| self.has(Beside::Constraints)));
         let deliveries = deliveries::schema().into_iter().filter(|_| self.delivers());
         let jars = transfers::schema().into_iter().filter(|_| self.has(Beside::Transfers));
+        let ledger = ledger::schema().into_iter().filter(|_| self.has(Beside::Ledger));
+        let shared = shared
+            .chain(bystanders::SCHEMA.iter().filter(|_| self.has(Beside::Bystanders)))
+            .chain(migrations::SCHEMA.iter().filter(|_| self.has(Beside::Migrations)))
+            .chain(TURNSTILE.iter().filter(|_| self.has(Beside::AdvisoryLocks)));
         let set_up = self
             .subjects()
             .flat_map(Subject::set_up)
             .chain(sequences)
             .chain(deliveries)
-            .chain(jars);
+            .chain(jars)
+            .chain(ledger);
         for sql in shared.map(|sql| sql.to_string()).chain(set_up) {
             connection.query(&sql).with_context(|| format!("the set-up failed at: {sql}"))?;
         }
@@ -126,6 +171,13 @@ impl Recorder {
             let mut clients = Vec::new();
             for (first_node, subject) in self.subjects().enumerate() {
                 clients.push(scope.spawn(move || self.writer(subject, first_node)));
+            }
+            if self.has(Beside::Bystanders) {
+                clients.push(scope.spawn(|| self.roam(|number| Act::Hold(Hold::nth(number)))));
+            }
+            if self.has(Beside::Migrations) {
+                let race = |number| Act::Race { number, rule: Rule::any() };
+                clients.push(scope.spawn(move || self.roam(race)));
             }
             for node in 0..self.nodes.len() {
                 for task in self.tasks() {
@@ -187,6 +239,19 @@ impl Recorder {
             let weigh = || Act::Weigh { jar: fastrand::bool().then(|| fastrand::i64(0..JARS)) };
             tasks.push(Task::new(BETWEEN_READS_MS, weigh));
         }
+        if self.has(Beside::Ledger) {
+            let Progress { postings, payments, .. } = &self.progress;
+            let poster = |_| Task::new(BETWEEN_POSTINGS_MS, || self.progress.next_posting());
+            tasks.extend((0..POSTERS_A_NODE).map(poster));
+            let inspect = || Act::Inspect {
+                account: ledger::hot_account(payments.load(Relaxed), fastrand::i64(..)),
+                first: (postings.load(Relaxed) - fastrand::i64(0..30)).max(1),
+            };
+            tasks.push(Task::new(BETWEEN_INSPECTIONS_MS, inspect));
+        }
+        if self.has(Beside::AdvisoryLocks) {
+            tasks.push(Task::new(BETWEEN_TURNS_MS, || Act::TakeTurn));
+        }
         tasks
     }
 
@@ -200,7 +265,8 @@ impl Recorder {
         let jars = [Act::Weigh { jar: None }, Act::Audit]
             .into_iter()
             .filter(|_| self.has(Beside::Transfers));
-        for act in subjects.chain(deliveries).chain(families).chain(jars) {
+        let ledger = self.has(Beside::Ledger).then_some(Act::AuditLedger);
+        for act in subjects.chain(deliveries).chain(families).chain(jars).chain(ledger) {
             let outcome = self.send(connection, node, act)?;
             ensure!(outcome == Outcome::Acknowledged, "{act:?}: {outcome:?}");
         }
@@ -230,6 +296,23 @@ impl Recorder {
         Ok(())
     }
 
+    /// Does numbered acts one at a time, each through any node.
+    fn roam(&self, act: impl Fn(i64) -> Act) -> Result<()> {
+        for number in (0..).take_while(|_| !self.is_stopping()) {
+            if let Ok((node, mut connection)) = self.connect_anywhere() {
+                self.send(&mut connection, node, act(number))?;
+            }
+            sleep(Duration::from_millis(fastrand::u64(BETWEEN_RACES_MS)));
+        }
+        Ok(())
+    }
+
+    fn connect_anywhere(&self) -> Result<(usize, Connection), Failure> {
+        let open = |node: usize| Ok((node, Connection::open(&self.nodes[node], TIMEOUT)?));
+        let any = || open(fastrand::usize(..self.nodes.len()));
+        (0..self.nodes.len()).fold(any(), |opened, _| opened.or_else(|_| any()))
+    }
+
     fn repeat(&self, node: usize, Task { is_clerk, pause_ms, act }: Task) -> Result<()> {
         while !self.is_stopping() {
             let opened = match is_clerk {
@@ -249,6 +332,7 @@ impl Recorder {
     }
 
     fn send(&self, connection: &mut Connection, node: usize, act: Act) -> Result<Outcome> {
+        let connect = || self.connect_anywhere().map(|(_, connection)| connection);
         let start = now();
         let result = match act {
             Act::Publish { subject, edition } if subject.is_sent_in_steps(edition) => {
@@ -289,6 +373,18 @@ impl Recorder {
             }
             Act::Weigh { jar } => client::message(connection, &transfers::weigh_sql(jar)),
             Act::Audit => client::message(connection, transfers::ENTRIES),
+            Act::Post(posting) => posting.send(connection).inspect_err(|outcome| {
+                if matches!(outcome, Outcome::Unknown { .. }) {
+                    self.progress.doubtful_postings.lock().unwrap().push(posting);
+                }
+            }),
+            Act::Inspect { account, first } => {
+                client::message(connection, &ledger::inspect_sql(account, first))
+            }
+            Act::AuditLedger => client::message(connection, &ledger::audit_sql()),
+            Act::Hold(hold) => hold.send(connection, connect),
+            Act::Race { number, rule } => rule.race(number, connection, connect),
+            Act::TakeTurn => take_turn(connection),
             Act::Draw { sequence } => {
                 client::message(connection, &format!("SELECT nextval('tickets_{sequence}')"))
             }
@@ -308,6 +404,21 @@ impl Recorder {
         }))?;
         Ok(outcome)
     }
+}
+
+/// The pause lets a fault fall between the read and the write.
+fn take_turn(connection: &mut Connection) -> Result<String, Outcome> {
+    let mut turn = || {
+        client::message(connection, "SELECT pg_advisory_lock(1)")?;
+        let next = client::message(connection, "SELECT turn + 1 FROM turnstile WHERE id = 0")?;
+        sleep(Duration::from_millis(fastrand::u64(BETWEEN_TURNS_MS)));
+        client::message(connection, &format!("UPDATE turnstile SET turn = {next} WHERE id = 0"))?;
+        Ok(next)
+    };
+    let result = turn();
+    // A lock that this fails to free is freed after the next turn, or with the connection.
+    drop(connection.query("SELECT pg_advisory_unlock_all()"));
+    result
 }
 
 /// Asks each statement of a question in one snapshot, with time for changes in between.

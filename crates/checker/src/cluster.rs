@@ -1,18 +1,22 @@
 //! A local cluster, handled as an operator would: by `shardline cluster`, signals and files.
 
-use std::fs;
+use std::fs::{self, OpenOptions};
+use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process};
 
 const SETTLING_SECONDS: &str = "90";
 pub const PEER_OFFSET: u16 = 2000;
+pub const HTTP_OFFSET: u16 = 4000;
 /// How far a node's SQL, peer and HTTP ports lie above its SQL port.
-pub const PORT_OFFSETS: [u16; 3] = [0, PEER_OFFSET, 4000];
+pub const PORT_OFFSETS: [u16; 3] = [0, PEER_OFFSET, HTTP_OFFSET];
 
 pub fn pid_of(directory: &Path, node: usize) -> Option<i32> {
     fs::read_to_string(directory.join(format!("node-{node}/pid"))).ok()?.trim().parse().ok()
@@ -22,6 +26,27 @@ pub fn copy_directory(from: &Path, to: &Path) -> Result<()> {
     let status = Command::new("cp").arg("-a").arg(from).arg(to).status()?;
     ensure!(status.success(), "cannot copy {}", from.display());
     Ok(())
+}
+
+/// A base port from which this many nodes find their three ports free, below the ephemeral range.
+pub fn free_ports(nodes: u16) -> Result<u16> {
+    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    std::iter::repeat_with(|| fastrand::u16(20_000..27_000))
+        .take(100)
+        .find(|base| {
+            (0..nodes).all(|i| PORT_OFFSETS.iter().all(|offset| is_free(base + i + offset)))
+        })
+        .context("no free ports")
+}
+
+fn files_under(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_dir() { files.extend(files_under(&path)?) } else { files.push(path) }
+    }
+    files.sort();
+    Ok(files)
 }
 
 pub struct Cluster {
@@ -56,7 +81,11 @@ impl Cluster {
 
     /// Returns once redundancy is whole again.
     pub fn wait(&self) -> Result<()> {
-        self.command(&["wait", "--timeout", SETTLING_SECONDS])
+        self.wait_for(SETTLING_SECONDS)
+    }
+
+    pub fn wait_for(&self, seconds: &str) -> Result<()> {
+        self.command(&["wait", "--timeout", seconds])
     }
 
     pub fn restart(&self, node: usize) -> Result<()> {
@@ -124,6 +153,32 @@ impl Cluster {
         self.signal(node, Signal::STOP)?;
         let copied = copy_directory(&self.disk(node), to);
         self.signal(node, Signal::CONT).and(copied)
+    }
+
+    pub fn replace_disk(&self, node: usize, with: &Path) -> Result<()> {
+        fs::remove_dir_all(self.disk(node))?;
+        Ok(fs::rename(with, self.disk(node))?)
+    }
+
+    pub fn empty_disk(&self, node: usize) -> Result<()> {
+        fs::remove_dir_all(self.disk(node))?;
+        Ok(fs::create_dir(self.disk(node))?)
+    }
+
+    /// Flips a bit in the written part of about half the files. Zeroes at the end are only spare room.
+    pub fn flip_bits(&self, node: usize, rng: &mut Rng) -> Result<()> {
+        let mut files = files_under(&self.disk(node))?;
+        files.retain(|path| !path.ends_with("pid"));
+        rng.shuffle(&mut files);
+        files.sort_by_key(|path| path.metadata().is_ok_and(|file| file.len() < 4096));
+        for path in &files[..files.len().div_ceil(2)] {
+            let bytes = fs::read(path)?;
+            let Some(last) = bytes.iter().rposition(|&byte| byte != 0) else { continue };
+            let at = rng.usize(..=last);
+            let flipped = bytes[at] ^ (1 << rng.u8(..8));
+            OpenOptions::new().write(true).open(path)?.write_all_at(&[flipped], at as u64)?;
+        }
+        Ok(())
     }
 
     fn command_while(

@@ -42,6 +42,14 @@ pub enum Beside {
     Reports,
     /// Contended calls that move money among four rows, and that fail, are canceled or are resent.
     Transfers,
+    /// Payments that copy the running balances of hot rows to other shards, alone and in pipelines.
+    Ledger,
+    /// Transactions that stay open until a bystander, who needs other rows, has been served.
+    Bystanders,
+    /// New indexes, constraints and columns, each racing with a write.
+    Migrations,
+    /// A counter that only an advisory lock protects.
+    AdvisoryLocks,
 }
 
 impl Beside {
@@ -57,7 +65,11 @@ impl Beside {
             | Beside::Copy
             | Beside::Cancel
             | Beside::Constraints
-            | Beside::Transfers => Vec::new(),
+            | Beside::Transfers
+            | Beside::Ledger
+            | Beside::Bystanders
+            | Beside::Migrations
+            | Beside::AdvisoryLocks => Vec::new(),
         }
     }
 

@@ -10,10 +10,13 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::bystanders::Hold;
 use crate::client::Interruption;
 use crate::deliveries::Delivery;
 use crate::editions::Subject;
 use crate::families::Deed;
+use crate::ledger::Posting;
+use crate::migrations::Rule;
 use crate::statements::Step;
 use crate::transfers::Transfer;
 
@@ -174,6 +177,21 @@ pub enum Act {
     },
     /// Reads all the jars' entries, when the load has ended.
     Audit,
+    Post(Posting),
+    /// Reads an account of the ledger, and the entries of a few postings from `first` on.
+    Inspect {
+        account: i64,
+        first: i64,
+    },
+    /// Reads the whole ledger, when the load has ended.
+    AuditLedger,
+    Hold(Hold),
+    Race {
+        number: i64,
+        rule: Rule,
+    },
+    /// Reads a counter and writes the next number, in two transactions under one advisory lock.
+    TakeTurn,
 }
 
 /// Every table, as read in one transaction after the load and the faults have ended.

@@ -4,9 +4,10 @@
 //! [`record`] drives any server that speaks PostgreSQL's protocol and writes a [`history`].
 //! [`check`] holds a history against the promises, and [`waits`] says what each fault cost. Neither
 //! cares who causes the faults: [`trial`] does on one machine, and anything else may on several.
-//! [`reread`] covers the one case in which no history can be closed, the loss of both copies.
+//! [`reread`] and [`two_disks`] cover the loss of both replicas, after which no history can be closed.
 
 mod beside;
+pub mod bystanders;
 pub mod check;
 pub mod client;
 mod cluster;
@@ -14,6 +15,9 @@ pub mod deliveries;
 pub mod editions;
 pub mod families;
 pub mod history;
+pub mod ledger;
+mod metrics;
+pub mod migrations;
 mod nemesis;
 mod network;
 mod plan;
@@ -23,5 +27,6 @@ mod socket;
 pub mod statements;
 pub mod transfers;
 pub mod trial;
+pub mod two_disks;
 pub mod waits;
 pub mod wire;

@@ -11,6 +11,7 @@ use shardline_checker::history::History;
 use shardline_checker::record::{Load, Recorder};
 use shardline_checker::reread::reread;
 use shardline_checker::trial::Trial;
+use shardline_checker::two_disks::TwoDisks;
 use shardline_checker::waits::{self, Event};
 
 /// Checks Shardline's promises from the outside.
@@ -18,6 +19,8 @@ use shardline_checker::waits::{self, Event};
 enum Command {
     /// Start a cluster on this machine, break it in every way under load, and check the record.
     Local(Trial),
+    /// Lose two disks at once in small clusters, and demand that rows are refused or current.
+    TwoDisks(TwoDisks),
     /// Load an empty database and record a history. Cause the faults meanwhile, and heal them.
     Record {
         history: PathBuf,
@@ -47,6 +50,7 @@ enum Command {
 fn main() -> Result<()> {
     match Command::parse() {
         Command::Local(trial) => trial.run(),
+        Command::TwoDisks(trial) => trial.run(),
         Command::Record { history, nodes, load } => {
             let duration = Duration::from_secs(load.seconds);
             let recorder = Recorder::set_up(nodes, load, &history)?;

@@ -4,9 +4,8 @@
 //! any point. Only the last act goes beyond one backup, after the history is closed.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::sleep;
@@ -202,17 +201,17 @@ impl Nemesis {
                 Ok(())
             }
             Fault::EmptyDisk => {
-                self.crash("kill, empty the disk", &[node], |this| this.empty(node))
+                self.crash("kill, empty the disk", &[node], |this| this.cluster.empty_disk(node))
             }
             Fault::OldDisk => {
                 self.copy_disk(node)?;
                 self.crash("kill, old disk", &[node], |this| this.roll_back(node))
             }
-            Fault::FlippedBits => {
-                self.crash("kill, flip bits", &[node], |this| this.flip_bits(node))
-            }
+            Fault::FlippedBits => self.crash("kill, flip bits", &[node], |this| {
+                this.cluster.flip_bits(node, &mut this.rng)
+            }),
             Fault::EmptyDiskInOutage => {
-                self.crash("kill all, empty one disk", &all, |this| this.empty(node))
+                self.crash("kill all, empty one disk", &all, |this| this.cluster.empty_disk(node))
             }
             Fault::OldDiskInOutage => {
                 self.copy_disk(node)?;
@@ -327,8 +326,8 @@ impl Nemesis {
             }
             if blow == loss_at {
                 match self.rng.u32(..4) {
-                    0 => self.empty(victim)?,
-                    1 => self.flip_bits(victim)?,
+                    0 => self.cluster.empty_disk(victim)?,
+                    1 => self.cluster.flip_bits(victim, &mut self.rng)?,
                     _ => self.roll_back(victim)?,
                 }
                 dead.remove(&victim);
@@ -348,7 +347,7 @@ impl Nemesis {
         let victims = &members[..(members.len() - 2).max(2)];
         self.kill("kill, empty the disks", victims)?;
         for &node in victims {
-            self.empty(node)?;
+            self.cluster.empty_disk(node)?;
         }
         self.restart(victims)
     }
@@ -415,34 +414,12 @@ impl Nemesis {
     }
 
     fn roll_back(&mut self, node: usize) -> Result<()> {
-        fs::remove_dir_all(self.cluster.disk(node))?;
-        Ok(fs::rename(&self.old_disk, self.cluster.disk(node))?)
+        self.cluster.replace_disk(node, &self.old_disk)
     }
 
     fn restore_first_disk(&mut self) -> Result<()> {
         fs::remove_dir_all(self.cluster.disk(0))?;
         copy_directory(&self.first_disk, &self.cluster.disk(0))
-    }
-
-    fn empty(&mut self, node: usize) -> Result<()> {
-        fs::remove_dir_all(self.cluster.disk(node))?;
-        Ok(fs::create_dir(self.cluster.disk(node))?)
-    }
-
-    /// Flips a bit in the written part of about half the files. Zeroes at the end are only spare room.
-    fn flip_bits(&mut self, node: usize) -> Result<()> {
-        let mut files = files_under(&self.cluster.disk(node))?;
-        files.retain(|path| !path.ends_with("pid"));
-        self.rng.shuffle(&mut files);
-        files.sort_by_key(|path| path.metadata().is_ok_and(|file| file.len() < 4096));
-        for path in &files[..files.len().div_ceil(2)] {
-            let bytes = fs::read(path)?;
-            let Some(last) = bytes.iter().rposition(|&byte| byte != 0) else { continue };
-            let at = self.rng.usize(..=last);
-            let flipped = bytes[at] ^ (1 << self.rng.u8(..8));
-            OpenOptions::new().write(true).open(path)?.write_all_at(&[flipped], at as u64)?;
-        }
-        Ok(())
     }
 
     fn linger(&mut self, milliseconds: std::ops::Range<u64>) {
@@ -471,14 +448,4 @@ fn one_way(senders: &[usize], receivers: &[usize]) -> Vec<(usize, usize)> {
 
 fn both_ways(some: &[usize], others: &[usize]) -> Vec<(usize, usize)> {
     [one_way(some, others), one_way(others, some)].concat()
-}
-
-fn files_under(directory: &Path) -> Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.is_dir() { files.extend(files_under(&path)?) } else { files.push(path) }
-    }
-    files.sort();
-    Ok(files)
 }

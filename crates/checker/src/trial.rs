@@ -4,7 +4,6 @@
 //! machines that lose power, with `record` and `check`.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,13 +11,13 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 
 use crate::check::check;
-use crate::cluster::{Cluster, PORT_OFFSETS};
+use crate::cluster::{Cluster, HTTP_OFFSET, free_ports};
 use crate::history::History;
 use crate::nemesis::{Fault, Nemesis};
 use crate::network::{HIDDEN_HOST, Network, PUBLIC_HOST};
 use crate::record::{Load, Recorder};
 use crate::reread::reread;
-use crate::waits;
+use crate::{metrics, waits};
 
 /// Clients stand ready for this many nodes to be added.
 const SPARE_NODES: u16 = 4;
@@ -42,6 +41,9 @@ pub struct Trial {
     /// The faults to take turns [default: all]. Each happens at least once, however long that takes.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Fail unless each of these is counted in some node's `shardline_events_total`.
+    #[arg(long, value_delimiter = ',')]
+    expect_events: Vec<String>,
     /// Keep the directory even if the check passes.
     #[arg(long)]
     keep: bool,
@@ -87,8 +89,13 @@ impl Trial {
         let recorder = Recorder::set_up(addresses.clone(), self.load.clone(), &path)?;
         nemesis.grow_to(self.nodes.into())?;
         let duration = Duration::from_secs(self.load.seconds);
+        let http: Vec<_> =
+            (0..ports).map(|i| format!("{host}:{}", base_port + i + HTTP_OFFSET)).collect();
+        let (ran, events) = metrics::count_during(&self.expect_events, &http, || {
+            recorder.run(|| nemesis.run(faults, duration))
+        });
         // A cluster that did not heal may still be readable, and its history is worth checking.
-        let healed = recorder.run(|| nemesis.run(faults, duration))?;
+        let healed = ran?;
         if let Err(error) = &healed {
             println!("{error:#}");
         }
@@ -99,21 +106,12 @@ impl Trial {
         println!("\n{}\n{verdict}", waits::report(&history, &nemesis.events));
         healed?;
         ensure!(verdict.passed(), "promises were broken");
+        events.iter().for_each(|(event, count)| println!("{count:>9}  {event}"));
+        ensure!(events.values().all(|&count| count > 0), "the load missed a path that it is for");
 
         nemesis.destroy_both_copies()?;
         let tally = reread(&addresses, &history.closing, Duration::from_secs(5))?;
         println!("Beyond one backup: {tally}.");
         Ok(())
     }
-}
-
-/// A base port from which this many nodes find their three ports free, below the ephemeral range.
-fn free_ports(nodes: u16) -> Result<u16> {
-    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    std::iter::repeat_with(|| fastrand::u16(20_000..27_000))
-        .take(100)
-        .find(|base| {
-            (0..nodes).all(|i| PORT_OFFSETS.iter().all(|offset| is_free(base + i + offset)))
-        })
-        .context("no free ports")
 }

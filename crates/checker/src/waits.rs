@@ -57,9 +57,11 @@ enum Kind {
     /// Must too, and dawdles for up to a second of its own.
     Report,
     Bulk,
+    /// The payments on the ledger's hot rows.
+    Ledger,
 }
 
-const KINDS: [&str; 6] = ["main", "beside", "queued", "held", "report", "bulk"];
+const KINDS: [&str; 7] = ["main", "beside", "queued", "held", "report", "bulk", "ledger"];
 
 impl Kind {
     fn of_transaction(transaction: &Transaction) -> Kind {
@@ -67,10 +69,13 @@ impl Kind {
         if writes_reference { Kind::Held } else { Kind::Main }
     }
 
-    /// None for the closing reads of whole tables.
+    /// None for the closing reads of whole tables, and for those who wait by design.
     fn of_aside(act: Act) -> Option<Kind> {
         Some(match act {
-            Act::Audit | Act::Count { last: i64::MAX, .. } => return None,
+            Act::Audit | Act::AuditLedger | Act::Count { last: i64::MAX, .. } => return None,
+            Act::Hold(_) | Act::TakeTurn => return None,
+            Act::Race { .. } => Kind::Held,
+            Act::Post(_) | Act::Inspect { .. } => Kind::Ledger,
             Act::Transfer { .. } | Act::Weigh { .. } => Kind::Queued,
             Act::Publish { subject: Subject::Bulk, .. } => Kind::Bulk,
             Act::Publish { subject, edition } if subject.changes_catalog(edition) => Kind::Held,

@@ -2,18 +2,22 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::{Promise, Verdict, claims_nothing, deliveries, editions, families, transfers};
+use super::{
+    Promise, Verdict, claims_nothing, deliveries, editions, families, ledger, migrations, transfers,
+};
+use crate::bystanders::SERVED;
 use crate::deliveries::Way;
 use crate::editions::Subject;
 use crate::history::{Act, Aside};
 use crate::statements::{
-    CHECK_FAILED, DUPLICATE_KEY, EXCEPTION, FOREIGN_KEY_FAILED, PERMISSION_DENIED, WRONG_PASSWORD,
+    CANCELED, CHECK_FAILED, DUPLICATE_KEY, EXCEPTION, FOREIGN_KEY_FAILED, PERMISSION_DENIED,
+    WRONG_PASSWORD,
 };
 
 pub fn check(asides: &[Aside], verdict: &mut Verdict) {
     let mut subjects: BTreeMap<Subject, Vec<&Aside>> = BTreeMap::new();
     let mut deeds: BTreeMap<i64, Vec<_>> = BTreeMap::new();
-    let mut tickets = HashMap::new();
+    let (mut tickets, mut turns) = (HashMap::new(), HashMap::new());
     for aside in asides {
         if aside.refusal().is_some_and(|code| !may_fail(aside.act, code)) {
             verdict.report(Promise::ErrorsAreTrue, "this error can never be true".into(), &[aside]);
@@ -33,7 +37,31 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
                     verdict.report(Promise::ExactlyOnce, what, &[first, aside]);
                 }
             }
+            Act::TakeTurn if aside.acknowledged() => {
+                verdict.count("turns taken under an advisory lock");
+                if let Some(first) = turns.insert(&aside.answer, aside) {
+                    let what = "two sessions held one advisory lock".into();
+                    verdict.report(Promise::ExactlyOnce, what, &[first, aside]);
+                }
+            }
+            // A holder that commits has kept its locks throughout.
+            Act::Hold(_) if aside.acknowledged() && aside.answer.starts_with(CANCELED) => {
+                let what = "a bystander waited for an idle transaction".into();
+                verdict.report(Promise::BystandersProceed, what, &[aside]);
+            }
+            Act::Hold(_) if aside.answer == SERVED => {
+                verdict.count("bystanders served beside an idle transaction")
+            }
+            Act::Race { rule, .. } if aside.acknowledged() => {
+                migrations::check(rule, aside, verdict)
+            }
             Act::Draw { .. }
+            | Act::TakeTurn
+            | Act::Hold(_)
+            | Act::Race { .. }
+            | Act::Post(_)
+            | Act::Inspect { .. }
+            | Act::AuditLedger
             | Act::Deliver(_)
             | Act::Count { .. }
             | Act::Transfer { .. }
@@ -45,6 +73,7 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
     deeds.into_values().for_each(|family| families::check(family, verdict));
     deliveries::check(asides, verdict);
     transfers::check(asides, verdict);
+    ledger::check(asides, verdict);
 }
 
 fn may_fail(act: Act, code: &str) -> bool {
@@ -52,6 +81,7 @@ fn may_fail(act: Act, code: &str) -> bool {
         (Act::Deliver(delivery), DUPLICATE_KEY) => delivery.way == Way::CopyWithDuplicate,
         (Act::Deed { .. }, DUPLICATE_KEY | FOREIGN_KEY_FAILED)
         | (Act::Transfer { .. }, DUPLICATE_KEY | CHECK_FAILED | EXCEPTION)
+        | (Act::Post(_), DUPLICATE_KEY | EXCEPTION)
         | (Act::Pry { .. }, PERMISSION_DENIED)
         | (Act::LogIn { .. }, WRONG_PASSWORD) => true,
         _ => code.is_empty() || claims_nothing(code),

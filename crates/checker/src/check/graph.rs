@@ -27,6 +27,8 @@ pub enum Place {
     List(i64, i64),
     Counter(i64),
     Jar(i64),
+    Account(i64),
+    Posting(i64),
 }
 
 impl fmt::Display for Reason {

@@ -14,7 +14,9 @@ mod deliveries;
 mod editions;
 mod families;
 mod graph;
+mod ledger;
 mod lists;
+mod migrations;
 mod search;
 mod transfers;
 
@@ -37,6 +39,7 @@ pub enum Promise {
     ErrorsAreTrue,
     ConstraintsHold,
     RightsHold,
+    BystandersProceed,
 }
 
 #[derive(Default)]

@@ -47,7 +47,7 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
     check_order(&requests, &asides.iter().filter(is_read).collect::<Vec<_>>(), &jars, verdict);
 }
 
-fn rows<const N: usize>(answer: &str) -> Option<Vec<[i64; N]>> {
+pub(super) fn rows<const N: usize>(answer: &str) -> Option<Vec<[i64; N]>> {
     let numbers = |row: &str| row.split(',').map(|n| n.parse().ok()).collect::<Option<Vec<_>>>();
     answer.split_terminator(';').map(|row| numbers(row)?.try_into().ok()).collect()
 }

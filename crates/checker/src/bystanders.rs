@@ -1,0 +1,109 @@
+//! A transaction that stays open must hold up only those who need its rows.
+//!
+//! A **holder** does its work and then idles until a **bystander**, who needs other rows, has paid.
+//! So the verdict needs no fine timing: a bystander who waits for the holder waits for ever.
+
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::client;
+use crate::history::Outcome;
+use crate::wire::{Connection, Failure};
+
+/// Longer than any outage of a trial that leaves a holder's locks in place.
+const PATIENCE: &str = "SET statement_timeout = '12s'";
+/// A holder idles for at least this long, so that any harm shows in the main load's waits too.
+const IDLE: Duration = Duration::from_millis(1500);
+pub const SERVED: &str = "served";
+
+pub const SCHEMA: [&str; 7] = [
+    "CREATE TABLE seats (car bigint, seat bigint, paid bigint NOT NULL, PRIMARY KEY (car, seat))",
+    "INSERT INTO seats SELECT 1, generate_series(1, 3), 0",
+    "CREATE TABLE tariffs (id bigint PRIMARY KEY, price bigint NOT NULL)",
+    "INSERT INTO tariffs VALUES (1, 1), (2, 1)",
+    "SELECT create_reference_table('tariffs')",
+    "CREATE TABLE booths (id bigint PRIMARY KEY, name text)",
+    "CREATE ROLE conductor",
+];
+
+const PAYMENT: &str = "UPDATE seats SET paid = paid + (SELECT price FROM tariffs WHERE id = 2) \
+    WHERE car = 1 AND seat = 2 RETURNING paid; SELECT paid FROM seats WHERE car = 1 AND seat = 3";
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Hold {
+    /// Writes the row next to the bystander's.
+    Row,
+    /// Writes another row of the reference table that the bystander reads.
+    Tariff,
+    /// Changes the bystander's table, and makes other objects.
+    Schema,
+    Rights,
+    /// Reads a snapshot of the bystander's table.
+    Report,
+    /// Writes a row, while a change of that table's schema waits behind it.
+    RowBeforeSchema,
+    /// Writes a row, while a report on that table waits behind it.
+    RowBeforeReport,
+}
+
+impl Hold {
+    pub fn nth(number: i64) -> Hold {
+        use Hold::*;
+        [Row, Tariff, Schema, Rights, Report, RowBeforeSchema, RowBeforeReport][number as usize % 7]
+    }
+
+    fn sql(self) -> &'static str {
+        match self {
+            Hold::Row | Hold::RowBeforeSchema | Hold::RowBeforeReport => {
+                "UPDATE seats SET paid = 0 WHERE car = 1 AND seat = 1"
+            }
+            Hold::Tariff => "UPDATE tariffs SET price = price + 1 WHERE id = 1",
+            Hold::Schema => {
+                "ALTER TABLE seats ADD COLUMN IF NOT EXISTS class bigint; \
+                 ALTER TABLE seats DROP COLUMN class; DROP INDEX IF EXISTS booths_by_name; \
+                 CREATE INDEX booths_by_name ON booths (name)"
+            }
+            Hold::Rights => {
+                "REVOKE ALL ON seats FROM conductor; GRANT SELECT ON seats TO conductor"
+            }
+            Hold::Report => "SET TRANSACTION READ ONLY DEFERRABLE; SELECT sum(paid) FROM seats",
+        }
+    }
+
+    fn follower(self) -> Option<&'static str> {
+        match self {
+            Hold::RowBeforeSchema => Some(
+                "ALTER TABLE seats DROP CONSTRAINT IF EXISTS sane; \
+                 ALTER TABLE seats ADD CONSTRAINT sane CHECK (paid >= 0)",
+            ),
+            Hold::RowBeforeReport => {
+                Some("BEGIN READ ONLY DEFERRABLE; SELECT sum(paid) FROM seats; COMMIT")
+            }
+            _ => None,
+        }
+    }
+
+    /// Answers with [`SERVED`], or with the bystander's error. The others go through `connect`.
+    pub(crate) fn send(
+        self,
+        connection: &mut Connection,
+        connect: impl Fn() -> Result<Connection, Failure> + Sync,
+    ) -> Result<String, Outcome> {
+        scope(|scope| {
+            client::transact(connection, true, |open| {
+                open.query(self.sql())?;
+                if let Some(sql) = self.follower() {
+                    scope.spawn(|| connect()?.query(sql));
+                }
+                sleep(IDLE);
+                let paid = connect().and_then(|mut bystander| {
+                    bystander.query(PATIENCE)?;
+                    bystander.query(PAYMENT)
+                });
+                Ok(paid.map_or_else(|failure| failure.to_string(), |_| SERVED.into()))
+            })
+        })
+    }
+}

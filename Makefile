@@ -4,11 +4,13 @@ NODES   ?= 4
 PORT    ?= 5433
 RIDERS  ?= 200000
 SEEDS   ?= 0..2000
+SEED    ?= 1
 DEMO    := data/demo
 BINARY  := target/release/shardline
+CHECKER := target/release/shardline-checker
 SIMULATOR := cargo run --profile simulation --package shardline-scale-simulator --
 
-.PHONY: build demo stop test simulate simulate-scale simulate-faults fuzz build-checker lint packages
+.PHONY: build demo stop test test-faults simulate simulate-scale simulate-faults fuzz build-checker lint packages
 
 # Makes a faster binary than `cargo build --release`, which works too.
 build: packages
@@ -34,13 +36,30 @@ test: packages
 	$(MAKE) --jobs=2 build-checker lint
 	cargo test --workspace --locked --no-fail-fast
 	rm -rf target/tmp/checker
-	target/release/shardline-checker local --dir target/tmp/checker
-	target/release/shardline-checker local --dir target/tmp/checker --seconds 30 --founders 1 \
+	$(CHECKER) local --dir target/tmp/checker
+	$(CHECKER) local --dir target/tmp/checker --seconds 30 --founders 1 \
 	    --hot --beside beacons,bulk,schema,savepoints,sequences \
 	    --faults kill,wake-alone,first-disk-in-outage,kill-all -- --checkpoint-bytes 256KiB
-	target/release/shardline-checker local --dir target/tmp/checker --seconds 25 \
+	$(CHECKER) local --dir target/tmp/checker --seconds 25 \
 	    --beside copy,cancel,constraints,rights,reports,sequences,transfers \
 	    --faults kill-unheard,wake-alone,old-disk,kill-all
+	$(CHECKER) local --dir target/tmp/checker --seconds 25 --rate 500 \
+	    --beside ledger,bystanders,migrations,advisory-locks --faults kill,add,kill-unheard,wake-alone \
+	    --expect-events commit_by_last_agent,loan_shared
+	$(CHECKER) two-disks --dir target/tmp/checker --circumstances whole,after-failover
+
+# The longer runs of the checker: every fault under each kind of work. SEED varies the victims.
+test-faults: build-checker
+	rm -rf target/tmp/checker
+	$(CHECKER) two-disks --dir target/tmp/checker --seed $(SEED)
+	$(CHECKER) two-disks --dir target/tmp/checker --seed $(SEED) --nodes 5
+	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 700 \
+	    --beside ledger,bystanders,migrations,advisory-locks \
+	    --expect-events commit_by_last_agent,loan_shared,abort_by_divergence
+	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 2000 \
+	    --beside copy,cancel,constraints,rights,reports,sequences,transfers
+	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --founders 1 \
+	    --hot --beside beacons,bulk,schema,savepoints,ledger -- --checkpoint-bytes 256KiB
 
 # Kestrel on a simulated cluster. ARGS may give its size, a variant or faults; see ARGS=--help.
 simulate: packages

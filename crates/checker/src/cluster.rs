@@ -13,6 +13,7 @@ use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process};
 
 const SETTLING_SECONDS: &str = "90";
+const BIG_FILE: usize = 4096;
 pub const PEER_OFFSET: u16 = 2000;
 pub const HTTP_OFFSET: u16 = 4000;
 /// How far a node's SQL, peer and HTTP ports lie above its SQL port.
@@ -47,6 +48,11 @@ fn files_under(directory: &Path) -> Result<Vec<PathBuf>> {
     }
     files.sort();
     Ok(files)
+}
+
+fn flip_bit(path: &Path, bytes: &[u8], at: usize, rng: &mut Rng) -> Result<()> {
+    let flipped = bytes[at] ^ (1 << rng.u8(..8));
+    Ok(OpenOptions::new().write(true).open(path)?.write_all_at(&[flipped], at as u64)?)
 }
 
 pub struct Cluster {
@@ -170,13 +176,25 @@ impl Cluster {
         let mut files = files_under(&self.disk(node))?;
         files.retain(|path| !path.ends_with("pid"));
         rng.shuffle(&mut files);
-        files.sort_by_key(|path| path.metadata().is_ok_and(|file| file.len() < 4096));
+        files.sort_by_key(|path| path.metadata().is_ok_and(|file| file.len() < BIG_FILE as u64));
         for path in &files[..files.len().div_ceil(2)] {
             let bytes = fs::read(path)?;
             let Some(last) = bytes.iter().rposition(|&byte| byte != 0) else { continue };
             let at = rng.usize(..=last);
-            let flipped = bytes[at] ^ (1 << rng.u8(..8));
-            OpenOptions::new().write(true).open(path)?.write_all_at(&[flipped], at as u64)?;
+            flip_bit(path, &bytes, at, rng)?;
+        }
+        Ok(())
+    }
+
+    /// Flips a bit in a byte that is not zero, in each big file. Under a light load, `flip_bits`
+    /// mostly hits padding.
+    pub fn damage_disk(&self, node: usize, rng: &mut Rng) -> Result<()> {
+        for path in files_under(&self.disk(node))? {
+            let bytes = fs::read(&path)?;
+            let written: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at] != 0).collect();
+            if let Some(at) = rng.choice(written).filter(|_| bytes.len() >= BIG_FILE) {
+                flip_bit(&path, &bytes, at, rng)?;
+            }
         }
         Ok(())
     }

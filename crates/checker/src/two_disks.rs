@@ -158,7 +158,7 @@ impl TwoDisks {
             match loss {
                 Loss::Old => cluster.replace_disk(node, &copy(node))?,
                 Loss::Empty => cluster.empty_disk(node)?,
-                Loss::Damaged => cluster.flip_bits(node, &mut rng)?,
+                Loss::Damaged => cluster.damage_disk(node, &mut rng)?,
             }
         }
         let returning = if circumstance == Circumstance::Outage { &nodes[..] } else { &victims };

@@ -1,10 +1,13 @@
 //! Checks the check of the work beside the main load, on short histories that tell one lie each.
 
+use shardline_checker::bystanders::{Hold, SERVED};
 use shardline_checker::check::{Promise, check};
 use shardline_checker::deliveries::{Delivery, Way};
 use shardline_checker::editions::Subject;
 use shardline_checker::families::Deed;
 use shardline_checker::history::{Act, Aside, History, Micros, Outcome};
+use shardline_checker::ledger::{self, OVERDRAWN, Payment, Posting, Style};
+use shardline_checker::migrations::{Finish, Rule};
 use shardline_checker::statements::{ACCOUNTS, NOTICE, OPENING_BALANCE};
 use shardline_checker::transfers::{TOO_LITTLE, Transfer};
 use shardline_checker::wire::CopyEnd;
@@ -198,4 +201,107 @@ fn a_transfers_error_must_be_true_of_a_saved_turn_during_its_request() {
         assert_eq!(broken_with("", &[unknown(there()), error([6, 7])]), [Promise::ErrorsAreTrue]);
     }
     assert_eq!(broken_with("", &[refused("23505", there())]), [Promise::ErrorsAreTrue]);
+}
+
+/// Moves 300 of the 500 that are in account 0 to account 1, or back.
+fn posting(id: i64, request: i64, from: i64, versions: &str, time: [Micros; 2]) -> Aside {
+    let payment = Payment { request, from, to: 1 - from, amount: 300, style: Style::Returning };
+    let (payments, way) = ([Some(payment), None, None], ledger::Way::Pipeline);
+    acknowledged(
+        Act::Post(Posting { id, payments, way, interruption: None }),
+        time,
+        versions.into(),
+    )
+}
+
+/// The promises that these break, if the ledger ends with these first two accounts and entries.
+fn broken_by(ledger: &str, asides: &[Aside]) -> Vec<Promise> {
+    let rest: String = (2..ledger::ACCOUNTS).map(|id| format!(";0,0,{id},0,0,500")).collect();
+    let audit = acknowledged(Act::AuditLedger, [20, 21], ledger.to_owned() + &rest);
+    broken(&[asides, &[audit]].concat())
+}
+
+const UNPAID: &str = "0,0,0,0,0,500;0,0,1,0,0,500";
+const PAID: &str = "0,0,0,1,0,200;0,0,1,1,0,800;6,6,0,1,-300,200;7,7,1,1,300,800";
+const REPAID: &str = "0,0,0,2,0,500;0,0,1,2,0,500;6,6,0,1,-300,200;7,7,1,1,300,800;\
+    12,12,1,2,-300,500;13,13,0,2,300,500";
+
+#[test]
+fn a_lost_partial_repeated_or_refused_posting_is_caught() {
+    let sent = || posting(1, 7, 0, "1,1", [2, 3]);
+    let half = "0,0,0,1,0,200;0,0,1,0,0,500;6,6,0,1,-300,200";
+    assert_eq!(broken_by(PAID, &[sent()]), []);
+    assert_eq!(broken_by(UNPAID, &[sent()]), [Promise::NothingLost]);
+    assert_eq!(broken_by(half, &[unknown(sent())]), [Promise::AllOrNothing]);
+    assert_eq!(
+        broken_by(&PAID.replace("0,1,0,200", "0,0,0,500"), &[sent()]),
+        [Promise::AllOrNothing]
+    );
+    assert_eq!(broken_by(PAID, &[refused("40001", sent())]), [Promise::RefusedNeverSaved]);
+    assert_eq!(
+        broken_by(REPAID, &[sent(), posting(2, 7, 1, "2,2", [4, 5])]),
+        [Promise::ExactlyOnce]
+    );
+}
+
+#[test]
+fn a_stale_running_balance_or_read_of_the_ledger_is_caught() {
+    let (there, back) =
+        (|time| posting(1, 7, 0, "1,1", time), |time| posting(2, 8, 1, "2,2", time));
+    let read =
+        |saw: &str, time| acknowledged(Act::Inspect { account: 0, first: 1 }, time, saw.into());
+    let whole = "0,0,0,1,0,200;6,6,0,1,-300,200;7,7,1,1,300,800";
+    assert_eq!(broken_by(REPAID, &[there([2, 6]), read(whole, [3, 4]), back([3, 5])]), []);
+    for (ledger, asides) in [
+        (REPAID, [there([4, 5]), back([2, 3])]),
+        (&REPAID.replace("0,2,300,500", "0,2,300,800"), [there([2, 5]), back([2, 5])]),
+        (REPAID, [there([2, 5]), posting(2, 8, 1, "1,1", [2, 5])]),
+        (PAID, [there([2, 3]), read("0,0,0,0,0,500", [4, 5])]),
+        (PAID, [there([2, 5]), read("0,0,0,1,0,200", [3, 4])]),
+        (PAID, [there([2, 5]), read("0,0,0,1,0,200;6,6,0,1,-300,200", [3, 4])]),
+    ] {
+        assert_eq!(broken_by(ledger, &asides), [Promise::StrictlySerializable]);
+    }
+}
+
+#[test]
+fn a_postings_error_must_be_true_during_its_request() {
+    let overdrawn = |time| {
+        let (code, message) = ("P0001".into(), format!("{OVERDRAWN}18,1,200"));
+        Aside { outcome: Outcome::Refused { code, message }, ..posting(3, 9, 0, "", time) }
+    };
+    let broken = |error| {
+        broken_by(
+            REPAID,
+            &[posting(1, 7, 0, "1,1", [4, 5]), posting(2, 8, 1, "2,2", [8, 9]), error],
+        )
+    };
+    let duplicate = |time| refused("23505", posting(3, 7, 0, "", time));
+    assert_eq!(broken(overdrawn([6, 7])), []);
+    assert_eq!(broken(duplicate([6, 7])), []);
+    for error in [overdrawn([2, 3]), overdrawn([10, 11]), duplicate([2, 3])] {
+        assert_eq!(broken(error), [Promise::ErrorsAreTrue]);
+    }
+}
+
+#[test]
+fn a_row_that_slips_past_a_change_of_schema_is_caught() {
+    let race = |rule, write, is_stored, is_found| {
+        let finish = Finish { change: Outcome::Acknowledged, write, is_stored, is_found };
+        let answer = serde_json::to_string(&finish).unwrap();
+        broken(&[acknowledged(Act::Race { number: 0, rule }, [2, 3], answer)])
+    };
+    let violation = Outcome::Refused { code: "23514".into(), message: String::new() };
+    assert_eq!(race(Rule::Check, violation, false, false), []);
+    assert_eq!(race(Rule::Check, Outcome::Acknowledged, true, true), [Promise::ConstraintsHold]);
+    assert_eq!(race(Rule::Index, Outcome::Acknowledged, true, false), [Promise::AllOrNothing]);
+}
+
+#[test]
+fn a_blocked_bystander_and_a_shared_advisory_lock_are_caught() {
+    let hold = |answer: &str| acknowledged(Act::Hold(Hold::Row), [2, 3], answer.into());
+    let turn = |turn: &str| acknowledged(Act::TakeTurn, [2, 3], turn.into());
+    assert_eq!(broken(&[hold(SERVED), turn("1"), turn("2")]), []);
+    assert_eq!(broken(&[hold("57014: timeout")]), [Promise::BystandersProceed]);
+    assert_eq!(broken(&[turn("1"), turn("1")]), [Promise::ExactlyOnce]);
 }

@@ -38,7 +38,8 @@ impl Generator {
                 1 => (format!("BEFORE {event} {rows}"), "veto"),
                 2 | 3 => (format!("{timing} {event} {rows}"), "note"),
                 4 => (format!("{timing} UPDATE {rows} WHEN (NEW.v > OLD.v)"), "note"),
-                5 => (format!("{timing} {event} ON {table}"), "note"),
+                // PostgreSQL skips one with `OF` if another part of a statement has set other columns.
+                5 => (format!("{timing} {} ON {table}", event.trim_end_matches(" OF v")), "note"),
                 6 => (format!("AFTER {event} {rows}"), "total"),
                 7 => {
                     let sides = [

@@ -139,6 +139,8 @@ impl Run {
         match &event.cause {
             Cause::MissingParent { foreign_key, key } => self.check_parent(*foreign_key, key).await,
             Cause::LostParent { foreign_key, key, new } => {
+                // In PostgreSQL an action is a trigger, which `pg_trigger_depth` counts.
+                let _in_trigger = self.enter_trigger();
                 self.lose_parent(*foreign_key, key, new.as_deref()).await
             }
             Cause::Duplicate { index, row } => self.check_unique(*index, row).await,

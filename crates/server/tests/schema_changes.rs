@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 use harness::{Cluster, eventually};
 use postgres::Client;
+use postgres::error::SqlState;
 
 const ACCOUNTS: i64 = 20;
 const WRITERS: i64 = 4;
@@ -100,4 +101,77 @@ fn payments_go_on_through_changes_of_schema() {
         (SELECT count(*) FILTER (WHERE account = a.id) - count(*) FILTER (WHERE id % 7 = a.id)
          FROM entries)";
     assert_eq!(count(&mut admin, wrong), 0);
+}
+
+/// A statement that met a failover has changed nothing, and is sent again.
+fn persist<T>(mut send: impl FnMut() -> Result<T, postgres::Error>) -> Result<T, postgres::Error> {
+    loop {
+        match send() {
+            Err(error) if error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE) => {}
+            result => return result,
+        }
+    }
+}
+
+#[test]
+fn a_partitioned_queue_loses_and_repeats_no_job_while_it_is_changed_and_a_node_dies() {
+    const CLAIM: &str = "
+        WITH next AS (SELECT queue, id FROM app.job WHERE claims = 0 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED)
+        UPDATE app.job j SET claims = claims + 1 FROM next WHERE (j.queue, j.id) = (next.queue, next.id)";
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    cluster.wait();
+    let mut admin = cluster.connect(0);
+    admin
+        .batch_execute(
+            "CREATE SCHEMA app;
+             CREATE TABLE app.job (id bigint, queue bigint, claims int DEFAULT 0, PRIMARY KEY (id, queue))
+                 PARTITION BY LIST (queue);
+             CREATE TABLE app.rest PARTITION OF app.job DEFAULT",
+        )
+        .unwrap();
+
+    let [sent, claimed, newest] = &[0; 3].map(AtomicI64::new);
+    let stopped = &AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let _stop = Stop(stopped);
+        for worker in 0..WRITERS {
+            let mut client = cluster.connect(worker as u16 % 3);
+            scope.spawn(move || {
+                for id in
+                    (worker..).step_by(WRITERS as usize).take_while(|_| !stopped.load(Relaxed))
+                {
+                    let send =
+                        format!("INSERT INTO app.job VALUES ({id}, {})", newest.load(Relaxed));
+                    sent.fetch_add(persist(|| client.execute(&send, &[])).unwrap() as i64, Relaxed);
+                    claimed
+                        .fetch_add(persist(|| client.execute(CLAIM, &[])).unwrap() as i64, Relaxed);
+                }
+            });
+        }
+        for queue in 1..=6 {
+            let before = sent.load(Relaxed);
+            eventually("more is sent", || sent.load(Relaxed) > before + 20);
+            if queue == 3 {
+                cluster.kill(3);
+            }
+            // Every other partition races with its own first jobs, which it must not leave behind.
+            newest.store(queue - queue % 2, Relaxed);
+            let attach =
+                format!("CREATE TABLE app.q{queue} PARTITION OF app.job FOR VALUES IN ({queue})");
+            if let Err(error) = persist(|| admin.batch_execute(&attach)) {
+                assert_eq!((error.code(), queue % 2), (Some(&SqlState::CHECK_VIOLATION), 0));
+            }
+            newest.store(queue, Relaxed);
+            let change = format!(
+                "ALTER TABLE app.job ADD c{queue} int DEFAULT 1, ADD CONSTRAINT k{queue} CHECK (claims < 2) NOT VALID;
+                 ALTER TABLE app.job VALIDATE CONSTRAINT k{queue};
+                 CREATE TEMP TABLE seen ON COMMIT DROP AS SELECT count(*) FROM app.rest"
+            );
+            persist(|| admin.batch_execute(&change)).unwrap();
+        }
+    });
+
+    assert_eq!(count(&mut admin, "app.job WHERE c6 = 1"), sent.load(Relaxed));
+    assert_eq!(count(&mut admin, "app.job WHERE claims = 1"), claimed.load(Relaxed));
+    assert_eq!(count(&mut admin, "app.rest WHERE to_regclass('app.q' || queue) IS NOT NULL"), 0);
 }

@@ -45,3 +45,6 @@ SELECT enum_range(NULL::"Stage")::text, uuid_nil()::text
 UPDATE low SET id = id * 2 WHERE id = 1 RETURNING writes
 /* fails */ INSERT INTO low VALUES (10)
 SELECT pg_get_triggerdef(oid), tgenabled, obj_description(oid) FROM pg_trigger ORDER BY 1
+SELECT *, (SELECT count(*) FROM split_early), (SELECT count(*) FROM pg_inherits) FROM split ORDER BY k
+/* fails */ INSERT INTO split VALUES (1, '2021-01-01', 1)
+/* fails */ INSERT INTO split VALUES (3, '2021-01-01', 9)

@@ -17,7 +17,10 @@
 \dv
 \dm
 \dE
-\dP+
+\dP
+\d readings
+\d readings_north
+\d readings_early
 \dn+ app
 \df
 \df+ public.p*
@@ -113,7 +116,7 @@ SELECT * FROM columns WHERE table_name IN ('riders', 'trips', 'Odd Name', 'moods
 SELECT * FROM table_constraints WHERE table_name = 'trips' AND constraint_name !~ 'not_null' ORDER BY 3;
 SELECT * FROM key_column_usage WHERE table_schema IN ('public', 'app') ORDER BY 3, 8;
 SELECT * FROM referential_constraints;
-SELECT * FROM constraint_column_usage WHERE table_schema IN ('public', 'app') ORDER BY 7, 4;
+SELECT * FROM constraint_column_usage WHERE table_schema IN ('public', 'app') ORDER BY 7, 4, 3;
 SELECT * FROM constraint_table_usage WHERE table_schema IN ('public', 'app') ORDER BY 6;
 SELECT * FROM sequences ORDER BY 3;
 SELECT * FROM view_table_usage WHERE view_schema = 'public' ORDER BY 3, 6;

@@ -82,3 +82,9 @@ CREATE TRIGGER spend INSTEAD OF DELETE ON spending FOR EACH ROW EXECUTE FUNCTION
 ALTER TABLE riders DISABLE TRIGGER bulk;
 COMMENT ON TRIGGER shout ON riders IS 'loudly';
 CREATE VIEW named AS SELECT id, name, twice(1) FROM riders WHERE name <> 'x' WITH LOCAL CHECK OPTION;
+CREATE TABLE readings (place text, day date, level int CHECK (level > 0), PRIMARY KEY (place, day)) PARTITION BY LIST (place);
+CREATE TABLE readings_north PARTITION OF readings FOR VALUES IN ('north', 'pole') PARTITION BY RANGE (day);
+CREATE TABLE readings_early PARTITION OF readings_north FOR VALUES FROM (MINVALUE) TO ('2020-01-01');
+CREATE TABLE readings_rest PARTITION OF readings DEFAULT;
+CREATE INDEX ON readings (level);
+INSERT INTO readings VALUES ('north', '2019-01-01', 1), ('south', '2021-01-01', 2);

@@ -28,7 +28,8 @@ impl Binder<'_> {
             self.keep_meant(table, target, &mut arbiters)?;
         }
         if clause.action == OnConflictAction::ONCONFLICT_NOTHING {
-            return Ok(Write::new(table.id, Action::InsertOrSkip(arbiters), Vec::new()));
+            let write = Write::new(table.id, Action::InsertOrSkip(arbiters), Vec::new());
+            return Ok(Write { skips_any_conflict: clause.infer().is_none(), ..write });
         }
         let (Some(_), Some(&arbiter)) = (clause.infer(), arbiters.first()) else {
             bail!(

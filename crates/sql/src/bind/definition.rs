@@ -377,11 +377,11 @@ pub fn derived(database: &Database, table: &Table, position: usize) -> Result<Op
     derive(&mut binder, value, column.presence).map(Some)
 }
 
-/// Makes a value the condition of a `CHECK`.
+/// Makes a value the condition of a domain's `CHECK`.
 pub fn as_check(binder: &mut Binder, value: Typed) -> Result<Expr> {
     let condition = binder.require(value, Type::BOOL, "CHECK")?;
     if condition.waits() {
-        refuse!("a check constraint that calls a user's function or a sequence");
+        refuse!("a domain's check that calls a user's function or a sequence");
     }
     Ok(condition)
 }
@@ -389,5 +389,9 @@ pub fn as_check(binder: &mut Binder, value: Typed) -> Result<Expr> {
 pub fn check(database: &Database, table: &Table, condition: &Definition) -> Result<Expr> {
     let mut binder = Binder::new(database, Vec::new());
     let value = binder.stored(condition, Some(table), "check constraints")?;
-    as_check(&mut binder, value)
+    as_table_check(&mut binder, value)
+}
+
+pub fn as_table_check(binder: &mut Binder, value: Typed) -> Result<Expr> {
+    binder.require(value, Type::BOOL, "CHECK")
 }

@@ -63,7 +63,7 @@ impl Binder<'_> {
                 None => self.source(item)?,
                 Some(left) => {
                     let (right, lateral) = self.source_beside(&left, item)?;
-                    let names = both_names(&left, &right)?;
+                    let names = self.both_names(&left, &right)?;
                     let join = Join { lateral, ..Join::new(JoinKind::Inner, Vec::new()) };
                     Source { plan: left.plan.join(join, right.plan), names }
                 }
@@ -151,7 +151,12 @@ impl Binder<'_> {
         } else {
             let table = schema.table(id)?;
             self.add_lockable(id);
-            Source { plan: Scan::whole(table, Mode::Shared), names: table_names(table, name) }
+            let plan = if relation.inh {
+                self.scan(table, Mode::Shared)
+            } else {
+                Scan::whole(table, Mode::Shared)
+            };
+            Source { plan, names: table_names(table, name) }
         };
         Ok(Source { names: self.as_defined(id, source.names), ..source })
     }
@@ -244,7 +249,7 @@ impl Binder<'_> {
         if join.join_using_alias().is_some() {
             refuse!("an alias for USING");
         }
-        let mut names = both_names(&left, &right)?;
+        let mut names = self.both_names(&left, &right)?;
         let mut conditions =
             self.seeing(&names, |binder| binder.conditions("JOIN/ON", join.quals()))?;
         for (position, name) in names.iter_mut().enumerate() {
@@ -285,15 +290,37 @@ pub(super) fn right_join(left: Plan, conditions: Vec<Expr>, right: Plan) -> Plan
     joined.project((0..before + after).map(moved).collect())
 }
 
-fn both_names(left: &Source, right: &Source) -> Result<Vec<Name>> {
-    let mut tables = right.names.iter().filter_map(|name| name.table.as_ref());
-    if let Some(table) =
-        tables.find(|&t| left.names.iter().any(|name| name.table.as_ref() == Some(t)))
-    {
-        bail!(DUPLICATE_ALIAS, "table name \"{table}\" specified more than once");
+impl Binder<'_> {
+    fn both_names(&self, left: &Source, right: &Source) -> Result<Vec<Name>> {
+        let shifted = right.names.iter().map(|name| name.clone().shifted(left.plan.width));
+        let mut names: Vec<Name> = left.names.iter().cloned().chain(shifted).collect();
+        for (at, later) in right.names.iter().enumerate().filter(|(_, name)| name.table.is_some()) {
+            let Some(earlier) = left.names.iter().position(|name| name.table == later.table) else {
+                continue;
+            };
+            // Relations of one name may be told apart by their namespaces, which become part of it.
+            let full = [&left.names[earlier], later].map(|name| self.full_name(name));
+            if full.contains(&None) || full[0] == full[1] {
+                let table = later.table.as_deref().unwrap_or_default();
+                bail!(DUPLICATE_ALIAS, "table name \"{table}\" specified more than once");
+            } else if self.is_defining() {
+                refuse!("a definition that uses two relations of one name without aliases");
+            }
+            names[left.names.len() + at].table = full[1].clone();
+            let same =
+                names[..left.names.len()].iter_mut().filter(|name| name.table == later.table);
+            same.for_each(|name| name.table = full[0].clone());
+        }
+        Ok(names)
     }
-    let shifted = right.names.iter().map(|name| name.clone().shifted(left.plan.width));
-    Ok(left.names.iter().cloned().chain(shifted).collect())
+
+    /// `None` for a column whose relation has an alias.
+    fn full_name(&self, column: &Name) -> Option<String> {
+        let (schema, (relation, _)) = (&self.database.schema, column.origin?);
+        let name =
+            schema.relation_name(relation).filter(|&it| column.table.as_deref() == Some(it))?;
+        Some(format!("{}.{name}", schema.namespace_name(schema.namespace_of(relation)?)))
+    }
 }
 
 fn shared_columns(join: &JoinExpr, left: &Source, right: &Source) -> Vec<String> {

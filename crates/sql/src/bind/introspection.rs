@@ -32,9 +32,7 @@ impl Binder<'_> {
                 let channels = Op::Builtin(Builtin::Session(SessionFunction::Channels));
                 Typed::new(Expr::Apply(channels, Vec::new()), Type::TEXT)
             }
-            // No table is a partition of another, in PostgreSQL's sense.
-            ("pg_partition_ancestors", [_]) => Typed::new(Expr::NULL, Type::REGCLASS),
-            ("generate_subscripts" | "_pg_expandarray" | "pg_partition_ancestors", _) => {
+            ("generate_subscripts" | "_pg_expandarray", _) => {
                 let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
                 return Err(NoOverload::Missing.for_function(name, &types));
             }

@@ -87,7 +87,9 @@ impl Binder<'_> {
                     lockable.owners_may.clone()?;
                 }
                 self.needs.push((lockable.named, Privilege::Update));
-                lock_scans(&mut source.plan, lockable.table, *mode, *wait);
+                for table in self.database.schema.family(lockable.table) {
+                    lock_scans(&mut source.plan, table, *mode, *wait);
+                }
             }
         }
         Ok(())

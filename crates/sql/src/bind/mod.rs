@@ -14,6 +14,7 @@ mod introspection;
 mod locking;
 mod merge;
 mod operator;
+mod partition;
 mod routine;
 mod row;
 mod scope;
@@ -32,8 +33,9 @@ mod with;
 mod write;
 
 use definition::Naming;
-pub use definition::{GENERATION, as_check, check, derive, derived, generate};
+pub use definition::{GENERATION, as_check, as_table_check, check, derive, derived, generate};
 pub use expression::column_name;
+pub use partition::{PARTITION_KEY, partition_condition, partition_key};
 use pg_raw_parse::Node;
 use scope::Level;
 pub use scope::{Precedence, Shape, Variable, shape_digest};
@@ -85,6 +87,15 @@ pub struct Binder<'a> {
     lockables: Vec<locking::Lockable>,
     /// Those of the query whose `FROM` is being bound.
     locking: Vec<locking::LockingClause>,
+}
+
+/// The parameters and variables that a statement can see, for one that is bound only as it runs.
+#[derive(Clone)]
+pub struct Environment {
+    parameters: Vec<Type>,
+    variables: Vec<Variable>,
+    precedence: Precedence,
+    pub slots: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -157,6 +168,16 @@ impl<'a> Binder<'a> {
         used: usize,
     ) -> Self {
         Binder { variables, precedence, slots: Slots(used), ..self }
+    }
+
+    pub fn environment(&self) -> Environment {
+        let (parameters, variables) = (self.parameters.clone(), self.variables.clone());
+        Environment { parameters, variables, precedence: self.precedence, slots: self.slots.0 }
+    }
+
+    pub fn within(database: &'a Database, environment: &Environment) -> Binder<'a> {
+        let Environment { parameters, variables, precedence, slots } = environment.clone();
+        Binder::new(database, parameters).with_variables(variables, precedence, slots)
     }
 
     pub fn optimize(&mut self, plan: Plan) -> Result<Plan> {

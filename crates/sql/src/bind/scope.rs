@@ -9,7 +9,7 @@ use shardline_value::{Result, Type};
 
 use super::system::{SYSTEM_COLUMNS, table_oid};
 use super::{Binder, Typed};
-use crate::catalog::{Oid, Table};
+use crate::catalog::{Binding, Oid, Table};
 use crate::parse::tree;
 use crate::plan::{Expr, Op, Slot};
 use crate::{Column, bail, error, job, refuse};
@@ -215,9 +215,10 @@ impl Binder<'_> {
                 }),
             };
         }
+        let full = self.full_qualifier(&parts[..parts.len().saturating_sub(1)], reference.location);
         let (table, name) = match parts[..] {
             [name] => (None, name),
-            [.., table, name] => (Some(table), name),
+            [.., table, name] => (Some(full.as_deref().unwrap_or(table)), name),
             [] => bail!(SYNTAX_ERROR, "a name is missing"),
         };
         let variable = match self.composite_variable(&parts) {
@@ -274,6 +275,15 @@ impl Binder<'_> {
             _ => None,
         };
         variable.filter(|it| !it.is_record())?.value().ok().filter(|value| value.ty.is_row())
+    }
+
+    /// `namespace.relation`, if a relation has had to go by that.
+    fn full_qualifier(&mut self, parts: &[&str], location: i32) -> Option<String> {
+        let [.., namespace, relation] = parts else { return None };
+        if self.level_with(relation).is_some() {
+            self.record(location, Binding::Qualified);
+        }
+        Some(format!("{namespace}.{relation}")).filter(|full| self.level_with(full).is_some())
     }
 
     fn level_with(&self, table: &str) -> Option<usize> {
@@ -408,7 +418,8 @@ impl Binder<'_> {
         if parts.len() == reference.fields().len() {
             return Ok(None);
         }
-        let table = parts.last().copied();
+        let full = self.full_qualifier(&parts, reference.location);
+        let table = full.as_deref().or(parts.last().copied());
         let depth = match table.map(|table| (table, self.level_with(table))) {
             None => self.levels.len() - 1,
             Some((_, Some(depth))) => depth,

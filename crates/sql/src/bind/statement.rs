@@ -121,7 +121,13 @@ pub fn plan_statement(
             columns = bound.returns_rows.then(|| Rc::<[Column]>::from(bound.rows.columns));
             (plan, tag, copied) = (Some(optimized), bound.tag, bound.copied);
         }
-        None => footprint.add_anything(),
+        None => {
+            // Its parameters get their types from its query. Any error there is met again when it runs.
+            if let (Node::CreateTableAsStmt(create), [_, ..]) = (tree.root(), &declared[..]) {
+                _ = binder.query(create.query(), &[]);
+            }
+            footprint.add_anything()
+        }
     }
     let settle = |ty| if ty == Type::UNKNOWN { Type::TEXT } else { ty };
     let parameters: Vec<Type> = binder.parameters.into_iter().map(settle).collect();
@@ -192,21 +198,26 @@ impl Binder<'_> {
             }
             let table = self.database.schema.table(id)?;
             self.needs.push((table.id, privilege));
-            // This mode only keeps the schema from changing, as any statement does.
-            if wanted != LockMode::ACCESS_SHARE {
-                let function = SessionFunction::LockTable { mode: wanted, may_wait };
-                let id = Expr::constant(i64::from(table.id.0));
-                plan = plan
-                    .filter(vec![Expr::Apply(Op::Builtin(Builtin::Session(function)), vec![id])]);
+            for table in self.database.schema.family(table.id) {
+                let table = &self.database.schema.tables[&table];
+                // This mode only keeps the schema from changing, as any statement does.
+                if wanted != LockMode::ACCESS_SHARE {
+                    let function = SessionFunction::LockTable { mode: wanted, may_wait };
+                    let id = Expr::constant(i64::from(table.id.0));
+                    plan = plan.filter(vec![Expr::Apply(
+                        Op::Builtin(Builtin::Session(function)),
+                        vec![id],
+                    )]);
+                }
+                let (count, offset) =
+                    (Expr::constant(i64::from(wanted >= LockMode::SHARE)), Expr::NULL);
+                let first = Order { keys: Vec::new(), count, offset, is_partial: false };
+                let mut scan = Scan::whole(table, mode);
+                if let (Operator::Scan(scan), false) = (&mut scan.operator, may_wait) {
+                    scan.wait = Wait::Fail;
+                }
+                scans.push(scan.project(Vec::new()).then(Operator::Order(Box::new(first))));
             }
-            let (count, offset) =
-                (Expr::constant(i64::from(wanted >= LockMode::SHARE)), Expr::NULL);
-            let first = Order { keys: Vec::new(), count, offset, is_partial: false };
-            let mut scan = Scan::whole(table, mode);
-            if let (Operator::Scan(scan), false) = (&mut scan.operator, may_wait) {
-                scan.wait = Wait::Fail;
-            }
-            scans.push(scan.project(Vec::new()).then(Operator::Order(Box::new(first))));
         }
         let append = |a, b| Plan { operator: Operator::Append, inputs: vec![a, b], width: 0 };
         let plan = scans.into_iter().fold(plan, append);
@@ -280,6 +291,9 @@ impl Binder<'_> {
         let columns = positions.iter().map(|&position| &table.columns[position]);
         let columns =
             columns.map(|column| Column { name: column.name.clone(), ty: column.ty }).collect();
+        if table.partitioning.is_some() {
+            bail!(WRONG_OBJECT_TYPE, "cannot copy from partitioned table \"{}\"", table.name);
+        }
         let plan = Scan::whole(table, Mode::Shared)
             .project(positions.into_iter().map(Expr::Column).collect());
         Ok(Rows { plan, columns })

@@ -28,6 +28,8 @@ pub struct Target<'a> {
     /// For a view with `INSTEAD OF` triggers, a table with its columns.
     table: Cow<'a, Table>,
     pub is_view: bool,
+    /// It was named with `ONLY`, so its partitions' rows are not meant.
+    pub is_only: bool,
     /// The relation that the statement names, and then each one beneath it.
     pub relations: Vec<Oid>,
     /// The columns of the one that it names, over the row of the last.
@@ -59,7 +61,15 @@ impl<'a> Target<'a> {
         for name in &mut exposed {
             name.origin = name.value.expr.as_column().map(|position| (table.id, position));
         }
-        Target { table, is_view, relations, exposed, conditions: Vec::new(), checks: Vec::new() }
+        Target {
+            table,
+            is_view,
+            is_only: false,
+            relations,
+            exposed,
+            conditions: Vec::new(),
+            checks: Vec::new(),
+        }
     }
 
     pub fn of_table(table: &'a Table) -> Target<'a> {
@@ -218,7 +228,8 @@ impl<'a> Binder<'a> {
     pub(super) fn rows_of(&mut self, target: &Target) -> Result<Plan> {
         let rows = match self.database.schema.views.get(&target.id) {
             Some(view) => self.view_rows(view)?.plan,
-            None => Scan::whole(target, Mode::Exclusive),
+            None if target.is_only => Scan::whole(target, Mode::Exclusive),
+            None => self.scan(target, Mode::Exclusive),
         };
         Ok(rows.filter(target.conditions.clone()))
     }

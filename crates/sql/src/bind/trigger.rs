@@ -87,9 +87,12 @@ impl<'a> Binder<'a> {
             around.is_on_view = true;
             return self.instead_of(target, input, &write, &instead);
         }
-        if !write.triggers.before.is_empty() {
+        if target.partitioning.is_some() {
+            self.route(target, &mut write)?;
+        } else if !write.triggers.before.is_empty() {
             self.inline_triggers(target, &mut write);
         }
+        write.triggers.need_coordinator |= !write.calling_checks(self.database).is_empty();
         self.allow_for_triggers(target, &mut write);
         self.list_derived(target, &mut write)?;
         Ok(input.then(Operator::Write(Box::new(write))))

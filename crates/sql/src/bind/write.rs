@@ -31,7 +31,9 @@ impl Binder<'_> {
             }
             _ => refuse!("this kind of statement in a query"),
         };
-        let table = &self.target(self.written_relation(relation)?, operation)?;
+        let mut table = self.target(self.written_relation(relation)?, operation)?;
+        table.is_only = relation.is_some_and(|relation| !relation.inh);
+        let table = &table;
         let names = table.names(relation.and_then(RangeVar::alias).and_then(|it| it.aliasname()));
         self.with(with, |binder| {
             binder.level().has_rows = true;

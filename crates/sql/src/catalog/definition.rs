@@ -42,6 +42,8 @@ pub enum Binding {
     // The rest serve only to print it.
     /// A column of the row that an expression is over.
     Column(Oid, usize),
+    /// A column that was named with its relation's namespace, which may since have changed.
+    Qualified,
     /// The columns that a `*` stood for.
     Star(Vec<String>),
     /// Where an item of `FROM` has its alias, or would have.

@@ -95,7 +95,10 @@ impl Printer<'_> {
                 }
             }
             Binding::Star(columns) if self.sees_new_columns() => columns.join(", "),
-            Binding::BuiltIn | Binding::Star(_) => return,
+            Binding::Qualified | Binding::Star(_) if last > first + 2 => {
+                format!("{}.{}", self.tokens[last - 2].text, self.tokens[last].text)
+            }
+            Binding::BuiltIn | Binding::Qualified | Binding::Star(_) => return,
         };
         self.edits.push((offset..self.tokens[last].end(), text));
     }

@@ -97,6 +97,10 @@ impl Edges {
                 self.is_defined_by(object, default);
             }
         }
+        for part in table.partitioning.iter().flat_map(|partitioning| &partitioning.key) {
+            let others = part.dependencies.iter().filter(|on| on.oid() != table.id);
+            others.for_each(|&on| self.uses(Whole(table.id), on));
+        }
         for check in &table.checks {
             self.is_on(check.id, table.id, check.columns.iter().copied());
             self.is_defined_by(Whole(check.id), &check.condition);
@@ -124,8 +128,20 @@ impl Schema {
     pub fn dependencies(&self) -> Vec<Dependency> {
         use Object::{Column, Whole};
         let mut edges = Edges::default();
-        self.tables.values().for_each(|table| edges.add_table(table));
         self.extensions.iter().for_each(|(&id, it)| edges.uses(Whole(id), Whole(it.namespace)));
+        for table in self.tables.values() {
+            edges.add_table(table);
+            if let Some(parent) = self.ancestry(table).nth(1) {
+                edges.belongs_to(Whole(table.id), Whole(parent.id));
+                for (own, column) in table.visible_columns() {
+                    let original = parent.find_column(&column.name).map(|it| Column(parent.id, it));
+                    original.into_iter().for_each(|it| edges.belongs_to(Column(table.id, own), it));
+                }
+            }
+        }
+        self.inherited
+            .iter()
+            .for_each(|(&copy, &original)| edges.belongs_to(Whole(copy), Whole(original)));
         self.types.values().for_each(|ty| edges.add_type(ty));
         for view in self.views.values() {
             edges.uses(Whole(view.id), Whole(view.namespace));

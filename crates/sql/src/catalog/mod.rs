@@ -11,6 +11,7 @@ mod deparse;
 mod dependency;
 mod extension;
 mod namespace;
+mod partition;
 mod relation;
 mod routine;
 mod scope;
@@ -27,6 +28,7 @@ pub use definition::*;
 pub use dependency::{Dependency, Object};
 pub use extension::{Installed, PLPGSQL};
 pub use namespace::*;
+pub use partition::*;
 pub use relation::Relation;
 pub use routine::{Language, Parameter, Returns, Routine};
 pub use scope::{DEFAULT_SEARCH_PATH, Scope, Temporary, names_in};
@@ -84,6 +86,8 @@ pub struct Schema {
     pub extensions: BTreeMap<Oid, Installed>,
     /// On an object, or on one of a relation's columns.
     pub comments: BTreeMap<(Oid, Option<usize>), String>,
+    /// For each index, constraint or trigger that a partition has from its parent, the parent's own.
+    pub inherited: BTreeMap<Oid, Oid>,
     pub access: Access,
     /// The other databases.
     others: BTreeMap<Oid, Rc<ByteBuf>>,
@@ -182,6 +186,14 @@ impl Schema {
             if job::encode(&triggers[0]) != job::encode(&triggers[1]) {
                 altered.push(*id);
             }
+            // Whoever uses a partitioned table relies on having all of its partitions.
+            let places = versions.map(|table| table.and_then(|table| table.partition_of.as_ref()));
+            if job::encode(&places[0]) != job::encode(&places[1]) {
+                let parents =
+                    places.into_iter().flatten().filter_map(|of| self.tables.get(&of.parent));
+                let roots = parents.filter_map(|parent| self.ancestry(parent).last());
+                altered.extend(roots.flat_map(|root| self.family(root.id)));
+            }
             // A parent's deletes have to check its children.
             let keys = versions.map(|table| table.map_or(&[][..], |table| &table.foreign_keys));
             if job::encode(&keys[0]) != job::encode(&keys[1]) {
@@ -194,6 +206,11 @@ impl Schema {
     pub fn new_oid(&mut self) -> Oid {
         self.oids_used += 1;
         Oid(FIRST_OID + self.oids_used)
+    }
+
+    /// Whether an object was made after this version of the schema.
+    pub fn is_newer(&self, object: Oid) -> bool {
+        object.0 > FIRST_OID + self.oids_used
     }
 
     pub fn new_space(&mut self) -> Space {

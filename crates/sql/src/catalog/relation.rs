@@ -9,7 +9,7 @@ use std::cell::RefCell;
 
 use shardline_value::{Result, Type, Value, key, row};
 
-use super::{Database, Index, Presence, Table};
+use super::{Check, Database, Definition, Index, Presence, Table};
 use crate::bind;
 use crate::execute::Frame;
 use crate::plan::{Expr, Scan, Write};
@@ -18,8 +18,10 @@ pub struct Relation {
     pub table: Table,
     /// The columns in a stored row, in order.
     pub stored: Vec<usize>,
-    /// The conditions of `table.checks`.
+    /// The conditions of `table.checks`. A partition's bound is among them here, without a name.
     pub checks: Vec<Expr>,
+    /// Those that call a function, by their positions. They may wait, so `checks` has only `true` for them.
+    pub calling_checks: Vec<(usize, Expr)>,
     /// The generated columns and the hidden columns of indexes, each with what it must equal.
     pub derived: Vec<(usize, Expr)>,
     pub not_null: Vec<usize>,
@@ -51,11 +53,29 @@ impl Relation {
             Presence::Condition => 1,
             _ => 2,
         });
+        let (mut checks, mut with_bound) = (checks.collect::<Result<Vec<_>>>()?, table.clone());
+        if let Some(bound) = bind::partition_condition(database, table, table)? {
+            let (name, condition, columns) =
+                (String::new(), Definition::default(), bound.columns());
+            with_bound.checks.push(Check {
+                id: table.id,
+                name,
+                condition,
+                is_valid: true,
+                columns,
+            });
+            checks.push(bound);
+        }
+        let calling = checks.iter_mut().enumerate().filter(|(_, check)| check.waits());
+        let calling_checks = calling
+            .map(|(at, check)| (at, std::mem::replace(check, Expr::constant(true))))
+            .collect();
         Ok(Relation {
+            calling_checks,
             derived,
-            table: table.clone(),
+            table: with_bound,
             stored: positions.clone().filter(is_stored).collect(),
-            checks: checks.collect::<Result<_>>()?,
+            checks,
             not_null: positions.filter(|&column| table.columns[column].not_null).collect(),
             is_referenced: database.schema.references_to(table.id).next().is_some(),
             escrowed: RefCell::default(),

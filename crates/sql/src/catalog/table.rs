@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardline_store::Space;
 use shardline_value::{Result, Type, Value};
 
-use super::{Definition, Oid, View};
+use super::{Definition, Oid, PartitionOf, Partitioning, View};
 use crate::{Column, error};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -26,6 +26,8 @@ pub struct Table {
     pub checks: Vec<Check>,
     pub foreign_keys: Vec<ForeignKey>,
     pub on_commit: OnCommit,
+    pub partitioning: Option<Partitioning>,
+    pub partition_of: Option<PartitionOf>,
     /// After `DISABLE TRIGGER ALL`, its writes neither check foreign keys nor set off their actions.
     pub ignores_foreign_keys: bool,
 }
@@ -254,6 +256,8 @@ impl Table {
             checks: Vec::new(),
             foreign_keys: Vec::new(),
             on_commit: OnCommit::default(),
+            partitioning: None,
+            partition_of: None,
             ignores_foreign_keys: false,
         }
     }
@@ -315,6 +319,10 @@ impl Table {
             }
             all => (all, None),
         }
+    }
+
+    pub fn row_id(&self) -> Option<usize> {
+        self.columns.iter().position(|column| column.presence == Presence::RowId)
     }
 
     pub fn primary_key(&self) -> Option<&Index> {

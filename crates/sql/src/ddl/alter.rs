@@ -11,7 +11,7 @@ use shardline_value::Result;
 use super::Editor;
 use super::constraint::Consequence;
 use super::deferral::deferral_of;
-use super::table::storage_option;
+
 use crate::bind::Binder;
 use crate::catalog::{Database, Object, Oid};
 use crate::execute::Flow;
@@ -34,6 +34,7 @@ impl Editor<'_> {
             Ok(id) => self.owned(id)?,
             Err(error) => return Ok(self.object(error, alter.missing_ok).map(|()| tag)?),
         };
+        self.is_only = alter.relation().is_some_and(|relation| !relation.inh);
         // The tree does not say where each command starts, but the commas between them do.
         let mut depth = 0;
         let commas = Lexer::new(self.text).filter(|token| {
@@ -48,13 +49,21 @@ impl Editor<'_> {
         let mut commands: Vec<_> = commands.zip(starts).collect();
         commands.sort_by_key(|(command, _)| pass(command));
         for (command, start) in commands {
-            self.alter(id, command, start).await?;
+            for id in self.reach_of(id, command)? {
+                self.alter(id, command, start).await?;
+            }
         }
         Ok(tag)
     }
 
     async fn alter(&mut self, id: Oid, command: &AlterTableCmd, start: i32) -> Flow<()> {
-        if let Some(owner) = command.newowner() {
+        if let (Command::AT_AttachPartition, Node::PartitionCmd(attach)) =
+            (command.subtype, command.def())
+        {
+            return Ok(self.attach_command(id, attach)?);
+        } else if self.is_tuning(id, command)? {
+            return Ok(());
+        } else if let Some(owner) = command.newowner() {
             return Ok(self.change_owner(id, self.role_id(Node::RoleSpec(owner))?)?);
         } else if self.schema.views.contains_key(&id) {
             refuse!("this form of ALTER VIEW");
@@ -99,6 +108,7 @@ impl Editor<'_> {
                 Ok(constraint) => self.drop_all(&[Object::Whole(constraint)], cascades)?,
                 Err(error) => self.object(error, command.missing_ok)?,
             },
+            (Command::AT_DetachPartition, Node::PartitionCmd(detach)) => self.detach(id, detach)?,
             (Command::AT_ValidateConstraint, _) => self.validate_constraint(id, name)?,
             (Command::AT_ColumnDefault, default) => {
                 let column = column?;
@@ -141,17 +151,9 @@ impl Editor<'_> {
                 }
                 Err(error) => self.object(error, command.missing_ok)?,
             },
-            // These tune PostgreSQL's pages and statistics, and change no answer.
-            (Command::AT_SetStatistics | Command::AT_SetStorage, _) => _ = column?,
             (Command::AT_SetOptions | Command::AT_ResetOptions, options) => {
                 self.set_column_options(id, column?, options)?
             }
-            (Command::AT_SetRelOptions | Command::AT_ResetRelOptions, options) => options
-                .as_node_list()
-                .into_iter()
-                .flat_map(tree::options)
-                .try_for_each(storage_option)?,
-            (Command::AT_SetLogged | Command::AT_DropOids | Command::AT_DropCluster, _) => {}
             (Command::AT_DisableRowSecurity | Command::AT_NoForceRowSecurity, _) => {}
             (Command::AT_EnableRowSecurity | Command::AT_ForceRowSecurity, _) => {
                 refuse!("row-level security")
@@ -189,7 +191,7 @@ impl Editor<'_> {
             let consequence = self.add_constraint(id, placed)?;
             self.require(id, consequence);
         }
-        Ok(())
+        self.hand_down_column(id, position)
     }
 }
 

@@ -128,7 +128,9 @@ impl Editor<'_> {
             (table.indexes[position].clone(), constraint.conname().unwrap_or(name));
         let is_plain = index.columns.iter().all(|&column| !table.columns[column].is_derived())
             && index.options.iter().all(|options| *options == ElementOptions::default());
-        if index.is_constraint() {
+        if table.partitioning.is_some() {
+            refuse!("USING INDEX on a partitioned table");
+        } else if index.is_constraint() {
             bail!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "index \"{name}\" is already associated with a constraint"
@@ -206,7 +208,7 @@ impl Editor<'_> {
     pub(super) fn add_check(&mut self, table: Oid, name: Option<&str>, text: &str) -> Result<Oid> {
         let definition = &self.schema.tables[&table];
         let (condition, _) =
-            self.define(text, Some(definition), "check constraints", bind::as_check)?;
+            self.define(text, Some(definition), "check constraints", bind::as_table_check)?;
         let columns: Vec<usize> = condition.columns_of(table).collect();
         let named_for = if columns.len() == 1 { &columns[..] } else { &[] };
         let name = name.map_or_else(|| self.name_for(definition, named_for, "check"), Into::into);

@@ -22,9 +22,11 @@ pub fn distribution_hint(is_reference: bool) -> String {
 /// Without a column, it becomes a reference table.
 pub async fn distribute(run: &Run, table: Oid, column: Option<&str>) -> Flow<()> {
     let mut editor = Editor::new(run, "");
-    let table = editor.schema.table(editor.owned(table)?)?;
-    let column = column.map(|column| table.column_named(column)).transpose()?;
-    editor.set_distribution(table.id, column);
+    editor.schema.table(editor.owned(table)?)?;
+    for table in editor.schema.family(table) {
+        let column = column.map(|column| editor.table(table).column_named(column)).transpose()?;
+        editor.set_distribution(table, column);
+    }
     editor.finish().await
 }
 

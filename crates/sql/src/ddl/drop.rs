@@ -51,6 +51,9 @@ impl Editor<'_> {
             {
                 schema.describe(Object::Column(table, column))
             }
+            _ if let Some(&original) = schema.inherited.get(&id) => {
+                schema.describe(Object::Whole(original))
+            }
             _ if id == PLPGSQL || SYSTEM_NAMESPACES.iter().any(|&(system, _)| system == id) => {
                 Some("the database system".into())
             }
@@ -122,6 +125,7 @@ impl Editor<'_> {
             }
             Object::Whole(id) => {
                 schema.access.forget(id);
+                schema.inherited.remove(&id);
                 schema.temporaries.remove(&id);
                 schema.namespaces.0.retain(|_, own| *own != id);
                 schema.views.remove(&id);
@@ -196,7 +200,12 @@ impl Editor<'_> {
         let mut tables = Vec::new();
         for relation in statement.relations() {
             if let Node::RangeVar(relation) = relation {
-                tables.push(self.schema.table_named(tree::relation_name(Some(relation))?)?.id);
+                let table = self.schema.table_named(tree::relation_name(Some(relation))?)?;
+                if table.partitioning.is_some() && !relation.inh {
+                    bail!(WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");
+                }
+                self.require_privilege(table.id, Privilege::Truncate)?;
+                tables.extend(self.schema.family(table.id));
             }
         }
         while let Some((child, _)) = tables
@@ -214,9 +223,9 @@ impl Editor<'_> {
                     child.name
                 )));
             }
+            self.require_privilege(child.id, Privilege::Truncate)?;
             tables.push(child.id);
         }
-        tables.iter().try_for_each(|&table| self.require_privilege(table, Privilege::Truncate))?;
         Ok(tables)
     }
 

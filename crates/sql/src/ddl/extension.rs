@@ -31,7 +31,7 @@ impl Editor<'_> {
         self.require_privilege(self.schema.database, Privilege::Create)?;
         let namespace = match option("schema").as_deref() {
             Some(PG_CATALOG) => self.schema.namespace_named(PG_CATALOG)?,
-            namespace => self.place(QualifiedName { namespace, ..name.into() })?,
+            namespace => self.place(QualifiedName { database: None, namespace, ..name.into() })?,
         };
         let id = self.schema.new_oid();
         self.schema.extensions.insert(id, Installed { name: name.into(), namespace });

@@ -11,7 +11,7 @@ use shardline_value::{Result, Type};
 
 use super::Editor;
 use super::constraint::{Consequence, column_named};
-use super::table::storage_option;
+use super::maintenance::{check_placement, storage_option};
 use crate::catalog::{Attribute, Deferral, ElementOptions, Index, IndexKind, Oid, Presence};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
@@ -19,9 +19,11 @@ use crate::{Severity, bail, bind, error, refuse};
 
 impl Editor<'_> {
     pub(super) fn create_index(&mut self, create: &IndexStmt) -> Result<()> {
+        self.is_only = create.relation().is_some_and(|relation| !relation.inh);
         let table = self.schema.table_named(tree::relation_name(create.relation())?)?;
         self.creatable(self.schema.namespace_name(table.namespace))?;
         let (id, namespace, width) = (self.owned(table.id)?, table.namespace, table.columns.len());
+        check_placement(create.table_space(), None)?;
         let method = create.access_method().unwrap_or_default();
         let is_unused = match method {
             "btree" | "hash" => false,
@@ -144,7 +146,7 @@ fn element_options(element: &IndexElem, ty: Type, is_unused: bool) -> Result<Ele
 
 /// Each element of the statement's first list, up to its last bracket. That is all of an expression,
 /// which must be a call or in brackets, and leaves out `DESC` and the like.
-fn element_texts(statement: &str) -> Vec<&str> {
+pub(super) fn element_texts(statement: &str) -> Vec<&str> {
     let (mut texts, mut depth, mut span) = (Vec::new(), 0, 0..0);
     for token in Lexer::new(statement) {
         depth += token.nesting();

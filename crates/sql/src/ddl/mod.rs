@@ -17,10 +17,14 @@ mod extension;
 mod generated;
 mod grant;
 mod index;
+mod inherit;
 mod like;
+mod maintenance;
 mod namespace;
 mod object;
 mod owner;
+mod partition;
+mod query;
 mod rename;
 mod retype;
 mod rewrite;
@@ -45,17 +49,20 @@ use shardline_transaction::SchemaPriority;
 use shardline_value::{Result, SqlError, SqlState};
 pub use temporary::{before_commit, without_temporaries};
 
-use crate::bind::{Binder, Typed};
+use crate::bind::{Binder, Environment, Typed};
 use crate::catalog::{Database, Definition, Oid, Presence, Returns, Schema, Table};
-use crate::execute::{Boxed, Flow, Run, Stop};
+use crate::execute::{Boxed, Flow, Frame, Run, Stop};
 use crate::parse::tree::{self, Tree};
 use crate::{Severity, Tag, error, refuse};
 
 /// PostgreSQL's limit on the bytes in a name.
 const LONGEST_NAME: usize = 63;
 
+/// The parameters or variables that a statement's query may use, and their values.
+type Variables<'a> = Option<(&'a Environment, &'a Frame<'a>)>;
+
 /// Runs a statement that has no plan.
-pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
+pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'a, Tag> {
     let statement = async move {
         let tree = Tree::parse(text)?;
         match tree.root() {
@@ -91,15 +98,14 @@ pub fn run<'a>(run: &'a Run, text: &'a str) -> Boxed<'a, Tag> {
         }
         let tag = match tree.root() {
             Node::DiscardStmt(_) => editor.close_temporary().map(|()| "DISCARD TEMP")?,
-            Node::SelectStmt(select) => return editor.select_into(select).await,
-            Node::VacuumStmt(vacuum) => {
-                // There are no dead rows to reclaim and no statistics to gather.
-                for relation in vacuum.rels() {
-                    editor.schema.table_named(tree::relation_name(relation.relation())?)?;
-                }
-                return Ok(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" }.into());
+            Node::SelectStmt(select) => return editor.select_into(select, variables).await,
+            Node::VacuumStmt(_)
+            | Node::ReindexStmt(_)
+            | Node::ClusterStmt(_)
+            | Node::CheckPointStmt(_) => return Ok(editor.maintain(tree.root())?.into()),
+            Node::CreateTableAsStmt(create) => {
+                return editor.create_table_as(create, variables).await;
             }
-            Node::CreateTableAsStmt(create) => return editor.create_table_as(create).await,
             Node::CreateStmt(create) => editor.create_table(create).map(|()| "CREATE TABLE")?,
             Node::IndexStmt(create) => editor.create_index(create).map(|()| "CREATE INDEX")?,
             Node::CreateExtensionStmt(it) => {
@@ -187,6 +193,8 @@ struct Editor<'a> {
     /// Whom `CURRENT_USER` stands for.
     caller: Oid,
     priority: SchemaPriority,
+    /// The statement says `ONLY`, so partitions are left as they are.
+    is_only: bool,
     schema: Schema,
     /// The spaces that have gone out of use since the schema was last installed.
     dropped: Vec<Space>,
@@ -204,6 +212,7 @@ impl<'a> Editor<'a> {
             text,
             caller: run.current_role(),
             priority: SchemaPriority::Low,
+            is_only: false,
             schema: run.database().schema.clone(),
             dropped,
             pending,

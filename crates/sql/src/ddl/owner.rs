@@ -41,6 +41,8 @@ pub fn checks_own_rights(statement: Node) -> bool {
             | DropStmt(_)
             | TruncateStmt(_)
             | VacuumStmt(_)
+            | ReindexStmt(_)
+            | ClusterStmt(_)
             | ReassignOwnedStmt(_)
             | DropOwnedStmt(_)
             | SelectStmt(_)

@@ -160,7 +160,15 @@ impl Editor<'_> {
         }
         match self.schema.views.get_mut(&id) {
             Some(view) => view.columns[column].name = new_name.into(),
-            None => self.table(id).columns[column].name = new_name.into(),
+            None if self.schema.tables[&id].partition_of.is_some() => {
+                bail!(INVALID_TABLE_DEFINITION, "cannot rename inherited column \"{name}\"")
+            }
+            None => {
+                for id in self.schema.family(id) {
+                    let column = self.column_of(id, name)?;
+                    self.table(id).columns[column].name = new_name.into();
+                }
+            }
         }
         Ok(())
     }

@@ -45,8 +45,13 @@ impl Editor<'_> {
         self.pending.entry(table).and_modify(|it| _ = it.computed.insert(column, value));
     }
 
+    pub(super) fn computed(&self, table: Oid, column: usize) -> Option<Expr> {
+        self.pending.get(&table)?.computed.get(&column).cloned()
+    }
+
     /// Installs the schema, and does all that it requires of the rows.
     pub(super) async fn finish(&mut self) -> Flow<()> {
+        self.hand_down()?;
         self.check_retyped_keys()?;
         let mut pending = std::mem::take(&mut self.pending);
         pending.retain(|id, _| self.schema.tables.contains_key(id));
@@ -102,7 +107,7 @@ impl Editor<'_> {
                 Consequence::Nothing | Consequence::Rewrite => {}
                 Consequence::CheckRows => {
                     for row in rows.iter() {
-                        run.check_row(&frame, &relation, row)?;
+                        run.check_calls(&frame, &relation, row).await?;
                         breathe!(run);
                     }
                 }
@@ -118,11 +123,12 @@ impl Editor<'_> {
             Distribution::By(column) => Some(column),
             Distribution::Default | Distribution::Reference => None,
         };
-        let row_id = table.columns.iter().position(|column| column.presence == Presence::RowId);
+        let row_id = table.row_id();
         // The values of a deferrable key may repeat for a while.
         let primary =
             table.primary_key().filter(|key| key.is_unique()).map(|key| key.columns.clone());
-        table.key = match primary.clone() {
+        // A partitioned table's row id carries that of a leaf that has one.
+        table.key = match primary.filter(|_| table.partitioning.is_none()) {
             Some(mut key) => {
                 row_id.into_iter().for_each(|column| table.columns[column].retire());
                 key.splice(0..0, chosen.filter(|column| !key.contains(column)));
@@ -156,6 +162,7 @@ impl Editor<'_> {
         old.columns
             .iter_mut()
             .for_each(|column| (column.default, column.derivation) = (None, None));
+        (old.partitioning, old.partition_of) = (None, None);
         (old.id, old.name) = (self.schema.new_oid(), String::new());
         (old.indexes, old.unused_indexes, old.checks, old.foreign_keys) = Default::default();
         old.columns.iter_mut().filter(|column| column.is_derived()).for_each(Attribute::retire);
@@ -183,6 +190,9 @@ impl Editor<'_> {
             for row in &mut rows.rows {
                 *row = run.evaluate_all(&frame, &exprs, row).await?;
                 relation.derive(&frame, row)?;
+                if !relation.calling_checks.is_empty() {
+                    run.check_calls(&frame, &relation, row).await?;
+                }
                 breathe!(run);
             }
             let changes: Vec<_> = rows.iter().map(Change::insert).collect();
@@ -231,6 +241,9 @@ fn about_old_rows(stop: Stop) -> Stop {
         SqlState::UNIQUE_VIOLATION => format!("could not create unique index \"{constraint}\""),
         SqlState::NOT_NULL_VIOLATION => {
             format!("column \"{column}\" of relation \"{table}\" contains null values")
+        }
+        SqlState::CHECK_VIOLATION if constraint.is_empty() => {
+            format!("partition constraint of relation \"{table}\" is violated by some row")
         }
         SqlState::CHECK_VIOLATION => format!(
             "check constraint \"{constraint}\" of relation \"{table}\" is violated by some row"

@@ -84,7 +84,10 @@ impl Editor<'_> {
             owner,
         };
         self.configure(&mut sequence, options, true)?;
-        sequence.restart(self.run, sequence.start.into());
+        let restart = options.iter().find(|option| tree::option_name(option) == "restart");
+        let first =
+            restart.map_or(Ok(sequence.start), |restart| first_number(&sequence, restart))?;
+        sequence.restart(self.run, first.into());
         self.schema.sequences.insert(id, sequence);
         self.adopt(id, owner.map_or(self.caller, |(table, _)| self.schema.owner_of(table)));
         Ok(id)
@@ -147,10 +150,7 @@ impl Editor<'_> {
         self.configure(&mut new, options, false)?;
         if let Some(restart) = options.iter().find(|option| tree::option_name(option) == "restart")
         {
-            let first = number(restart)?.unwrap_or(new.start);
-            if !(new.min..=new.max).contains(&first) {
-                bail!(INVALID_PARAMETER_VALUE, "RESTART value ({first}) is out of bounds");
-            }
+            let first = first_number(&new, restart)?;
             new.restart(self.run, first.into());
         } else if (old.increment, old.min, old.max, old.cycles)
             != (new.increment, new.min, new.max, new.cycles)
@@ -184,7 +184,7 @@ impl Editor<'_> {
                 ("cycle", _) => sequence.cycles = tree::option_is_on(option)?,
                 ("owned_by", column) => sequence.owner = self.owning_column(sequence, column)?,
                 ("sequence_name", _) if sequence.owner.is_some() && is_new => {}
-                ("restart", _) if !is_new => {}
+                ("restart", _) => {}
                 (other, _) => refuse!("the sequence option {other}"),
             }
         }
@@ -236,6 +236,14 @@ impl Editor<'_> {
         }
         Ok(Some((table.id, table.column_named(column)?)))
     }
+}
+
+fn first_number(sequence: &Sequence, restart: &DefElem) -> Result<i64> {
+    let first = number(restart)?.unwrap_or(sequence.start);
+    if !(sequence.min..=sequence.max).contains(&first) {
+        bail!(INVALID_PARAMETER_VALUE, "RESTART value ({first}) is out of bounds");
+    }
+    Ok(first)
 }
 
 fn largest(ty: Type) -> Result<i64> {

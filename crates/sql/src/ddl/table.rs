@@ -1,21 +1,20 @@
 //! `CREATE TABLE`, and the definition of a column.
 
 use pg_raw_parse::Node;
-use pg_raw_parse::nodes::{
-    ColumnDef, Constraint, CreateStmt, CreateTableAsStmt, DefElem, IntoClause, SelectStmt,
-};
-use pg_raw_parse::raw::{ConstrType, ObjectType};
+use pg_raw_parse::nodes::{ColumnDef, Constraint, CreateStmt};
+use pg_raw_parse::raw::ConstrType;
 use shardline_value::{Result, Type};
 
 use super::Editor;
 use super::deferral::{deferral_of, is_attribute};
+use super::maintenance::{check_placement, storage_option};
 use crate::bind::Binder;
-use crate::catalog::{Attribute, Deferral, Identity, Oid, Table};
-use crate::execute::Flow;
+use crate::catalog::{Attribute, Deferral, Identity, Index, IndexKind, Oid, Table};
+
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
 use crate::plan::Expr;
-use crate::{Tag, bail, refuse};
+use crate::{bail, refuse};
 
 /// PostgreSQL's limit. It counts dropped columns too.
 const MOST_COLUMNS: usize = 1600;
@@ -26,13 +25,19 @@ pub type Placed<'n> = (&'n Constraint, Option<usize>, Deferral);
 impl Editor<'_> {
     pub(super) fn create_table(&mut self, create: &CreateStmt) -> Result<()> {
         let name = tree::relation_name(create.relation())?;
-        if !create.inh_relations().is_empty()
-            || create.partspec().is_some()
+        if !create.inh_relations().is_empty() && create.partbound().is_none()
             || create.of_typename().is_some()
         {
-            refuse!("a table that inherits, is partitioned or is typed");
+            refuse!("a table that inherits or is typed");
         }
+        let parent = match create.inh_relations().first() {
+            Some(Node::RangeVar(parent)) => {
+                Some(self.schema.table_named(tree::relation_name(Some(parent))?)?.clone())
+            }
+            _ => None,
+        };
         tree::options(create.options()).try_for_each(storage_option)?;
+        check_placement(create.tablespacename(), create.access_method())?;
         let namespace = self.place(name)?;
         if !self.is_free(namespace, name.name, create.if_not_exists)? {
             return Ok(());
@@ -40,8 +45,20 @@ impl Editor<'_> {
         let id = self.new_table(namespace, name.name);
         self.set_on_commit(id, create.oncommit)?;
         let (mut constraints, mut likes) = (Vec::new(), Vec::new());
+        if let Some(parent) = &parent {
+            self.owned(parent.id)?;
+            self.inherit_columns(parent, id)?;
+            self.copy_distribution(parent, id)?;
+            parent.checks.iter().try_for_each(|check| self.copy_check(check, id).map(drop))?;
+        }
         for element in create.table_elts() {
             match element {
+                Node::ColumnDef(column) if parent.is_some() => {
+                    let position =
+                        self.table(id).column_named(column.colname().unwrap_or_default())?;
+                    self.table(id).columns[position].default.take_if(|_| has_default(column));
+                    constraints.extend(self.constrain_column(id, position, column)?)
+                }
                 Node::ColumnDef(column) => constraints.extend(self.add_column(id, column)?),
                 Node::Constraint(constraint) => {
                     constraints.push((constraint, None, deferral_of(constraint, &[])?))
@@ -57,74 +74,31 @@ impl Editor<'_> {
             ConstrType::CONSTR_FOREIGN => 2,
             _ => 1,
         });
-        constraints.into_iter().try_for_each(|placed| self.add_constraint(id, placed).map(drop))?;
+        for placed in constraints {
+            let known = self.table(id).indexes.len();
+            self.add_constraint(id, placed)?;
+            // As in PostgreSQL, a key without a name is left out if it only repeats another.
+            let indexes = &mut self.table(id).indexes;
+            let outline = |it: &Index| {
+                (it.columns.clone(), it.included.clone(), it.deferral, it.clashing_nulls)
+            };
+            if let (earlier, [added]) = indexes.split_at(known)
+                && placed.0.conname().is_none()
+                && earlier.iter().any(|it| it.is_constraint() && outline(it) == outline(added))
+                && added.kind != IndexKind::PrimaryKey
+            {
+                indexes.pop();
+            }
+        }
+        create.partspec().into_iter().try_for_each(|spec| self.partition_by(id, spec))?;
+        if let (Some(parent), Some(bound)) = (parent, create.partbound()) {
+            self.attach(parent.id, id, bound)?;
+        }
         self.lay_out(id);
         Ok(())
     }
 
-    pub(super) async fn create_table_as(&mut self, create: &CreateTableAsStmt) -> Flow<Tag> {
-        let (Some(into), ObjectType::OBJECT_TABLE) = (create.into(), create.objtype) else {
-            refuse!("a materialized view")
-        };
-        if matches!(create.query(), Node::ExecuteStmt(_)) {
-            refuse!("CREATE TABLE AS EXECUTE");
-        }
-        let query = without_closing_clause(tree::text_after(self.text, "as"));
-        self.create_from_query(into, query, create.if_not_exists).await
-    }
-
-    pub(super) async fn select_into(&mut self, select: &SelectStmt) -> Flow<Tag> {
-        let into = tree::into_clause(select).expect("any other query has a plan");
-        let name = into.rel().map_or(0, |relation| relation.location);
-        let before = Lexer::new(self.text).take_while(|token| token.start < name as usize);
-        let start = before.filter(|token| token.is("into")).last().map_or(0, |token| token.start);
-        let mut parts = Lexer::from_location(self.text, name).peekable();
-        let mut last = parts.next();
-        while parts.next_if(|token| token.is(".")).is_some() {
-            last = parts.next();
-        }
-        let rest = &self.text[last.map_or(0, |token| token.end())..];
-        self.create_from_query(into, &format!("{} {rest}", &self.text[..start]), false).await
-    }
-
-    async fn create_from_query(
-        &mut self,
-        into: &IntoClause,
-        query: &str,
-        is_excused: bool,
-    ) -> Flow<Tag> {
-        tree::options(into.options()).try_for_each(storage_option)?;
-        let name = tree::relation_name(into.rel())?;
-        let namespace = self.place(name)?;
-        if !self.is_free(namespace, name.name, is_excused)? {
-            return Ok("CREATE TABLE AS".into());
-        }
-        let planned = self.run.database().plan_text(query, &[])?;
-        let (id, mut names) =
-            (self.new_table(namespace, name.name), tree::names(into.col_names()).into_iter());
-        for column in planned.columns.iter().flat_map(|columns| columns.iter()) {
-            self.push_column(id, Attribute::new(names.next().unwrap_or(&column.name), column.ty))?;
-        }
-        if names.next().is_some() {
-            bail!(SYNTAX_ERROR, "too many column names were specified");
-        }
-        self.set_on_commit(id, into.on_commit)?;
-        self.lay_out(id);
-        // The query is bound before the table has its name, which may hide one that the query reads.
-        self.table(id).name = format!("{} {}", name.name, id.0);
-        self.install().await?;
-        let mut tag = "CREATE TABLE AS".into();
-        if !into.skip_data {
-            let insert = format!("INSERT INTO {} ({query})", self.schema.show(id));
-            let insert = self.run.database().plan_text(&insert, &[])?;
-            tag = Tag::Select(self.run.execute(&insert, Vec::new()).await?.tag.count());
-            self.schema = self.run.database().schema.clone();
-        }
-        self.table(id).name = name.name.into();
-        self.install().await.map(|()| tag)
-    }
-
-    fn new_table(&mut self, namespace: Oid, name: &str) -> Oid {
+    pub(super) fn new_table(&mut self, namespace: Oid, name: &str) -> Oid {
         let (id, space) = (self.schema.new_oid(), self.schema.new_space());
         self.schema.tables.insert(id, Table::new(id, namespace, name, space));
         self.adopt(id, self.caller);
@@ -150,7 +124,6 @@ impl Editor<'_> {
         id: Oid,
         definition: &'n ColumnDef,
     ) -> Result<Vec<Placed<'n>>> {
-        use ConstrType::*;
         definition.coll_clause().into_iter().try_for_each(tree::check_collation)?;
         let serial =
             definition.type_name().and_then(|name| serial_type(&tree::type_name_parts(name)));
@@ -160,6 +133,16 @@ impl Editor<'_> {
         if serial.is_some() {
             self.give_sequence(id, position, None)?;
         }
+        self.constrain_column(id, position, definition)
+    }
+
+    fn constrain_column<'n>(
+        &mut self,
+        id: Oid,
+        position: usize,
+        definition: &'n ColumnDef,
+    ) -> Result<Vec<Placed<'n>>> {
+        use ConstrType::*;
         let constraints = definition.constraints().iter().filter_map(|node| match node {
             Node::Constraint(constraint) => Some(constraint),
             _ => None,
@@ -257,14 +240,11 @@ impl Editor<'_> {
     }
 }
 
-/// How to fill and vacuum pages means nothing in memory, and changes no answer.
-pub fn storage_option(option: &DefElem) -> Result<()> {
-    match tree::option_name(option) {
-        "fillfactor" | "deduplicate_items" | "fastupdate" | "parallel_workers" => Ok(()),
-        "oids" if !tree::option_is_on(option)? => Ok(()),
-        name if name.starts_with("autovacuum_") => Ok(()),
-        other => refuse!("the storage parameter {other}"),
-    }
+fn has_default(column: &ColumnDef) -> bool {
+    let mut constraints = column.constraints().iter();
+    constraints.any(
+        |node| matches!(node, Node::Constraint(it) if it.contype == ConstrType::CONSTR_DEFAULT),
+    )
 }
 
 fn serial_type(name: &[&str]) -> Option<Type> {
@@ -273,17 +253,5 @@ fn serial_type(name: &[&str]) -> Option<Type> {
         ["serial" | "serial4"] => Some(Type::INT4),
         ["bigserial" | "serial8"] => Some(Type::INT8),
         _ => None,
-    }
-}
-
-/// A query without the `WITH [NO] DATA` that may follow it.
-fn without_closing_clause(query: &str) -> &str {
-    let tokens: Vec<_> = Lexer::new(query).collect();
-    match tokens[..] {
-        [.., with, data] if with.is("with") && data.is("data") => &query[..with.start],
-        [.., with, no, data] if with.is("with") && no.is("no") && data.is("data") => {
-            &query[..with.start]
-        }
-        _ => query,
     }
 }

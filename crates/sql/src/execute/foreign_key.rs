@@ -212,8 +212,10 @@ impl Action {
                 .map(|(name, n)| format!("{} = {}", quote_name(name), value(n)));
             pairs.collect::<Vec<_>>().join(separator)
         };
-        let (table, matches) =
-            (schema.qualify(child.namespace, &child.name), pairs(&|n| format!("${n}"), " AND "));
+        let (table, matches) = (
+            format!("ONLY {}", schema.qualify(child.namespace, &child.name)),
+            pairs(&|n| format!("${n}"), " AND "),
+        );
         let assignments = match self {
             Action::Find => return format!("SELECT FROM {table} WHERE {matches} LIMIT 1"),
             Action::Delete => return format!("DELETE FROM {table} WHERE {matches}"),

@@ -11,6 +11,7 @@
 
 mod access;
 mod aggregate;
+mod check;
 mod deferred;
 mod escrow;
 mod eval;
@@ -23,6 +24,7 @@ mod measure;
 mod memory;
 mod operators;
 mod order;
+mod partition;
 mod rights;
 mod scan;
 mod sequence;

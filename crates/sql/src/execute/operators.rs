@@ -82,7 +82,7 @@ impl Run {
                     Box::pin(self.update_in_place(frame, write, scan, sink))
                 }
                 (Action::Insert, Operator::Values(rows))
-                    if rows.len() == 1 && write.triggers.is_empty() =>
+                    if rows.len() == 1 && write.triggers.is_empty() && write.leaves.is_none() =>
                 {
                     Box::pin(self.insert_one(frame, write, &rows[0], sink))
                 }

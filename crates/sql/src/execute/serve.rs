@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::access::Answer;
 use super::{Bulk, Flow, Row, Run, Stop};
-use crate::bind::Planned;
+use crate::bind::{Binder, Planned};
 use crate::catalog::Table;
 use crate::job::{self, Header, Job, Step};
 use crate::{Assigned, Outcome, Reply, Sequences, SqlEngine, Tag, bail, ddl, error};
@@ -313,7 +313,10 @@ impl Run {
     ) -> Flow<Outcome> {
         self.require(&planned.needs)?;
         let Some(plan) = &planned.plan else {
-            return Ok(outcome(ddl::run(self, &planned.text).await?));
+            let frame = self.frame(planned.arguments(values, &self.context())?);
+            let environment =
+                Binder::new(&self.database(), planned.parameters.clone()).environment();
+            return Ok(outcome(ddl::run(self, &planned.text, Some((&environment, &frame))).await?));
         };
         let frame = self.frame(planned.arguments(values, &self.context())?);
         if planned.columns.is_none() {

@@ -87,13 +87,16 @@ impl Run {
         Ok(wants_more)
     }
 
-    async fn write_batch(
+    pub(super) async fn write_batch(
         &self,
         frame: &Frame<'_>,
         write: &Write,
         mut rows: Buffer,
         sink: Sink<'_>,
     ) -> Flow<bool> {
+        if let Some(leaves) = &write.leaves {
+            return self.write_leaves(frame, (write, leaves), rows, sink).await;
+        }
         let relation = self.relation(frame, write.table)?;
         if !write.inserts() && rows.first().is_some_and(|row| row.len() > relation.width()) {
             rows = once_each(&relation, write, rows)?;
@@ -147,7 +150,13 @@ impl Run {
             }
         }
         let mut new_rows = batch.iter_mut().filter_map(|[_, new]| new.as_mut());
-        Ok(new_rows.try_for_each(|row| relation.derive(frame, row))?)
+        new_rows.try_for_each(|row| relation.derive(frame, row))?;
+        if !relation.calling_checks.is_empty() {
+            for row in batch.iter().filter_map(|[_, new]| new.as_ref()) {
+                self.check_calls(frame, relation, row).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Leaves in the batch the changes that were made.
@@ -388,38 +397,6 @@ impl Run {
         Ok(())
     }
 
-    pub fn check_row(&self, frame: &Frame, relation: &Relation, row: &[Value]) -> Result<()> {
-        let (table, name) = (&relation.table, &relation.table.name);
-        let refuse = |error: SqlError| {
-            if !self.may(table.id, Privilege::Select) {
-                return Err(error.with_table(name));
-            }
-            let columns: Vec<usize> =
-                table.visible_columns().map(|(position, _)| position).collect();
-            let detail = format!("Failing row contains ({}).", self.list(row, &columns));
-            Err(error.with_detail(detail).with_table(name))
-        };
-        if let Some(&column) = relation.not_null.iter().find(|&&column| row[column].is_null()) {
-            let column = &table.columns[column].name;
-            let error = error!(
-                NOT_NULL_VIOLATION,
-                "null value in column \"{column}\" of relation \"{name}\" violates not-null constraint"
-            );
-            return refuse(error.with_column(column));
-        }
-        for (condition, check) in relation.checks.iter().zip(&table.checks) {
-            if frame.eval(condition, row)?.as_bool() == Some(false) {
-                let check = &check.name;
-                let error = error!(
-                    CHECK_VIOLATION,
-                    "new row for relation \"{name}\" violates check constraint \"{check}\""
-                );
-                return refuse(error.with_constraint(check));
-            }
-        }
-        Ok(())
-    }
-
     /// Without an index, it is about the key that the rows are stored under.
     fn duplicate(&self, relation: &Relation, row: &[Value], index: Option<&Index>) -> SqlError {
         let table = &relation.table;
@@ -449,7 +426,7 @@ impl Run {
         )
     }
 
-    fn list(&self, row: &[Value], columns: &[usize]) -> String {
+    pub(super) fn list(&self, row: &[Value], columns: &[usize]) -> String {
         let texts = columns.iter().map(|&column| match &row[column] {
             Value::Null => "null".into(),
             value => value.to_text(&self.context()),

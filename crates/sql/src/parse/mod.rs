@@ -81,12 +81,18 @@ pub(crate) fn split(text: &str) -> impl Iterator<Item = &str> {
     std::iter::from_fn(move || {
         let first = tokens.find(|token| !token.is(";"))?;
         let (mut end, mut depth) = (first.end(), first.nesting());
+        let (mut blocks, mut previous) = (0, first);
         for token in tokens.by_ref() {
-            if token.kind == Kind::Symbol && token.is(";") && depth <= 0 {
+            if token.kind == Kind::Symbol && token.is(";") && depth <= 0 && blocks == 0 {
                 break;
             }
-            depth += token.nesting();
-            end = token.end();
+            // A function's body in `BEGIN ATOMIC` has semicolons of its own.
+            if first.is("create") && token.kind == Kind::Word {
+                let opens =
+                    token.is("atomic") && previous.is("begin") || blocks > 0 && token.is("case");
+                blocks += i32::from(opens) - i32::from(blocks > 0 && token.is("end"));
+            }
+            (depth, end, previous) = (depth + token.nesting(), token.end(), token);
         }
         Some(&text[first.start..end])
     })

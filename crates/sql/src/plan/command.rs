@@ -46,10 +46,23 @@ impl Effects {
             Operator::Scan(_) => self.reads = true,
             Operator::With(_) => self.has_parts = true,
             Operator::CommonTable(slot) => self.common_tables.push(*slot),
-            Operator::Write(write) => {
-                self.written.push(write.table);
-                self.queues_events |= write.queues_events(&database.schema);
-                write.triggers.before.iter().for_each(|&(_, it)| self.add_trigger(database, it));
+            Operator::Write(whole) => {
+                for write in whole.parts() {
+                    self.written.push(write.table);
+                    for check in write.calling_checks(database) {
+                        check.visit(&mut |expr| {
+                            if let Expr::Apply(op, _) = expr {
+                                self.add_op(database, op)
+                            }
+                        });
+                    }
+                    self.queues_events |= write.queues_events(&database.schema);
+                    write
+                        .triggers
+                        .before
+                        .iter()
+                        .for_each(|&(_, it)| self.add_trigger(database, it));
+                }
             }
             Operator::Triggers(triggers) => {
                 self.written.extend(triggers.is_on_view.then_some(triggers.relation));
@@ -115,7 +128,8 @@ pub fn order_effects(database: &Database, plan: &mut Plan) -> bool {
     plan.visit_plans_mut(&mut |plan| {
         if let Operator::Write(write) = &mut plan.operator {
             write.is_shared = statement.is_shared(write.table);
-            write.is_row_by_row = statement.calls_can_see(write.table);
+            let is_watched = write.parts().any(|it| statement.calls_can_see(it.table));
+            write.is_row_by_row = is_watched;
         }
         // Outer ones come first, so a query reads only those that have been left lazy.
         while let Operator::With(slot) = plan.operator {

@@ -188,7 +188,12 @@ impl Footprint {
                 }
             }
             Operator::Write(write) => {
-                self.add_table(write.table);
+                for part in write.parts() {
+                    self.add_table(part.table);
+                    part.calling_checks(database)
+                        .iter()
+                        .for_each(|check| self.add_expr(database, check));
+                }
                 (self.writes, self.changes_rows) = (true, true);
                 self.roams |= !is_sent;
                 if !is_sent && write.inserts() {

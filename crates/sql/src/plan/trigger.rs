@@ -16,7 +16,7 @@ pub struct RowTriggers {
     pub has_transition_tables: bool,
     /// The columns that those which come after the write may look at.
     pub columns_read: Vec<usize>,
-    /// Whether any that runs as the row is written may need more than the row's own partition.
+    /// Whether any that runs as the row is written, or a check, may need more than the row's own partition.
     pub need_coordinator: bool,
 }
 
@@ -35,7 +35,7 @@ impl RowTriggers {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.before.is_empty() && !self.queue_events()
+        self.before.is_empty() && !self.queue_events() && !self.need_coordinator
     }
 }
 
@@ -59,10 +59,12 @@ impl StatementTriggers {
 impl Operator {
     /// All that it may fire.
     pub fn triggers(&self) -> impl Iterator<Item = Oid> {
-        let lists = match self {
-            Operator::Write(write) => [&write.triggers.before[..], &write.triggers.after],
-            Operator::Triggers(triggers) => [&triggers.before[..], &triggers.after],
-            _ => [&[][..]; 2],
+        let lists: Vec<_> = match self {
+            Operator::Write(write) => {
+                write.parts().flat_map(|it| [&it.triggers.before, &it.triggers.after]).collect()
+            }
+            Operator::Triggers(triggers) => vec![&triggers.before, &triggers.after],
+            _ => Vec::new(),
         };
         lists.into_iter().flatten().map(|&(_, trigger)| trigger)
     }

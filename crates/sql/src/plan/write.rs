@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Credit, Escrow, Expr, RowTriggers};
-use crate::catalog::{Deferral, ForeignKey, Oid, Operation, Schema, Table};
+use crate::catalog::{Database, Deferral, ForeignKey, Oid, Operation, Schema, Table};
 
 /// Changes one row of a table for each input row, which starts with the table's columns: the new
 /// ones for an insert, else the old ones. It yields the input rows as they are after the change.
@@ -24,10 +24,26 @@ pub struct Write {
     /// In a `MERGE`, meeting a row twice is an error.
     pub is_merge: bool,
     pub triggers: RowTriggers,
+    /// For a partitioned table, where its rows go.
+    pub leaves: Option<Vec<Leaf>>,
+    /// `ON CONFLICT` names no index, so in a leaf it means that one's own too.
+    pub skips_any_conflict: bool,
     /// For an update in place or an upsert, how to make it if it commutes.
     pub escrow: Option<Escrow>,
     #[serde(skip)]
     pub credit: Credit,
+}
+
+/// A partition that holds rows.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Leaf {
+    /// Which of the parent's rows belong in it.
+    pub condition: Expr,
+    /// Each column of the parent, with its own.
+    pub columns: Vec<(usize, usize)>,
+    pub write: Write,
+    /// For an update that moves a row to another partition: a delete, and an insert.
+    pub moves: Option<[Write; 2]>,
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -55,10 +71,24 @@ impl Write {
             is_shared: false,
             is_row_by_row: false,
             is_merge: false,
+            leaves: None,
+            skips_any_conflict: false,
             triggers: RowTriggers::default(),
             escrow: None,
             credit,
         }
+    }
+
+    /// Itself, and the writes that it may hand rows to.
+    pub fn parts(&self) -> impl Iterator<Item = &Write> {
+        let leaves = self.leaves.iter().flatten();
+        [self].into_iter().chain(leaves.flat_map(|it| it.moves.iter().flatten().chain([&it.write])))
+    }
+
+    /// The checks with calls in them that its rows must pass.
+    pub fn calling_checks(&self, database: &Database) -> Vec<Expr> {
+        let relation = database.relation(self.table).ok().filter(|_| self.action != Action::Delete);
+        relation.iter().flat_map(|it| &it.calling_checks).map(|(_, check)| check.clone()).collect()
     }
 
     pub fn inserts(&self) -> bool {
@@ -80,7 +110,8 @@ impl Write {
 
     /// Whether it concerns nothing but the stored row itself.
     pub fn is_self_contained(&self, table: &Table) -> bool {
-        !self.assigns_any(&table.key)
+        self.leaves.is_none()
+            && !self.assigns_any(&table.key)
             && !self.assignments.iter().any(|(column, _)| table.columns[*column].is_generated())
             && !table.indexes.iter().any(|index| self.assigns_any(&index.columns))
             && !table.foreign_keys.iter().any(|key| self.assigns_any(&key.columns))
@@ -115,7 +146,8 @@ impl Write {
         let removes = |columns: &[usize]| self.removes(columns);
         let moves_entry = |columns| adds(columns) || removes(columns) || removes(&table.key);
         let is_near = |key| is_parent_near(schema, distribution, key);
-        !self.assigns_any(&[distribution])
+        self.leaves.is_none()
+            && !self.assigns_any(&[distribution])
             && table.indexes.iter().all(|i| table.is_beside_rows(i) || !moves_entry(&i.columns))
             && table.foreign_keys.iter().all(|key| !adds(&key.columns) || is_near(key))
             && schema.references_to(table.id).all(|(_, key)| !removes(&key.parent_columns))

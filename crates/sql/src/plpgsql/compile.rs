@@ -12,7 +12,7 @@ use super::parser;
 use super::program::{Declared, Fragment, FragmentId, Program, Purpose, Target};
 use super::trigger::Firing;
 use crate::access::Need;
-use crate::bind::{Binder, Bound, Rows, Shape, Typed, Variable, shape_digest};
+use crate::bind::{Binder, Bound, Environment, Rows, Shape, Typed, Variable, shape_digest};
 use crate::catalog::{Database, Language, Returns, Routine};
 use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
@@ -53,6 +53,8 @@ pub(super) struct Unit {
     /// The variables that it sets, each from the row that it gives.
     pub stores: Vec<(Slot, Expr)>,
     pub needs: Vec<Need>,
+    /// What DDL can see, since `CREATE TABLE AS` may use variables.
+    pub environment: Option<Environment>,
 }
 
 impl Function {
@@ -248,6 +250,7 @@ impl<'a> Compiler<'a> {
                 tag: "".into(),
                 stores: Vec::new(),
                 needs: Vec::new(),
+                environment: Some(binder.environment()),
             });
         };
         let (mut rows, mut stores) = (bound.rows, Vec::new());
@@ -306,6 +309,7 @@ impl<'a> Compiler<'a> {
             tag: bound.tag,
             stores,
             needs: binder.needs,
+            environment: None,
         })
     }
 
@@ -325,7 +329,14 @@ impl<'a> Compiler<'a> {
         };
         let rows = Rows { plan: Plan::row(Vec::new()), columns: columns.to_vec() };
         let stores = self.stores(&mut self.binder(fragment), targets, &rows)?;
-        Ok(Unit { plan: None, columns: rows.columns, tag: "".into(), stores, needs: Vec::new() })
+        Ok(Unit {
+            environment: None,
+            plan: None,
+            columns: rows.columns,
+            tag: "".into(),
+            stores,
+            needs: Vec::new(),
+        })
     }
 
     /// The expression of a fragment that gives a record, or a function's row, its value.

@@ -319,7 +319,10 @@ impl Interpreter<'_> {
         let function = self.current()?;
         let unit = self.unit(&function, statement)?;
         let Some(plan) = &unit.plan else {
-            return ddl::run(self.run, &self.program.fragments[statement.0].sql).await.map(drop);
+            let variables = unit.environment.as_ref().map(|environment| (environment, self.frame));
+            return ddl::run(self.run, &self.program.fragments[statement.0].sql, variables)
+                .await
+                .map(drop);
         };
         if !unit.stores.is_empty() {
             return self.store(&unit.stores, &self.first_row(plan, false).await?.0).await;

@@ -151,9 +151,10 @@ pub fn of_index(schema: &Schema, table: &Table, index: &Index, is_pretty: bool) 
     };
     let condition = condition.map(|column| of_element(schema, &table.columns[column]));
     format!(
-        "CREATE {}INDEX {} ON {} USING {} ({}){}{}",
+        "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}",
         if index.kind != IndexKind::Plain { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
+        if table.partitioning.is_some() { "ONLY " } else { "" },
         if !is_pretty {
             schema.qualify(table.namespace, &table.name)
         } else {

@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardline_value::{quote_identifier as name, quote_literal as literal};
+use shardline_value::{Context, quote_identifier as name, quote_literal as literal};
 
 use super::definition::{self, Constraint, constraints};
 use super::table::{Record, record};
@@ -33,13 +33,16 @@ pub fn rows(run: &Run) -> Vec<Record> {
     let schema = &ddl::without_temporaries(run).with_path(SearchPath(Vec::new()));
     let row = |step: &str, sql: String| record! { step: step, sql: sql };
     let mut rows: Vec<_> = before(schema).into_iter().map(|sql| row("before", sql)).collect();
-    for table in schema.tables.values() {
+    for table in schema.tables.values().filter(|table| table.partitioning.is_none()) {
         let partitions = (!table.is_reference()).then(|| run.partitions().count() as i64);
         let stored = table.visible_columns().filter(|(_, column)| !column.is_generated());
         let columns = list(stored.map(|(_, column)| &*column.name));
         rows.push(record! { step: "rows", sql: schema.show(table.id), partitions: partitions, columns: columns });
     }
-    for table in schema.tables.values() {
+    // A parent's constraint takes over those of its partitions that are like it.
+    let mut tables = Vec::from_iter(schema.tables.values());
+    tables.sort_by_key(|table| std::cmp::Reverse(schema.ancestry(table).count()));
+    for table in tables {
         let checks = table.checks.iter().filter(|check| !check.is_valid).map(Constraint::Check);
         let late = checks.chain(table.foreign_keys.iter().map(Constraint::Foreign));
         rows.extend(late.map(|constraint| row("after", add_constraint(schema, table, constraint))));
@@ -76,9 +79,13 @@ fn triggers(schema: &Schema) -> Vec<String> {
     for table in schema.tables.values().filter(|table| table.ignores_foreign_keys) {
         sql.push(format!("ALTER TABLE {} DISABLE TRIGGER ALL", schema.show(table.id)));
     }
-    for trigger in schema.triggers.values() {
+    let mut all = Vec::from_iter(schema.triggers.values());
+    all.sort_by_key(|trigger| schema.inherited.contains_key(&trigger.id));
+    for trigger in all {
         let (own, relation) = (name(&trigger.name), schema.show(trigger.relation));
-        sql.push(definition::of_trigger(schema, trigger, true));
+        if !schema.inherited.contains_key(&trigger.id) {
+            sql.push(definition::of_trigger(schema, trigger, true));
+        }
         let change = match trigger.state {
             TriggerState::Enabled => None,
             TriggerState::Always => Some("ENABLE ALWAYS"),
@@ -125,6 +132,14 @@ fn before(schema: &Schema) -> Vec<String> {
     let quoted = schema.routines.values().filter(|routine| routine.bound_body.is_none());
     sql.extend(quoted.map(|it| routine(schema, it, it.language, &it.body)));
     schema.tables.values().for_each(|table| finish_table(schema, table, &mut sql));
+    for (table, of) in schema.tables.values().filter_map(|it| Some((it, it.partition_of.as_ref()?)))
+    {
+        let (parent, bound) = (schema.show(of.parent), of.bound.sql(&Context::default()));
+        sql.push(format!(
+            "ALTER TABLE {parent} ATTACH PARTITION {} {bound}",
+            schema.show(table.id)
+        ));
+    }
     // Sorted, because a restore gives the subjects other numbers.
     let comments = schema.comments.iter().filter(|((id, _), _)| !schema.triggers.contains_key(id));
     let comments = comments.map(|(&subject, text)| comment(schema, subject, text));
@@ -369,7 +384,13 @@ fn bare_table(schema: &Schema, table: &Table) -> String {
     };
     let key = table.primary_key().map(|key| constraint(schema, table, Constraint::Key(key)));
     let parts: Vec<_> = table.visible_columns().map(column).chain(key).collect();
-    format!("CREATE TABLE {} ({})", schema.show(table.id), parts.join(", "))
+    let by = table.partitioning.as_ref().map(|it| format!(" PARTITION BY {}", it.sql(schema)));
+    format!(
+        "CREATE TABLE {} ({}){}",
+        schema.show(table.id),
+        parts.join(", "),
+        by.unwrap_or_default()
+    )
 }
 
 fn comment(schema: &Schema, (id, column): (Oid, Option<usize>), text: &str) -> String {

@@ -29,6 +29,39 @@ pub(super) fn keywords() -> Value {
 }
 
 impl Call<'_> {
+    /// A table that is partitioned, or is a partition.
+    fn table_in_family(&self) -> Option<&crate::catalog::Table> {
+        self.schema()
+            .tables
+            .get(&self.oid())
+            .filter(|it| it.partitioning.is_some() || it.partition_of.is_some())
+    }
+
+    pub(super) fn partition_ancestors(&self) -> Value {
+        let tables = self.table_in_family().into_iter().flat_map(|it| self.schema().ancestry(it));
+        Value::Array(tables.map(|it| Value::Array([i64::from(it.id.0).into()].into())).collect())
+    }
+
+    pub(super) fn partition_tree(&self) -> Value {
+        let (schema, number) = (self.schema(), |id: crate::catalog::Oid| i64::from(id.0));
+        let family = self.table_in_family().into_iter().flat_map(|it| schema.family(it.id));
+        let rows = family.map(|id| {
+            let table = &schema.tables[&id];
+            let level = schema.ancestry(table).take_while(|it| it.id != self.oid()).count() as i64;
+            let parent = table.partition_of.as_ref().map(|of| number(of.parent));
+            Value::Array(
+                [
+                    number(id).into(),
+                    parent.into(),
+                    table.partitioning.is_none().into(),
+                    level.into(),
+                ]
+                .into(),
+            )
+        });
+        Value::Array(rows.collect())
+    }
+
     pub(super) fn options(&self) -> Value {
         array(self.texts().map(|option| match option.split_once('=') {
             Some((name, value)) => array([name, value]),

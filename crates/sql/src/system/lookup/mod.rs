@@ -65,7 +65,10 @@ static LOOKUPS: &[Lookup] = lookups! {
     pg_my_temp_schema() -> OID = call.schema().temporary.unwrap_or_default();
     pg_tablespace_location(OID) -> TEXT = "";
     pg_tablespace_size(OID) -> INT8 = Value::Null;
-    pg_partition_tree(REGCLASS) -> ROWS = Value::Null;
+    pg_partition_tree(REGCLASS) -> ROWS = call.partition_tree();
+    pg_partition_ancestors(REGCLASS) -> ROWS = call.partition_ancestors();
+    pg_get_partkeydef(OID) -> TEXT =
+        call.schema().tables.get(&call.oid()).and_then(|it| Some(it.partitioning.as_ref()?.sql(call.schema())));
     pg_get_keywords() -> ROWS = describe::keywords();
     pg_options_to_table(TEXTS) -> ROWS = call.options();
     pg_size_pretty(INT8) | pg_size_pretty(NUMERIC) -> TEXT = call.pretty_size();
@@ -107,8 +110,7 @@ static LOOKUPS: &[Lookup] = lookups! {
         | col_description(OID, INT4) -> TEXT = call.comment();
     pg_get_expr(TEXT, OID) | pg_get_expr(TEXT, OID, BOOL) -> TEXT = call.expression();
     pg_get_triggerdef(OID) | pg_get_triggerdef(OID, BOOL) -> TEXT = call.trigger_definition();
-    pg_get_partkeydef(OID)
-        | pg_get_partition_constraintdef(OID) | pg_get_statisticsobjdef(OID)
+    pg_get_partition_constraintdef(OID) | pg_get_statisticsobjdef(OID)
         | pg_get_statisticsobjdef_columns(OID) -> TEXT = Value::Null;
     pg_get_indexdef(OID) | pg_get_indexdef(OID, INT4, BOOL) -> TEXT = call.index_definition();
     pg_get_constraintdef(OID) | pg_get_constraintdef(OID, BOOL) -> TEXT = call.constraint_definition();
@@ -168,6 +170,7 @@ pub fn set_columns(name: &str) -> Option<Vec<Column>> {
         "pg_partition_tree" => {
             &[("relid", REGCLASS), ("parentrelid", REGCLASS), ("isleaf", BOOL), ("level", INT4)]
         }
+        "pg_partition_ancestors" => &[("relid", REGCLASS)],
         "aclexplode" => {
             &[("grantor", OID), ("grantee", OID), ("privilege_type", TEXT), ("is_grantable", BOOL)]
         }

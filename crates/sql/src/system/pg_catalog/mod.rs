@@ -6,6 +6,7 @@
 //! The OIDs in the defaults are PostgreSQL's: 10 for the superuser, and 11 for `pg_catalog`.
 
 mod dependencies;
+mod partitions;
 mod relations;
 mod roles;
 mod routines;
@@ -62,6 +63,7 @@ pub fn tables() -> Vec<SystemTable> {
         catalog("pg_extension", "", extensions),
         catalog("pg_available_extensions", "", available_extensions),
         catalog("pg_index", relations::INDEX_DEFAULTS, relations::indexes),
+        catalog("pg_inherits", "", partitions::inherits),
         catalog("pg_language", "lanowner=10", languages),
         catalog("pg_namespace", "", roles::namespaces),
         catalog("pg_opclass", "opcmethod=403 opcnamespace=11 opcowner=10", types::operator_classes),
@@ -70,6 +72,7 @@ pub fn tables() -> Vec<SystemTable> {
             "opfmethod=403 opfnamespace=11 opfowner=10",
             types::operator_families,
         ),
+        catalog("pg_partitioned_table", "", partitions::partitioned_tables),
         catalog("pg_proc", routines::DEFAULTS, routines::routines),
         catalog("pg_rewrite", "ev_type=1 ev_enabled=O is_instead=t", relations::view_rules),
         catalog("pg_roles", roles::ROLE_DEFAULTS, roles::roles),

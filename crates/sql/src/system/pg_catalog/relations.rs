@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use super::roles::acl;
 use super::types::{Layout, collation_of, operator_class_of};
-use super::{BTREE, HEAP, INDEX_METHODS};
+use super::{BTREE, HEAP, INDEX_METHODS, partitions};
 use crate::access::GrantKind;
 use crate::catalog::{
     Attribute, Deferral, Distribution, Identity, Index, IndexKind, Oid, Presence, Reaction, Schema,
@@ -109,6 +109,8 @@ pub fn classes(schema: &Schema) -> Vec<Record> {
             let method = INDEX_METHODS.iter().find(|(_, name)| *name == method);
             record! { relkind: "i", relam: method.map_or(BTREE, |(oid, _)| *oid), relacl: None::<bool> }
         });
+        row.extend(schema.tables.get(&id).into_iter().flat_map(|it| partitions::of_table(schema, it)));
+        row.extend(schema.index(id).into_iter().flat_map(|(table, it)| partitions::of_index(schema, table, it)));
         row
     });
     let system = system_relations().map(|table| {
@@ -129,6 +131,10 @@ pub fn attributes(schema: &Schema) -> Vec<Record> {
         let mut own: Vec<_> = columns.iter().zip(1..).map(|(it, n)| attribute(id, n, it)).collect();
         if let Some((position, hint)) = schema.tables.get(&id).and_then(hinted_column) {
             own[column_number(schema, id, position) - 1].extend(record! { attoptions: vec![hint] });
+        }
+        if schema.tables.get(&id).is_some_and(|table| table.partition_of.is_some()) {
+            own.iter_mut()
+                .for_each(|row| row.extend(record! { attislocal: false, attinhcount: 1 }));
         }
         rows.append(&mut own);
     }
@@ -213,6 +219,7 @@ fn index_row(schema: &Schema, table: &Table, index: &Index) -> Record {
         indnkeyatts: keys.len(), indisunique: index.kind != IndexKind::Plain, indimmediate: !index.is_deferrable(),
 
         indnullsnotdistinct: index.clashing_nulls > 0,
+        indisvalid: partitions::is_complete(schema, table, index.id),
         indisprimary: index.kind == IndexKind::PrimaryKey, indkey: Vec::from_iter(numbers),
         indcollation: collations, indclass: classes, indoption: flags,
         indexprs: keys.iter().filter_map(expression).reduce(|a, b| format!("{a}, {b}")),
@@ -253,6 +260,10 @@ fn constraint(schema: &Schema, table: &Table, constraint: Constraint) -> Record 
         confupdtype: " ", confdeltype: " ", confmatchtype: " ",
         connoinherit: !matches!(constraint, Constraint::Check(_)),
     };
+    if let Some(&original) = schema.inherited.get(&constraint.id()) {
+        let parent = if matches!(constraint, Constraint::Check(_)) { Oid(0) } else { original };
+        row.extend(record! { conislocal: false, coninhcount: 1, conparentid: parent });
+    }
     row.extend(match constraint {
         Constraint::Key(index) => {
             let kind = if index.kind == IndexKind::PrimaryKey { "p" } else { "u" };

@@ -16,7 +16,7 @@ fn trigger(schema: &Schema, trigger: &Trigger) -> Record {
     let columns = trigger.columns.iter().map(|&at| column_number(schema, trigger.relation, at));
     let deferral = trigger.deferral.unwrap_or_default();
     let mut row = record! {
-        oid: trigger.id, tgrelid: trigger.relation, tgname: trigger.name, tgfoid: trigger.routine,
+        oid: trigger.id, tgrelid: trigger.relation, tgparentid: schema.inherited.get(&trigger.id).copied().unwrap_or_default(), tgname: trigger.name, tgfoid: trigger.routine,
         tgtype: i64::from(kind), tgattr: Vec::from_iter(columns), tgnargs: trigger.arguments.len(),
         tgenabled: match trigger.state {
             TriggerState::Enabled => "O",

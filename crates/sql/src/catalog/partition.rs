@@ -1,0 +1,137 @@
+//! Partitioned tables, in PostgreSQL's sense: a parent with no rows of its own, whose children each
+//! take some values of its key. It has nothing to do with shards; each child is sharded as any table is.
+
+use serde::{Deserialize, Serialize};
+use shardline_value::{Context, Value, quote_literal};
+
+use super::{Definition, Oid, Schema, Table};
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Partitioning {
+    /// By `LIST`, or else by `RANGE`.
+    pub is_list: bool,
+    /// Over the parent's row.
+    pub key: Vec<Definition>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct PartitionOf {
+    pub parent: Oid,
+    pub bound: PartitionBound,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum PartitionBound {
+    List(Vec<Value>),
+    /// From the first, up to but without the second.
+    Range(Vec<RangeEnd>, Vec<RangeEnd>),
+    /// All that its siblings do not take.
+    Default,
+}
+
+#[derive(Clone, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum RangeEnd {
+    Least,
+    At(Value),
+    Greatest,
+}
+
+impl Partitioning {
+    /// As it follows `PARTITION BY`.
+    pub fn sql(&self, schema: &Schema) -> String {
+        let key: Vec<_> = self.key.iter().map(|part| part.expression(schema)).collect();
+        format!("{} ({})", if self.is_list { "LIST" } else { "RANGE" }, key.join(", "))
+    }
+}
+
+impl PartitionBound {
+    pub fn overlaps(&self, other: &PartitionBound) -> bool {
+        use PartitionBound::*;
+        match (self, other) {
+            (List(own), List(others)) => own.iter().any(|value| others.contains(value)),
+            (Range(from, to), Range(other_from, other_to)) => from < other_to && other_from < to,
+            _ => self == other,
+        }
+    }
+
+    pub fn sql(&self, context: &Context) -> String {
+        let literal = |value: &Value| match value {
+            Value::Null => "NULL".to_owned(),
+            Value::Int(0..) | Value::Bool(_) => match value.as_bool() {
+                Some(boolean) => boolean.to_string(),
+                None => value.to_text(context).to_string(),
+            },
+            _ => quote_literal(&value.to_text(context)),
+        };
+        let ends = |ends: &[RangeEnd]| {
+            let ends = ends.iter().map(|end| match end {
+                RangeEnd::Least => "MINVALUE".to_owned(),
+                RangeEnd::At(value) => literal(value),
+                RangeEnd::Greatest => "MAXVALUE".to_owned(),
+            });
+            ends.collect::<Vec<_>>().join(", ")
+        };
+        match self {
+            PartitionBound::List(values) => {
+                format!(
+                    "FOR VALUES IN ({})",
+                    values.iter().map(literal).collect::<Vec<_>>().join(", ")
+                )
+            }
+            PartitionBound::Range(from, to) => {
+                format!("FOR VALUES FROM ({}) TO ({})", ends(from), ends(to))
+            }
+            PartitionBound::Default => "DEFAULT".into(),
+        }
+    }
+}
+
+impl Schema {
+    /// A table's own children.
+    pub fn partitions_of(&self, parent: Oid) -> impl Iterator<Item = (&Table, &PartitionBound)> {
+        self.tables.values().filter_map(move |table| {
+            table
+                .partition_of
+                .as_ref()
+                .filter(|of| of.parent == parent)
+                .map(|of| (table, &of.bound))
+        })
+    }
+
+    /// A table and all its descendants, each before its children.
+    pub fn family(&self, table: Oid) -> Vec<Oid> {
+        let (mut family, mut next) = (vec![table], 0);
+        while let Some(&parent) = family.get(next) {
+            family.extend(self.partitions_of(parent).map(|(child, _)| child.id));
+            next += 1;
+        }
+        family
+    }
+
+    /// Those of them that hold rows.
+    pub fn leaves(&self, table: Oid) -> impl Iterator<Item = &Table> {
+        let family = self.family(table).into_iter().filter_map(|id| self.tables.get(&id));
+        family.filter(|table| table.partitioning.is_none())
+    }
+
+    /// A table, its parent, and so on.
+    pub fn ancestry<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = &'a Table> {
+        std::iter::successors(Some(table), |it| self.tables.get(&it.partition_of.as_ref()?.parent))
+    }
+
+    /// Whether an index, a constraint or a trigger is a copy of `original`, however indirectly.
+    pub fn is_copy_of(&self, copy: Oid, original: Oid) -> bool {
+        std::iter::successors(Some(copy), |id| self.inherited.get(id).copied())
+            .any(|id| id == original)
+    }
+}
+
+impl Table {
+    /// Pairs each column with the one that stands for it in a relative.
+    pub fn columns_in(&self, relative: &Table) -> Vec<(usize, usize)> {
+        let named = self
+            .visible_columns()
+            .filter_map(|(own, it)| Some((own, relative.find_column(&it.name)?)));
+        named.chain(self.row_id().zip(relative.row_id())).collect()
+    }
+}

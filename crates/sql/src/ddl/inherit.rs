@@ -1,0 +1,287 @@
+//! Keeping partitions like their parent.
+//!
+//! Only leaves hold rows, so each has its own copy of every column, constraint, index and row
+//! trigger. [`Schema::inherited`](crate::catalog::Schema) links a copy to its original.
+
+use pg_raw_parse::nodes::AlterTableCmd;
+use pg_raw_parse::raw::{AlterTableType as Command, TableLikeOption as Including};
+use shardline_value::Result;
+
+use super::Editor;
+use super::constraint::Consequence;
+use crate::bind::{self, Binder};
+use crate::catalog::{Attribute, ForeignKey, Index, IndexKind, Oid, Table, Trigger};
+use crate::{bail, job, refuse};
+
+impl Editor<'_> {
+    /// The columns of a table that is made as a `PARTITION OF` another.
+    pub(super) fn inherit_columns(&mut self, parent: &Table, id: Oid) -> Result<()> {
+        let includes =
+            Including::CREATE_TABLE_LIKE_DEFAULTS | Including::CREATE_TABLE_LIKE_GENERATED;
+        self.copy_columns(parent, id, |option| includes & option != 0)
+    }
+
+    /// Gives a column that has just been added to a table to its descendants.
+    pub(super) fn hand_down_column(&mut self, id: Oid, position: usize) -> Result<()> {
+        let mut parent = self.schema.tables[&id].clone();
+        let (column, computed) = (parent.columns[position].clone(), self.computed(id, position));
+        let mut alone = parent.columns.clone();
+        alone
+            .iter_mut()
+            .enumerate()
+            .filter(|(at, _)| *at != position)
+            .for_each(|(_, it)| Attribute::retire(it));
+        parent.columns = alone;
+        for child in self.schema.family(id).split_off(1) {
+            let own = self.table(child).columns.len();
+            self.inherit_columns(&parent, child)?;
+            self.table(child).columns[own].missing = column.missing.clone();
+            match &computed {
+                Some(value) => self.compute(child, own, value.clone()),
+                None if column.is_generated() => self.require(child, Consequence::Rewrite),
+                None if column.not_null && column.missing.is_null() => {
+                    self.require(child, Consequence::CheckRows)
+                }
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The tables that a command on this one is for, if it may be given to this one.
+    pub(super) fn reach_of(&self, id: Oid, command: &AlterTableCmd) -> Result<Vec<Oid>> {
+        let Some(table) = self.schema.tables.get(&id) else { return Ok(vec![id]) };
+        let (name, family) = (command.name().unwrap_or_default(), self.schema.family(id));
+        let parent = self.schema.ancestry(table).nth(1);
+        let is_required =
+            |parent: &Table| parent.find_column(name).is_some_and(|it| parent.columns[it].not_null);
+        let is_inherited =
+            table.constraint_named(name).is_ok_and(|it| self.schema.inherited.contains_key(&it));
+        let is_key = family.iter().map(|id| &self.schema.tables[id]).any(|table| {
+            let mut key = table.partitioning.iter().flat_map(|partitioning| &partitioning.key);
+            key.any(|part| part.columns_of(table.id).any(|it| table.columns[it].name == name))
+        });
+        match command.subtype {
+            Command::AT_AddColumn if parent.is_some() => {
+                bail!(WRONG_OBJECT_TYPE, "cannot add column to a partition")
+            }
+            Command::AT_DropColumn | Command::AT_AlterColumnType
+                if table.find_column(name).is_some() && (parent.is_some() || is_key) =>
+            {
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "cannot change column \"{name}\", which is inherited or in a partition key"
+                )
+            }
+            Command::AT_DropNotNull if parent.is_some_and(is_required) => {
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "column \"{name}\" is marked NOT NULL in parent table"
+                )
+            }
+            Command::AT_DropConstraint if is_inherited => {
+                bail!(INVALID_TABLE_DEFINITION, "cannot drop inherited constraint \"{name}\"")
+            }
+            Command::AT_ColumnDefault if self.is_only => Ok(vec![id]),
+            Command::AT_AlterColumnType
+            | Command::AT_ColumnDefault
+            | Command::AT_SetNotNull
+            | Command::AT_DropNotNull
+            | Command::AT_DropExpression => Ok(family),
+            Command::AT_ValidateConstraint | Command::AT_AlterConstraint if !is_inherited => {
+                let has_it = |&it: &Oid| {
+                    it == id || self.schema.tables[&it].has_constraint(name) || name.is_empty()
+                };
+                Ok(family.into_iter().filter(has_it).collect())
+            }
+            _ => Ok(vec![id]),
+        }
+    }
+
+    /// Gives partitions whatever this statement has added to their parents.
+    pub(super) fn hand_down(&mut self) -> Result<()> {
+        let before = self.run.database();
+        let is_root = |table: &&Table| table.partitioning.is_some() && table.partition_of.is_none();
+        let roots = self.schema.tables.values().filter(is_root);
+        for id in roots.flat_map(|root| self.schema.family(root.id)).collect::<Vec<_>>() {
+            self.check_partitioned(id)?;
+            let Some(parent) = self.table(id).partition_of.as_ref().map(|of| of.parent) else {
+                continue;
+            };
+            let (now, is_only) = (self.schema.triggers.clone(), self.is_only);
+            let checks: Vec<Oid> = self.table(parent).checks.iter().map(|check| check.id).collect();
+            self.inherit(parent, id, &|object| match now.get(&object) {
+                Some(trigger) => {
+                    job::encode(&Some(trigger)) != job::encode(&before.schema.triggers.get(&object))
+                }
+                None => before.schema.is_newer(object) && (!is_only || checks.contains(&object)),
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Each leaf enforces keys by itself, which is enough only if equal keys share a leaf.
+    fn check_partitioned(&self, id: Oid) -> Result<()> {
+        let table = &self.schema.tables[&id];
+        let Some(partitioning) = &table.partitioning else { return Ok(()) };
+        if self.schema.references_to(id).next().is_some() {
+            refuse!("a foreign key to a partitioned table");
+        }
+        let database = crate::catalog::Database::draft(&self.schema);
+        let key = partitioning.key.iter().map(|part| {
+            Binder::new(&database, Vec::new()).stored(part, Some(table), bind::PARTITION_KEY)
+        });
+        for part in key {
+            let column = part?.expr.as_column();
+            let mut unique = table.indexes.iter().filter(|index| index.kind != IndexKind::Plain);
+            if unique.any(|index| column.is_none_or(|column| !index.columns.contains(&column))) {
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "unique constraint on partitioned table must include all partitioning columns"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Has a table match the objects of its parent that `is_wanted`, with its own or with copies.
+    pub(super) fn inherit(
+        &mut self,
+        parent: Oid,
+        id: Oid,
+        is_wanted: &dyn Fn(Oid) -> bool,
+    ) -> Result<()> {
+        let (parent, child) =
+            (self.schema.tables[&parent].clone(), self.schema.tables[&id].clone());
+        for check in parent.checks.iter().filter(|check| is_wanted(check.id)) {
+            let own = child.checks.iter().find(|own| own.name == check.name).map(|own| own.id);
+            let copy = own.map_or_else(|| self.copy_check(check, id), Ok)?;
+            if own.is_none() {
+                let consequence = self.set_validity(id, copy, check.is_valid);
+                self.require(id, consequence);
+            }
+            self.schema.inherited.insert(copy, check.id);
+        }
+        for index in parent.all_indexes().filter(|index| is_wanted(index.id)) {
+            let is_free =
+                |own: &&Index| self.schema.inherited.get(&own.id).is_none_or(|it| *it == index.id);
+            let own = child
+                .all_indexes()
+                .filter(is_free)
+                .find(|own| self.are_alike((&parent, index), (&child, own)));
+            let copy = own.map_or_else(|| self.copy_index(&parent, index, id), |own| Ok(own.id))?;
+            self.schema.inherited.insert(copy, index.id);
+        }
+        for key in parent.foreign_keys.iter().filter(|key| is_wanted(key.id)) {
+            let columns = self.columns_like(&parent, &key.columns, id)?;
+            let rules = |it: &ForeignKey| {
+                (it.parent, it.parent_columns.clone(), it.on_delete, it.on_update, it.deferral)
+            };
+            let own = child
+                .foreign_keys
+                .iter()
+                .find(|own| own.columns == columns && rules(own) == rules(key));
+            let copy = own.map_or_else(|| self.schema.new_oid(), |own| own.id);
+            if own.is_none() {
+                let is_taken = child.has_constraint(&key.name);
+                let name = if is_taken {
+                    self.name_for(&child, &columns, "fkey")
+                } else {
+                    key.name.clone()
+                };
+                self.table(id).foreign_keys.push(ForeignKey {
+                    id: copy,
+                    name,
+                    columns,
+                    ..key.clone()
+                });
+                let consequence = self.set_validity(id, copy, key.is_valid);
+                self.require(id, consequence);
+            }
+            self.schema.inherited.insert(copy, key.id);
+        }
+        let triggers =
+            self.schema.triggers_on(parent.id).filter(|it| it.is_for_each_row && is_wanted(it.id));
+        triggers
+            .cloned()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .try_for_each(|trigger| self.copy_trigger(&parent, trigger, id))
+    }
+
+    fn copy_trigger(&mut self, parent: &Table, trigger: Trigger, relation: Oid) -> Result<()> {
+        let is_copy = |own: &&Trigger| self.schema.is_copy_of(own.id, trigger.id);
+        let own = self.schema.triggers_on(relation).find(is_copy).map(|own| own.id);
+        if self
+            .schema
+            .trigger_named(relation, &trigger.name)
+            .is_ok_and(|other| Some(other.id) != own)
+        {
+            bail!(DUPLICATE_OBJECT, "trigger \"{}\" for a partition already exists", trigger.name);
+        }
+        let condition = trigger.condition.as_ref().map(|condition| {
+            let (text, table) =
+                (condition.expression(&self.schema), &self.schema.tables[&relation]);
+            self.define(&text, Some(table), bind::TRIGGER_CONDITION, |binder, it| {
+                binder.as_condition(it)
+            })
+        });
+        let condition = condition.transpose()?.map(|(definition, _)| definition);
+        let columns = self.columns_like(parent, &trigger.columns, relation)?;
+        let id = own.unwrap_or_else(|| self.schema.new_oid());
+        self.schema.inherited.insert(id, trigger.id);
+        self.schema.triggers.insert(id, Trigger { id, relation, columns, condition, ..trigger });
+        Ok(())
+    }
+
+    fn are_alike(&self, one: (&Table, &Index), other: (&Table, &Index)) -> bool {
+        let outline = |(table, index): (&Table, &Index)| {
+            let columns = index.columns.iter().chain(&index.included).map(|&it| &table.columns[it]);
+            let columns = columns.map(|it| {
+                it.index_expression().map_or(it.name.clone(), |it| it.expression(&self.schema))
+            });
+            (
+                columns.collect::<Vec<_>>(),
+                index.kind,
+                index.deferral,
+                index.clashing_nulls,
+                index.method.clone(),
+            )
+        };
+        outline(one) == outline(other)
+    }
+
+    /// `ALTER INDEX ... ATTACH PARTITION`, by which a dump links indexes that it has made one by one.
+    pub(super) fn attach_index(&mut self, parent: Oid, child: Oid) -> Result<()> {
+        let (Some(original), Some(copy)) = (self.schema.index(parent), self.schema.index(child))
+        else {
+            return self.schema.is_not(
+                "an index",
+                if self.schema.index(parent).is_some() { child } else { parent },
+            );
+        };
+        let is_child = copy.0.partition_of.as_ref().is_some_and(|of| of.parent == original.0.id);
+        if !is_child || !self.are_alike(original, copy) {
+            bail!(
+                INVALID_OBJECT_DEFINITION,
+                "cannot attach index \"{}\" as a partition of index \"{}\"",
+                copy.1.name,
+                original.1.name
+            );
+        }
+        self.schema.inherited.insert(child, parent);
+        Ok(())
+    }
+
+    /// A detached table keeps its constraints and indexes, but not its parent's triggers.
+    pub(super) fn disinherit(&mut self, id: Oid) {
+        let table = self.schema.tables[&id].clone();
+        for own in
+            table.constraints().map(|(own, _)| own).chain(table.all_indexes().map(|it| it.id))
+        {
+            self.schema.inherited.remove(&own);
+        }
+        let inherited = &mut self.schema.inherited;
+        self.schema.triggers.retain(|own, it| it.relation != id || inherited.remove(own).is_none());
+    }
+}

@@ -1,0 +1,75 @@
+//! What only tunes or tidies PostgreSQL's files. Rows are in memory here, with no dead versions and
+//! no statistics, so these change no answer and are accepted as done.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::{AlterTableCmd, DefElem};
+use pg_raw_parse::raw::AlterTableType as Command;
+use shardline_value::Result;
+
+use super::Editor;
+use crate::catalog::Oid;
+use crate::parse::tree;
+use crate::{bail, refuse};
+
+impl Editor<'_> {
+    pub(super) fn maintain(&self, statement: Node) -> Result<&'static str> {
+        let (relations, tag) = match statement {
+            Node::VacuumStmt(vacuum) => {
+                let relations = vacuum.rels().iter().filter_map(|it| it.relation()).collect();
+                (relations, if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
+            }
+            Node::ReindexStmt(reindex) => (Vec::from_iter(reindex.relation()), "REINDEX"),
+            Node::ClusterStmt(cluster) => (Vec::from_iter(cluster.relation()), "CLUSTER"),
+            _ => (Vec::new(), "CHECKPOINT"),
+        };
+        for relation in relations {
+            self.schema.relation_named(tree::relation_name(Some(relation))?)?;
+        }
+        Ok(tag)
+    }
+
+    /// Says whether a command of `ALTER TABLE` or `ALTER INDEX` is of this kind.
+    pub(super) fn is_tuning(&self, id: Oid, command: &AlterTableCmd) -> Result<bool> {
+        match command.subtype {
+            _ if self.schema.views.contains_key(&id) => return Ok(false),
+            Command::AT_SetStatistics | Command::AT_SetStorage | Command::AT_SetCompression => {
+                command
+                    .name()
+                    .into_iter()
+                    .try_for_each(|name| self.column_of(id, name).map(drop))?
+            }
+            Command::AT_SetRelOptions | Command::AT_ResetRelOptions => {
+                let options = command.def().as_node_list().into_iter();
+                options.flat_map(tree::options).try_for_each(storage_option)?
+            }
+            Command::AT_SetTableSpace => check_placement(command.name(), None)?,
+            Command::AT_SetAccessMethod => check_placement(None, command.name())?,
+            Command::AT_SetLogged
+            | Command::AT_SetUnLogged
+            | Command::AT_DropOids
+            | Command::AT_ClusterOn
+            | Command::AT_DropCluster
+            | Command::AT_ReplicaIdentity => {}
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+}
+
+pub fn storage_option(option: &DefElem) -> Result<()> {
+    match tree::option_name(option) {
+        "fillfactor" | "deduplicate_items" | "fastupdate" | "parallel_workers" => Ok(()),
+        "toast_tuple_target" | "log_autovacuum_min_duration" => Ok(()),
+        "oids" if !tree::option_is_on(option)? => Ok(()),
+        name if name.starts_with("autovacuum_") || name.starts_with("vacuum_") => Ok(()),
+        other => refuse!("the storage parameter {other}"),
+    }
+}
+
+pub fn check_placement(tablespace: Option<&str>, method: Option<&str>) -> Result<()> {
+    match (tablespace.filter(|&it| it != "pg_default"), method.filter(|&it| it != "heap")) {
+        (Some(name), _) => bail!(UNDEFINED_OBJECT, "tablespace \"{name}\" does not exist"),
+        (_, Some(name)) => bail!(UNDEFINED_OBJECT, "access method \"{name}\" does not exist"),
+        (None, None) => Ok(()),
+    }
+}

@@ -1,0 +1,215 @@
+//! Partitioned tables: their keys, and attaching and detaching their children.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::nodes::{PartitionBoundSpec, PartitionCmd, PartitionSpec};
+use pg_raw_parse::raw::PartitionStrategy;
+use shardline_value::{Result, Type, Value, quote_identifier};
+
+use super::Editor;
+use super::constraint::{Consequence, column_named};
+use super::index::element_texts;
+use crate::bind::{self, Binder, PARTITION_KEY};
+use crate::catalog::{
+    Database, Oid, PartitionBound, PartitionOf, Partitioning, Presence, RangeEnd,
+};
+use crate::parse::tree;
+use crate::{bail, refuse};
+
+impl Editor<'_> {
+    pub(super) fn partition_by(&mut self, id: Oid, spec: &PartitionSpec) -> Result<()> {
+        let is_list = match spec.strategy {
+            PartitionStrategy::PARTITION_STRATEGY_LIST => true,
+            PartitionStrategy::PARTITION_STRATEGY_RANGE => false,
+            _ => refuse!("PARTITION BY HASH"),
+        };
+        let (table, mut key) = (&self.schema.tables[&id], Vec::new());
+        let texts = element_texts(&self.text[spec.location as usize..]);
+        for (element, text) in spec.part_params().iter().zip(texts) {
+            if !element.opclass().is_empty() || !element.collation().is_empty() {
+                refuse!("an operator class or a collation in a partition key");
+            }
+            let name = element
+                .name()
+                .map(|name| column_named(table, name).map(|_| quote_identifier(name)))
+                .transpose()?;
+            let derive =
+                |binder: &mut Binder, value| bind::derive(binder, value, Presence::Derived);
+            let (part, _) =
+                self.define(name.as_deref().unwrap_or(text), Some(table), PARTITION_KEY, derive)?;
+            if part.columns_of(id).any(|column| table.columns[column].is_generated()) {
+                bail!(INVALID_OBJECT_DEFINITION, "cannot use generated column in partition key");
+            }
+            key.push(part);
+        }
+        if is_list && key.len() > 1 {
+            bail!(
+                INVALID_OBJECT_DEFINITION,
+                "cannot use \"list\" partition strategy with more than one column"
+            );
+        }
+        self.table(id).partitioning = Some(Partitioning { is_list, key });
+        Ok(())
+    }
+
+    pub(super) fn attach_command(&mut self, parent: Oid, command: &PartitionCmd) -> Result<()> {
+        let child =
+            self.owned(self.schema.relation_named(tree::relation_name(command.name())?)?)?;
+        match command.bound() {
+            Some(bound) => self.attach(parent, child, bound),
+            None => self.attach_index(parent, child),
+        }
+    }
+
+    pub(super) fn attach(&mut self, parent: Oid, id: Oid, spec: &PartitionBoundSpec) -> Result<()> {
+        let bound = self.bound(parent, spec)?;
+        let (schema, child) = (&self.schema, self.schema.table(id)?);
+        let mut siblings = schema.partitions_of(parent);
+        if child.partition_of.is_some() {
+            bail!(WRONG_OBJECT_TYPE, "\"{}\" is already a partition", child.name);
+        } else if schema.family(id).contains(&parent) {
+            bail!(DUPLICATE_TABLE, "circular inheritance not allowed");
+        } else if schema.is_temporary(id) != schema.is_temporary(parent) {
+            bail!(WRONG_OBJECT_TYPE, "a table and its partitions must all be temporary, or none");
+        } else if let Some((sibling, _)) = siblings.find(|(_, other)| other.overlaps(&bound)) {
+            bail!(
+                INVALID_OBJECT_DEFINITION,
+                "partition \"{}\" would overlap partition \"{}\"",
+                child.name,
+                sibling.name
+            );
+        }
+        drop(siblings);
+        self.check_alike(parent, id)?;
+        // The default partition may have rows that now belong elsewhere.
+        let default =
+            self.schema.partitions_of(parent).find(|(_, it)| **it == PartitionBound::Default);
+        let narrowed = default.map(|(table, _)| table.id).into_iter().chain([id]);
+        let leaves = narrowed.flat_map(|table| self.schema.leaves(table)).map(|leaf| leaf.id);
+        for leaf in leaves.collect::<Vec<_>>() {
+            self.require(leaf, Consequence::CheckRows);
+        }
+        self.table(id).partition_of = Some(PartitionOf { parent, bound });
+        self.inherit(parent, id, &|_| true)
+    }
+
+    fn check_alike(&self, parent: Oid, child: Oid) -> Result<()> {
+        let (parent, child) = (&self.schema.tables[&parent], &self.schema.tables[&child]);
+        if let Some((_, extra)) =
+            child.visible_columns().find(|(_, it)| parent.find_column(&it.name).is_none())
+        {
+            bail!(
+                DATATYPE_MISMATCH,
+                "table \"{}\" contains column \"{}\" not found in parent",
+                child.name,
+                extra.name
+            );
+        }
+        for (_, column) in parent.visible_columns() {
+            let own = child.find_column(&column.name).map(|position| &child.columns[position]);
+            if !own.is_some_and(|own| {
+                own.ty == column.ty
+                    && own.not_null >= column.not_null
+                    && own.is_generated() == column.is_generated()
+            }) {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "column \"{}\" of child table \"{}\" is missing or unlike its parent's",
+                    column.name,
+                    child.name
+                );
+            }
+        }
+        match parent
+            .checks
+            .iter()
+            .find(|check| child.checks.iter().all(|own| own.name != check.name))
+        {
+            Some(check) => {
+                bail!(DATATYPE_MISMATCH, "child table is missing constraint \"{}\"", check.name)
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn detach(&mut self, parent: Oid, command: &PartitionCmd) -> Result<()> {
+        let child = self.schema.table_named(tree::relation_name(command.name())?)?;
+        if child.partition_of.as_ref().is_none_or(|of| of.parent != parent) {
+            bail!(
+                UNDEFINED_TABLE,
+                "relation \"{}\" is not a partition of relation \"{}\"",
+                child.name,
+                self.schema.tables[&parent].name
+            );
+        }
+        let id = child.id;
+        self.disinherit(id);
+        self.table(id).partition_of = None;
+        Ok(())
+    }
+
+    fn bound(&self, parent: Oid, spec: &PartitionBoundSpec) -> Result<PartitionBound> {
+        let table = self.schema.table(parent)?;
+        let Some(partitioning) = &table.partitioning else {
+            bail!(INVALID_OBJECT_DEFINITION, "table \"{}\" is not partitioned", table.name)
+        };
+        let database = Database::draft(&self.schema);
+        let types: Vec<Type> =
+            bind::partition_key(&database, table)?.iter().map(|part| part.ty).collect();
+        let value = |node: Node, ty| -> Result<Value> {
+            let expr = Binder::new(&database, Vec::new()).partition_bound(node, ty)?;
+            self.run.frame(Vec::new()).eval(&expr, &[])
+        };
+        let ends = |nodes: Vec<Node>| -> Result<Vec<RangeEnd>> {
+            if nodes.len() != types.len() {
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "FROM and TO must specify exactly one value per partitioning column"
+                );
+            }
+            let ends = nodes.into_iter().zip(&types).map(|(node, &ty)| match node {
+                Node::ColumnRef(word) if tree::names(word.fields()) == ["minvalue"] => {
+                    Ok(RangeEnd::Least)
+                }
+                Node::ColumnRef(word) if tree::names(word.fields()) == ["maxvalue"] => {
+                    Ok(RangeEnd::Greatest)
+                }
+                _ => match value(node, ty)? {
+                    Value::Null => {
+                        bail!(INVALID_OBJECT_DEFINITION, "cannot specify NULL in range bound")
+                    }
+                    value => Ok(RangeEnd::At(value)),
+                },
+            });
+            let ends = ends.collect::<Result<Vec<_>>>()?;
+            if ends.windows(2).any(|pair| !matches!(pair[0], RangeEnd::At(_)) && pair[0] != pair[1])
+            {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "every bound following MINVALUE or MAXVALUE must be the same"
+                );
+            }
+            Ok(ends)
+        };
+        Ok(match (spec.strategy as u8, partitioning.is_list) {
+            _ if spec.is_default => PartitionBound::Default,
+            (b'l', true) => PartitionBound::List(
+                spec.listdatums().iter().map(|it| value(it, types[0])).collect::<Result<_>>()?,
+            ),
+            (b'r', false) => {
+                let (from, to) = (
+                    ends(spec.lowerdatums().iter().collect())?,
+                    ends(spec.upperdatums().iter().collect())?,
+                );
+                if from >= to {
+                    bail!(INVALID_OBJECT_DEFINITION, "empty range bound specified for a partition");
+                }
+                PartitionBound::Range(from, to)
+            }
+            _ => bail!(
+                INVALID_TABLE_DEFINITION,
+                "invalid bound specification for a partition of \"{}\"",
+                table.name
+            ),
+        })
+    }
+}

@@ -81,6 +81,26 @@ pub fn names(columns: &[Column]) -> String {
     columns.iter().map(|column| &*column.name).collect::<Vec<_>>().join(", ")
 }
 
+/// What follows a table's definition, to partition a third of those that begin with an integer.
+fn partitioning(table: &Table, choice: usize) -> String {
+    let (name, Column { name: key, class, .. }) = (&table.name, &table.columns[0]);
+    let (method, bounds) = match choice % 6 {
+        // Any other column may be dropped.
+        _ if *class != Class::Int || table.key_length == 0 => return String::new(),
+        0 => ("LIST", ["FOR VALUES IN (1, 4, -1)", "FOR VALUES IN (2)", "DEFAULT"]),
+        1 => (
+            "RANGE",
+            ["FOR VALUES FROM (MINVALUE) TO (2)", "FOR VALUES FROM (2) TO (5)", "DEFAULT"],
+        ),
+        _ => return String::new(),
+    };
+    let children = bounds
+        .iter()
+        .enumerate()
+        .map(|(n, it)| format!("; CREATE TABLE {name}_{n} PARTITION OF {name} {it}"));
+    format!(" PARTITION BY {method} ({key}){}", children.collect::<String>())
+}
+
 impl Generator {
     pub fn create_table(&mut self) {
         let name = format!("t{}", self.tables.len());
@@ -94,7 +114,9 @@ impl Generator {
         }
         let table = Table { name: name.clone(), columns, key_length };
         parts.extend((key_length > 0).then(|| format!("PRIMARY KEY ({})", table.key())));
-        self.emit(format!("CREATE TABLE {name} ({})", parts.join(", "))).writes = true;
+        let sql = format!("CREATE TABLE {name} ({})", parts.join(", "));
+        let sql = sql + &partitioning(&table, self.names);
+        self.emit(sql).writes = true;
         let column = self.pick(&table.columns[..key_length.max(1)]).name;
         self.tables.push(table);
         match self.rng.u8(..6) {

@@ -147,6 +147,34 @@ impl Editor<'_> {
         Ok(())
     }
 
+    /// Bounds hold the labels of enums, as rows do.
+    pub(super) fn relabel_bounds(&mut self) -> Result<()> {
+        let database = Database::draft(&self.schema);
+        for of in self.schema.tables.values_mut().filter_map(|it| it.partition_of.as_mut()) {
+            let key = bind::partition_key(&database, database.schema.table(of.parent)?)?;
+            let relabel = |part: usize, value: &mut Value| -> Result<()> {
+                *value = database.schema.layout(key[part].ty)?.read(value, &Default::default())?;
+                Ok(())
+            };
+            match &mut of.bound {
+                PartitionBound::List(values) => {
+                    values.iter_mut().try_for_each(|it| relabel(0, it))?
+                }
+                PartitionBound::Range(from, to) => {
+                    for (part, end) in
+                        [from, to].into_iter().flat_map(|it| it.iter_mut().enumerate())
+                    {
+                        if let RangeEnd::At(value) = end {
+                            relabel(part, value)?;
+                        }
+                    }
+                }
+                PartitionBound::Default => {}
+            }
+        }
+        Ok(())
+    }
+
     fn bound(&self, parent: Oid, spec: &PartitionBoundSpec) -> Result<PartitionBound> {
         let table = self.schema.table(parent)?;
         let Some(partitioning) = &table.partitioning else {

@@ -122,7 +122,7 @@ impl Editor<'_> {
             let read = Op::Read(Arc::new(self.schema.layout(ty)?));
             self.compute(table, column, Expr::Apply(read, vec![Expr::Column(column)]));
         }
-        Ok(())
+        self.relabel_bounds()
     }
 
     pub(super) fn create_composite(&mut self, create: &CompositeTypeStmt) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shardline_transaction::Mode;
-use shardline_value::{SqlError, Value};
+use shardline_value::{Result, SqlError, Value};
 
 use super::access::{ROWS_AN_ACCESS, Spot, Verb};
 use super::escrow::Tried;
@@ -112,6 +112,9 @@ impl Run {
                     new.truncate(relation.width());
                     let mut change = Bulk(vec![[Some(old), Some(new)]]);
                     self.complete(frame, write, relation, &mut change).await?;
+                    for new in change.iter().flat_map(|[_, new]| new) {
+                        check_stays(frame, relation, new)?;
+                    }
                     change
                 }
                 _ => continue,
@@ -156,6 +159,17 @@ impl Run {
         }
         Ok(occupants)
     }
+}
+
+/// Unlike an `UPDATE`, an upsert may not move a row to another partition of its table.
+fn check_stays(frame: &Frame, relation: &Relation, row: &[Value]) -> Result<()> {
+    let bound = relation.table.partition_of.as_ref().and(relation.checks.last());
+    if !frame.holds(bound.map_or(&[], std::slice::from_ref), row)? {
+        return Err(error!(FEATURE_NOT_SUPPORTED, "invalid ON UPDATE specification").with_detail(
+            "The result tuple would appear in a different partition than the original tuple.",
+        ));
+    }
+    Ok(())
 }
 
 fn deferrable_arbiter() -> SqlError {

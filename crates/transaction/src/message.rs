@@ -380,7 +380,12 @@ pub(crate) enum Op {
     Unlock,
     /// Pins these spaces, unlocks, and from then on reads what was pinned.
     Snapshot(Vec<Space>),
-    LockSchema(SchemaPriority, Option<Duration>),
+    LockSchema {
+        priority: SchemaPriority,
+        timeout: Option<Duration>,
+        /// If so, it is refused if the schema has changed since.
+        has_planned: bool,
+    },
     /// Makes a new branch speculative, so that it can be the last agent, unless the partition is busy.
     Register,
     CloseCounter(u64),
@@ -396,6 +401,7 @@ pub(crate) struct CatalogChange {
     pub delta: Option<Bytes>,
     pub altered: Vec<Space>,
     pub dropped: Vec<Space>,
+    pub retired: Vec<Space>,
 }
 
 /// What a participant does after the ops, before it answers.

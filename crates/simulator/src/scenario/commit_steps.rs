@@ -46,6 +46,8 @@ enum Blow {
     LoseTail,
     /// It is deposed while it still believes that it leads.
     Isolate,
+    /// The same, but so briefly that one host never suspects it, and then hears all that it has sent.
+    Depose,
     /// What it sends to one host arrives only after the others have moved on.
     Delay,
     /// Another host's disk stalls. Then its own is lost, as the whole cluster loses power.
@@ -88,6 +90,14 @@ impl Scenario {
             Blow::Isolate => {
                 let cut = self.rng.pick(&[Effect::Loses(1.0), Effect::Holds]);
                 self.obstruct_both_ways(&[victim], &others, cut, until);
+                self.keep_busy(OUTAGE).await;
+            }
+            Blow::Depose => {
+                let until = self.now() + self.rng.span(millis(20), millis(200));
+                self.obstruct(&[victim], &others, Effect::Holds, until);
+                self.hosts_but(&[victim, one[0]])
+                    .into_iter()
+                    .for_each(|it| self.refuse(it, victim));
                 self.keep_busy(OUTAGE).await;
             }
             Blow::Delay => {

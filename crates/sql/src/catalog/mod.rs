@@ -19,7 +19,7 @@ mod table;
 mod trigger;
 mod types;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hasher};
 use std::rc::Rc;
 
@@ -201,6 +201,14 @@ impl Schema {
             }
         }
         altered.iter().filter_map(|id| self.tables.get(id)).flat_map(Table::spaces).collect()
+    }
+
+    /// The spaces that a later schema has no use for, of those that this one uses or has yet to give.
+    pub fn spaces_retired_by(&self, later: &Schema) -> Vec<Space> {
+        let kept: BTreeSet<Space> = later.tables.values().flat_map(Table::spaces).collect();
+        let new = (self.spaces_used..later.spaces_used).map(|it| Space(SCHEMA_SPACE.0 + it + 1));
+        let all = self.tables.values().flat_map(Table::spaces).chain(new);
+        all.filter(|space| !kept.contains(space)).collect()
     }
 
     pub fn new_oid(&mut self) -> Oid {

@@ -239,6 +239,7 @@ impl Run {
         dropped.iter().for_each(|&space| changes.clear_space(space));
         self.txn.change_schema(changes, dropped, priority).await?;
         self.txn.alter_spaces(self.database().schema.spaces_altered_by(schema))?;
+        self.txn.retire_spaces(self.database().schema.spaces_retired_by(schema))?;
         Ok(self.reload_schema()?)
     }
 

@@ -1,10 +1,12 @@
 //! Changes of the schema and of reference tables hold up only those who need what they change.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{join, select};
 use shardline_transaction::{Failure, Interactive};
 
-use crate::clients::submit;
+use crate::clients::{Clients, submit};
 use crate::node::{TestNode, reply};
 
 /// Longer than any statement here takes, in the nodes' own time, unless it waits for a lock.
@@ -101,7 +103,7 @@ fn a_writer_that_was_planned_earlier_obeys_a_new_index() {
     let index = open(&node, "CREATE UNIQUE INDEX ON a (n)");
     let mut insert = Box::pin(node.step(&mut writer, "INSERT INTO a VALUES (3, 1)"));
     assert!(node.wait_at_most(A_WHILE, &mut insert).is_none());
-    let (commit, insert) = node.wait(futures::future::join(index.commit(), insert));
+    let (commit, insert) = node.wait(join(index.commit(), insert));
     commit.unwrap();
     assert_eq!(insert.error.unwrap().code.as_str(), "23505");
 }
@@ -139,4 +141,43 @@ fn a_new_trigger_waits_for_those_who_wrote_without_it() {
     let trigger = |table| format!("CREATE TRIGGER t AFTER INSERT ON {table} EXECUTE FUNCTION t()");
     assert!(goes_through(&node, &trigger("b")));
     assert!(!goes_through(&node, &trigger("a")));
+}
+
+#[test]
+fn tables_that_come_and_go_do_not_starve_a_long_statement() {
+    let node = shop();
+    let churn = |number: u64| {
+        let name = format!("c{}", number % 4);
+        format!(
+            "DROP TABLE IF EXISTS {name}; CREATE TABLE {name} (id int PRIMARY KEY, n int UNIQUE)"
+        )
+    };
+    let mut clients = Clients::new(&node, 1, &churn);
+    clients.until(A_WHILE, std::future::pending::<()>());
+    let index = clients.until(A_WHILE, submit(&node, "CREATE INDEX ON b (n)"));
+    assert_eq!(reply(index.expect("it starved")).error, None);
+    let long = submit(&node, "SELECT pg_sleep(0.7); UPDATE b SET n = 1 WHERE id = 1");
+    assert_eq!(reply(clients.until(Duration::from_secs(1), long).expect("it starved")).error, None);
+    assert!(clients.commits > 100);
+}
+
+#[test]
+fn changes_that_follow_each_other_closely_do_not_starve_a_revocation() {
+    let node = shop();
+    assert_eq!(node.run("CREATE USER gate").error, None);
+    let churn = async |name: &str| {
+        loop {
+            let mut change = node.node.client().begin(None);
+            let text = format!("DROP TABLE IF EXISTS {name}; CREATE TABLE {name} ()");
+            _ = change.step(node.script(&text).unwrap().encode()).await;
+            _ = change.step(node.script("SELECT pg_sleep(0.01)").unwrap().encode()).await;
+            _ = change.commit().await;
+        }
+    };
+    let mut both = pin!(join(churn("c"), churn("d")));
+    node.wait_at_most(A_WHILE, &mut both);
+    let revocation = select(submit(&node, "ALTER ROLE gate NOLOGIN"), both);
+    assert!(node.wait_at_most(Duration::from_secs(1), revocation).is_some());
+    let roles = "SELECT FROM pg_roles WHERE rolname = 'gate' AND NOT rolcanlogin";
+    assert_eq!(node.run(roles).outcomes[0].rows.len(), 1);
 }

@@ -41,11 +41,13 @@ pub(crate) struct Draft {
     pub current: Rc<Catalog>,
     altered: Vec<Space>,
     dropped: Vec<Space>,
+    retired: Vec<Space>,
 }
 
 impl Draft {
     pub fn of(base: Rc<Catalog>) -> Draft {
-        Draft { current: base.clone(), base, altered: Vec::new(), dropped: Vec::new() }
+        let (altered, dropped, retired) = Default::default();
+        Draft { current: base.clone(), base, altered, dropped, retired }
     }
 
     pub fn is_changed(&self) -> bool {
@@ -115,14 +117,26 @@ impl Txn {
         priority: SchemaPriority,
     ) -> Result<(), Abort> {
         self.stop_speculating()?;
-        if let Err(Halt::Abort(abort)) =
-            self.do_op(PartitionId::SYSTEM, Op::LockSchema(priority, self.lock_timeout.get())).await
-        {
-            return Err(abort);
-        }
+        self.take_schema_lock(priority, true).await?;
         self.change_reference_rows(changes)?;
         self.with_attempt(|attempt, _| attempt.catalog.dropped.extend(dropped))?;
+        self.retire_spaces(dropped.iter().copied())?;
         self.alter_spaces(dropped.iter().copied().chain([SCHEMA]))
+    }
+
+    /// Whoever waits for this lock finds the schema changed, and has to plan again. So the next
+    /// attempt takes it before it plans, or changes that follow each other closely would starve it.
+    pub(crate) async fn take_schema_lock(
+        &self,
+        priority: SchemaPriority,
+        has_planned: bool,
+    ) -> Result<(), Abort> {
+        self.with_attempt(|it, _| it.schema_priority = it.schema_priority.max(Some(priority)))?;
+        let op = Op::LockSchema { priority, timeout: self.lock_timeout.get(), has_planned };
+        match self.do_op(PartitionId::SYSTEM, op).await {
+            Err(Halt::Abort(abort)) => Err(abort),
+            Ok(_) | Err(Halt::Error(_)) => Ok(()),
+        }
     }
 
     /// Says that this transaction's change of the schema concerns the rows in these spaces. Its
@@ -135,6 +149,13 @@ impl Txn {
             altered.sort_unstable();
             altered.dedup();
         })
+    }
+
+    /// Says that these spaces will not be used again, perhaps without ever having been. It is only a
+    /// hint, which lets the partitions remember more changes.
+    pub fn retire_spaces(&self, spaces: impl IntoIterator<Item = Space>) -> Result<(), Abort> {
+        let spaces = Vec::from_iter(spaces);
+        self.with_attempt(|attempt, _| attempt.catalog.retired.extend(spaces))
     }
 
     fn stop_speculating(&self) -> Result<(), Abort> {
@@ -180,11 +201,11 @@ impl Txn {
         let version = self.lock_in(PartitionId::SYSTEM, name, Mode::Exclusive).await?;
         let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
         self.rebase(self.shared.catalog(version, Some(system)).await?)?;
-        let Draft { base, current, altered, dropped } =
+        let Draft { base, current, altered, dropped, retired } =
             self.with_attempt(|it, _| it.catalog.clone())?;
         let delta = current.delta.as_ref().map(|(_, delta)| Bytes(delta.clone()));
         let (base, version) = (Some(base.version), current.version);
-        self.queue_everywhere(CatalogChange { base, version, delta, altered, dropped })
+        self.queue_everywhere(CatalogChange { base, version, delta, altered, dropped, retired })
     }
 
     pub(super) fn queue_everywhere(&self, mut change: CatalogChange) -> Result<(), Abort> {
@@ -224,14 +245,12 @@ impl Txn {
                 }
             })?;
         }
-        self.with_primary(|primary, _| {
-            primary.note_read(self.attempt, &Key::schema(), false).map(drop)
-        })?
+        Ok(())
     }
 
     /// In each partition.
     pub(crate) async fn set_catalog(&self, change: CatalogChange) -> Result<(), Abort> {
-        let CatalogChange { base, version, delta, altered, dropped } = change;
+        let CatalogChange { base, version, delta, altered, dropped, retired } = change;
         self.lock(Target::Key(Key::catalog_name()), Mode::Exclusive, None).await?;
         if altered.contains(&SCHEMA) || base.is_none() {
             self.lock(Target::Key(Key::schema_commit()), Mode::Exclusive, None).await?;
@@ -244,7 +263,7 @@ impl Txn {
             replication.count("catalog_pointer_written");
             let pointer = match base {
                 Some(base) if base != primary.catalog.version => return Err(Abort::StaleCatalog),
-                Some(_) => primary.catalog.advanced(version, &altered),
+                Some(_) => primary.catalog.advanced(version, &altered, &retired),
                 None => Pointer { version, altered: Vec::new(), horizon: version.sequence },
             };
             let (rows, is_system) =

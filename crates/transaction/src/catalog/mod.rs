@@ -72,10 +72,21 @@ impl Catalog {
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub(crate) struct Pointer {
     pub version: CatalogVersion,
-    /// Each with the sequence number at which it last was, oldest first.
-    altered: Vec<(Space, u64)>,
+    /// Oldest first.
+    altered: Vec<Altered>,
     /// Any other space may have been altered as late as this.
     horizon: u64,
+}
+
+/// One space, or a run of retired ones. So tables that come and go take one entry between them.
+/// Otherwise they would move the horizon, and restart every long statement for as long as they did.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+struct Altered {
+    first: u32,
+    last: u32,
+    is_retired: bool,
+    /// The sequence number of the latest change to any of them.
+    at: u64,
 }
 
 impl Pointer {
@@ -85,16 +96,31 @@ impl Pointer {
     }
 
     pub fn has_altered(&self, space: Space, since: u64) -> bool {
-        let mut later = self.altered.iter().rev().take_while(|&&(_, at)| at > since);
-        self.horizon > since || later.any(|&(altered, _)| altered == space)
+        let mut later = self.altered.iter().rev().take_while(|it| it.at > since);
+        self.horizon > since || later.any(|it| (it.first..=it.last).contains(&space.0))
     }
 
-    fn advanced(&self, version: CatalogVersion, spaces: &[Space]) -> Pointer {
-        let earlier = self.altered.iter().copied().filter(|(space, _)| !spaces.contains(space));
-        let mut altered: Vec<_> =
-            earlier.chain(spaces.iter().map(|&it| (it, version.sequence))).collect();
-        let forgotten = altered.drain(..altered.len().saturating_sub(MOST_ALTERED));
-        let horizon = forgotten.map(|(_, at)| at).fold(self.horizon, u64::max);
-        Pointer { version, altered, horizon }
+    fn advanced(&self, version: CatalogVersion, altered: &[Space], retired: &[Space]) -> Pointer {
+        let mut next = Pointer { version, ..self.clone() };
+        altered.iter().filter(|it| !retired.contains(it)).for_each(|&it| next.note(it, false));
+        retired.iter().for_each(|&it| next.note(it, true));
+        next
+    }
+
+    fn note(&mut self, Space(space): Space, is_retired: bool) {
+        let mut new = Altered { first: space, last: space, is_retired, at: self.version.sequence };
+        self.altered.retain(|old| {
+            let reach = u32::from(is_retired && old.is_retired);
+            let joins =
+                (old.first.saturating_sub(reach)..=old.last.saturating_add(reach)).contains(&space);
+            if joins {
+                (new.first, new.last) = (new.first.min(old.first), new.last.max(old.last));
+            }
+            !joins
+        });
+        self.altered.push(new);
+        if self.altered.len() > MOST_ALTERED {
+            self.horizon = self.horizon.max(self.altered.remove(0).at);
+        }
     }
 }

@@ -62,9 +62,9 @@ impl Txn {
         stored.rows.spaces().for_each(|space| changes.clear_space(space));
         let content = Image::new(chosen.rows.clone()).next_chunk(usize::MAX);
         let delta = Some(Bytes([changes.as_bytes(), &content].concat()));
-        let (version, altered, dropped) =
-            (CatalogVersion { sequence, nonce }, Vec::new(), Vec::new());
-        self.queue_everywhere(CatalogChange { base: None, version, delta, altered, dropped })?;
+        let version = CatalogVersion { sequence, nonce };
+        let (base, altered, dropped, retired) = Default::default();
+        self.queue_everywhere(CatalogChange { base, version, delta, altered, dropped, retired })?;
         Ok(Vec::new())
     }
 }

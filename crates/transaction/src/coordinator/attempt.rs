@@ -21,7 +21,7 @@ use crate::message::{
 use crate::participant::lone_read::LateLocks;
 use crate::state::{State, tell};
 use crate::timeouts::{GIVE_UP, POLL, TIDY, fan_out};
-use crate::{Abort, Halt};
+use crate::{Abort, Halt, SchemaPriority};
 
 /// A coordinator's state in two-phase commit. Once it has logged a decision the attempt is gone,
 /// and `decision` does the rest.
@@ -61,6 +61,8 @@ pub(crate) struct Attempt {
     pub must_check_schema: bool,
     /// The version that a partition has instead, and a node that knows it.
     pub stale_catalog: Option<(CatalogVersion, NodeId)>,
+    /// Set once it has asked for the schema's lock.
+    pub schema_priority: Option<SchemaPriority>,
 
     pub participants: BTreeMap<PartitionId, Participant>,
     pub unanswered: usize,
@@ -155,6 +157,7 @@ impl Attempt {
             catalog: Draft::of(catalog),
             must_check_schema: false,
             stale_catalog: None,
+            schema_priority: None,
             participants: BTreeMap::new(),
             unanswered: 0,
             answered_at: Time::default(),

@@ -232,6 +232,9 @@ impl RequestContext {
 
         let result = match job {
             Some(job) => {
+                if let Some(priority) = retries.schema_priority {
+                    Box::pin(txn.take_schema_lock(priority, false)).await?;
+                }
                 txn.start_from_current_catalog().await?;
                 let engine = self.shared.state().engine.clone();
                 engine.run(txn.clone(), job.to_vec()).await

@@ -6,7 +6,7 @@ use crate::ids::{Age, AttemptId};
 use crate::message::{Body, HotRows, Policy};
 use crate::state::Shared;
 use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK};
-use crate::{Abort, Failure};
+use crate::{Abort, Failure, SchemaPriority};
 
 /// A catalog that proves stale this often is not just changing: the partitions disagree.
 pub(crate) const REPAIR_AFTER: u32 = 10;
@@ -36,6 +36,8 @@ pub(crate) struct Retries {
     pub count: u32,
     pub may_defer: bool,
     pub hot_rows: HotRows,
+    /// Set if the next attempt is to begin by locking the schema.
+    pub schema_priority: Option<SchemaPriority>,
     deadlocks: u32,
     stale: u32,
     age: Age,
@@ -51,6 +53,7 @@ impl Retries {
             count: 0,
             may_defer: true,
             hot_rows: HotRows::Speculate,
+            schema_priority: None,
             deadlocks: 0,
             stale: 0,
             age,
@@ -129,6 +132,7 @@ impl Shared {
             }
             Abort::StaleCatalog => {
                 retries.stale += 1;
+                retries.schema_priority = attempt.as_ref().and_then(|it| it.schema_priority);
                 if let Some((version, node)) = attempt.and_then(|it| it.stale_catalog)
                     && let Ok(catalog) =
                         self.catalog_within(2 + retries.stale, version, Some(node)).await

@@ -6,7 +6,7 @@ use shardline_store::Batch;
 
 use super::branch::{Branch, BranchState};
 use super::primary::Then;
-use crate::ids::AttemptId;
+use crate::ids::{AttemptId, Key};
 use crate::message::{
     Bytes, Done, Finish, HotRows, Message, Op, Report, ToCoordinator, Versions, Work, encode,
 };
@@ -221,8 +221,13 @@ impl Txn {
                 }
             })?,
             Op::Snapshot(spaces) => self.take_snapshot(spaces)?,
-            Op::LockSchema(priority, timeout) => {
-                Box::pin(self.lock_schema(priority, timeout)).await?
+            Op::LockSchema { priority, timeout, has_planned } => {
+                Box::pin(self.lock_schema(priority, timeout)).await?;
+                if has_planned {
+                    self.with_primary(|it, _| {
+                        it.note_read(self.attempt, &Key::schema(), false).map(drop)
+                    })??;
+                }
             }
             Op::Register => {
                 self.with_primary(|primary, node| primary.register(node, self.attempt))?

@@ -221,12 +221,10 @@ pub(crate) struct FinalWrites {
 /// Follows the edges of the waits-for graph; see `participant::deadlock`.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub(crate) struct Probe {
-    pub initiator: AttemptId,
+    pub initiator: Owner,
     /// Which of its probes this is, at its node.
     pub number: u64,
     pub round: u8,
-    /// Whether it may be passed on to many partitions at once.
-    pub may_fan_out: bool,
     /// The best so far, among the waits that it has passed.
     pub victim: WaitId,
 }
@@ -289,6 +287,8 @@ pub(crate) struct Request {
     pub try_number: u32,
     /// The epoch that this try is meant for. No other term may run it.
     pub epoch: EpochNumber,
+    /// The same, for the first try that may have been started.
+    pub first_epoch: EpochNumber,
     pub age: Age,
     pub canceled: bool,
     /// Whether it has had to wait for its coordinator, or is being sent again; see `retry_queue`.

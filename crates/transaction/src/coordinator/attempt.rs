@@ -55,6 +55,8 @@ pub(crate) struct Attempt {
     /// How many attempts at this transaction came before. None if there can be no other.
     pub tries: Option<u32>,
     pub waker: Option<Waker>,
+    /// Whose deadlock probes it has lately passed on to many partitions, and when.
+    pub probed_by: Vec<(AttemptId, Time)>,
 
     pub catalog: Draft,
     /// Whether some partition has yet to say that the schema is the latest.
@@ -154,6 +156,7 @@ impl Attempt {
             started_at,
             tries: None,
             waker: None,
+            probed_by: Vec::new(),
             catalog: Draft::of(catalog),
             must_check_schema: false,
             stale_catalog: None,

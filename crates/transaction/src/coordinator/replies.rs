@@ -6,16 +6,18 @@
 //!
 //! A reply may be deleted, but never the fact that there was one. A request whose reply may be gone
 //! is not run again, and its outcome is unknown. So no guess about which gateways are dead can make
-//! anything commit twice.
+//! anything commit twice. That fact is a *tombstone* for each gateway, and the oldest tombstones are
+//! merged into one for all the requests that were first sent by a certain epoch.
 
 use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shardline_replication::{Incarnation, NodeId, Peer, Replication, Time};
+use serde::{Deserialize, Serialize};
+use shardline_replication::{EpochNumber, Incarnation, NodeId, Peer, Replication, Time};
 use shardline_store::{Batch, Rows};
 
 use crate::ids::{AttemptId, FORGOTTEN_REPLIES, Key, REPLIES};
-use crate::message::RequestId;
+use crate::message::{RequestId, encode};
 use crate::participant::primary::Primary;
 use crate::timeouts::GIVE_UP;
 
@@ -23,6 +25,8 @@ use crate::timeouts::GIVE_UP;
 const LARGEST_SAVED: usize = 1 << 20;
 const LARGEST_KEPT: usize = 1 << 10;
 const WITH_REPLY: u8 = 1;
+const TOMBSTONES_KEPT: usize = 16;
+const MERGED_TOMBSTONE: &[u8] = &[];
 
 #[derive(Default)]
 pub(crate) struct Slots {
@@ -45,6 +49,23 @@ pub(crate) enum Saved {
     Reply(Vec<u8>),
     /// It may have committed.
     Forgotten,
+}
+
+/// Replies up to this request's were deleted in this epoch or before.
+#[derive(Deserialize, Serialize)]
+struct Tombstone {
+    epoch: EpochNumber,
+    number: u64,
+}
+
+impl Tombstone {
+    fn decode(row: &[u8]) -> Tombstone {
+        postcard::from_bytes(row).expect("a tombstone is as it was written")
+    }
+
+    fn stored_in(rows: &Rows, key: &[u8]) -> Option<Tombstone> {
+        rows.get(FORGOTTEN_REPLIES, key).map(Tombstone::decode)
+    }
 }
 
 fn gateway_key(gateway: Peer) -> [u8; 16] {
@@ -75,12 +96,17 @@ impl RequestId {
         )
     }
 
-    pub fn saved_in(self, rows: &Rows) -> Saved {
+    pub fn saved_in(self, rows: &Rows, first_epoch: EpochNumber) -> Saved {
         let row = rows.get(REPLIES, &self.key()).filter(|row| number_in(row) == self.number);
-        let forgotten = || rows.get(FORGOTTEN_REPLIES, &gateway_key(self.gateway)).map(number_in);
+        let may_be_deleted = || {
+            Tombstone::stored_in(rows, &gateway_key(self.gateway))
+                .is_some_and(|it| self.number <= it.number)
+                || Tombstone::stored_in(rows, MERGED_TOMBSTONE)
+                    .is_some_and(|it| first_epoch <= it.epoch)
+        };
         match row.map(|row| &row[8..]) {
             Some([WITH_REPLY, reply @ ..]) => Saved::Reply(reply.to_vec()),
-            None if forgotten().is_none_or(|highest| highest < self.number) => Saved::Nothing,
+            None if !may_be_deleted() => Saved::Nothing,
             Some(_) | None => Saved::Forgotten,
         }
     }
@@ -96,6 +122,21 @@ pub(crate) fn record_reply(batch: &mut Batch, request: RequestId, reply: &[u8]) 
 
 pub(crate) fn has_later_reply(rows: &Rows, request: RequestId) -> bool {
     rows.get(REPLIES, &request.key()).is_some_and(|row| number_in(row) > request.number)
+}
+
+/// Spares the last two epochs, in which requests that are still in flight may have been sent.
+fn merge_tombstones(rows: &Rows, current: EpochNumber, batch: &mut Batch) {
+    let all = rows.tree(FORGOTTEN_REPLIES).range(&[], None);
+    let mut all: Vec<_> = all.map(|(key, row)| (Tombstone::decode(row).epoch, key)).collect();
+    all.sort_unstable();
+    all.truncate(all.len().saturating_sub(TOMBSTONES_KEPT));
+    all.retain(|(epoch, _)| epoch.0 + 1 < current.0);
+    if let [_, .., (epoch, _)] = all[..] {
+        let epoch =
+            Tombstone::stored_in(rows, MERGED_TOMBSTONE).map_or(epoch, |it| epoch.max(it.epoch));
+        all.iter().for_each(|(_, key)| batch.delete(FORGOTTEN_REPLIES, key));
+        batch.put(FORGOTTEN_REPLIES, MERGED_TOMBSTONE, &encode(&Tombstone { epoch, number: 0 }));
+    }
 }
 
 impl Primary {
@@ -119,14 +160,20 @@ impl Primary {
             } else {
                 batch.delete(REPLIES, &key);
                 let earlier =
-                    || rows.get(FORGOTTEN_REPLIES, &gateway_key(gateway)).map_or(0, number_in);
+                    || Tombstone::stored_in(rows, &gateway_key(gateway)).map_or(0, |it| it.number);
                 let highest = forgotten.entry(gateway).or_insert_with(earlier);
                 *highest = number.max(*highest);
             }
         }
-        for (&gateway, highest) in &forgotten {
+        let (_, epoch) = replication.term(self.partition).expect("a primary has a term");
+        merge_tombstones(rows, epoch, &mut batch);
+        for (&gateway, &number) in &forgotten {
             replication.count("replies_forgotten");
-            batch.put(FORGOTTEN_REPLIES, &gateway_key(gateway), &highest.to_le_bytes());
+            batch.put(
+                FORGOTTEN_REPLIES,
+                &gateway_key(gateway),
+                &encode(&Tombstone { epoch, number }),
+            );
         }
         if !batch.is_empty() {
             self.append(replication, batch, false);

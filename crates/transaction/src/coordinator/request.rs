@@ -32,7 +32,8 @@ pub(crate) struct RequestContext {
     term: EpochNumber,
     id: RequestId,
     age: Age,
-    is_first_try: bool,
+    /// None for a first try.
+    first_epoch: Option<EpochNumber>,
     is_held_up: bool,
 }
 
@@ -76,8 +77,8 @@ impl Shared {
             state.abort(attempt, Abort::Canceled);
         }
         let is_held_up = request.held_up || state.replication.has_overdue_replica(here);
-        let (shared, is_first_try) = (self.clone(), try_number == 1);
-        Some(RequestContext { shared, here, term, id, age, is_first_try, is_held_up })
+        let (shared, first_epoch) = (self.clone(), (try_number > 1).then_some(request.first_epoch));
+        Some(RequestContext { shared, here, term, id, age, first_epoch, is_held_up })
     }
 }
 
@@ -114,8 +115,10 @@ impl RequestContext {
 
     pub async fn run(self, body: Body) -> Option<()> {
         self.with_primary(|_, _| ())?;
-        let saved =
-            if self.is_first_try { Saved::Nothing } else { Box::pin(self.saved_reply()).await? };
+        let saved = match self.first_epoch {
+            None => Saved::Nothing,
+            Some(first_epoch) => Box::pin(self.saved_reply(first_epoch)).await?,
+        };
         let (result, Decided { barrier, recorded }) = match (saved, body) {
             (Saved::Reply(reply), _) => self.ending(Ok(reply), true)?,
             (Saved::Forgotten, _) => {
@@ -144,12 +147,12 @@ impl RequestContext {
     }
 
     /// What an earlier try has left. One that is with its last agent is waited for.
-    async fn saved_reply(&self) -> Option<Saved> {
+    async fn saved_reply(&self, first_epoch: EpochNumber) -> Option<Saved> {
         if !self.wait_for_writer(&self.id.lock_key(), GIVE_UP).await? {
             return Some(Saved::Forgotten);
         }
         self.with_primary(|primary, replication| {
-            let saved = self.id.saved_in(primary.rows(replication));
+            let saved = self.id.saved_in(primary.rows(replication), first_epoch);
             if matches!(saved, Saved::Reply(_)) {
                 replication.count("reply_found_for_resent_request");
             }

@@ -56,6 +56,9 @@ impl Pending {
         // It still has to find out whether it has committed.
         self.request.canceled |= self.casualties.are_too_many(replication, self.coordinator);
         self.request.epoch = replication.route(self.coordinator).number;
+        if self.tries_out == 0 {
+            self.request.first_epoch = self.request.epoch;
+        }
         self.tries_out += 1;
         self.sent_to = Some(replication.route(self.coordinator).primary);
         self.poll_at = replication.now() + POLL;
@@ -186,6 +189,7 @@ impl State {
                 number,
                 try_number,
                 epoch,
+                first_epoch: epoch,
                 age,
                 canceled,
                 held_up,

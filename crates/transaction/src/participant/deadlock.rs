@@ -7,39 +7,40 @@
 //! The victim is the youngest in the cycle, and keeps its age, so it cannot starve. But one whose
 //! retry no client would notice goes before any other.
 
+use std::time::Duration;
+
 use shardline_replication::PartitionId;
 
 use crate::coordinator::attempt::Phase;
 use crate::ids::AttemptId;
+use crate::locks::Owner;
 use crate::message::{Message, Probe, ToCoordinator, ToPrimary, WaitId};
 use crate::state::{State, tell};
+use crate::timeouts::POLL;
 
 /// A reader of a hot row waits for hundreds. It probes so many, and twice as many each round.
 const FIRST_FAN_OUT: usize = 8;
-/// Everybody may be waiting for a wide attempt, and their probes would swamp it. Its own probes find
-/// the same cycles, so theirs pass through it only from this round on.
-const ROUND_OF_FULL_FAN_OUT: u8 = 6;
+/// An attempt that awaits more partitions than that is *wide*. It passes on only older attempts'
+/// probes, which is enough, since every cycle has an oldest; and each one's only this often.
+const WIDE_PROBE_PERIOD: Duration = POLL.saturating_mul(4);
 const MOST_PROBES_REMEMBERED: usize = 1024;
 
 impl State {
     pub fn start_probe(&mut self, partition: PartitionId, initiator: AttemptId, round: u8) {
         let number = self.next_number();
-        let Some(primary) = self.primaries.get(&partition) else { return };
-        let Some(branch) = primary.branches.get(&initiator) else { return };
-        let Some(victim) = branch.wait.as_ref().map(|wait| wait.id) else { return };
-        let own = self.attempts.get(&initiator).filter(|_| branch.sender.is_none());
+        let Some(primary) = self.primaries.get_mut(&partition) else { return };
+        let Some(branch) = primary.branches.get_mut(&initiator) else { return };
+        let Some(wait) = branch.wait.as_mut() else { return };
+        wait.probes.clear();
+        let (victim, initiator) = (wait.id, wait.id.owner);
+        let own = self.attempts.get(&initiator.attempt).filter(|_| branch.sender.is_none());
         // One that holds no lock is in no cycle.
         if own.is_some_and(|it| it.participants.is_empty())
-            && primary.locks.targets_of(initiator).is_empty()
+            && primary.locks.targets_of(initiator.attempt).is_empty()
         {
             return;
         }
-        let may_fan_out = round >= ROUND_OF_FULL_FAN_OUT || branch.breadth as usize > FIRST_FAN_OUT;
-        self.on_probe(
-            partition,
-            initiator,
-            Probe { initiator, number, round, may_fan_out, victim },
-        );
+        self.on_probe(partition, initiator.attempt, Probe { initiator, number, round, victim });
     }
 
     /// Passes a probe from a branch to the holders that it waits for, if any.
@@ -47,15 +48,15 @@ impl State {
         let Some(primary) = self.primaries.get_mut(&partition) else { return };
         let branch = primary.branches.get_mut(&attempt);
         let Some(wait) = branch.and_then(|branch| branch.wait.as_mut()) else { return };
-        if wait.probes.len() >= MOST_PROBES_REMEMBERED {
-            wait.probes.clear();
-        }
-        if wait.is_victim || !wait.probes.insert((probe.initiator, probe.number)) {
+        if wait.is_victim
+            || wait.probes.len() >= MOST_PROBES_REMEMBERED
+            || !wait.probes.insert((probe.initiator.attempt, probe.number))
+        {
             return;
         }
         probe.victim = probe.victim.max(wait.id);
         let replication = &mut self.replication;
-        if primary.locks.holders_blocking(attempt).any(|holder| holder == probe.initiator) {
+        if primary.locks.holders_blocking(attempt).any(|holder| holder == probe.initiator.attempt) {
             return tell(replication, probe.victim.partition, ToPrimary::Victim(probe.victim));
         }
         let fan_out = FIRST_FAN_OUT << probe.round.min(20);
@@ -74,10 +75,15 @@ impl State {
 
     /// At an attempt's node: passes a probe to wherever the attempt may be waiting.
     pub fn forward_probe(&mut self, id: AttemptId, probe: Probe) {
-        let Some(attempt) = self.attempts.get(&id) else { return };
+        let now = self.now();
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
         let awaited: Vec<PartitionId> = match attempt.phase {
-            Phase::Running if attempt.unanswered > FIRST_FAN_OUT && !probe.may_fan_out => {
-                Vec::new()
+            Phase::Running if attempt.unanswered > FIRST_FAN_OUT => {
+                attempt.probed_by.retain(|&(_, at)| now - at < WIDE_PROBE_PERIOD);
+                let is_due = probe.initiator < Owner { age: attempt.age, attempt: id }
+                    && attempt.probed_by.iter().all(|&(by, _)| by != probe.initiator.attempt);
+                attempt.probed_by.extend(is_due.then_some((probe.initiator.attempt, now)));
+                attempt.awaited().take_while(|_| is_due).collect()
             }
             Phase::Running => attempt.awaited().collect(),
             Phase::Delegated(agent) => vec![agent],

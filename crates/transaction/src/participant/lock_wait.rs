@@ -22,7 +22,7 @@ pub(crate) struct Wait {
     pub id: WaitId,
     pub since: Time,
     pub is_victim: bool,
-    /// The deadlock probes that it has passed on lately.
+    /// The deadlock probes that it has passed on since it sent its own.
     pub probes: FxHashSet<(AttemptId, u64)>,
     queueing: Queueing,
 }

@@ -77,3 +77,25 @@ fn what_postgresql_has_and_we_lack_is_refused_by_name() {
         assert!(error.code().code() == "0A000" && error.message().contains(name), "{error}");
     }
 }
+
+#[test]
+fn changes_of_schema_that_would_lose_data_are_refused() {
+    let cluster = Cluster::start(2);
+    let mut client = cluster.connect(0);
+    let setup = "
+        CREATE TYPE size AS ENUM ('s');  CREATE TYPE parcel AS (size size, weight int);
+        CREATE TYPE code AS ENUM ('a');  CREATE DOMAIN coded AS text CHECK (VALUE::code = 'a');
+        CREATE TABLE t (id int PRIMARY KEY, v int, p parcel, c coded);  INSERT INTO t VALUES (1, 5);
+        CREATE FUNCTION v_of(int) RETURNS int LANGUAGE sql AS 'SELECT v FROM t WHERE id = $1'";
+    client.batch_execute(setup).unwrap();
+    for change in [
+        "ALTER TABLE t ALTER v TYPE bigint USING v_of(id)",
+        "ALTER TABLE t ADD w int DEFAULT v_of(1)",
+        "DROP TYPE size CASCADE",
+        "DROP TYPE code CASCADE",
+    ] {
+        let error = client.batch_execute(change).unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "0A000", "{change}");
+    }
+    client.batch_execute("DROP SCHEMA public CASCADE").unwrap();
+}

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 const SALT_LENGTH: usize = 16;
+/// Any role may store a verifier of its own making.
+const LONGEST_SALT: usize = 256;
 
 #[derive(Clone, Deserialize, Serialize)]
 pub struct Verifier {
@@ -49,7 +51,7 @@ impl Verifier {
         let ((iterations, salt), keys) = (parameters.split_once(':')?, keys.split_once(':')?);
         let key = |text| BASE64.decode(text).ok()?.try_into().ok();
         Some(Verifier {
-            salt: BASE64.decode(salt).ok()?,
+            salt: BASE64.decode(salt).ok().filter(|salt| salt.len() <= LONGEST_SALT)?,
             iterations: iterations.parse().ok()?,
             stored_key: key(keys.0)?,
             server_key: key(keys.1)?,

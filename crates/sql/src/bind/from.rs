@@ -149,7 +149,7 @@ impl Binder<'_> {
         } else if schema.sequences.contains_key(&id) {
             Source::new(self.sequence_rows(id), Some(name))
         } else {
-            let table = schema.table(id)?;
+            let table = schema.table_to_use(id)?;
             self.add_lockable(id);
             let plan = if relation.inh {
                 self.scan(table, Mode::Shared)

@@ -139,7 +139,7 @@ impl<'a> Binder<'a> {
     ) -> Result<Target<'a>> {
         let schema = &self.database.schema;
         let Some(view) = schema.views.get(&id) else {
-            return Ok(Target::of_table(schema.table(id)?));
+            return Ok(Target::of_table(schema.table_to_use(id)?));
         };
         if schema
             .triggers_for(id, operation, |_| true)

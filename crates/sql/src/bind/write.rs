@@ -151,9 +151,7 @@ impl Binder<'_> {
                 }
                 Node::SetToDefault(_) => self.default_of(column)?,
                 _ if column.identity == Some(Identity::Always) || column.is_generated() => {
-                    let message =
-                        format!("column \"{}\" can only be updated to DEFAULT", column.name);
-                    return Err(generated_always(&message, column));
+                    return Err(only_default(column));
                 }
                 node => {
                     let value = self.in_clause("UPDATE", node)?;
@@ -175,6 +173,9 @@ impl Binder<'_> {
         let position = table.column_named(target.name().unwrap_or_default())?;
         let earlier = assignments.extract_if(.., |(own, _)| *own == position).last();
         let column = &table.columns[position];
+        if column.is_generated() {
+            return Err(only_default(column));
+        }
         let old = Typed::new(earlier.map_or(Expr::Column(position), |(_, expr)| expr), column.ty);
         let new = self.in_clause("UPDATE", target.val())?;
         let whole = self.with_part(old, &target.indirection().iter().collect::<Vec<_>>(), new)?;
@@ -334,6 +335,10 @@ fn is_plain_values(select: &pg_raw_parse::nodes::SelectStmt) -> bool {
         && select.sort_clause().is_empty()
         && tree::is_absent(select.limit_count())
         && tree::is_absent(select.limit_offset())
+}
+
+fn only_default(column: &Attribute) -> SqlError {
+    generated_always(&format!("column \"{}\" can only be updated to DEFAULT", column.name), column)
 }
 
 fn generated_always(message: &str, column: &Attribute) -> SqlError {

@@ -89,6 +89,8 @@ pub struct Schema {
     /// For each index, constraint or trigger that a partition has from its parent, the parent's own.
     pub inherited: BTreeMap<Oid, Oid>,
     pub access: Access,
+    /// The tables whose rows are being copied to a new layout, and so are not all there.
+    pub being_rewritten: Vec<Oid>,
     /// The other databases.
     others: BTreeMap<Oid, Rc<ByteBuf>>,
     oids_used: u32,
@@ -176,6 +178,11 @@ impl Schema {
     /// The spaces of the tables that are written differently under a later schema. Whoever is using
     /// one must finish before that commits.
     pub fn spaces_altered_by(&self, later: &Schema) -> Vec<Space> {
+        let altered = self.tables_altered_by(later);
+        altered.iter().filter_map(|id| self.tables.get(id)).flat_map(Table::spaces).collect()
+    }
+
+    pub fn tables_altered_by(&self, later: &Schema) -> Vec<Oid> {
         let mut altered = Vec::new();
         for id in self.tables.keys().chain(later.tables.keys()) {
             let versions = [self, later].map(|schema| schema.tables.get(id));
@@ -200,7 +207,15 @@ impl Schema {
                 altered.extend(keys.into_iter().flatten().map(|key| key.parent));
             }
         }
-        altered.iter().filter_map(|id| self.tables.get(id)).flat_map(Table::spaces).collect()
+        altered
+    }
+
+    /// Whether a later schema has all these types and routines as they are.
+    pub fn has_types_and_routines_kept_by(&self, later: &Schema) -> bool {
+        fn are_kept<T: Serialize>(old: &BTreeMap<Oid, T>, new: &BTreeMap<Oid, T>) -> bool {
+            old.iter().all(|(id, it)| job::encode(&Some(it)) == job::encode(&new.get(id)))
+        }
+        are_kept(&self.types, &later.types) && are_kept(&self.routines, &later.routines)
     }
 
     /// The spaces that a later schema has no use for, of those that this one uses or has yet to give.

@@ -153,6 +153,14 @@ impl Schema {
         self.table(self.relation_named(name)?)
     }
 
+    /// A table whose rows are to be read or written.
+    pub fn table_to_use(&self, id: Oid) -> Result<&Table> {
+        if self.being_rewritten.contains(&id) {
+            refuse!("using table {} in the statement that rewrites it", self.show(id));
+        }
+        self.table(id)
+    }
+
     pub fn table(&self, id: Oid) -> Result<&Table> {
         self.tables.get(&id).map_or_else(|| self.is_not("a table", id), Ok)
     }

@@ -274,6 +274,12 @@ impl Editor<'_> {
         let (parent, parent_index, id) = (parent.id, index.id, self.schema.new_oid());
         let (on_delete, on_update) =
             (reaction(constraint.fk_del_action as u8), reaction(constraint.fk_upd_action as u8));
+        let sets = |it| matches!(it, Reaction::SetNull | Reaction::SetDefault);
+        if (sets(on_delete) || sets(on_update) || on_update == Reaction::Cascade)
+            && columns.iter().any(|&it| self.schema.tables[&table].columns[it].is_generated())
+        {
+            bail!(SYNTAX_ERROR, "invalid action for foreign key containing generated column");
+        }
         let key = ForeignKey {
             id,
             name,

@@ -10,11 +10,12 @@ use super::constraint::Consequence;
 use crate::access::Privilege;
 use crate::catalog::{
     Distribution, IndexKind, Object, Oid, Operation, PLPGSQL, SYSTEM_NAMESPACES, Table, Timing,
+    TypeBody, named_by,
 };
 use crate::execute::Flow;
 use crate::parse::tree;
 use crate::plan::StatementTriggers;
-use crate::{Severity, Tag, bail, error};
+use crate::{Severity, Tag, bail, error, refuse};
 
 impl Editor<'_> {
     pub(super) fn drop(&mut self, statement: &DropStmt) -> Result<&'static str> {
@@ -97,7 +98,26 @@ impl Editor<'_> {
                 .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
             }
         }
+        for &(object, needed) in &doomed {
+            needed.map_or(Ok(()), |needed| self.check_goes_whole(object, needed))?;
+        }
         doomed.into_iter().for_each(|(object, _)| self.remove(object));
+        Ok(())
+    }
+
+    /// PostgreSQL would drop only a field or a check of a type. All of it would take columns along.
+    fn check_goes_whole(&self, object: Object, needed: Object) -> Result<()> {
+        let Some(ty) = self.schema.types.get(&object.oid()) else { return Ok(()) };
+        let is_part = match &ty.body {
+            TypeBody::Domain(domain) => {
+                named_by(domain.base) != Some(needed.oid())
+                    && domain.checks.iter().any(|it| it.condition.dependencies.contains(&needed))
+            }
+            _ => needed.oid() != ty.namespace,
+        };
+        if is_part && !self.columns_made_of(ty.id).is_empty() {
+            refuse!("dropping a part of type {}, which a table uses,", ty.name);
+        }
         Ok(())
     }
 

@@ -42,7 +42,7 @@ use std::collections::BTreeMap;
 
 pub use distribution::{distribute, distribution_hint};
 use pg_raw_parse::Node;
-use pg_raw_parse::raw::ObjectType;
+use pg_raw_parse::raw::{DiscardMode, ObjectType};
 pub use sequence::set_sequence;
 use shardline_store::Space;
 use shardline_transaction::SchemaPriority;
@@ -97,6 +97,9 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             editor.open_temporary().await?;
         }
         let tag = match tree.root() {
+            Node::DiscardStmt(discard) if discard.target != DiscardMode::DISCARD_TEMP => {
+                refuse!("{} in a function", text.trim())
+            }
             Node::DiscardStmt(_) => editor.close_temporary().map(|()| "DISCARD TEMP")?,
             Node::SelectStmt(select) => return editor.select_into(select, variables).await,
             Node::VacuumStmt(_)
@@ -211,7 +214,7 @@ impl<'a> Editor<'a> {
             run,
             text,
             caller: run.current_role(),
-            priority: SchemaPriority::Low,
+            priority: SchemaPriority::Normal,
             is_only: false,
             schema: run.database().schema.clone(),
             dropped,

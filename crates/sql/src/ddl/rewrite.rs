@@ -170,6 +170,7 @@ impl Editor<'_> {
         self.lay_out(id);
         // The rows that a row refers to may not have been copied yet.
         let foreign_keys = std::mem::take(&mut self.table(id).foreign_keys);
+        self.schema.being_rewritten.push(id);
         self.install().await?;
 
         let (run, database) = (self.run, self.run.database());
@@ -198,6 +199,9 @@ impl Editor<'_> {
             let changes: Vec<_> = rows.iter().map(Change::insert).collect();
             run.make_changes(&frame, &relation, &changes, &Credit::none()).await?;
         }
+        // A function may have changed the schema.
+        self.schema = run.database().schema.clone();
+        self.schema.being_rewritten.pop();
         self.schema.tables.remove(&old.id);
         self.dropped.extend(old_spaces);
         self.table(id).foreign_keys = foreign_keys;

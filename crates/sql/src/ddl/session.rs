@@ -7,7 +7,9 @@ use pg_raw_parse::raw::VariableSetKind;
 use shardline_value::Result;
 
 use crate::execute::Run;
-use crate::{Assignment, Control, bail, refuse};
+use crate::{Assignment, Control, bail, job, refuse};
+
+const MOST_STORED_BYTES: usize = 16 << 10;
 
 /// `None` for any other statement.
 pub fn run(run: &Run, statement: Node) -> Result<Option<&'static str>> {
@@ -54,5 +56,9 @@ pub fn edit_stored(run: &Run, stored: &mut Vec<(String, String)>, clause: Node) 
     settings.assignment(&run.database().schema.access, &name, value.as_deref())?;
     stored.retain(|(known, _)| *known != name);
     stored.extend(value.map(|value| (name, value)));
+    // Any role may store settings for itself, and every node keeps many copies of the schema.
+    if job::encode(stored).len() > MOST_STORED_BYTES {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "stored settings cannot exceed {MOST_STORED_BYTES} bytes");
+    }
     Ok(())
 }

@@ -28,7 +28,7 @@ impl Run {
         let index = index.ok_or_else(|| SqlError::internal("a foreign key has lost its index"))?;
         let row = spread(parent, &key.parent_columns, values);
         let probe = || (Spot::of_entry(self, parent, index, &row), Verb::Require(Mode::KeyShare));
-        Ok(Relation::must_be_unique(index, &row).then(probe))
+        Ok(key.parent_columns.iter().all(|&column| !row[column].is_null()).then(probe))
     }
 
     /// Fails at once if nothing that follows could supply the parent.

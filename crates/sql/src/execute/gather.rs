@@ -109,7 +109,7 @@ impl Run {
         list: &Expr,
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        self.check_current(frame)?;
+        self.check_plan_current(frame, input)?;
         let mut shares = BTreeMap::<PartitionId, Vec<Value>>::new();
         for value in frame.eval(list, &[])?.as_array().unwrap_or_default() {
             shardline_fiber::step(ITEM_STEPS);
@@ -314,7 +314,7 @@ impl Run {
         input: &Plan,
         must_find_one: bool,
     ) -> Result<Job<'a>> {
-        self.check_current(frame)?;
+        self.check_plan_current(frame, input)?;
         let parcel = gather.parcel(&self.database.borrow().schema, input);
         let values = parcel.variables.iter().map(|&slot| frame.get(slot)).collect();
         Ok(Job::Piece { piece: &parcel.bytes, values, must_find_one })

@@ -42,6 +42,7 @@ mod window;
 mod write;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::rc::Rc;
 
@@ -59,7 +60,7 @@ pub use upgrades::Upgrades;
 pub use write::Change;
 
 use crate::catalog::{Database, Oid, Relation, Schema};
-use crate::plan::Credit;
+use crate::plan::{Credit, Operator, Plan};
 use crate::{
     Assigned, Backend, Cursors, Notice, Sequences, Severity, SqlEngine, TransactionModes, bail,
 };
@@ -139,6 +140,8 @@ pub struct Run {
     /// How often `SET` has changed what names mean.
     pub scope_changes: Cell<u32>,
     schema_changes: Cell<u32>,
+    /// The last of those changes to alter each table. `None` stands for any type or routine.
+    altered_at: RefCell<BTreeMap<Option<Oid>, u32>>,
     notices: RefCell<Vec<Notice>>,
     sequences: RefCell<Sequences>,
     /// One for each snapshot that is open.
@@ -210,16 +213,34 @@ impl Run {
         frame.schema_changes.replace(self.schema_changes.get()) != self.schema_changes.get()
     }
 
-    /// Fails if the plans that were made along with the frame are for an earlier schema.
-    fn check_current(&self, frame: &Frame) -> Result<()> {
-        if frame.schema_changes.get() != self.schema_changes.get() {
+    /// Fails if the plans that were made along with the frame are for an earlier form of a table.
+    #[inline]
+    fn check_current(&self, frame: &Frame, table: Oid) -> Result<()> {
+        let planned_at = frame.schema_changes.get();
+        let is_altered = |it| self.altered_at.borrow().get(&it).is_some_and(|&at| at > planned_at);
+        if planned_at != self.schema_changes.get() && (is_altered(Some(table)) || is_altered(None))
+        {
             bail!(OBJECT_IN_USE, "cannot use a table in the statement that has changed the schema");
         }
         Ok(())
     }
 
+    /// The same for every table in a plan.
+    #[inline]
+    fn check_plan_current(&self, frame: &Frame, plan: &Plan) -> Result<()> {
+        let mut tables = Vec::new();
+        if frame.schema_changes.get() != self.schema_changes.get() {
+            plan.visit_plans(&mut |plan| match &plan.operator {
+                Operator::Scan(scan) => tables.push(scan.table),
+                Operator::Write(write) => tables.push(write.table),
+                _ => {}
+            });
+        }
+        tables.into_iter().try_for_each(|table| self.check_current(frame, table))
+    }
+
     fn relation(&self, frame: &Frame, table: Oid) -> Result<Rc<Relation>> {
-        self.check_current(frame)?;
+        self.check_current(frame, table)?;
         self.database.borrow().relation(table)
     }
 
@@ -253,8 +274,13 @@ impl Run {
 
     fn reload_schema(&self) -> Result<()> {
         let database = self.engine.database(&self.txn.catalog(), self.settings().database)?;
-        if database.stamp != self.database.replace(database.clone()).stamp {
+        let before = self.database.replace(database.clone());
+        if database.stamp != before.stamp {
             self.schema_changes.update(|count| count + 1);
+            let tables = before.schema.tables_altered_by(&database.schema).into_iter().map(Some);
+            let is_kept = before.schema.has_types_and_routines_kept_by(&database.schema);
+            let altered = tables.chain((!is_kept).then_some(None));
+            self.altered_at.borrow_mut().extend(altered.map(|it| (it, self.schema_changes.get())));
         }
         Ok(())
     }

@@ -242,7 +242,7 @@ impl Run {
         changes: &[Change<'_>],
         credit: &Credit,
     ) -> Flow<()> {
-        self.check_current(frame)?;
+        self.check_current(frame, relation.table.id)?;
         let mut edits = self.edits_for(frame, relation, changes).await?;
         let keeps_references = !relation.table.ignores_foreign_keys;
         for key in relation.table.foreign_keys.iter().filter(|_| keeps_references) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use shardline_value::{Record, Result, RowType, Type, Value};
 
-use super::compile::Function;
+use super::compile::{Function, Unit};
 use super::program::{Kind, Purpose, Target};
 use crate::bind::{self, Binder, Shape, Variable};
 use crate::catalog::{Database, Operation, Parameter, Returns, Routine, Timing, Trigger};
@@ -232,7 +232,7 @@ impl Function {
             columns.extend(firing.field(expr).map(|(_, column)| column));
         };
         for (unit, fragment) in self.units.iter().zip(&self.program.fragments) {
-            let Ok(unit) = unit else { return firing.columns.clone() };
+            let Ok(unit @ Unit { plan: Some(_), .. }) = unit else { return firing.columns.clone() };
             let plan = unit.plan.as_ref().filter(|plan| {
                 !(matches!(fragment.purpose, Purpose::Result)
                     && matches!(plan.as_row(), Some([Expr::Variable(_)])))

@@ -69,6 +69,43 @@ impl Value {
         })
     }
 
+    /// Whether it is in the form that a type's values have. Of an array, one element is looked at.
+    #[inline]
+    pub fn is_of(&self, ty: Type) -> bool {
+        use crate::Kind::*;
+        match (self, ty.kind()) {
+            (Self::Array(elements), Array) => match elements.iter().find(|it| !it.is_null()) {
+                Some(inner @ Self::Array(_)) => inner.is_of(ty),
+                first => first.zip(ty.element()).is_none_or(|(first, ty)| first.is_of(ty)),
+            },
+            (Self::Int(_), _) => ty.is_integer() || ty.is_oid(),
+            (Self::Null, _)
+            | (Self::Bool(_), Bool)
+            | (Self::Real(_), Float4)
+            | (Self::Float(_), Float8)
+            | (Self::Numeric(_), Numeric)
+            | (
+                Self::Text(_),
+                Text | Varchar | Name | Char | RefCursor | Bit | VarBit | Void | Unknown,
+            )
+            | (Self::Char(_), Bpchar)
+            | (Self::Bytes(_), Bytea)
+            | (Self::Uuid(_), Uuid)
+            | (Self::Date(_), Date)
+            | (Self::Timestamp(_), Timestamp)
+            | (Self::TimestampTz(_), TimestampTz)
+            | (Self::Interval(_), Interval)
+            | (Self::Json(_), Json)
+            | (Self::Jsonb(_), Jsonb)
+            | (Self::Time(_), Time)
+            | (Self::TimeTz(..), TimeTz)
+            | (Self::Inet(_), Inet | Cidr)
+            | (Self::Enum(_), Enum)
+            | (Self::Record(_), Record | Composite) => true,
+            _ => false,
+        }
+    }
+
     #[inline]
     pub fn is_null(&self) -> bool {
         matches!(self, Self::Null)

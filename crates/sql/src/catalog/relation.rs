@@ -153,9 +153,19 @@ impl Relation {
 
     pub fn append_row(&self, values: &[Value], bytes: &mut Vec<u8>) {
         for &column in &self.stored {
-            let is_dropped = self.table.columns[column].presence == Presence::Dropped;
-            row::push(if is_dropped { &Value::Null } else { &values[column] }, bytes);
+            match self.table.columns[column].presence {
+                Presence::Dropped => row::push(&Value::Null, bytes),
+                _ => self.encode_value(values, column, bytes),
+            }
         }
+    }
+
+    /// As for a key, a value of another type must not outlast its statement.
+    #[inline]
+    fn encode_value(&self, values: &[Value], column: usize, bytes: &mut Vec<u8>) {
+        let (value, ty) = (&values[column], self.table.columns[column].ty);
+        assert!(value.is_of(ty), "a value is not of its column's type");
+        row::push(value, bytes);
     }
 
     /// Appends a stored row with some of its columns replaced, without decoding the others.
@@ -169,7 +179,7 @@ impl Relation {
         let mut reader = row::Reader::new(old);
         for &column in &self.stored {
             match reader.next_raw() {
-                _ if is_changed(column) => row::push(&values[column], bytes),
+                _ if is_changed(column) => self.encode_value(values, column, bytes),
                 Some(unchanged) => bytes.extend_from_slice(unchanged),
                 None => row::push(&self.table.columns[column].missing, bytes),
             }

@@ -59,11 +59,15 @@ pub(super) struct Unit {
 
 impl Function {
     pub fn compile(database: &Database, routine: &Routine) -> Result<Function> {
-        Function::compile_for(database, routine, None, Received::new())
+        Function::compile_for(database, routine, None, None, Received::new())
     }
 
     pub(super) fn compiled_again(&self, database: &Database) -> Result<Function> {
-        Function::compile_for(database, &self.routine, self.firing.clone(), self.received.clone())
+        self.version(database, self.received.clone())
+    }
+
+    fn version(&self, database: &Database, received: Received) -> Result<Function> {
+        Function::compile_for(database, &self.routine, self.firing.clone(), Some(self), received)
     }
 
     /// The version of the function in which a fragment receives these columns.
@@ -78,8 +82,7 @@ impl Function {
         if let Some(known) = self.successor.borrow().as_ref().filter(|it| it.received == received) {
             return Ok(known.clone());
         }
-        let version =
-            Rc::new(Function::compile_for(database, &self.routine, self.firing.clone(), received)?);
+        let version = Rc::new(self.version(database, received)?);
         // A chain of versions would grow for as long as the columns kept changing.
         if !self.received.contains_key(&fragment.0) {
             self.successor.replace(Some(version.clone()));
@@ -87,10 +90,12 @@ impl Function {
         Ok(version)
     }
 
+    /// A call that is under way holds values of the types that an `earlier` version declared.
     pub(super) fn compile_for(
         database: &Database,
         routine: &Routine,
         firing: Option<Rc<Firing>>,
+        earlier: Option<&Function>,
         received: Received,
     ) -> Result<Function> {
         let program = parser::parse(routine)?;
@@ -100,7 +105,10 @@ impl Function {
                 Declared::As(ty) => Shape::Scalar(*ty),
                 Declared::Inferred => Shape::Scalar(Type::UNKNOWN),
                 Declared::Written(text, scope) => {
-                    shape_of(database, text, scope.iter().map(|slot| &variables[slot.0]))?
+                    match earlier.map(|it| &it.variables[position].shape) {
+                        Some(&Shape::Scalar(ty)) => Shape::Scalar(ty),
+                        _ => shape_of(database, text, scope.iter().map(|slot| &variables[slot.0]))?,
+                    }
                 }
             };
             let (name, label) = (declaration.name.clone(), declaration.label.clone());
@@ -235,6 +243,7 @@ impl<'a> Compiler<'a> {
 
     fn unit(&mut self, fragment: &Fragment) -> Result<Unit> {
         let tree = Tree::parse(&fragment.sql)?;
+        check_needs_no_client(&fragment.sql)?;
         let mut binder = self.binder(fragment);
         let bound = match self.whole_row(fragment, tree.root()) {
             Some(row) => Some(Bound::query(binder.spread(row)?)),
@@ -421,6 +430,14 @@ impl<'a> Compiler<'a> {
         }
         footprint
     }
+}
+
+/// The plan of a `COPY` takes its rows from a parameter that only a connection can fill.
+pub(super) fn check_needs_no_client(statement: &str) -> Result<()> {
+    if Lexer::new(statement).next().is_some_and(|word| word.is("copy")) {
+        refuse!("COPY in a function");
+    }
+    Ok(())
 }
 
 /// Unlike PL/pgSQL, a function in SQL does not convert its result by way of text.

@@ -40,6 +40,7 @@ impl Interpreter<'_> {
         }
         let (mut last, tables) = (None, self.pass_transition_tables(text, &mut types, &mut values));
         for statement in crate::parse::split(text) {
+            compile::check_needs_no_client(statement)?;
             let database = self.run.database();
             let planned = match tables.is_empty() {
                 true => database.plan_text(statement, &types)?,

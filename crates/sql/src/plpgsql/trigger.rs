@@ -220,6 +220,7 @@ impl Function {
             database,
             &routine,
             Some(Rc::new(Firing::new(database, trigger)?)),
+            None,
             Default::default(),
         )
     }

@@ -109,26 +109,11 @@ impl Connection<'_> {
             return if then == Then::Commit { Ok(self.commit_block().await?) } else { Ok(()) };
         };
         script.commits = then == Then::Commit;
-        let (is_whole, mut tries) = (then == Then::Commit && !self.transaction.has_run, 0);
-        let mut reply = loop {
-            let mut reply = self.run_script(&script, then).await.unwrap_or_else(Reply::from);
-            if then == Then::Commit && reply.error.is_none() && self.transaction.block.is_some() {
-                reply.error = self.commit_block().await.err();
-                // A whole transaction is retried by the server, even if it had to run as a block.
-                let code = reply.error.as_ref().map(|error| error.code);
-                if is_whole
-                    && matches!(
-                        code,
-                        Some(SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK_DETECTED)
-                    )
-                    && tries < RETRIES_MAX
-                {
-                    (self.transaction.has_run, tries) = (false, tries + 1);
-                    continue;
-                }
-            }
-            break reply;
-        };
+        script.may_leave_backfill = script.commits && !self.transaction.has_run;
+        let mut reply = self.run_transaction(&script, then).await;
+        if let Some(backfill) = reply.backfill.filter(|_| reply.error.is_none()) {
+            reply.error = Box::pin(self.backfill(backfill)).await.err();
+        }
         self.backend.end_step();
         self.transaction.has_deferred_events |= reply.has_deferred_events;
         if let Some(sequences) = reply.sequences.take() {
@@ -147,6 +132,30 @@ impl Connection<'_> {
             reply.outcomes.truncate(script.len().saturating_sub(1));
         }
         self.answer(reply).await
+    }
+
+    /// Runs a script, and commits if that is what follows.
+    pub async fn run_transaction(&mut self, script: &Script, then: Then) -> Reply {
+        let (is_whole, mut tries) = (then == Then::Commit && !self.transaction.has_run, 0);
+        loop {
+            let mut reply = self.run_script(script, then).await.unwrap_or_else(Reply::from);
+            if then == Then::Commit && reply.error.is_none() && self.transaction.block.is_some() {
+                reply.error = self.commit_block().await.err();
+                // A whole transaction is retried by the server, even if it had to run as a block.
+                let code = reply.error.as_ref().map(|error| error.code);
+                if is_whole
+                    && matches!(
+                        code,
+                        Some(SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK_DETECTED)
+                    )
+                    && tries < RETRIES_MAX
+                {
+                    (self.transaction.has_run, tries) = (false, tries + 1);
+                    continue;
+                }
+            }
+            return reply;
+        }
     }
 
     async fn run_script(&mut self, script: &Script, then: Then) -> Result<Reply, SqlError> {

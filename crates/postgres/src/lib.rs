@@ -13,6 +13,7 @@
 
 mod admission;
 mod alarm;
+mod backfill;
 mod batch;
 mod commit;
 mod connection;

@@ -175,3 +175,89 @@ fn a_partitioned_queue_loses_and_repeats_no_job_while_it_is_changed_and_a_node_d
     assert_eq!(count(&mut admin, "app.job WHERE claims = 1"), claimed.load(Relaxed));
     assert_eq!(count(&mut admin, "app.rest WHERE to_regclass('app.q' || queue) IS NOT NULL"), 0);
 }
+
+#[test]
+fn an_index_is_built_beside_writers_through_a_failover() {
+    const ROWS: i64 = 40_000;
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    let mut admin = cluster.connect(0);
+    let setup = format!(
+        "CREATE TABLE items (id bigint PRIMARY KEY, tag text, n bigint);
+         INSERT INTO items SELECT i, 'T' || i, i FROM generate_series(1, {ROWS}) i"
+    );
+    admin.batch_execute(&setup).unwrap();
+    let definition = "ON items (lower(tag)) WHERE n > 0";
+    let (written, stopped) = (&AtomicI64::new(0), &AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let _stop = Stop(stopped);
+        for node in 0..3 {
+            let mut client = cluster.connect(node);
+            scope.spawn(move || {
+                while !stopped.load(Relaxed) {
+                    let turn = written.fetch_add(1, Relaxed);
+                    let (id, fresh) = (turn * 7919 % ROWS, ROWS + 1 + turn);
+                    let write = match turn % 5 {
+                        0 => format!("INSERT INTO items VALUES ({fresh}, 'T{fresh}', 1)"),
+                        1 => format!("UPDATE items SET tag = 'U{fresh}' WHERE id = {id}"),
+                        2 => format!("UPDATE items SET id = {fresh} WHERE id = {id}"),
+                        3 => format!("UPDATE items SET n = -n WHERE id = {id}"),
+                        _ => format!("DELETE FROM items WHERE id = {id}"),
+                    };
+                    client.batch_execute(&write).expect(&write);
+                }
+            });
+        }
+        let mut builder = cluster.connect(1);
+        let build = format!("CREATE UNIQUE INDEX CONCURRENTLY built {definition}");
+        let build = scope.spawn(move || builder.batch_execute(&build).unwrap());
+        let progress = "pg_stat_progress_create_index JOIN pg_index ON indexrelid = index_relid
+                        WHERE tuples_done > 0 AND blocks_done < blocks_total AND NOT indisvalid";
+        eventually("it is under way", || count(&mut admin, progress) == 1);
+        cluster.kill(3);
+        cluster.restart(3);
+        build.join().unwrap();
+        cluster.wait();
+    });
+    assert_eq!(count(&mut admin, "pg_index WHERE NOT indisvalid"), 0);
+    let through_index = "items WHERE n > 0 AND lower(tag) IN (SELECT lower(tag) FROM items)";
+    assert_eq!(count(&mut admin, through_index), count(&mut admin, "items WHERE n > 0"));
+    let size = "SELECT pg_relation_size('built')";
+    let built: i64 = admin.query_one(size, &[]).unwrap().get(0);
+    admin
+        .batch_execute(&format!("DROP INDEX built; CREATE UNIQUE INDEX built {definition}"))
+        .unwrap();
+    assert_eq!(built, admin.query_one(size, &[]).unwrap().get::<_, i64>(0));
+
+    // Only a concurrent build leaves its index behind when it fails.
+    admin.batch_execute("INSERT INTO items VALUES (-1, 'a', 0), (-2, 'b', 0)").unwrap();
+    for (how, left) in [("", 0), ("CONCURRENTLY", 1)] {
+        let error = admin.batch_execute(&format!("CREATE UNIQUE INDEX {how} bad ON items (n)"));
+        assert_eq!(error.unwrap_err().code().unwrap().code(), "23505");
+        assert_eq!(count(&mut admin, "pg_index WHERE NOT indisvalid"), left);
+    }
+    assert_eq!(count(&mut admin, "items WHERE n = 0"), 2);
+    admin.batch_execute("DROP INDEX CONCURRENTLY bad").unwrap();
+}
+
+#[test]
+fn a_change_of_schema_gives_up_at_its_lock_timeout() {
+    let cluster = Cluster::start_with(2, &["--partitions", "8"]);
+    let [mut user, mut admin] = [0, 1].map(|node| cluster.connect(node));
+    admin.batch_execute("CREATE TABLE t (id int PRIMARY KEY, n int)").unwrap();
+    admin.batch_execute("SET lock_timeout = 50").unwrap();
+    user.batch_execute("BEGIN; INSERT INTO t VALUES (1, 1)").unwrap();
+    for change in [
+        "ALTER TABLE t ADD note text",
+        "CREATE INDEX CONCURRENTLY ON t (n)",
+        "BEGIN; DROP TABLE t; COMMIT",
+        "BEGIN; LOCK TABLE t NOWAIT",
+    ] {
+        let error = admin.batch_execute(change).expect_err(change);
+        assert_eq!(error.code().unwrap().code(), "55P03", "{change}");
+        admin.batch_execute("ROLLBACK").unwrap();
+    }
+    user.batch_execute("COMMIT").unwrap();
+    admin.batch_execute("SET lock_timeout = '1min'").unwrap();
+    admin.batch_execute("CREATE INDEX CONCURRENTLY ON t (n)").unwrap();
+    assert_eq!(count(&mut admin, "pg_index WHERE indisvalid"), 2);
+}

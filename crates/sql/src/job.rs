@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use crate::catalog::Oid;
 use crate::execute::Access;
 use crate::session::Operation;
-use crate::{Sequences, TransactionModes};
+use crate::{Backfill, BackfillStep, Sequences, TransactionModes};
 
 /// What every job needs of the session that it runs in.
 #[derive(Deserialize, Serialize)]
@@ -47,6 +47,7 @@ pub enum Job<'a> {
         is_only_step: bool,
         /// Whether the transaction is to commit right after it.
         commits: bool,
+        may_leave_backfill: bool,
     },
     /// Part of a plan, with the values of the variables that it uses. Answered by its rows.
     Piece {
@@ -78,6 +79,7 @@ pub enum Step<'a> {
         values: Cow<'a, [Value]>,
     },
     Freeze,
+    Backfill(Box<(Backfill, BackfillStep)>),
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

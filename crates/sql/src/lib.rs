@@ -28,6 +28,7 @@ mod session;
 mod system;
 
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
+pub use ddl::{Backfill, BackfillStep};
 pub use engine::{Coordinator, SqlEngine};
 pub use parse::{Control, Copy, CursorCommand, Modes, Query, Statement};
 pub use reply::{Notice, Outcome, Reply, Severity, Tag};

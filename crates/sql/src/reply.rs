@@ -6,7 +6,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Column, SqlError, Value};
 
-use crate::{Assigned, Cursor, Sequences};
+use crate::{Assigned, Backfill, Cursor, Sequences};
 
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Reply {
@@ -25,6 +25,8 @@ pub struct Reply {
     /// Nothing was committed, and it must be run on the client's node. It needs the session, or its
     /// results would hold up every node and link that carried them in one message.
     pub needs_gateway: bool,
+    /// What its statement has left to be done after the commit.
+    pub backfill: Option<Backfill>,
     /// The transaction may commit only after a script that [commits](crate::Script::commits).
     pub has_deferred_events: bool,
 }

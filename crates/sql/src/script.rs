@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use crate::catalog::{Oid, Schema};
 use crate::job::{self, Header, Job, Step};
 use crate::system::column_number;
-use crate::{Column, Query, Session};
+use crate::{Backfill, BackfillStep, Column, Query, Session};
 
 /// A statement whose parameters and result have been given types.
 #[derive(Clone, Debug)]
@@ -64,6 +64,8 @@ impl Prepared {
 pub struct Script {
     /// Whether it is the last of its transaction, and so must check the deferred constraints.
     pub commits: bool,
+    /// Whether it is a whole transaction whose sender would do a [`crate::Reply::backfill`].
+    pub may_leave_backfill: bool,
     pub(crate) session: Session,
     pub(crate) entries: SmallVec<[Entry; 1]>,
 }
@@ -71,11 +73,18 @@ pub struct Script {
 pub(crate) enum Entry {
     Statement { query: Query, shape: Option<u32>, values: Vec<Value> },
     Freeze,
+    Backfill(Box<(Backfill, BackfillStep)>),
 }
 
 impl Script {
     pub fn new(session: Session) -> Script {
-        Script { commits: false, session, entries: SmallVec::new() }
+        Script { commits: false, may_leave_backfill: false, session, entries: SmallVec::new() }
+    }
+
+    pub fn backfill(session: Session, backfill: Backfill, step: BackfillStep) -> Script {
+        let mut script = Script { commits: true, ..Script::new(session) };
+        script.entries.push(Entry::Backfill(Box::new((backfill, step))));
+        script
     }
 
     /// Adds a statement whose outcome will describe its columns.
@@ -131,6 +140,7 @@ impl Script {
                     Step::Statement { key: &query.source.key, shape: *shape, values: values.into() }
                 }
                 Entry::Freeze => Step::Freeze,
+                Entry::Backfill(work) => Step::Backfill(work.clone()),
             });
         }
         let (context, settings) = (Cow::Borrowed(context), settings.bytes());
@@ -147,7 +157,14 @@ impl Script {
         let sequences = Cow::Borrowed(sequences);
         job::encode(&(
             header,
-            Job::Script { steps, sequences, pid: *pid, is_only_step, commits: self.commits },
+            Job::Script {
+                steps,
+                sequences,
+                pid: *pid,
+                is_only_step,
+                commits: self.commits,
+                may_leave_backfill: self.may_leave_backfill && self.len() == 1,
+            },
         ))
     }
 }

@@ -82,7 +82,7 @@ impl Binder<'_> {
                 && elements.iter().all(|element| own.contains(element))
                 && needed.iter().all(|condition| known.contains(condition))
         };
-        indexes.retain(|&index| is_meant(&table.indexes[index]));
+        indexes.retain(|&index| table.indexes[index].is_valid && is_meant(&table.indexes[index]));
         if indexes.is_empty() {
             bail!(
                 INVALID_COLUMN_REFERENCE,

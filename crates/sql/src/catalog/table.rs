@@ -89,6 +89,8 @@ pub struct Index {
     pub name: String,
     pub kind: IndexKind,
     pub deferral: Deferral,
+    /// Until it is, it may lack entries. Writers maintain it, but nothing may rely on it.
+    pub is_valid: bool,
     /// For `NULLS NOT DISTINCT`, how many of the first columns have NULLs that count as equal.
     pub clashing_nulls: usize,
     pub columns: Vec<usize>,

@@ -83,7 +83,11 @@ impl Editor<'_> {
 
     /// Gives what it takes to be sure of a check or a foreign key, if it is to be valid.
     pub(super) fn set_validity(&mut self, table: Oid, id: Oid, is_valid: bool) -> Consequence {
-        let Table { checks, foreign_keys, .. } = self.table(table);
+        let Table { checks, foreign_keys, indexes, .. } = self.table(table);
+        let index = indexes
+            .iter_mut()
+            .find(|it| it.id == id)
+            .map(|it| (&mut it.is_valid, Consequence::Fill(id)));
         let check = checks
             .iter_mut()
             .find(|it| it.id == id)
@@ -92,7 +96,9 @@ impl Editor<'_> {
             .iter_mut()
             .find(|it| it.id == id)
             .map(|it| (&mut it.is_valid, Consequence::CheckParents(id)));
-        let Some((validity, consequence)) = check.or(key) else { return Consequence::Nothing };
+        let Some((validity, consequence)) = check.or(key).or(index) else {
+            return Consequence::Nothing;
+        };
         *validity = is_valid;
         if is_valid { consequence } else { Consequence::Nothing }
     }
@@ -135,6 +141,8 @@ impl Editor<'_> {
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "index \"{name}\" is already associated with a constraint"
             );
+        } else if !index.is_valid {
+            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "index \"{name}\" is not valid");
         } else if index.kind != IndexKind::Unique || !is_plain {
             bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a plain unique index");
         } else if deferral != Deferral::Never {
@@ -200,6 +208,7 @@ impl Editor<'_> {
             options,
             included,
             method,
+            is_valid: true,
             clashing_nulls: 0,
         });
         Ok(id)
@@ -249,8 +258,10 @@ impl Editor<'_> {
                 parent.name
             ),
         };
-        let Some(index) =
-            parent.indexes.iter().find(|index| index.is_unique() && index.is_on(&parent_columns))
+        let Some(index) = parent
+            .indexes
+            .iter()
+            .find(|index| index.is_valid && index.is_unique() && index.is_on(&parent_columns))
         else {
             if parent.indexes.iter().any(|it| it.is_deferrable() && it.is_on(&parent_columns)) {
                 let name = &parent.name;

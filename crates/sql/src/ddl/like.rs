@@ -128,7 +128,8 @@ impl Editor<'_> {
         let has_grown = table.columns.len() > width;
         let Index { name, columns, included, space, .. } =
             table.indexes.pop().expect("it was just added");
-        let added = Index { id: copy, name, columns, included, space, ..index.clone() };
+        let added =
+            Index { id: copy, name, columns, included, space, is_valid: true, ..index.clone() };
         if source.unused_indexes.iter().any(|unused| unused.id == index.id) {
             table.unused_indexes.push(Index { space: None, ..added });
             return Ok(copy);

@@ -3,7 +3,7 @@
 //! Each edits a copy of the schema and installs it, for its own transaction at first. Existing rows
 //! are then checked, indexed or moved with ordinary reads and writes, under ordinary locks, and all
 //! of it commits or rolls back with the transaction. The commit waits for those who use the tables
-//! that it has altered, and for nobody else.
+//! that it has altered, and for nobody else. Some statements can leave the rows for later; see `online`.
 
 mod alter;
 mod comment;
@@ -22,6 +22,7 @@ mod like;
 mod maintenance;
 mod namespace;
 mod object;
+mod online;
 mod owner;
 mod partition;
 mod query;
@@ -41,6 +42,8 @@ mod view;
 use std::collections::BTreeMap;
 
 pub use distribution::{distribute, distribution_hint};
+pub(crate) use online::BackfillKind;
+pub use online::{Backfill, BackfillStep};
 use pg_raw_parse::Node;
 use pg_raw_parse::raw::{DiscardMode, ObjectType};
 pub use sequence::set_sequence;
@@ -64,7 +67,7 @@ type Variables<'a> = Option<(&'a Environment, &'a Frame<'a>)>;
 /// Runs a statement that has no plan.
 pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'a, Tag> {
     let statement = async move {
-        let tree = Tree::parse(text)?;
+        let (tree, is_alone) = (Tree::parse(text)?, run.may_leave_backfill.take());
         match tree.root() {
             Node::DoStmt(block) => return routine::run_block(run, block).await,
             Node::ConstraintsSetStmt(set) => return deferral::set_constraints(run, set).await,
@@ -169,6 +172,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             _ => refuse!("{}", tree::leading_words(text)),
         };
         run.check_writable(tag)?;
+        editor.leave_backfill(tree.root(), is_alone).await?;
         editor.finish().await?;
         Ok(tag.into())
     };

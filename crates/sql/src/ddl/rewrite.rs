@@ -236,7 +236,7 @@ impl Editor<'_> {
 }
 
 /// Rewords an error for a row that was there before its constraint.
-fn about_old_rows(stop: Stop) -> Stop {
+pub(super) fn about_old_rows(stop: Stop) -> Stop {
     let Stop::Error(mut error) = stop else { return stop };
     let name = |name: &Option<String>| name.clone().unwrap_or_default();
     let (table, column, constraint) =

@@ -97,8 +97,12 @@ pub enum Verb {
     Require(Mode),
     /// Fails if the key is present.
     Insert(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Fails if the key holds anything else.
+    Ensure(#[serde(with = "serde_bytes")] Vec<u8>),
     Put(#[serde(with = "serde_bytes")] Vec<u8>),
     Delete,
+    /// Leaves the key as it is if it holds anything else.
+    DeleteIf(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -135,6 +139,7 @@ impl Verb {
         match (self, found) {
             (Verb::Get(_) | Verb::Read(_), _) => Answer::rows(found),
             (Verb::Require(_), None) | (Verb::Insert(_), Some(_)) => Answer::Failed,
+            (Verb::Ensure(row), Some(found)) if row != found => Answer::Failed,
             _ => Answer::Done,
         }
     }
@@ -256,7 +261,7 @@ impl Run {
     }
 
     pub(super) async fn access_here(&self, accesses: Vec<Access>) -> Flow<Vec<Answer>> {
-        if accesses.iter().any(|access| matches!(access.verb, Verb::Insert(_))) {
+        if accesses.iter().any(|access| matches!(access.verb, Verb::Insert(_) | Verb::Ensure(_))) {
             self.check_room()?;
         }
         let mut answers = Vec::with_capacity(accesses.len());
@@ -300,9 +305,15 @@ impl Run {
                     continue;
                 }
                 Verb::Get(mode) | Verb::Read(mode) | Verb::Require(mode) => *mode,
-                Verb::ChangedBy | Verb::Insert(_) | Verb::Put(_) | Verb::Delete => Mode::Exclusive,
+                Verb::ChangedBy
+                | Verb::Insert(_)
+                | Verb::Ensure(_)
+                | Verb::Put(_)
+                | Verb::Delete
+                | Verb::DeleteIf(_) => Mode::Exclusive,
             };
             let latest = self.get(space, &key, mode).await?;
+            let is_match = matches!(&verb, Verb::DeleteIf(row) if latest.as_deref() == Some(row));
             let answer = match verb {
                 Verb::Read(_) => verb.answer(self.visible_row(space, &key, latest).as_deref()),
                 Verb::ChangedBy => self
@@ -312,11 +323,14 @@ impl Run {
                 _ => verb.answer(latest.as_deref()),
             };
             match verb {
-                Verb::Insert(row) | Verb::Put(row) if answer == Answer::Done => {
+                Verb::Insert(row) | Verb::Ensure(row) | Verb::Put(row)
+                    if answer == Answer::Done =>
+                {
                     check_size(key.len() + row.len())?;
                     self.txn.put(space, &key, &row)
                 }
                 Verb::Delete => self.txn.delete(space, &key),
+                Verb::DeleteIf(_) if is_match => self.txn.delete(space, &key),
                 _ => {}
             }
             answers.push(answer);
@@ -375,7 +389,7 @@ impl Run {
             match verb {
                 Verb::Insert(_) if answer == Answer::Failed => is_refused = true,
                 Verb::Insert(row) | Verb::Put(row) => changes.put(space, &key, &row),
-                Verb::Delete => changes.delete(space, &key),
+                Verb::Delete | Verb::DeleteIf(_) => changes.delete(space, &key),
                 _ => {}
             }
             if changes.as_bytes().len() > earlier {

@@ -50,6 +50,7 @@ pub use access::Access;
 pub use eval::Frame;
 pub use gather::stop;
 pub use memory::{Buffer, Bulk, ITEM_STEPS};
+pub use scan::AFTER_ALL;
 pub use sequence::SequenceBlocks;
 pub use serve::run_job;
 use shardline_store::{Batch, Space};
@@ -62,7 +63,8 @@ pub use write::Change;
 use crate::catalog::{Database, Oid, Relation, Schema};
 use crate::plan::{Credit, Operator, Plan};
 use crate::{
-    Assigned, Backend, Cursors, Notice, Sequences, Severity, SqlEngine, TransactionModes, bail,
+    Assigned, Backend, Backfill, Cursors, Notice, Sequences, Severity, SqlEngine, TransactionModes,
+    bail,
 };
 
 /// About how many rows a job handles between pauses.
@@ -121,6 +123,9 @@ pub struct Run {
     pub modes: TransactionModes,
     pub cursors: RefCell<Cursors>,
     pub pid: u32,
+    /// Whether its statement is alone in its transaction, and its sender would do a `backfill`.
+    pub may_leave_backfill: Cell<bool>,
+    pub backfill: Cell<Option<Backfill>>,
     /// Present in a script that runs on its session's node.
     backend: Option<Rc<Backend>>,
     needs_gateway: Cell<bool>,
@@ -251,6 +256,19 @@ impl Run {
         dropped: &[Space],
         priority: SchemaPriority,
     ) -> Flow<()> {
+        let old = &self.database().schema;
+        self.save_schema(schema, dropped, priority).await?;
+        self.txn.alter_spaces(old.spaces_altered_by(schema))?;
+        Ok(self.txn.retire_spaces(old.spaces_retired_by(schema))?)
+    }
+
+    /// The same, for a change under which the plans that are in use stay right.
+    pub async fn save_schema(
+        &self,
+        schema: &Schema,
+        dropped: &[Space],
+        priority: SchemaPriority,
+    ) -> Flow<()> {
         self.check_writable("a change of schema")?;
         self.check_no_events(schema)?;
         self.check_commit_can_time_out()?;
@@ -259,8 +277,6 @@ impl Run {
         // The space may have been a reference table's.
         dropped.iter().for_each(|&space| changes.clear_space(space));
         self.txn.change_schema(changes, dropped, priority).await?;
-        self.txn.alter_spaces(self.database().schema.spaces_altered_by(schema))?;
-        self.txn.retire_spaces(self.database().schema.spaces_retired_by(schema))?;
         Ok(self.reload_schema()?)
     }
 

@@ -14,7 +14,7 @@ use crate::error;
 use crate::plan::{Intent, KeyPart, Scan, few_between};
 
 /// No encoded value starts with this, so it ends the range of keys that share a prefix.
-const AFTER_ALL: u8 = 0xFF;
+pub const AFTER_ALL: u8 = 0xFF;
 /// How many combinations of listed values are looked up before a shorter prefix is used.
 const MOST_COMBINATIONS: usize = 10_000;
 
@@ -188,13 +188,7 @@ impl Run {
         Ok(true)
     }
 
-    pub(super) async fn lock_range(
-        &self,
-        space: Space,
-        from: &[u8],
-        to: &[u8],
-        mode: Mode,
-    ) -> Flow<Tree> {
+    pub async fn lock_range(&self, space: Space, from: &[u8], to: &[u8], mode: Mode) -> Flow<Tree> {
         let mode = self.lock_mode(space, from, Some(to), mode);
         let to = Some(to).filter(|to| *to != [AFTER_ALL]);
         let mut tree = self.txn.scan(space, from, to, mode).await?;

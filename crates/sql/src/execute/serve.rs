@@ -37,6 +37,8 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     let pid = if let Job::Script { pid, .. } = job { pid } else { 0 };
     let run = Run {
         pid,
+        may_leave_backfill: Cell::new(matches!(job, Job::Script { may_leave_backfill: true, .. })),
+        backfill: Cell::default(),
         backend: txn.here().is_none().then(|| engine.sessions()?.find(pid)).flatten(),
         needs_gateway: Cell::default(),
         open_statement: Cell::new(header.open_statement),
@@ -213,6 +215,12 @@ impl Run {
                         .await
                         .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
                 }
+                Some(Step::Backfill(work)) => {
+                    let mut work = Box::pin(work.0.run(self, work.1));
+                    guard_future(work.as_mut())
+                        .await
+                        .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
+                }
                 Some(Step::Freeze) => Box::pin(self.freeze_everything()).await,
             };
             match outcome {
@@ -234,6 +242,7 @@ impl Run {
         reply.has_deferred_events =
             !is_whole && (self.suspend_deferred() || self.has_commit_actions());
         self.note_finality(true);
+        reply.backfill = self.backfill.take();
         if !is_whole && reply.error.is_none() {
             reply.cursors = self.cursors.borrow_mut().take_all();
         }
@@ -253,7 +262,7 @@ impl Run {
         let database = self.database();
         let plans = steps.iter().map(|step| match step {
             Step::Statement { key, .. } => database.plan(key).ok().filter(|p| !p.footprint.writes),
-            Step::Freeze => None,
+            Step::Freeze | Step::Backfill(_) => None,
         });
         let plans = plans.collect::<Option<SmallVec<[_; 1]>>>()?;
         plans.iter().try_for_each(|planned| self.require(&planned.needs)).ok()?;
@@ -287,6 +296,8 @@ impl Run {
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
         let planned = self.database().plan(key)?;
+        // A function's statements are not alone.
+        self.may_leave_backfill.update(|may| may && planned.plan.is_none());
         if shape.is_some_and(|shape| shape != planned.shape) {
             bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
         }

@@ -246,7 +246,7 @@ impl Run {
         let mut edits = self.edits_for(frame, relation, changes).await?;
         let keeps_references = !relation.table.ignores_foreign_keys;
         for key in relation.table.foreign_keys.iter().filter(|_| keeps_references) {
-            self.require_parents(key, changes, &mut edits).await?;
+            self.require_parents(relation, key, changes, &mut edits).await?;
         }
         self.carry_out(relation, edits, credit).await?;
         if relation.is_referenced && keeps_references {
@@ -274,12 +274,10 @@ impl Run {
                 edits.push(Spot::of_row(self, relation, old), Verb::Delete, old, Guard::Key);
             }
             for index in indexes().filter(|index| moves_entry(change, index)) {
-                edits.push(
-                    Spot::of_entry(self, relation, index, old),
-                    Verb::Delete,
-                    old,
-                    Guard::Key,
-                );
+                // In an index that is being built, the entry may be that of a duplicate.
+                let verb =
+                    if index.is_valid { Verb::Delete } else { Verb::DeleteIf(relation.key(old)) };
+                edits.push(Spot::of_entry(self, relation, index, old), verb, old, Guard::Key);
             }
             breathe!(self, ROWS_AN_ACCESS);
         }
@@ -295,7 +293,7 @@ impl Run {
             edits.push(spot, verb, new, Guard::Key);
             indexes()
                 .filter(|index| moves_entry(change, index))
-                .for_each(|i| self.add_entry(relation, i, new, &mut edits));
+                .for_each(|i| self.add_entry(relation, i, new, Verb::Insert, &mut edits));
             breathe!(self, ROWS_AN_ACCESS);
         }
         Ok(edits)
@@ -303,9 +301,11 @@ impl Run {
 
     /// Gives a new index its entries for some rows.
     pub async fn fill_index(&self, relation: &Relation, index: &Index, rows: &[Row]) -> Flow<()> {
-        let mut edits = Edits::default();
+        // Writers may have made some of an invalid index's entries already.
+        let (mut edits, verb) =
+            (Edits::default(), if index.is_valid { Verb::Insert } else { Verb::Ensure });
         for row in rows {
-            self.add_entry(relation, index, row, &mut edits);
+            self.add_entry(relation, index, row, verb, &mut edits);
             breathe!(self, ROWS_AN_ACCESS);
         }
         self.carry_out(relation, edits, &Credit::none()).await
@@ -320,7 +320,7 @@ impl Run {
     ) -> Flow<()> {
         let (mut edits, changes) =
             (Edits::default(), Vec::from_iter(rows.iter().map(Change::insert)));
-        self.require_parents(key, &changes, &mut edits).await?;
+        self.require_parents(relation, key, &changes, &mut edits).await?;
         self.carry_out(relation, edits, &Credit::none()).await
     }
 
@@ -329,10 +329,11 @@ impl Run {
         relation: &Relation,
         index: &'a Index,
         row: &'a [Value],
+        verb: fn(Vec<u8>) -> Verb,
         edits: &mut Edits<'a>,
     ) {
         let spot = Spot::of_entry(self, relation, index, row);
-        edits.push(spot, Verb::Insert(relation.key(row)), row, Guard::Unique(index));
+        edits.push(spot, verb(relation.key(row)), row, Guard::Unique(index));
         if index.is_deferrable() && !index.columns.iter().any(|&column| row[column].is_null()) {
             edits.push(
                 self.entries_like(relation, index, row),
@@ -364,13 +365,16 @@ impl Run {
 
     async fn require_parents<'a>(
         &self,
+        child: &Relation,
         key: &'a ForeignKey,
         changes: &[Change<'a>],
         edits: &mut Edits<'a>,
     ) -> Flow<()> {
         let parent = self.database.borrow().relation(key.parent)?;
-        for new in changes.iter().filter(|change| change.alters(&key.columns)).filter_map(|c| c.new)
-        {
+        // A row that moves could otherwise slip past a validation that is under way.
+        let is_due =
+            |it: &&Change| it.alters(&key.columns) || !key.is_valid && it.alters(&child.table.key);
+        for new in changes.iter().filter(is_due).filter_map(|c| c.new) {
             let values = key.columns.iter().map(|&column| new[column].clone());
             if let Some((spot, verb)) = self.parent_probe(&parent, key, values)? {
                 edits.push(spot, verb, new, Guard::Parent(key));

@@ -14,7 +14,9 @@ pub fn restricted(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -
     // An index on an expression is one on the hidden column that equals it.
     let is_kept = |column: usize| {
         let needed = relation.condition_of(column).map(|it| relation.predicate(it));
-        needed.unwrap_or_default().iter().all(|condition| conditions.contains(condition))
+        let mut unfinished = relation.table.indexes.iter().filter(|index| !index.is_valid);
+        !unfinished.any(|index| index.columns.contains(&column))
+            && needed.unwrap_or_default().iter().all(|condition| conditions.contains(condition))
     };
     for (column, derived) in Vec::from_iter(relation.derived.iter().filter(|(it, _)| is_kept(*it)))
     {

@@ -95,7 +95,7 @@ impl Pusher<'_> {
         join.find_keys(width);
         let (left, right) = (self.push(left, to_left), self.push(right, to_right));
         let should_swap = !join.keys.is_empty()
-            && left.size() <= LARGEST_REPLANNED
+            && may_be_replanned(&left)
             && self.cost(&right) < self.cost(&left);
         let plan = match join.kind {
             JoinKind::Semi if should_swap && join.conditions.is_empty() => {
@@ -129,7 +129,7 @@ impl Pusher<'_> {
 
     /// A plan for only the rows whose `keys` are listed in the slots, if that is any cheaper.
     pub(super) fn looked_up(&mut self, plan: &Plan, keys: Vec<Expr>) -> Option<(Vec<Slot>, Plan)> {
-        if keys.is_empty() || plan.size() > LARGEST_REPLANNED || !plan.is_repeatable() {
+        if keys.is_empty() || !may_be_replanned(plan) || !plan.is_repeatable() {
             return None;
         }
         let slots: Vec<_> = keys.iter().map(|_| self.slots.take()).collect();
@@ -148,6 +148,12 @@ impl Pusher<'_> {
             (_, inputs) => inputs.iter().map(|input| self.cost(input)).max().unwrap_or(0),
         }
     }
+}
+
+/// Only joins within joins multiply the work, so a table may have any number of partitions.
+fn may_be_replanned(plan: &Plan) -> bool {
+    plan.size() <= LARGEST_REPLANNED
+        || !plan.contains(&|it| matches!(it.operator, Operator::Join(_)))
 }
 
 pub(super) fn is_plain(expr: &Expr) -> bool {

@@ -120,11 +120,9 @@ impl Scan {
     pub fn restrict(&mut self, table: &Table, added: Vec<Expr>) {
         let mut conditions = self.all_conditions(table);
         conditions.extend(added);
-        let indexes = table
-            .indexes
-            .iter()
-            .enumerate()
-            .filter(|(_, index)| index.space.is_some() && self.partition.is_none());
+        let indexes = table.indexes.iter().enumerate().filter(|(_, index)| {
+            index.space.is_some() && index.is_valid && self.partition.is_none()
+        });
         let candidates = [None].into_iter().chain(indexes.map(|(position, _)| Some(position)));
         let candidates = candidates.map(|index| self.by(table, index, conditions.clone()));
         if let Some(best) = candidates.min_by_key(|scan| scan.cost(table)) {

@@ -145,11 +145,13 @@ impl Write {
         let adds = |columns: &[usize]| self.adds(columns);
         let removes = |columns: &[usize]| self.removes(columns);
         let moves_entry = |columns| adds(columns) || removes(columns) || removes(&table.key);
+        let checks_parent =
+            |key: &ForeignKey| adds(&key.columns) || !key.is_valid && adds(&table.key);
         let is_near = |key| is_parent_near(schema, distribution, key);
         self.leaves.is_none()
             && !self.assigns_any(&[distribution])
             && table.indexes.iter().all(|i| table.is_beside_rows(i) || !moves_entry(&i.columns))
-            && table.foreign_keys.iter().all(|key| !adds(&key.columns) || is_near(key))
+            && table.foreign_keys.iter().all(|key| !checks_parent(key) || is_near(key))
             && schema.references_to(table.id).all(|(_, key)| !removes(&key.parent_columns))
     }
 }

@@ -13,7 +13,7 @@ use super::notify::{Inbox, Notification};
 use super::queue::Lock;
 use super::{Sessions, Settings};
 use crate::catalog::Oid;
-use crate::error;
+use crate::{Backfill, error};
 
 pub struct Backend {
     pub pid: u32,
@@ -67,6 +67,16 @@ pub(crate) struct Activity {
     pub query: String,
     /// Its advisory locks, and whether each is granted. Filled in only when it is asked for.
     pub locks: Vec<(Lock, bool)>,
+    pub progress: Option<Progress>,
+}
+
+/// How far a session is with a backfill.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub(crate) struct Progress {
+    pub backfill: Backfill,
+    pub partitions: u32,
+    pub partitions_done: u32,
+    pub rows_done: u64,
 }
 
 #[derive(Clone, Copy, Deserialize, Eq, PartialEq, Serialize)]
@@ -96,6 +106,20 @@ impl Backend {
     /// As PostgreSQL's `track_activity_query_size`.
     pub const LONGEST_QUERY: usize = 1023;
 
+    /// Shows its progress for as long as the result lives.
+    pub fn show_backfill(&self, backfill: Backfill, partitions: u32) -> impl Sized {
+        let progress = Progress { backfill, partitions, partitions_done: 0, rows_done: 0 };
+        self.activity.borrow_mut().progress = Some(progress);
+        scopeguard::guard(self, |backend| backend.activity.borrow_mut().progress = None)
+    }
+
+    pub fn count_backfilled(&self, rows: u64, ends_partition: bool) {
+        if let Some(progress) = &mut self.activity.borrow_mut().progress {
+            progress.rows_done += rows;
+            progress.partitions_done += u32::from(ends_partition);
+        }
+    }
+
     pub(super) fn new(
         sessions: Rc<Sessions>,
         pid: u32,
@@ -116,6 +140,7 @@ impl Backend {
             state: State::Idle,
             query: String::new(),
             locks: Vec::new(),
+            progress: None,
         };
         let (is_canceled, termination, waker, claims, inbox, transaction) = Default::default();
         let (secret, activity) = (rand::random(), RefCell::new(activity));

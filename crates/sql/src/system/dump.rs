@@ -414,7 +414,7 @@ fn finish_table(schema: &Schema, table: &Table, sql: &mut Vec<String>) {
     for check in table.checks.iter().filter(|check| check.is_valid) {
         sql.push(add_constraint(schema, table, Constraint::Check(check)));
     }
-    for index in table.all_indexes() {
+    for index in table.all_indexes().filter(|index| index.is_valid) {
         sql.push(match index.kind {
             IndexKind::PrimaryKey => continue,
             IndexKind::UniqueConstraint => add_constraint(schema, table, Constraint::Key(index)),

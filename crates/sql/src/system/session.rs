@@ -10,6 +10,7 @@ use super::Builtin;
 use super::builtin::Signature;
 use super::table::{Record, SystemTable, record};
 use crate::catalog::Oid;
+use crate::ddl::BackfillKind;
 use crate::execute::{Flow, Run};
 use crate::session::{Activity, KeyKind, Lock, LockKey, LockMode, State, parameters};
 use crate::{Severity, bail, error};
@@ -244,6 +245,14 @@ pub fn tables() -> Vec<SystemTable> {
              mode text, granted bool, fastpath bool, waitstart timestamptz",
             |run| Box::pin(async { Ok(list(run).await?.iter().flat_map(locks).collect()) }),
         ),
+        SystemTable::remote(
+            "pg_stat_progress_create_index",
+            "pid int4, datid oid, datname name, relid oid, index_relid oid, command text, phase text,
+             lockers_total int8, lockers_done int8, current_locker_pid int8, blocks_total int8,
+             blocks_done int8, tuples_total int8, tuples_done int8, partitions_total int8,
+             partitions_done int8",
+            |run| Box::pin(async { Ok(list(run).await?.iter().filter_map(|it| index_progress(run, it)).collect()) }),
+        ),
     ]
 }
 
@@ -292,6 +301,24 @@ fn activity(run: &Run, it: &Activity) -> Record {
         });
     }
     record
+}
+
+/// A partition counts as a block, so that the usual queries show a percentage.
+fn index_progress(run: &Run, session: &Activity) -> Option<Record> {
+    let (progress, access) = (session.progress?, &run.database().schema.access);
+    let command = match progress.backfill.kind {
+        BackfillKind::Index => "CREATE INDEX",
+        BackfillKind::ConcurrentIndex => "CREATE INDEX CONCURRENTLY",
+        BackfillKind::Constraint => return None,
+    };
+    let database = access.databases.iter().find(|(_, id)| **id == session.database);
+    Some(record! {
+        pid: session.pid, datid: session.database, datname: database.map(|(name, _)| name),
+        relid: progress.backfill.table, index_relid: progress.backfill.object, command: command,
+        phase: "building index: scanning table", blocks_total: progress.partitions,
+        blocks_done: progress.partitions_done, tuples_done: Value::Int(progress.rows_done as i64),
+    })
+    .filter(|_| access.has_rights_of(run.current_role(), session.role))
 }
 
 fn locks(session: &Activity) -> impl Iterator<Item = Record> {

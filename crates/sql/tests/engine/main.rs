@@ -12,6 +12,7 @@ mod hot_rows;
 mod limits;
 mod locks;
 mod node;
+mod online;
 mod queues;
 mod round_trips;
 mod triggered_ledger;

@@ -12,7 +12,7 @@ const JOBS: usize = 60;
 /// Longer than any statement here takes, unless it waits for a lock.
 const A_WHILE: Duration = Duration::from_millis(300);
 
-fn jobs(index: &str) -> TestNode {
+fn jobs(layout: &str) -> TestNode {
     let node = TestNode::with_peers(8, 2);
     let setup = format!(
         "CREATE TABLE jobs (id int PRIMARY KEY, queue int, state text, rank int, taken int DEFAULT 0);
@@ -22,7 +22,7 @@ fn jobs(index: &str) -> TestNode {
         CREATE VIEW ready AS SELECT j.id, rank FROM queues q JOIN jobs j ON q.id = queue WHERE state = 'new';
         INSERT INTO rates VALUES (1, 1);
         INSERT INTO queues VALUES (1, true);
-        INSERT INTO jobs SELECT n, 1, 'new', n FROM generate_series(1, {JOBS}) n; {index}"
+        INSERT INTO jobs SELECT n, 1, 'new', n FROM generate_series(1, {JOBS}) n; {layout}"
     );
     assert_eq!(node.run(&setup).error, None);
     node
@@ -39,11 +39,16 @@ fn open(node: &TestNode, text: &str, expected: &str) -> Interactive {
     block
 }
 
-const INDEXES: [&str; 4] = [
+const LAYOUTS: [&str; 5] = [
     "",
     "CREATE INDEX ON jobs (state, rank)",
     "CREATE INDEX ON jobs (queue, rank) WHERE state = 'new'",
     "SELECT create_distributed_table('jobs', 'queue'); CREATE INDEX ON jobs (queue, state)",
+    "CREATE TABLE parts (LIKE jobs INCLUDING DEFAULTS, PRIMARY KEY (id, queue)) PARTITION BY LIST (queue);
+     DO $$ BEGIN FOR n IN 1..12 LOOP
+         EXECUTE format('CREATE TABLE part%s PARTITION OF parts FOR VALUES IN (%s)', n, n);
+     END LOOP; END $$;
+     INSERT INTO parts SELECT * FROM jobs; DROP TABLE jobs CASCADE; ALTER TABLE parts RENAME TO jobs",
 ];
 const NEXT: &str = "SELECT id FROM jobs WHERE queue = 1 AND state = 'new' ORDER BY rank LIMIT 2 FOR UPDATE SKIP LOCKED";
 
@@ -59,8 +64,8 @@ fn ways_to_take() -> [String; 4] {
 
 #[test]
 fn workers_lock_only_the_rows_that_they_return_and_hold_up_no_insert() {
-    for index in INDEXES {
-        let node = jobs(index);
+    for layout in LAYOUTS {
+        let node = jobs(layout);
         let pairs = (1..40).step_by(2).map(|id| open(&node, NEXT, &format!("{id},{}", id + 1)));
         let mut workers = Vec::from_iter(pairs);
         for take in ways_to_take() {
@@ -69,7 +74,7 @@ fn workers_lock_only_the_rows_that_they_return_and_hold_up_no_insert() {
                 Vec::from_iter(ask(&node, &mut worker, &take).split(',').map(String::from));
             ids.sort();
             let first = 2 * workers.len() + 1;
-            assert_eq!(ids, [first.to_string(), (first + 1).to_string()], "{index}: {take}");
+            assert_eq!(ids, [first.to_string(), (first + 1).to_string()], "{layout}: {take}");
             workers.push(worker);
         }
         let insert = open(&node, "INSERT INTO jobs VALUES (0, 1, 'new', 0)", "INSERT 0 1");
@@ -82,11 +87,11 @@ fn workers_lock_only_the_rows_that_they_return_and_hold_up_no_insert() {
 
 #[test]
 fn racing_workers_take_each_job_once() {
-    for (index, take) in INDEXES.into_iter().zip(ways_to_take()) {
-        let node = jobs(index);
+    for (layout, take) in LAYOUTS.into_iter().zip(ways_to_take().into_iter().cycle()) {
+        let node = jobs(layout);
         let workers = (0..JOBS / 2).map(|_| node.submit(&node.script(&take).unwrap()));
         for result in node.wait(join_all(workers)) {
-            assert_eq!(reply(result).outcomes[0].rows.len(), 2, "{index}");
+            assert_eq!(reply(result).outcomes[0].rows.len(), 2, "{layout}");
         }
         assert_eq!(render(&node.run("SELECT min(taken), max(taken) FROM jobs")), "1 | 1\n");
     }

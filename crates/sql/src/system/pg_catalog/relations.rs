@@ -18,7 +18,7 @@ use crate::system::{SystemTable, TABLES, table_with_oid};
 pub const CLASS_DEFAULTS: &str =
     "relowner=10 reltuples=-1 relpersistence=p relispopulated=t relreplident=n";
 pub const ATTRIBUTE_DEFAULTS: &str = "attstattarget=-1 attcacheoff=-1 attislocal=t";
-pub const INDEX_DEFAULTS: &str = "indisvalid=t indisready=t indislive=t";
+pub const INDEX_DEFAULTS: &str = "indisready=t indislive=t";
 
 /// Clients expect a table's columns to be numbered without gaps, dropped ones included. The hidden
 /// ones get no number.
@@ -217,7 +217,7 @@ fn index_row(schema: &Schema, table: &Table, index: &Index) -> Record {
     record! {
         indexrelid: index.id, indrelid: table.id, indnatts: keys.len() + index.included.len(),
         indnkeyatts: keys.len(), indisunique: index.kind != IndexKind::Plain, indimmediate: !index.is_deferrable(),
-
+        indisvalid: index.is_valid,
         indnullsnotdistinct: index.clashing_nulls > 0,
         indisvalid: partitions::is_complete(schema, table, index.id),
         indisprimary: index.kind == IndexKind::PrimaryKey, indkey: Vec::from_iter(numbers),

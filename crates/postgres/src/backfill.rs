@@ -1,0 +1,75 @@
+//! Drives the transactions that finish an online change of schema; see [`Backfill`].
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use shardline_sql::{Backend, Backfill, BackfillStep, Reply, Script, Session};
+use shardline_transaction::{Client, Failure, PartitionId};
+use shardline_value::Result;
+
+use crate::batch::Then;
+use crate::connection::Connection;
+use crate::link::Watch;
+use crate::refusal;
+
+/// Each holds a batch's rows locked, and takes its share of the nodes' time from the traffic.
+const PARTITIONS_AT_ONCE: usize = 4;
+/// A batch is harmless to repeat, so it outlasts a partition that is away for a few minutes.
+const TRIES_MAX: u32 = 20;
+
+impl Connection<'_> {
+    pub async fn backfill(&mut self, backfill: Backfill) -> Result<()> {
+        let mut outcome = self.run_batches(backfill).await;
+        if outcome.is_ok() {
+            outcome = self.run_step(backfill, BackfillStep::Finish).await;
+        }
+        if outcome.is_err() && backfill.needs_undo() {
+            // If this fails too, the index is left invalid.
+            _ = self.run_step(backfill, BackfillStep::Undo).await;
+        }
+        outcome
+    }
+
+    async fn run_batches(&mut self, backfill: Backfill) -> Result<()> {
+        let (session, client) = (self.session(), &self.frontend.client);
+        let (backend, count) = (&*self.backend, client.partition_count());
+        let _shown = backend.show_backfill(backfill, count);
+        let all =
+            stream::iter(0..count).map(Ok).try_for_each_concurrent(PARTITIONS_AT_ONCE, |it| {
+                go_through(client, backend, &session, backfill, PartitionId(it))
+            });
+        let limit = self.settings.current.statement_timeout;
+        Watch::new(self.link, backend, limit).over(all).await.map_err(refusal::interrupted)?
+    }
+
+    async fn run_step(&mut self, backfill: Backfill, step: BackfillStep) -> Result<()> {
+        let script = Script::backfill(self.session(), backfill, step);
+        self.transaction.has_run = false;
+        let reply = self.run_transaction(&script, Then::Commit).await;
+        self.transaction.block = None;
+        reply.error.map_or(Ok(()), Err)
+    }
+}
+
+async fn go_through(
+    client: &Client,
+    backend: &Backend,
+    session: &Session,
+    backfill: Backfill,
+    partition: PartitionId,
+) -> Result<()> {
+    let (mut next, mut tries) = (Some(Vec::new()), 0);
+    while let Some(from) = next.clone() {
+        let script = Script::backfill(session.clone(), backfill, BackfillStep::Batch(from));
+        match client.submit(partition, script.encode()).await {
+            Ok(reply) => {
+                let rows;
+                ((rows, next), tries) = (Backfill::batch_done(&Reply::decode(&reply)), 0);
+                backend.count_backfilled(rows, next.is_none());
+            }
+            Err(failure) if matches!(failure, Failure::Error(_)) || tries == TRIES_MAX => {
+                return Err(refusal::failed(failure));
+            }
+            Err(_) => tries += 1,
+        }
+    }
+    Ok(())
+}

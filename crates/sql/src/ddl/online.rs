@@ -1,0 +1,217 @@
+//! Building an index or validating a constraint beside the traffic, in steps as in F1.
+//!
+//! 1. The statement commits the index as *invalid*: writers maintain it, and no plan reads it. A
+//!    `NOT VALID` constraint is in that state already. The commit waits for those who use the table,
+//!    so no writer is ever a version behind.
+//! 2. Each partition's rows are gone through in batches, each a transaction that locks only its own
+//!    range. A row that is written meanwhile is seen to by its writer. A batch can be repeated, and
+//!    the next is named by a key, so a failover or a move costs only the batch that is in flight.
+//! 3. The index or constraint is marked valid. Plans made earlier stay right, so nobody waits.
+//!
+//! The session's connection submits the transactions of 2 and 3.
+
+use pg_raw_parse::Node;
+use pg_raw_parse::raw::AlterTableType;
+use serde::{Deserialize, Serialize};
+use shardline_store::Space;
+use shardline_transaction::{Mode, SchemaPriority};
+use shardline_value::{Result, Value};
+
+use super::Editor;
+use super::rewrite::about_old_rows;
+use crate::catalog::{Oid, Relation, Schema, Table};
+use crate::execute::{AFTER_ALL, Buffer, Extent, Flow, Row, Run, breathe};
+use crate::parse::tree;
+use crate::{Outcome, Reply, Severity, bail, error};
+
+/// A batch is big enough to share each participant's commit among several entries, and small enough
+/// to be over in some tens of milliseconds.
+const BATCH_ROWS: usize = 2048;
+const BATCH_BYTES: usize = 1 << 20;
+
+/// An invalid index or constraint, whose table's rows have yet to be gone through.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct Backfill {
+    pub(crate) table: Oid,
+    pub(crate) object: Oid,
+    pub(crate) kind: BackfillKind,
+    /// Where the rows were at the start. If they are moved, what is done so far counts for nothing.
+    space: Space,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) enum BackfillKind {
+    Index,
+    ConcurrentIndex,
+    Constraint,
+}
+
+#[derive(Clone, Deserialize, Serialize)]
+pub enum BackfillStep {
+    /// Goes through some of its coordinator's rows, from this key on.
+    Batch(Vec<u8>),
+    Finish,
+    /// Drops the index.
+    Undo,
+}
+
+impl Backfill {
+    /// Whether a failure must leave nothing behind.
+    pub fn needs_undo(&self) -> bool {
+        self.kind == BackfillKind::Index
+    }
+
+    /// From a batch's reply: how many rows it had, and where the next starts.
+    pub fn batch_done(reply: &Reply) -> (u64, Option<Vec<u8>>) {
+        match reply.outcomes.first().and_then(|it| it.rows.first()).map(Vec::as_slice) {
+            Some([Value::Int(count), Value::Bytes(next)]) => (*count as u64, Some(next.to_vec())),
+            Some([Value::Int(count), _]) => (*count as u64, None),
+            _ => unreachable!("a batch that has not failed has a row"),
+        }
+    }
+
+    fn table_in<'a>(&self, schema: &'a Schema) -> Result<&'a Table> {
+        let has_object = |table: &&Table| {
+            table.indexes.iter().any(|index| index.id == self.object)
+                || table.constraints().any(|(id, _)| id == self.object)
+        };
+        match schema.tables.get(&self.table).filter(has_object) {
+            Some(table) if table.space == self.space => Ok(table),
+            Some(_) => bail!(OBJECT_IN_USE, "the table was rewritten by another session"),
+            None => bail!(UNDEFINED_OBJECT, "the object was dropped by another session"),
+        }
+    }
+
+    pub(crate) async fn run(self, run: &Run, step: BackfillStep) -> Flow<Outcome> {
+        let mut rows = Vec::new();
+        match step {
+            BackfillStep::Batch(from) => {
+                rows.push(self.batch(run, &from).await.map_err(about_old_rows)?);
+            }
+            BackfillStep::Finish => {
+                let mut editor = Editor::new(run, "");
+                self.table_in(&editor.schema)?;
+                editor.set_validity(self.table, self.object, true);
+                run.save_schema(&editor.schema, &[], SchemaPriority::Normal).await?;
+            }
+            BackfillStep::Undo if run.database().schema.index(self.object).is_some() => {
+                let name = run.database().schema.show(self.object);
+                super::run(run, &format!("DROP INDEX {name}"), None).await?;
+            }
+            BackfillStep::Undo => {}
+        }
+        Ok(Outcome { tag: "".into(), columns: None, rows, notices: Vec::new() })
+    }
+
+    async fn batch(&self, run: &Run, from: &[u8]) -> Flow<Row> {
+        let database = run.database();
+        let relation = database.relation(self.table_in(&database.schema)?.id)?;
+        let (table, frame) = (&relation.table, run.frame(Vec::new()));
+        let index = table.indexes.iter().find(|index| index.id == self.object);
+        // The old rows lack the hidden columns of an index on expressions.
+        let columns = index.iter().flat_map(|index| index.columns.iter().copied());
+        let hidden = Vec::from_iter(columns.filter(|&it| table.columns[it].is_derived()));
+        let mode = if hidden.is_empty() { Mode::Shared } else { Mode::Exclusive };
+
+        let next = self.end_of_batch(run, from).await?;
+        let to = next.as_deref().unwrap_or(&[AFTER_ALL]);
+        let mut rows = Buffer::default();
+        for (key, stored) in run.lock_range(self.space, from, to, mode).await?.range(from, Some(to))
+        {
+            let mut row = relation.decode_whole(key, stored);
+            if !hidden.is_empty() {
+                relation.derive(&frame, &mut row)?;
+                let mut updated = Vec::new();
+                relation.append_changed(stored, |it| hidden.contains(&it), &row, &mut updated);
+                run.txn.put(self.space, key, &updated);
+            }
+            rows.push(row);
+            breathe!(run);
+        }
+        if let Some(index) = index {
+            run.fill_index(&relation, index, &rows).await?;
+        } else if let Some(key) = table.foreign_keys.iter().find(|key| key.id == self.object) {
+            run.check_parents(&relation, key, &rows).await?;
+        } else {
+            self.check(run, &relation, &rows)?;
+        }
+        Ok(vec![Value::Int(rows.len() as i64), next.map(|key| Value::Bytes(key.into())).into()])
+    }
+
+    /// `None` for the end of the partition.
+    async fn end_of_batch(&self, run: &Run, from: &[u8]) -> Flow<Option<Vec<u8>>> {
+        let (tree, mut bytes) = (run.txn.scan_unlocked(self.space, from, None).await?, 0);
+        for (count, (key, row)) in tree.range(from, None).enumerate() {
+            if count >= BATCH_ROWS || bytes >= BATCH_BYTES {
+                return Ok(Some(key.to_vec()));
+            }
+            bytes += key.len() + row.len();
+        }
+        Ok(None)
+    }
+
+    fn check(&self, run: &Run, relation: &Relation, rows: &[Row]) -> Result<()> {
+        let (table, frame) = (&relation.table, run.frame(Vec::new()));
+        let checks = relation.checks.iter().zip(&table.checks);
+        for (condition, check) in checks.filter(|(_, check)| check.id == self.object) {
+            for row in rows {
+                if frame.eval(condition, row)?.as_bool() == Some(false) {
+                    let error = error!(CHECK_VIOLATION, "a row violates a check constraint");
+                    return Err(error.with_table(&table.name).with_constraint(&check.name));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Editor<'_> {
+    /// Takes the work on rows out of this transaction, if the statement allows and is `alone` in it.
+    pub(super) async fn leave_backfill(&mut self, statement: Node<'_>, is_alone: bool) -> Flow<()> {
+        let (kind, relation) = match statement {
+            Node::IndexStmt(it) if it.concurrent => (BackfillKind::ConcurrentIndex, it.relation()),
+            Node::IndexStmt(it) => (BackfillKind::Index, it.relation()),
+            Node::AlterTableStmt(alter)
+                if alter.cmds().len() == 1
+                    && let Some(Node::AlterTableCmd(command)) = alter.cmds().first()
+                    && command.subtype == AlterTableType::AT_ValidateConstraint =>
+            {
+                (BackfillKind::Constraint, alter.relation())
+            }
+            _ => return Ok(()),
+        };
+        let schema = &self.run.database().schema;
+        let Ok(old) = schema.table_named(tree::relation_name(relation)?) else { return Ok(()) };
+        if !self.pending.keys().eq([&old.id]) || old.is_reference() || schema.is_temporary(old.id) {
+            return Ok(());
+        }
+        if kind == BackfillKind::ConcurrentIndex && !is_alone {
+            let warning = error!(WARNING, "the index is not being built concurrently").with_detail(
+                "It is part of a larger transaction, which holds up the table's writers.",
+            );
+            return Ok(self.run.notify(Severity::Warning, warning)?);
+        }
+        let is_small = async || {
+            Flow::Ok(self.run.size_of(old.id, Extent::Rows).await? <= Some(BATCH_BYTES as i64))
+        };
+        if !is_alone || kind != BackfillKind::ConcurrentIndex && is_small().await? {
+            return Ok(());
+        }
+        let new = &self.schema.tables[&old.id];
+        let object = match kind {
+            BackfillKind::Index | BackfillKind::ConcurrentIndex => {
+                new.indexes.last().map(|it| it.id)
+            }
+            BackfillKind::Constraint => new
+                .constraints()
+                .map(|(id, _)| id)
+                .find(|&id| new.is_valid(id) && !old.is_valid(id)),
+        };
+        if let Some(object) = object {
+            self.pending.clear();
+            self.set_validity(old.id, object, false);
+            self.run.backfill.set(Some(Backfill { table: old.id, object, kind, space: old.space }));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! Backfills, with writes between their batches.
+
+use shardline_sql::{Backfill, BackfillStep, Reply, Script, Session};
+use shardline_transaction::PartitionId;
+
+use crate::node::{TestNode, reply};
+use crate::render;
+
+const PARTITIONS: u32 = 4;
+
+fn ask(node: &TestNode, text: &str) -> String {
+    render(&node.run(text)).trim().into()
+}
+
+fn begin(node: &TestNode, statement: &str) -> Backfill {
+    let mut script = node.script(statement).unwrap();
+    script.may_leave_backfill = true;
+    reply(node.wait(node.submit(&script))).backfill.expect(statement)
+}
+
+/// Returns the error, if there is one.
+fn finish(node: &TestNode, backfill: Backfill, mut between: impl FnMut()) -> Option<String> {
+    let run = |partition, step| -> Result<Reply, String> {
+        let script = Script::backfill(Session::default(), backfill, step);
+        let reply =
+            reply(node.wait(node.node.client().submit(PartitionId(partition), script.encode())));
+        if reply.error.is_some() { Err(render(&reply).trim().into()) } else { Ok(reply) }
+    };
+    let mut all = || {
+        for partition in 0..PARTITIONS {
+            let mut next = Some(Vec::new());
+            while let Some(from) = next {
+                between();
+                next = Backfill::batch_done(&run(partition, BackfillStep::Batch(from))?).1;
+            }
+        }
+        between();
+        run(0, BackfillStep::Finish)
+    };
+    all().err()
+}
+
+#[test]
+fn an_index_that_is_built_among_writes_equals_its_table_or_stays_invalid() {
+    let (mut built, mut failed) = (0, 0);
+    for seed in 0..120 {
+        let (node, mut dice) = (TestNode::start(PARTITIONS), fastrand::Rng::with_seed(seed));
+        let (columns, key) = [
+            ("(v)", "v"),
+            ("((v + 1))", "v + 1"),
+            ("(v) WHERE n = 0", "n = 0 AND v"),
+            ("(id, v)", "id"),
+        ][seed as usize % 4];
+        let definition = format!(
+            "{} INDEX CONCURRENTLY i ON t {columns}",
+            ["UNIQUE", "UNIQUE", ""][seed as usize % 3]
+        );
+        node.run(
+            "CREATE TABLE t (id int PRIMARY KEY, v int, n int);
+                  INSERT INTO t SELECT i, i % 10, 0 FROM generate_series(0, 11) i",
+        );
+        let backfill = begin(&node, &format!("CREATE {definition}"));
+        let is_whole = || {
+            let through_index =
+                format!("SELECT count(*) FROM t WHERE {key} IN (SELECT generate_series(0, 30))");
+            let scanned = format!("SELECT count(*) FILTER (WHERE {key} >= 0) FROM t");
+            assert_eq!(ask(&node, &through_index), ask(&node, &scanned), "seed {seed}");
+        };
+        let error = finish(&node, backfill, || {
+            for _ in 0..6 {
+                let (id, other) = (dice.u8(..14), dice.u8(..20));
+                node.run(&match dice.u8(..5) {
+                    0 => format!("INSERT INTO t VALUES ({id}, {other}, 0)"),
+                    1 => format!("UPDATE t SET v = {other} WHERE id = {id}"),
+                    2 => format!("UPDATE t SET id = {other} WHERE id = {id}"),
+                    3 => format!("UPDATE t SET n = 1 - n WHERE id = {id}"),
+                    _ => format!("DELETE FROM t WHERE id = {id}"),
+                });
+            }
+            is_whole();
+        });
+        is_whole();
+        if let Some(error) = error {
+            assert_eq!(error, "ERROR 23505: could not create unique index \"i\"");
+            assert_eq!(ask(&node, "SELECT count(*) FROM pg_index WHERE NOT indisvalid"), "1");
+            failed += 1;
+            continue;
+        }
+        let size = ask(&node, "SELECT pg_relation_size('i')");
+        assert_eq!(
+            node.run(&format!("DROP INDEX i; CREATE {definition}")).error,
+            None,
+            "seed {seed}"
+        );
+        assert_eq!(ask(&node, "SELECT pg_relation_size('i')"), size, "seed {seed}");
+        built += 1;
+    }
+    assert!(built > 60 && failed > 10, "{built} built, {failed} failed");
+}
+
+#[test]
+fn a_constraint_is_validated_in_batches_and_no_row_slips_past() {
+    let node = TestNode::start(PARTITIONS);
+    node.run(
+        "CREATE TABLE parents (id int PRIMARY KEY);
+        CREATE TABLE t (id int PRIMARY KEY, parent int, pad text);
+        INSERT INTO parents VALUES (1);
+        INSERT INTO t SELECT i, CASE WHEN i = 9999 THEN 2 ELSE 1 END, repeat('x', 100) FROM generate_series(1, 12000) i;
+        ALTER TABLE t ADD CONSTRAINT known FOREIGN KEY (parent) REFERENCES parents NOT VALID,
+                      ADD CONSTRAINT small CHECK (parent < 2) NOT VALID",
+    );
+    let validate = |name| {
+        finish(&node, begin(&node, &format!("ALTER TABLE t VALIDATE CONSTRAINT {name}")), || ())
+    };
+    assert!(validate("small").unwrap().starts_with("ERROR 23514: check constraint \"small\""));
+    node.run("ALTER TABLE t DROP CONSTRAINT small");
+    assert!(validate("known").unwrap().starts_with("ERROR 23503"));
+    assert!(ask(&node, "UPDATE t SET id = 0 WHERE id = 9999").starts_with("ERROR 23503"));
+    node.run("DELETE FROM t WHERE id = 9999");
+    let rewritten = begin(&node, "ALTER TABLE t VALIDATE CONSTRAINT known");
+    node.run("ALTER TABLE t ALTER id TYPE text");
+    assert!(finish(&node, rewritten, || ()).unwrap().starts_with("ERROR 55006"));
+    assert_eq!(validate("known"), None);
+    assert_eq!(ask(&node, "SELECT convalidated FROM pg_constraint WHERE conname = 'known'"), "t");
+}

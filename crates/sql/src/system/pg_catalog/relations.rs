@@ -217,9 +217,8 @@ fn index_row(schema: &Schema, table: &Table, index: &Index) -> Record {
     record! {
         indexrelid: index.id, indrelid: table.id, indnatts: keys.len() + index.included.len(),
         indnkeyatts: keys.len(), indisunique: index.kind != IndexKind::Plain, indimmediate: !index.is_deferrable(),
-        indisvalid: index.is_valid,
         indnullsnotdistinct: index.clashing_nulls > 0,
-        indisvalid: partitions::is_complete(schema, table, index.id),
+        indisvalid: index.is_valid && partitions::is_complete(schema, table, index.id),
         indisprimary: index.kind == IndexKind::PrimaryKey, indkey: Vec::from_iter(numbers),
         indcollation: collations, indclass: classes, indoption: flags,
         indexprs: keys.iter().filter_map(expression).reduce(|a, b| format!("{a}, {b}")),

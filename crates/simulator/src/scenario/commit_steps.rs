@@ -4,11 +4,15 @@
 
 use std::time::Duration;
 
+use futures::future::join;
+use shardline_transaction::PartitionId;
 use strum::VariantArray;
 
 use super::Scenario;
 use crate::Violation;
-use crate::rng::{micros, millis};
+use crate::check::AUDIT;
+use crate::rng::{micros, millis, seconds};
+use crate::workload::program::Step;
 use crate::world::{Death, Effect, HostId};
 
 /// The events that nodes count, in the order of the protocol.
@@ -16,6 +20,7 @@ pub const LAST_AGENT: &[&str] = &[
     "speculation",
     "prepared_for_last_agent",
     "last_agent_replaced",
+    "borrower_followed",
     "loan_begun",
     "loan_shared",
     "decision_delegated",
@@ -46,8 +51,6 @@ enum Blow {
     LoseTail,
     /// It is deposed while it still believes that it leads.
     Isolate,
-    /// The same, but so briefly that one host never suspects it, and then hears all that it has sent.
-    Depose,
     /// What it sends to one host arrives only after the others have moved on.
     Delay,
     /// Another host's disk stalls. Then its own is lost, as the whole cluster loses power.
@@ -74,6 +77,38 @@ impl Scenario {
         Ok(())
     }
 
+    /// A coordinator is deposed while its request to decide is held up. The agent has no reason to
+    /// suspect it, and hears from its successor first: `erase-registration`.
+    pub(super) async fn overtake_delegation(&self) -> Result<(), Violation> {
+        self.world().rush(40);
+        if let Some(host) = self.await_step("decision_delegated").await {
+            let until = self.now() + self.rng.span(millis(50), millis(400));
+            self.obstruct(&[host], &self.hosts_but(&[host]), Effect::Holds, until);
+            let partitions = (0..self.workload.repertoire.partitions).map(PartitionId);
+            let casts = partitions.filter_map(|partition| self.cast(partition, host));
+            for cast in casts.filter(|cast| cast.primary == host) {
+                [cast.backup, cast.arbiter].into_iter().for_each(|it| self.refuse(it, host));
+            }
+            self.sleep(OUTAGE).await;
+        }
+        self.recover().await
+    }
+
+    /// A gateway misses a long reply, and sleeps until that has been deleted: `forgotten-replies`.
+    pub(super) async fn outsleep_reply(&self) -> Result<(), Violation> {
+        let (gateway, nap) = (self.any_host(), seconds(25));
+        let steps = vec![self.workload.repertoire.everywhere(&AUDIT), Step::Sign(PartitionId(0))];
+        let sleep = async {
+            let turn = self.world().parameters.turn;
+            self.sleep(2 * turn).await;
+            let until = self.now() + seconds(5);
+            self.obstruct(&self.hosts_but(&[gateway]), &[gateway], Effect::Loses(1.0), until);
+            self.world().pause(gateway, nap);
+        };
+        join(self.transact(gateway, PartitionId(0), steps, 2 * nap), sleep).await;
+        self.recover().await
+    }
+
     async fn strike(&self, victim: HostId, blow: Blow) {
         let (others, until) = (self.hosts_but(&[victim]), self.now() + OUTAGE);
         let one = [self.rng.pick(&others)];
@@ -90,14 +125,6 @@ impl Scenario {
             Blow::Isolate => {
                 let cut = self.rng.pick(&[Effect::Loses(1.0), Effect::Holds]);
                 self.obstruct_both_ways(&[victim], &others, cut, until);
-                self.keep_busy(OUTAGE).await;
-            }
-            Blow::Depose => {
-                let until = self.now() + self.rng.span(millis(20), millis(200));
-                self.obstruct(&[victim], &others, Effect::Holds, until);
-                self.hosts_but(&[victim, one[0]])
-                    .into_iter()
-                    .for_each(|it| self.refuse(it, victim));
                 self.keep_busy(OUTAGE).await;
             }
             Blow::Delay => {

@@ -118,7 +118,13 @@ impl Scenario {
         match plan.theme {
             Theme::Calm => self.calm(plan).await?,
             Theme::OneFault => self.single_faults().await?,
-            Theme::LastAgent => self.interrupt(commit_steps::LAST_AGENT).await?,
+            Theme::LastAgent => {
+                self.interrupt(commit_steps::LAST_AGENT).await?;
+                self.overtake_delegation().await?;
+                if self.rng.chance(0.1) {
+                    self.outsleep_reply().await?;
+                }
+            }
             Theme::Catalog => self.interrupt(commit_steps::CATALOG).await?,
             Theme::TwoDisks => return self.lose_two_disks().await,
             Theme::Storm | Theme::Churn => {

@@ -145,10 +145,15 @@ impl Author<'_> {
     fn catalog_work(mut self) -> Draft {
         let (home, other) = (self.partition(), self.partition());
         let sign = vec![Step::Sign(self.partition())];
-        let parts = match self.rng.below(8) {
+        let parts = match self.rng.below(9) {
             0 => vec![vec![Step::ReadCatalog, Step::Alter { truncate: true }], sign],
             1 => vec![vec![Step::WriteReference], sign],
             2..=4 => vec![vec![Step::ReadSchema]],
+            5 => {
+                let parts =
+                    vec![vec![Step::Freeze], vec![Step::ReadCatalog], self.motif(Motif::Survey)];
+                return Draft { parts, home: Some(home), frozen: true };
+            }
             _ => {
                 let read = Step::Visit(vec![(other, vec![Step::ReadCatalog])]);
                 let read = if self.rng.chance(0.5) { read } else { Step::ReadCatalog };

@@ -181,3 +181,20 @@ fn changes_that_follow_each_other_closely_do_not_starve_a_revocation() {
     let roles = "SELECT FROM pg_roles WHERE rolname = 'gate' AND NOT rolcanlogin";
     assert_eq!(node.run(roles).outcomes[0].rows.len(), 1);
 }
+
+#[test]
+fn an_earlier_plan_does_not_show_a_migrations_rows_through_the_old_view() {
+    for (table, column) in [("a", "n"), ("rates", "rate")] {
+        let node = shop();
+        let view =
+            |unit| format!("VIEW v AS SELECT {column} / {unit} AS n FROM {table} WHERE id = 1");
+        let setup = format!("UPDATE {table} SET {column} = 7; CREATE {}", view(1));
+        assert_eq!(node.run(&setup).error, None);
+        let mut read = submit(&node, "SELECT pg_sleep(0.1); SELECT n FROM v");
+        assert!(node.wait_at_most(A_WHILE / 6, &mut read).is_none());
+        let to_cents =
+            format!("UPDATE {table} SET {column} = 700; CREATE OR REPLACE {}", view(100));
+        assert!(goes_through(&node, &to_cents));
+        assert_eq!(reply(node.wait(read)).outcomes[1].rows, [[7.into()]], "{table}");
+    }
+}

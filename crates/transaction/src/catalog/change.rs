@@ -1,5 +1,6 @@
 //! Changing the catalog. Changes are a private draft until the commit, and hold up no reader.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use crate::locks::Target;
 use crate::message::{Bytes, CatalogChange, HotRows, Op, Versions, encode};
 use crate::participant::writes::{Change, Writes};
 use crate::timeouts::PREEMPT;
-use crate::{Abort, Halt, Mode, Txn};
+use crate::{Abort, FIRST_ENGINE_SPACE, Halt, Mode, Txn};
 
 /// A delta of up to this size goes to every partition, so that no node need fetch it.
 const SMALL_DELTA: usize = 1024;
@@ -201,8 +202,13 @@ impl Txn {
         let version = self.lock_in(PartitionId::SYSTEM, name, Mode::Exclusive).await?;
         let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
         self.rebase(self.shared.catalog(version, Some(system)).await?)?;
-        let Draft { base, current, altered, dropped, retired } =
-            self.with_attempt(|it, _| it.catalog.clone())?;
+        let draft = self.with_attempt(|it, _| it.catalog.clone())?;
+        let written = changes(draft.delta()).filter_map(|change| match change {
+            BatchChange::Put(space, ..) | BatchChange::Delete(space, _) => Some(space),
+            BatchChange::Clear(_) => None,
+        });
+        let altered = with_written(&draft.altered, written);
+        let Draft { base, current, dropped, retired, .. } = draft;
         let delta = current.delta.as_ref().map(|(_, delta)| Bytes(delta.clone()));
         let (base, version) = (Some(base.version), current.version);
         self.queue_everywhere(CatalogChange { base, version, delta, altered, dropped, retired })
@@ -261,6 +267,8 @@ impl Txn {
         }
         self.with_primary(|primary, replication| {
             replication.count("catalog_pointer_written");
+            let written = primary.branch(self.attempt).writes.keys().map(Key::space);
+            let altered = with_written(&altered, written);
             let pointer = match base {
                 Some(base) if base != primary.catalog.version => return Err(Abort::StaleCatalog),
                 Some(_) => primary.catalog.advanced(version, &altered, &retired),
@@ -275,6 +283,16 @@ impl Txn {
             Ok(())
         })?
     }
+}
+
+/// What a change of the schema has written is altered too. Or an earlier plan could show a
+/// migration's new rows through the view or function that it has replaced.
+fn with_written(altered: &[Space], written: impl Iterator<Item = Space>) -> Vec<Space> {
+    let mut all = BTreeSet::from_iter(altered.iter().copied());
+    if all.contains(&SCHEMA) {
+        all.extend(written.filter(|&space| space >= FIRST_ENGINE_SPACE));
+    }
+    Vec::from_iter(all)
 }
 
 /// Writes changes into the system partition's copy of the catalog.

@@ -10,6 +10,7 @@
 //!   in the system partition, and only to commit in all the others.
 //! - A change of the schema names the spaces whose rows it gives another meaning. To commit, it locks
 //!   those everywhere. An attempt that was planned earlier and comes to one afterwards is run again.
+//!   So is one that comes to a space which that transaction has written.
 //! - The rest of the schema, such as functions and grants, is read as of the start of each statement,
 //!   as in PostgreSQL.
 

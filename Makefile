@@ -54,7 +54,7 @@ test-faults: build-checker
 	$(CHECKER) two-disks --dir target/tmp/checker --seed $(SEED)
 	$(CHECKER) two-disks --dir target/tmp/checker --seed $(SEED) --nodes 5
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 700 \
-	    --beside ledger,bystanders,migrations,advisory-locks \
+	    --beside ledger,bystanders,migrations,advisory-locks,functions \
 	    --expect-events commit_by_last_agent,loan_shared,abort_by_divergence
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 2000 \
 	    --beside copy,cancel,constraints,rights,reports,sequences,transfers

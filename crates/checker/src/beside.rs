@@ -115,7 +115,7 @@ impl<'a> Task<'a> {
 
 fn between_editions_ms(subject: Subject) -> Range<u64> {
     match subject {
-        Subject::Beacon(_) | Subject::Savepoints | Subject::Reports => 0..200,
+        Subject::Beacon(_) | Subject::Functions | Subject::Savepoints | Subject::Reports => 0..200,
         Subject::Bulk | Subject::Schema | Subject::Rights => 0..2000,
     }
 }
@@ -196,6 +196,10 @@ impl Recorder {
             let questions = subject.questions().len();
             let read = move || Act::Read { subject, question: fastrand::usize(..questions) };
             tasks.push(Task::new(BETWEEN_READS_MS, read));
+            if subject == Subject::Functions {
+                // Only a read that overlaps the commit can mix two editions.
+                tasks.push(Task::new(BETWEEN_INSPECTIONS_MS, read));
+            }
             if subject == Subject::Rights {
                 let pry = move || Act::Pry { question: fastrand::usize(..questions) };
                 let log_in = || Act::LogIn {

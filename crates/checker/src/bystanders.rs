@@ -4,7 +4,7 @@
 //! So the verdict needs no fine timing: a bystander who waits for the holder waits for ever.
 
 use std::thread::{scope, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ use crate::history::Outcome;
 use crate::wire::{Connection, Failure};
 
 /// Longer than any outage of a trial that leaves a holder's locks in place.
-const PATIENCE: &str = "SET statement_timeout = '12s'";
+const PATIENCE: Duration = Duration::from_secs(12);
 /// A holder idles for at least this long, so that any harm shows in the main load's waits too.
 const IDLE: Duration = Duration::from_millis(1500);
 pub const SERVED: &str = "served";
@@ -85,7 +85,7 @@ impl Hold {
         }
     }
 
-    /// Answers with [`SERVED`], or with the bystander's error. The others go through `connect`.
+    /// Answers with [`SERVED`], or with the bystander's last error. The others go through `connect`.
     pub(crate) fn send(
         self,
         connection: &mut Connection,
@@ -98,12 +98,25 @@ impl Hold {
                     scope.spawn(|| connect()?.query(sql));
                 }
                 sleep(IDLE);
-                let paid = connect().and_then(|mut bystander| {
-                    bystander.query(PATIENCE)?;
-                    bystander.query(PAYMENT)
-                });
-                Ok(paid.map_or_else(|failure| failure.to_string(), |_| SERVED.into()))
+                Ok(pay(&connect).map_or_else(|failure| failure.to_string(), |()| SERVED.into()))
             })
         })
     }
+}
+
+/// Tries through one node after another, since any of them may be the one in trouble.
+fn pay(connect: impl Fn() -> Result<Connection, Failure>) -> Result<(), Failure> {
+    let attempt = || {
+        let mut bystander = connect()?;
+        bystander.query("SET statement_timeout = '4s'")?;
+        bystander.query(PAYMENT).map(drop)
+    };
+    let started = Instant::now();
+    while started.elapsed() < PATIENCE {
+        if attempt().is_ok() {
+            return Ok(());
+        }
+        sleep(Duration::from_millis(100));
+    }
+    attempt()
 }

@@ -26,6 +26,8 @@ pub enum Beside {
     Bulk,
     /// One transaction that replaces a column, an index and a function.
     Schema,
+    /// One transaction that writes a row and replaces a function, but changes no table.
+    Functions,
     /// Writes on many shards that are rolled back to savepoints, between writes that stay.
     Savepoints,
     /// Sequences, each drawn from on every node.
@@ -58,6 +60,7 @@ impl Beside {
             Beside::Beacons => (0..BEACONS).map(Subject::Beacon).collect(),
             Beside::Bulk => vec![Subject::Bulk],
             Beside::Schema => vec![Subject::Schema],
+            Beside::Functions => vec![Subject::Functions],
             Beside::Savepoints => vec![Subject::Savepoints],
             Beside::Rights => vec![Subject::Rights],
             Beside::Reports => vec![Subject::Reports],
@@ -96,6 +99,7 @@ pub enum Subject {
     Beacon(i64),
     Bulk,
     Schema,
+    Functions,
     Savepoints,
     /// Even editions let the clerk read, and odd ones do not. The visitor's password is the edition.
     Rights,
@@ -111,6 +115,7 @@ impl Subject {
             Subject::Savepoints => 2,
             Subject::Rights => -1,
             Subject::Reports => -2,
+            Subject::Functions => -3,
             Subject::Beacon(number) => 3 + number,
         }
     }
@@ -120,7 +125,7 @@ impl Subject {
         let row = format!("INSERT INTO editions VALUES ({}, -1)", self.key());
         let few = format!("SELECT id, 0 FROM generate_series(1, {FEW_ROWS}) AS id");
         let tables = match self {
-            Subject::Beacon(_) => vec![],
+            Subject::Beacon(_) | Subject::Functions => vec![],
             Subject::Bulk => vec![
                 "CREATE TABLE bulk (heap bigint, id bigint, edition bigint, PRIMARY KEY (heap, id))"
                     .into(),
@@ -166,6 +171,7 @@ impl Subject {
                 format!("CREATE INDEX shapes_{edition} ON shapes (stamp)"),
                 constant("shape", edition),
             ],
+            Subject::Functions => vec![constant("tariff", edition)],
             Subject::Savepoints => vec![
                 format!("UPDATE drafts SET edition = {edition} - 1"),
                 "SAVEPOINT draft".into(),
@@ -211,7 +217,7 @@ impl Subject {
 
     pub fn changes_catalog(self, edition: i64) -> bool {
         match self {
-            Subject::Schema | Subject::Rights => true,
+            Subject::Schema | Subject::Functions | Subject::Rights => true,
             Subject::Reports => matches!(edition % 31, 0 | 10 | 20),
             Subject::Beacon(_) | Subject::Bulk | Subject::Savepoints => false,
         }
@@ -246,6 +252,7 @@ impl Subject {
                 "SELECT shape()".into(),
                 guard,
             ],
+            Subject::Functions => vec![guard.replace(" FROM", ", tariff() FROM")],
             Subject::Savepoints => vec![summary("drafts"), guard],
             Subject::Rights => vec![guard, "SELECT permit()".into()],
             // The reader dawdles between the two.
@@ -265,6 +272,7 @@ impl Subject {
                 summary(edition * BULK_SHIFT + question as i64 - 1, 5, BULK_ROWS / 5)
             }
             (Subject::Schema | Subject::Savepoints, 0) => summary(1, 1, FEW_ROWS),
+            (Subject::Functions, _) => format!("{edition},{edition}"),
             (Subject::Reports, _) => format!("{edition},{}", summary(1, 1, FEW_ROWS)),
             _ => edition.to_string(),
         }

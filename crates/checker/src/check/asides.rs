@@ -10,8 +10,7 @@ use crate::deliveries::Way;
 use crate::editions::Subject;
 use crate::history::{Act, Aside};
 use crate::statements::{
-    CANCELED, CHECK_FAILED, DUPLICATE_KEY, EXCEPTION, FOREIGN_KEY_FAILED, PERMISSION_DENIED,
-    WRONG_PASSWORD,
+    CHECK_FAILED, DUPLICATE_KEY, EXCEPTION, FOREIGN_KEY_FAILED, PERMISSION_DENIED, WRONG_PASSWORD,
 };
 
 pub fn check(asides: &[Aside], verdict: &mut Verdict) {
@@ -45,7 +44,7 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
                 }
             }
             // A holder that commits has kept its locks throughout.
-            Act::Hold(_) if aside.acknowledged() && aside.answer.starts_with(CANCELED) => {
+            Act::Hold(_) if aside.acknowledged() && aside.answer != SERVED => {
                 let what = "a bystander waited for an idle transaction".into();
                 verdict.report(Promise::BystandersProceed, what, &[aside]);
             }

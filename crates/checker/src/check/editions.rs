@@ -24,6 +24,7 @@ fn check_answers<'a>(
         Subject::Beacon(_) => ["beacons published", "beacons read"],
         Subject::Bulk => ["bulk writes published", "bulk writes read"],
         Subject::Schema => ["changes of schema published", "changes of schema read"],
+        Subject::Functions => ["functions replaced", "functions read with a row"],
         Subject::Savepoints => ["writes with savepoints published", "writes with savepoints read"],
         Subject::Rights => ["changes of rights published", "changes of rights read"],
         Subject::Reports => ["editions published under reports", "reports from frozen views"],

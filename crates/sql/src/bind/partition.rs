@@ -176,6 +176,10 @@ impl Binder<'_> {
             let write = self.leaf_write(leaf, write, action, assignments)?;
             leaves.push(Leaf { condition, columns, write, moves });
         }
+        // A row that moves may come from a leaf that has no row ids.
+        if let Some(id) = table.row_id().filter(|_| write.action == Action::Update) {
+            write.assignments.push((id, self.default_of(&table.columns[id])?));
+        }
         write.leaves = Some(leaves);
         Ok(())
     }

@@ -3,14 +3,16 @@
 //! Only leaves hold rows, so each has its own copy of every column, constraint, index and row
 //! trigger. [`Schema::inherited`](crate::catalog::Schema) links a copy to its original.
 
+use pg_raw_parse::Node;
 use pg_raw_parse::nodes::AlterTableCmd;
+use pg_raw_parse::raw::ConstrType::CONSTR_CHECK;
 use pg_raw_parse::raw::{AlterTableType as Command, TableLikeOption as Including};
 use shardline_value::Result;
 
 use super::Editor;
 use super::constraint::Consequence;
 use crate::bind::{self, Binder};
-use crate::catalog::{Attribute, ForeignKey, Index, IndexKind, Oid, Table, Trigger};
+use crate::catalog::{Attribute, Check, ForeignKey, Index, IndexKind, Oid, Table, Trigger};
 use crate::{bail, job, refuse};
 
 impl Editor<'_> {
@@ -61,6 +63,21 @@ impl Editor<'_> {
             let mut key = table.partitioning.iter().flat_map(|partitioning| &partitioning.key);
             key.any(|part| part.columns_of(table.id).any(|it| table.columns[it].name == name))
         });
+        let is_for_all = match (command.subtype, command.def()) {
+            (Command::AT_AddConstraint, Node::Constraint(it)) => it.contype == CONSTR_CHECK,
+            (kind, _) => [
+                Command::AT_AddColumn,
+                Command::AT_DropColumn,
+                Command::AT_AlterColumnType,
+                Command::AT_DropNotNull,
+            ]
+            .contains(&kind),
+        };
+        if is_for_all && self.is_only && family.len() > 1 {
+            bail!(INVALID_TABLE_DEFINITION, "this change must be made to the partitions too");
+        } else if is_for_all {
+            family.iter().try_for_each(|&table| self.owned(table).map(drop))?;
+        }
         match command.subtype {
             Command::AT_AddColumn if parent.is_some() => {
                 bail!(WRONG_OBJECT_TYPE, "cannot add column to a partition")
@@ -154,9 +171,10 @@ impl Editor<'_> {
         let (parent, child) =
             (self.schema.tables[&parent].clone(), self.schema.tables[&id].clone());
         for check in parent.checks.iter().filter(|check| is_wanted(check.id)) {
-            let own = child.checks.iter().find(|own| own.name == check.name).map(|own| own.id);
-            let copy = own.map_or_else(|| self.copy_check(check, id), Ok)?;
-            if own.is_none() {
+            let own = child.checks.iter().find(|own| own.name == check.name);
+            own.map_or(Ok(()), |own| self.check_same(&child, own, check))?;
+            let copy = own.map_or_else(|| self.copy_check(check, id), |own| Ok(own.id))?;
+            if own.is_none_or(|own| check.is_valid && !own.is_valid) {
                 let consequence = self.set_validity(id, copy, check.is_valid);
                 self.require(id, consequence);
             }
@@ -195,6 +213,8 @@ impl Editor<'_> {
                     columns,
                     ..key.clone()
                 });
+            }
+            if own.is_none_or(|own| key.is_valid && !own.is_valid) {
                 let consequence = self.set_validity(id, copy, key.is_valid);
                 self.require(id, consequence);
             }
@@ -207,6 +227,23 @@ impl Editor<'_> {
             .collect::<Vec<_>>()
             .into_iter()
             .try_for_each(|trigger| self.copy_trigger(&parent, trigger, id))
+    }
+
+    /// Fails unless a partition's own check is the parent's check of that name.
+    fn check_same(&self, child: &Table, own: &Check, original: &Check) -> Result<()> {
+        let [own_condition, wanted] = [own, original].map(|check| {
+            let text = check.condition.expression(&self.schema);
+            self.define(&text, Some(child), "check constraints", bind::as_table_check)
+        });
+        if own_condition?.1 != wanted?.1 {
+            bail!(
+                DATATYPE_MISMATCH,
+                "child table \"{}\" has different definition for check constraint \"{}\"",
+                child.name,
+                own.name
+            );
+        }
+        Ok(())
     }
 
     fn copy_trigger(&mut self, parent: &Table, trigger: Trigger, relation: Oid) -> Result<()> {

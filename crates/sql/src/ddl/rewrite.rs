@@ -9,7 +9,7 @@ use shardline_value::{SqlState, Type, Value};
 use super::Editor;
 use super::constraint::Consequence;
 use crate::bind::Binder;
-use crate::catalog::{Attribute, Distribution, IndexKind, Oid, Presence, Table};
+use crate::catalog::{Attribute, Check, Distribution, IndexKind, Oid, Presence, Table};
 use crate::execute::{Buffer, Change, Flow, Stop, breathe};
 use crate::plan::{Credit, Expr, Gather, Route, Scan};
 
@@ -23,6 +23,18 @@ pub struct Pending {
     consequences: Vec<Consequence>,
     /// New values for some columns, over the old row.
     computed: BTreeMap<usize, Expr>,
+}
+
+impl Pending {
+    /// A check that the rows have passed is not run again, since it may depend on when it runs.
+    fn must_run(&self, check: &Check, columns: &[Attribute]) -> bool {
+        let is_changed = |column: &usize| {
+            self.computed.contains_key(column)
+                || self.old.columns.get(*column).is_none_or(|old| old.ty != columns[*column].ty)
+        };
+        let has_passed = self.old.checks.iter().any(|old| old.id == check.id && old.is_valid);
+        check.is_valid && (!has_passed || check.columns.iter().any(is_changed))
+    }
 }
 
 impl Editor<'_> {
@@ -55,11 +67,11 @@ impl Editor<'_> {
         self.check_retyped_keys()?;
         let mut pending = std::mem::take(&mut self.pending);
         pending.retain(|id, _| self.schema.tables.contains_key(id));
-        // The rows need not pass the checks that are `NOT VALID`.
         let mut suspended = Vec::new();
-        for &id in pending.keys() {
-            suspended
-                .extend(self.table(id).checks.extract_if(.., |it| !it.is_valid).map(|it| (id, it)));
+        for (&id, work) in &pending {
+            let Table { checks, columns, .. } = self.table(id);
+            let needless = checks.extract_if(.., |check| !work.must_run(check, columns));
+            suspended.extend(needless.map(|check| (id, check)));
         }
         // Foreign keys come last, since their parents may have to be rewritten first.
         let is_key =
@@ -81,6 +93,7 @@ impl Editor<'_> {
         if suspended.is_empty() {
             return Ok(());
         }
+        self.schema = self.run.database().schema.clone();
         for (id, check) in suspended {
             let checks = &mut self.table(id).checks;
             checks.insert(checks.partition_point(|other| other.name < check.name), check);
@@ -192,6 +205,8 @@ impl Editor<'_> {
                 *row = run.evaluate_all(&frame, &exprs, row).await?;
                 relation.derive(&frame, row)?;
                 if !relation.calling_checks.is_empty() {
+                    // The caller may only have renamed the label of an enum.
+                    let _owner = run.act_as(self.schema.owner_of(id));
                     run.check_calls(&frame, &relation, row).await?;
                 }
                 breathe!(run);

@@ -3,8 +3,11 @@
 //! A leaf is given the row in its own layout, followed by the parent's new row and whatever that
 //! was joined with. So its assignments only copy, and `RETURNING` finds the rest again.
 
+use std::collections::BTreeMap;
+
 use shardline_value::{Result, Value};
 
+use super::write::Batch;
 use super::{Boxed, Buffer, Flow, Frame, Row, Run, Sink, breathe};
 use crate::catalog::Relation;
 use crate::error;
@@ -26,46 +29,77 @@ impl Run {
                     Action::Update => self.assign(frame, write, &old).await?,
                     _ => old.clone(),
                 };
-                let from = self.leaf_for(frame, &parent, leaves, &old)?;
-                let to = match write.action {
-                    Action::Update => self.leaf_for(frame, &parent, leaves, &new)?,
-                    _ => from,
-                };
-                routed.push(((from, to), old, new));
+                routed.push((self.leaf_for(frame, &parent, leaves, &old)?, old, new));
                 breathe!(self);
             }
             // Fewer batches, unless `RETURNING` would show the order.
             if write.returned.is_empty() {
-                routed.sort_by_key(|(route, ..)| *route);
+                routed.sort_by_key(|(leaf, ..)| *leaf);
             }
             let mut wants_more = true;
             for batch in routed.chunk_by(|one, next| one.0 == next.0) {
-                let (from, to) = (&leaves[batch[0].0.0], &leaves[batch[0].0.1]);
+                let (at, leaf) = (batch[0].0, &leaves[batch[0].0]);
                 let rows = batch.iter().map(|(_, old, new)| (&old[..], &new[..]));
-                let (leaf, written) = match (&from.moves, &to.moves) {
-                    (Some([delete, _]), Some([_, insert])) if delete.table != insert.table => {
-                        let gone = self.write_leaf(frame, from, delete, rows).await?;
-                        let width = self.relation(frame, delete.table)?.width();
-                        let rows = gone.iter().map(|row| (&row[width..], &row[width..]));
-                        (to, self.write_leaf(frame, to, insert, rows).await?)
+                let written = match write.action {
+                    Action::Update => self.update_leaf(frame, &parent, (leaves, at), rows).await?,
+                    Action::Upsert(_) => {
+                        let width = self.relation(frame, leaf.write.table)?.width();
+                        let upsert = upsert_of(leaf, write, [parent.width(), width]);
+                        self.write_leaf(frame, &parent, (leaf, &upsert), rows).await?
                     }
-                    _ if matches!(write.action, Action::Upsert(_)) => {
-                        let width = self.relation(frame, from.write.table)?.width();
-                        let upsert = upsert_of(from, write, [parent.width(), width]);
-                        (from, self.write_leaf(frame, from, &upsert, rows).await?)
-                    }
-                    _ => (from, self.write_leaf(frame, from, &from.write, rows).await?),
+                    _ => self.write_leaf(frame, &parent, (leaf, &leaf.write), rows).await?,
                 };
-                let width = self.relation(frame, leaf.write.table)?.width();
-                for mut row in written {
-                    let mut whole = row.split_off(width);
-                    whole.resize(whole.len().max(parent.width()), Value::Null);
-                    leaf.columns.iter().for_each(|&(own, its)| whole[own] = row[its].clone());
-                    wants_more = wants_more && sink(&whole)?;
+                for row in written {
+                    wants_more = wants_more && sink(&row)?;
                 }
             }
             Ok(wants_more)
         })
+    }
+
+    /// The leaf's `BEFORE` triggers have their say before it is settled which rows leave it.
+    async fn update_leaf<'r>(
+        &self,
+        frame: &Frame<'_>,
+        parent: &Relation,
+        (leaves, at): (&[Leaf], usize),
+        rows: impl Iterator<Item = (&'r [Value], &'r [Value])>,
+    ) -> Flow<Vec<Row>> {
+        let (leaf, write) = (&leaves[at], &leaves[at].write);
+        let relation = self.relation(frame, write.table)?;
+        let (input, width) =
+            (handed_over(frame, &relation, (leaf, write), rows)?, relation.width());
+        let (mut staying, mut leaving) = (Batch::default(), BTreeMap::<_, Vec<_>>::new());
+        for change in self.propose(frame, write, &relation, input).await?.take() {
+            let [Some(old), Some(new)] = &change else { continue };
+            let whole = |row| handed_back(parent, leaf, width, row);
+            let new = whole(new);
+            match self.leaf_for(frame, parent, leaves, &new)? {
+                to if to == at => staying.push(change),
+                to => leaving.entry(to).or_default().push((whole(old), new)),
+            }
+            breathe!(self);
+        }
+        let mut written = Vec::new();
+        for (to, rows) in leaving {
+            let (Some([delete, _]), Some([_, insert])) = (&leaf.moves, &leaves[to].moves) else {
+                unreachable!("the leaves of an update can move rows")
+            };
+            let rows = rows.iter().map(|(old, new)| (&old[..], &new[..]));
+            let (input, mut gone) = (handed_over(frame, &relation, (leaf, delete), rows)?, vec![]);
+            let mut keep = |row: &[Value]| {
+                gone.push(row[width..].to_vec());
+                Ok(true)
+            };
+            self.write_batch(frame, delete, input, &mut keep).await?;
+            let rows = gone.iter().map(|row| (&row[..], &row[..]));
+            written.extend(self.write_leaf(frame, parent, (&leaves[to], insert), rows).await?);
+        }
+        self.complete(frame, &relation, &mut staying).await?;
+        self.store(frame, write, &relation, &mut staying).await?;
+        let stayed = staying.iter().flat_map(|[_, new]| new);
+        written.extend(stayed.map(|row| handed_back(parent, leaf, width, row)));
+        Ok(written)
     }
 
     fn leaf_for(
@@ -86,35 +120,54 @@ impl Run {
             .with_table(name))
     }
 
-    /// Each item is the row to hand over, and what is to follow it. Gives the rows as written.
-    async fn write_leaf(
+    /// Gives the rows as written, in the parent's layout.
+    async fn write_leaf<'r>(
         &self,
         frame: &Frame<'_>,
-        leaf: &Leaf,
-        write: &Write,
-        rows: impl Iterator<Item = (&[Value], &[Value])>,
+        parent: &Relation,
+        (leaf, write): (&Leaf, &Write),
+        rows: impl Iterator<Item = (&'r [Value], &'r [Value])>,
     ) -> Flow<Vec<Row>> {
-        let (relation, mut input) = (self.relation(frame, write.table)?, Buffer::default());
-        for (given, following) in rows {
-            let mut row = vec![Value::Null; relation.width()];
-            leaf.columns.iter().for_each(|&(own, its)| row[its] = given[own].clone());
-            if !write.inserts() {
-                // The parent's row lacks the hidden columns that the old index entries are found by.
-                relation.derive(frame, &mut row)?;
-            }
-            if !matches!(write.action, Action::Upsert(_) | Action::InsertOrSkip(_)) {
-                row.extend_from_slice(following);
-            }
-            input.push(row);
-        }
-        let mut written = Vec::new();
+        let relation = self.relation(frame, write.table)?;
+        let (input, mut written) = (handed_over(frame, &relation, (leaf, write), rows)?, vec![]);
         let mut keep = |row: &[Value]| {
-            written.push(row.to_vec());
+            written.push(handed_back(parent, leaf, relation.width(), row));
             Ok(true)
         };
         self.write_batch(frame, write, input, &mut keep).await?;
         Ok(written)
     }
+}
+
+/// The input of a leaf's write. Each item is the row to hand over, and what is to follow it.
+fn handed_over<'r>(
+    frame: &Frame,
+    relation: &Relation,
+    (leaf, write): (&Leaf, &Write),
+    rows: impl Iterator<Item = (&'r [Value], &'r [Value])>,
+) -> Result<Buffer> {
+    let mut input = Buffer::default();
+    for (given, following) in rows {
+        let mut row = vec![Value::Null; relation.width()];
+        leaf.columns.iter().for_each(|&(own, its)| row[its] = given[own].clone());
+        if !write.inserts() {
+            // The parent's row lacks the hidden columns that the old index entries are found by.
+            relation.derive(frame, &mut row)?;
+        }
+        if !matches!(write.action, Action::Upsert(_) | Action::InsertOrSkip(_)) {
+            row.extend_from_slice(following);
+        }
+        input.push(row);
+    }
+    Ok(input)
+}
+
+/// What followed a leaf's row, which is `width` wide, with the leaf's values in it.
+fn handed_back(parent: &Relation, leaf: &Leaf, width: usize, row: &[Value]) -> Row {
+    let mut whole = row[width..].to_vec();
+    whole.resize(whole.len().max(parent.width()), Value::Null);
+    leaf.columns.iter().for_each(|&(own, its)| whole[own] = row[its].clone());
+    whole
 }
 
 /// An upsert's expressions are over the old row and the refused one, which only the leaf has. They

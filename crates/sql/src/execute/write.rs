@@ -91,29 +91,15 @@ impl Run {
         &self,
         frame: &Frame<'_>,
         write: &Write,
-        mut rows: Buffer,
+        rows: Buffer,
         sink: Sink<'_>,
     ) -> Flow<bool> {
         if let Some(leaves) = &write.leaves {
             return self.write_leaves(frame, (write, leaves), rows, sink).await;
         }
         let relation = self.relation(frame, write.table)?;
-        if !write.inserts() && rows.first().is_some_and(|row| row.len() > relation.width()) {
-            rows = once_each(&relation, write, rows)?;
-        }
-        let mut batch = Batch::default();
-        for row in rows.into_rows() {
-            batch.push(match write.action {
-                _ if write.inserts() => [None, Some(row)],
-                Action::Delete => [Some(row), None],
-                _ => {
-                    let new = self.assign(frame, write, &row).await?;
-                    [Some(row), Some(new)]
-                }
-            });
-            breathe!(self);
-        }
-        self.complete(frame, write, &relation, &mut batch).await?;
+        let mut batch = self.propose(frame, write, &relation, rows).await?;
+        self.complete(frame, &relation, &mut batch).await?;
         match &write.action {
             Action::InsertOrSkip(arbiters) => {
                 batch = self.upsert(frame, write, arbiters, batch).await?
@@ -132,10 +118,35 @@ impl Run {
         Ok(true)
     }
 
-    /// Puts a batch through the `BEFORE` triggers, and works out the new rows' derived columns.
-    pub(super) async fn complete(
+    /// The changes that a write's input asks for, as its `BEFORE` triggers leave them.
+    pub(super) async fn propose(
         &self,
         frame: &Frame<'_>,
+        write: &Write,
+        relation: &Relation,
+        mut rows: Buffer,
+    ) -> Flow<Batch> {
+        if !write.inserts() && rows.first().is_some_and(|row| row.len() > relation.width()) {
+            rows = once_each(relation, write, rows)?;
+        }
+        let mut batch = Batch::default();
+        for row in rows.into_rows() {
+            batch.push(match write.action {
+                _ if write.inserts() => [None, Some(row)],
+                Action::Delete => [Some(row), None],
+                _ => {
+                    let new = self.assign(frame, write, &row).await?;
+                    [Some(row), Some(new)]
+                }
+            });
+            breathe!(self);
+        }
+        self.before_rows(write, relation, &mut batch).await?;
+        Ok(batch)
+    }
+
+    pub(super) async fn before_rows(
+        &self,
         write: &Write,
         relation: &Relation,
         batch: &mut Batch,
@@ -149,6 +160,16 @@ impl Run {
                 breathe!(self);
             }
         }
+        Ok(())
+    }
+
+    /// Works out the new rows' derived columns, and runs the checks that call functions.
+    pub(super) async fn complete(
+        &self,
+        frame: &Frame<'_>,
+        relation: &Relation,
+        batch: &mut Batch,
+    ) -> Flow<()> {
         let mut new_rows = batch.iter_mut().filter_map(|[_, new]| new.as_mut());
         new_rows.try_for_each(|row| relation.derive(frame, row))?;
         if !relation.calling_checks.is_empty() {

@@ -47,6 +47,8 @@ impl Effects {
             Operator::With(_) => self.has_parts = true,
             Operator::CommonTable(slot) => self.common_tables.push(*slot),
             Operator::Write(whole) => {
+                // Its leaves are written in turn, and must know the rows that it has changed.
+                self.has_parts |= whole.leaves.is_some();
                 for write in whole.parts() {
                     self.written.push(write.table);
                     for check in write.calling_checks(database) {

@@ -65,6 +65,10 @@ async fn fill(cluster: &Cluster, archive: &Archive, server: &mut RetryingConnect
     for statement in &manifest.after {
         server.query(statement).await?;
     }
+    let invalid = "SELECT conname, conrelid::regclass FROM pg_constraint WHERE NOT convalidated";
+    for row in server.query(invalid).await? {
+        eprintln!("The constraint {} is NOT VALID: old rows may break it.", row.join(" on "));
+    }
     Ok(())
 }
 

@@ -170,3 +170,32 @@ fn a_damaged_backup_or_a_cluster_in_use_is_refused_before_anything_changes() {
     succeed(&mut restore(&cluster, &dir));
     assert_eq!(ask(&cluster, "SELECT a.n, b.n FROM a, b"), "1|2");
 }
+
+#[test]
+fn rows_that_would_not_pass_their_constraints_again_come_back() {
+    let source = Cluster::start(1);
+    let setup = "
+        CREATE TABLE chain (id int PRIMARY KEY, source regclass, sources regclass[]);
+        CREATE FUNCTION is_next(int) RETURNS boolean LANGUAGE sql
+            AS 'SELECT $1 = 1 + (SELECT count(*) FROM chain)';
+        ALTER TABLE chain ADD CHECK (is_next(id));
+        INSERT INTO chain SELECT i, 'chain', '{chain}' FROM generate_series(1, 20) i;
+        CREATE TABLE past (at timestamptz CHECK (at <= now()), id int REFERENCES chain);
+        INSERT INTO past VALUES (now(), 1);
+        CREATE TABLE orphans (id int REFERENCES chain);
+        ALTER TABLE orphans DISABLE TRIGGER ALL;
+        INSERT INTO orphans VALUES (99);
+        ALTER TABLE orphans ENABLE TRIGGER ALL";
+    source.connect(0).batch_execute(setup).unwrap();
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    let target = Cluster::start(1);
+    let restored = restore(&target, &dir).output().unwrap();
+    assert!(restored.status.success(), "{restored:?}");
+    assert!(String::from_utf8_lossy(&restored.stderr).contains("orphans_id_fkey"), "{restored:?}");
+
+    let rows = "SELECT count(*), source, sources FROM chain GROUP BY 2, 3";
+    assert_eq!(ask(&target, rows), "20|chain|{chain}");
+    let invalid = "SELECT conname FROM pg_constraint WHERE NOT convalidated ORDER BY 1";
+    assert_eq!(ask(&target, invalid), "chain_id_check\norphans_id_fkey");
+}

@@ -43,7 +43,7 @@ use shardline_value::{Cast, Coercion, Result, RowType, SqlError, Type, Value};
 use statement::Reading;
 pub use statement::{Bound, Planned, count_parameters, plan_statement};
 pub use subscript::WITH_PART;
-use system::has_names;
+use system::names_for;
 pub use target::Target;
 pub use trigger::{TRIGGER_CONDITION, trigger_condition};
 use with::CommonTable;
@@ -271,8 +271,7 @@ impl<'a> Binder<'a> {
     /// Gives a parameter of unknown type the type that a use of it wants.
     fn read_parameter(&mut self, parameter: Slot, wanted: Type) -> Typed {
         let ty = match wanted {
-            _ if has_names(wanted) => Type::TEXT,
-            _ if wanted.element().is_some_and(has_names) => Type::TEXT.array(),
+            _ if let Some(names) = names_for(wanted) => names,
             _ if wanted.has_reading_modifier() => wanted,
             _ => wanted.base(),
         };

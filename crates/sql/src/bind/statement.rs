@@ -7,10 +7,10 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{CopyStmt, ExplainStmt, LockStmt, NotifyStmt};
 use pg_raw_parse::raw::OverridingKind;
 use shardline_transaction::Mode;
-use shardline_value::{Context, Result, Type, Value};
+use shardline_value::{Coercion, Context, Result, Type, Value};
 
 use super::target::Target;
-use super::{Binder, Rows, Variable};
+use super::{Binder, Rows, Typed, Variable, names_for};
 use crate::access::{Need, Privilege};
 use crate::catalog::{Database, Operation, Table};
 use crate::parse::lexer::{Kind, Lexer};
@@ -257,16 +257,15 @@ impl Binder<'_> {
         self.need(table, &[Privilege::Insert])?;
         let overriding = OverridingKind::OVERRIDING_SYSTEM_VALUE;
         let mut filler = self.filler(table, copied_columns(table, copy)?, overriding)?;
-        let copied = filler.columns.iter().map(|&position| &table.columns[position]);
-        let copied: Vec<_> = copied
-            .map(|column| Column { name: column.name.clone(), ty: column.ty.base() })
-            .collect();
         (self.parameters, self.slots.0) = (vec![Type::TEXT], 1);
-        let values = copied
-            .iter()
-            .enumerate()
-            .map(|(i, it)| self.read_input(Expr::Column(i), it.ty).map(Some));
-        let values = values.collect::<Result<_>>()?;
+        let (mut copied, mut values) = (Vec::new(), Vec::new());
+        for (at, column) in filler.columns.iter().map(|&it| &table.columns[it]).enumerate() {
+            let wanted = column.ty.base();
+            let ty = names_for(wanted).unwrap_or(wanted);
+            let given = self.read_input(Expr::Column(at), ty)?;
+            values.push(Some(Typed::new(self.cast(given, wanted, Coercion::Explicit)?, wanted)));
+            copied.push(Column { name: column.name.clone(), ty });
+        }
         let row = self.fill(&mut filler, values)?;
         let rows = Plan::unpack(Expr::Variable(Slot(0)), copied.len()).project(row);
         let plan =

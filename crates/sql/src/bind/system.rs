@@ -122,6 +122,14 @@ pub fn has_names(ty: Type) -> bool {
     ty.is_oid() && ty != Type::OID
 }
 
+/// For such a type or an array of it, the text in which a client gives a value.
+pub fn names_for(ty: Type) -> Option<Type> {
+    match ty.element() {
+        Some(element) => has_names(element).then(|| Type::TEXT.array()),
+        None => has_names(ty).then_some(Type::TEXT),
+    }
+}
+
 /// Whether a function that takes any type, as `format` does, would print an OID in place of a name.
 pub fn prints_names(parameters: &[Type], result: Type) -> bool {
     let prints = result.is_string() || [Type::JSON, Type::JSONB].contains(&result);

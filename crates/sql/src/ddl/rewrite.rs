@@ -119,6 +119,7 @@ impl Editor<'_> {
                 }
                 Consequence::Nothing | Consequence::Rewrite => {}
                 Consequence::CheckRows => {
+                    let _owner = run.act_as(self.schema.owner_of(table.id));
                     for row in rows.iter() {
                         run.check_calls(&frame, &relation, row).await?;
                         breathe!(run);
@@ -205,7 +206,7 @@ impl Editor<'_> {
                 *row = run.evaluate_all(&frame, &exprs, row).await?;
                 relation.derive(&frame, row)?;
                 if !relation.calling_checks.is_empty() {
-                    // The caller may only have renamed the label of an enum.
+                    // The owner's code must not get the rights of whoever renames an enum's label.
                     let _owner = run.act_as(self.schema.owner_of(id));
                     run.check_calls(&frame, &relation, row).await?;
                 }

@@ -21,16 +21,16 @@ use crate::access::{
     DATABASE_ID, GrantKind, MAINTENANCE_DATABASE_ID, PUBLIC, Role, SUPERUSER, SUPERUSER_ID,
 };
 use crate::catalog::{
-    Attribute, Dependency, Distribution, Identity, IndexKind, Language, Object, Oid, Routine,
-    Schema, SearchPath, Sequence, Table, TriggerState, TypeBody, UserType,
+    Attribute, Database, Dependency, Distribution, Identity, IndexKind, Language, Object, Oid,
+    Routine, Schema, SearchPath, Sequence, Table, TriggerState, TypeBody, UserType, names_in,
 };
-use crate::ddl;
 use crate::execute::{Flow, Run};
-use crate::parse::lexer::Lexer;
+use crate::{bind, ddl};
 
 pub fn rows(run: &Run) -> Vec<Record> {
     // With no search path, every name is printed with its namespace.
-    let schema = &ddl::without_temporaries(run).with_path(SearchPath(Vec::new()));
+    let mut schema = ddl::without_temporaries(run).with_path(SearchPath(Vec::new()));
+    let (validations, schema) = (put_off_constraints(&mut schema), &schema);
     let row = |step: &str, sql: String| record! { step: step, sql: sql };
     let mut rows: Vec<_> = before(schema).into_iter().map(|sql| row("before", sql)).collect();
     for table in schema.tables.values().filter(|table| table.partitioning.is_none()) {
@@ -47,6 +47,7 @@ pub fn rows(run: &Run) -> Vec<Record> {
         let late = checks.chain(table.foreign_keys.iter().map(Constraint::Foreign));
         rows.extend(late.map(|constraint| row("after", add_constraint(schema, table, constraint))));
     }
+    rows.extend(validations.into_iter().map(|sql| row("after", sql)));
     rows.extend(triggers(schema).into_iter().map(|sql| row("after", sql)));
     // By name, because a restore makes those of identity columns first.
     let mut sequences: Vec<_> = schema.sequences.values().collect();
@@ -71,6 +72,32 @@ pub fn rows(run: &Run) -> Vec<Record> {
     // Last of all, since until then the restore logs in with the new cluster's own password.
     rows.push(row("after", role("ALTER", SUPERUSER, &schema.access.roles[SUPERUSER])));
     rows
+}
+
+/// Rows may no longer pass a check that reads the time or calls a function, nor a foreign key that
+/// was once disabled. So these are added as `NOT VALID`, and this returns what tries to validate them.
+fn put_off_constraints(schema: &mut Schema) -> Vec<String> {
+    let (database, mut validations) = (Database::draft(schema), Vec::new());
+    for table in schema.tables.values_mut() {
+        let original = &database.schema.tables[&table.id];
+        let checks = table.checks.iter_mut().filter(|check| {
+            !bind::check(&database, original, &check.condition).is_ok_and(|it| it.is_immutable())
+        });
+        let checks = checks.map(|it| (&it.name, &mut it.is_valid, "OTHERS"));
+        let keys = table.foreign_keys.iter_mut();
+        let keys = keys.map(|it| (&it.name, &mut it.is_valid, "foreign_key_violation"));
+        for (own, is_valid, failure) in checks.chain(keys).filter(|(_, is_valid, _)| **is_valid) {
+            *is_valid = false;
+            let (relation, own) = (database.schema.show(table.id), name(own));
+            let body = format!(
+                "BEGIN ALTER TABLE {relation} VALIDATE CONSTRAINT {own}; \
+                 EXCEPTION WHEN {failure} THEN END"
+            );
+            validations.push(format!("DO {}", literal(&body)));
+        }
+    }
+    validations.sort();
+    validations
 }
 
 /// They come after the rows, which must not fire them.
@@ -273,10 +300,11 @@ fn roles(schema: &Schema, sql: &mut Vec<String>) {
 
 fn set_clauses(settings: &[(String, String)]) -> impl Iterator<Item = String> {
     settings.iter().map(|(parameter, value)| {
-        let schema =
-            |item: &str| literal(&Lexer::new(item).find_map(|it| it.name()).unwrap_or_default());
         let value = match parameter.as_str() {
-            "search_path" => value.split(',').map(schema).collect::<Vec<_>>().join(", "),
+            "search_path" if let names @ [_, ..] = &names_in(value)[..] => {
+                names.iter().map(|it| literal(it)).collect::<Vec<_>>().join(", ")
+            }
+            "search_path" => literal(""),
             _ => literal(value),
         };
         format!(" SET {} TO {value}", name(parameter))

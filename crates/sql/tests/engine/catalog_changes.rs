@@ -89,6 +89,8 @@ fn a_change_that_waits_for_long_transactions_lets_others_by() {
     for id in 10..200 {
         let insert = submit(&node, &format!("INSERT INTO a VALUES ({id}, 0)"));
         assert!(node.wait_at_most(2 * A_WHILE, insert).is_some(), "{id}");
+        let elsewhere = submit(&node, "UPDATE b SET n = n + 1 WHERE id = 1");
+        assert!(node.wait_at_most(A_WHILE / 6, elsewhere).is_some(), "{id}");
         assert!(node.wait_at_most(A_WHILE / 10, &mut change).is_none());
     }
     drop(younger);

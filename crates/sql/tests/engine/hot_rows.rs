@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use shardline_transaction::{Abort, Failure};
+
 use crate::clients::{Clients, submit};
 use crate::node::{TestNode, reply};
 use crate::round_trips::{cluster, cluster_at};
@@ -99,6 +101,38 @@ fn a_hot_value_that_chooses_a_remote_key_is_right_if_slow() {
     assert!(commits_a_round_trip(body) > 0.1);
 }
 
+#[test]
+fn the_counter_example_is_not_locked_across_the_network() {
+    let node = TestNode::with_peers(32, 3);
+    let setup = [
+        include_str!("../../../../examples/counter/schema.sql"),
+        include_str!("../../../../examples/counter/functions.sql"),
+        "INSERT INTO counters VALUES (1, 0); INSERT INTO customers SELECT generate_series(0, 999), 0",
+    ];
+    setup.into_iter().for_each(|text| assert_eq!(node.run(text).error, None));
+    let invoice = |number| format!("SELECT invoice({}, {number}, 1)", number % 1000);
+    let mut clients = Clients::new(&node, 64, &invoice);
+    let rate = clients.commits_a_round_trip(SPAN);
+    assert!(rate > 8.0, "{rate}");
+    assert_eq!(clients.failures, 0);
+}
+
+#[test]
+fn one_that_needs_an_idle_transactions_row_stops_no_hot_row_and_can_be_canceled() {
+    let node = cluster();
+    let mut idle = node.node.client().begin(None);
+    let lock = "UPDATE wallets SET city = 2 WHERE rider_id = 95";
+    assert_eq!(node.wait(node.step(&mut idle, lock)).error, None);
+    let mut clients = Clients::new(&node, 64, &|number| transfer(number, 1));
+    let before = clients.commits_a_round_trip(SPAN / 2);
+    let mut stuck = submit(&node, "SELECT transfer(1, -1, 95, 5)");
+    assert!(clients.until(SPAN / 2, &mut stuck).is_none());
+    assert!(clients.commits_a_round_trip(SPAN / 2) > before / 2.0);
+    stuck.cancel();
+    assert_eq!(clients.until(SPAN, stuck), Some(Err(Failure::Aborted(Abort::Canceled))));
+    assert_eq!(clients.failures, 0);
+}
+
 /// From one busy wallet to any other.
 fn transfer(number: u64, amount: u64) -> String {
     format!("SELECT transfer(1, {number}, {}, {amount})", 2 + number % 90)
@@ -111,7 +145,10 @@ fn within_household(number: u64) -> String {
 
 #[test]
 fn a_household_commits_many_transfers_a_round_trip_however_long_that_is() {
-    assert!(Clients::new(&cluster(), 64, &within_household).commits_a_round_trip(SPAN) > 1.5);
+    let node = cluster();
+    let mut clients = Clients::new(&node, 64, &within_household);
+    assert!(clients.commits_a_round_trip(SPAN) > 1.5);
+    assert_eq!(clients.failures, 0);
     let node = cluster_at(Duration::from_millis(50));
     let mut clients = Clients::new(&node, 256, &within_household);
     clients.until(200 * node.round_trip, std::future::pending::<()>());

@@ -1,13 +1,14 @@
 //! COPY to and from the client.
 //!
 //! A small COPY FROM is gathered whole, so it holds no lock while the client sends and is retried
-//! like any statement. A big one goes in pieces, each a step of one block.
+//! like any statement. A big one goes in pieces, each a step of one block, which
+//! together are one statement to its triggers and constraints.
 
 use std::mem::take;
 
 use bytes::{Buf, BytesMut};
 use shardline_fiber::guard;
-use shardline_sql::{Column, Copy, Tag};
+use shardline_sql::{Column, Copy, CopyPiece, Tag};
 use shardline_value::copy::{Decoder, Options};
 use shardline_value::{Context, Result, SqlError, SqlState, Type, Value};
 
@@ -81,7 +82,7 @@ impl Connection<'_> {
                 .map_err(|error| error.with_context(format!("COPY, line {}", reader.line(count))))?
             {
                 if piece_bytes >= PIECE_BYTES || rows.len() * types.len() >= PIECE_VALUES {
-                    self.defer(Sink::Nowhere).push_rows(&insert, take(&mut rows));
+                    self.defer(Sink::Nowhere).push_rows(&insert, take(&mut rows), CopyPiece::Early);
                     self.run_batch(Then::Continue).await?;
                     piece_bytes = 0;
                 }
@@ -93,7 +94,7 @@ impl Connection<'_> {
                 return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).into());
             }
         }
-        self.defer(Sink::CopyIn(count)).push_rows(&insert, rows);
+        self.defer(Sink::CopyIn(count)).push_rows(&insert, rows, CopyPiece::Last);
         Ok(())
     }
 

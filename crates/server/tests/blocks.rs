@@ -90,3 +90,38 @@ fn a_wait_for_a_lock_shows_in_its_view() {
         younger.batch_execute("ROLLBACK").unwrap();
     });
 }
+
+#[test]
+fn a_copy_in_pieces_is_one_statement() {
+    const ROWS: usize = 40_000;
+    let cluster = Cluster::start_with(2, &["--partitions", "4"]);
+    let mut client = cluster.connect(0);
+    let schema = "
+        CREATE TABLE chain (id int PRIMARY KEY, next int REFERENCES chain, padding text);
+        CREATE TABLE fired (id serial, what text, seen bigint);
+        CREATE FUNCTION before() RETURNS trigger LANGUAGE plpgsql AS
+            $$BEGIN INSERT INTO fired (what, seen) SELECT tg_when, count(*) FROM chain; RETURN NULL; END$$;
+        CREATE FUNCTION after() RETURNS trigger LANGUAGE plpgsql AS
+            $$BEGIN INSERT INTO fired (what, seen) SELECT tg_when, count(*) FROM added; RETURN NULL; END$$;
+        CREATE TRIGGER b BEFORE INSERT ON chain EXECUTE FUNCTION before();
+        CREATE TRIGGER a AFTER INSERT ON chain REFERENCING NEW TABLE AS added EXECUTE FUNCTION after()";
+    client.batch_execute(schema).unwrap();
+    let rows = (0..ROWS).map(|id| format!("{id}\t{}\t{id:080}\n", (id + 1) % ROWS));
+    let rows = String::from_iter(rows);
+    let copy = |client: &mut postgres::Client, last: &str| {
+        let mut writer = client.copy_in("COPY chain FROM STDIN").unwrap();
+        for part in [&rows, last] {
+            std::io::Write::write_all(&mut writer, part.as_bytes()).unwrap();
+        }
+        writer.finish()
+    };
+    // One that fails leaves no events for the next.
+    client.batch_execute("BEGIN; SAVEPOINT s").unwrap();
+    copy(&mut client, "bad\n").unwrap_err();
+    client.batch_execute("ROLLBACK TO s").unwrap();
+    assert_eq!(copy(&mut client, "").unwrap(), ROWS as u64);
+    client.batch_execute("COMMIT").unwrap();
+    let fired = "SELECT string_agg(what || ' ' || seen, ', ' ORDER BY id) FROM fired";
+    let fired: String = client.query_one(fired, &[]).unwrap().get(0);
+    assert_eq!(fired, format!("BEFORE 0, AFTER {ROWS}"));
+}

@@ -77,9 +77,17 @@ pub enum Step<'a> {
         /// A digest of the types that the client was told to expect.
         shape: Option<u32>,
         values: Cow<'a, [Value]>,
+        piece: Option<CopyPiece>,
     },
     Freeze,
     Backfill(Box<(Backfill, BackfillStep)>),
+}
+
+/// Which part of the rows of a `COPY FROM` a step has.
+#[derive(Clone, Copy, Deserialize, Eq, PartialEq, Serialize)]
+pub enum CopyPiece {
+    Early,
+    Last,
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -30,6 +30,7 @@ mod system;
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use ddl::{Backfill, BackfillStep};
 pub use engine::{Coordinator, SqlEngine};
+pub use job::CopyPiece;
 pub use parse::{Control, Copy, CursorCommand, Modes, Query, Statement};
 pub use reply::{Notice, Outcome, Reply, Severity, Tag};
 pub use script::{Origin, Prepared, Script};

@@ -7,7 +7,7 @@ use shardline_value::{Type, Value};
 use smallvec::SmallVec;
 
 use crate::catalog::{Oid, Schema};
-use crate::job::{self, Header, Job, Step};
+use crate::job::{self, CopyPiece, Header, Job, Step};
 use crate::system::column_number;
 use crate::{Backfill, BackfillStep, Column, Query, Session};
 
@@ -71,7 +71,7 @@ pub struct Script {
 }
 
 pub(crate) enum Entry {
-    Statement { query: Query, shape: Option<u32>, values: Vec<Value> },
+    Statement { query: Query, shape: Option<u32>, values: Vec<Value>, piece: Option<CopyPiece> },
     Freeze,
     Backfill(Box<(Backfill, BackfillStep)>),
 }
@@ -94,19 +94,22 @@ impl Script {
             query: query.without_literals(),
             shape: None,
             values,
+            piece: None,
         });
     }
 
     /// Adds a statement that fails if its columns are no longer the ones that were described.
     pub fn push_prepared(&mut self, prepared: &Prepared, values: Vec<Value>) {
         let (query, shape) = (prepared.query.clone(), Some(prepared.shape));
-        self.entries.push(Entry::Statement { query, shape, values });
+        self.entries.push(Entry::Statement { query, shape, values, piece: None });
     }
 
     /// Adds some or all of the rows of a `COPY FROM`.
-    pub fn push_rows(&mut self, copy: &Prepared, rows: Vec<Vec<Value>>) {
+    pub fn push_rows(&mut self, copy: &Prepared, rows: Vec<Vec<Value>>, piece: CopyPiece) {
         let rows = rows.into_iter().map(|row| Value::Array(row.into()));
-        self.push_prepared(copy, vec![Value::Array(rows.collect())]);
+        let (query, shape) = (copy.query.clone(), Some(copy.shape));
+        let values = vec![Value::Array(rows.collect())];
+        self.entries.push(Entry::Statement { query, shape, values, piece: Some(piece) });
     }
 
     /// Pins every table as it is now, for the rest of a transaction that writes nothing.
@@ -136,9 +139,12 @@ impl Script {
         let mut steps = SmallVec::new();
         for entry in &self.entries {
             steps.push(match entry {
-                Entry::Statement { query, shape, values } => {
-                    Step::Statement { key: &query.source.key, shape: *shape, values: values.into() }
-                }
+                Entry::Statement { query, shape, values, piece } => Step::Statement {
+                    key: &query.source.key,
+                    shape: *shape,
+                    values: values.into(),
+                    piece: *piece,
+                },
                 Entry::Freeze => Step::Freeze,
                 Entry::Backfill(work) => Step::Backfill(work.clone()),
             });

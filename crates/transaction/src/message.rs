@@ -303,6 +303,8 @@ pub(crate) enum Body {
     Reserve {
         counter: u64,
         count: u64,
+        /// Who asks. Its own lock on the counter is no obstacle.
+        attempt: AttemptId,
     },
     RepairCatalog,
     /// A readiness probe: answered only when the partition can commit, and has time for more work.

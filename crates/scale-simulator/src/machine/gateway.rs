@@ -13,7 +13,9 @@ use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use rustc_hash::FxHashMap;
 use shardline_client::Failure;
-use shardline_sql::{self as sql, Control, Prepared, Query, Reply, Script, SqlEngine, Statement};
+use shardline_sql::{
+    self as sql, Control, CopyPiece, Prepared, Query, Reply, Script, SqlEngine, Statement,
+};
 use shardline_transaction::{self as transaction, Age, Client, Interactive, Task};
 use shardline_value::{Context as SqlContext, SqlError, SqlState, Type, Value};
 
@@ -157,7 +159,7 @@ impl Session {
                 Statement::Copy(copy) => {
                     let prepared = self.prepare(&copy.query).await?;
                     let rows = decode(&data, prepared.parameters(), &context);
-                    script.push_rows(&prepared, rows.map_err(rejected)?);
+                    script.push_rows(&prepared, rows.map_err(rejected)?, CopyPiece::Last);
                     return self.run(script).await;
                 }
                 Statement::Query(query) if parameters.is_empty() => {

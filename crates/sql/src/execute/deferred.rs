@@ -15,16 +15,44 @@ use crate::{ddl, job};
 /// Cheap to copy, since each savepoint and each step of an interactive transaction keeps a copy.
 #[derive(Clone, Default)]
 pub(super) struct Deferred {
-    /// Shared with the earlier copies. Only the first `count` are this one's.
-    log: Rc<RefCell<Vec<Event>>>,
-    count: usize,
+    log: EventLog,
+    /// The events of a `COPY` that has more rows to come.
+    pub unfinished: EventLog,
     /// What `SET CONSTRAINTS` has said of all constraints, and since then of single ones.
     all: Option<bool>,
     named: Rc<BTreeMap<Oid, bool>>,
 }
 
+#[derive(Clone, Default)]
+pub(super) struct EventLog {
+    /// Shared with the earlier copies. Only the first `count` are this one's.
+    events: Rc<RefCell<Vec<Event>>>,
+    count: usize,
+}
+
+impl EventLog {
+    pub fn push(&mut self, event: Event) {
+        let mut events = self.events.borrow_mut();
+        events.truncate(self.count);
+        events.push(event);
+        self.count += 1;
+    }
+
+    pub fn take(&mut self) -> Vec<Event> {
+        let EventLog { events, count } = std::mem::take(self);
+        match Rc::try_unwrap(events) {
+            Ok(events) => events.into_inner().into_iter().take(count).collect(),
+            Err(shared) => shared.borrow()[..count].to_vec(),
+        }
+    }
+
+    pub fn leading(&self, is_wanted: fn(&&Event) -> bool) -> Vec<Event> {
+        self.events.borrow()[..self.count].iter().take_while(is_wanted).cloned().collect()
+    }
+}
+
 impl Run {
-    fn with_deferred<T>(&self, act: impl FnOnce(&mut Deferred) -> T) -> T {
+    pub(super) fn with_deferred<T>(&self, act: impl FnOnce(&mut Deferred) -> T) -> T {
         act(self.deferred.borrow_mut().get_or_insert_default())
     }
 
@@ -41,21 +69,11 @@ impl Run {
     }
 
     pub(super) fn defer_event(&self, event: Event) {
-        self.with_deferred(|deferred| {
-            let mut log = deferred.log.borrow_mut();
-            log.truncate(deferred.count);
-            log.push(event);
-            deferred.count += 1;
-        });
+        self.with_deferred(|deferred| deferred.log.push(event));
     }
 
     pub(super) fn take_deferred(&self) -> Vec<Event> {
-        let Some(deferred) = &mut *self.deferred.borrow_mut() else { return Vec::new() };
-        let (log, count) = (std::mem::take(&mut deferred.log), std::mem::take(&mut deferred.count));
-        match Rc::try_unwrap(log) {
-            Ok(log) => log.into_inner().into_iter().take(count).collect(),
-            Err(shared) => shared.borrow()[..count].to_vec(),
-        }
+        self.deferred.borrow_mut().as_mut().map_or_else(Vec::new, |deferred| deferred.log.take())
     }
 
     /// `SET CONSTRAINTS`, for `ALL` if none is listed. The events that are due then are handled.
@@ -79,7 +97,7 @@ impl Run {
     /// Handles all that is left, before a commit.
     pub(super) async fn finish_deferred(&self) -> Flow<()> {
         // A trigger may defer constraints again.
-        while self.deferred.borrow().as_ref().is_some_and(|deferred| deferred.count > 0) {
+        while self.deferred.borrow().as_ref().is_some_and(|deferred| deferred.log.count > 0) {
             self.set_constraints(&[], false).await?;
         }
         if self.has_commit_actions() { ddl::before_commit(self).await } else { Ok(()) }
@@ -102,7 +120,7 @@ impl Run {
     /// Says whether the commit will have anything to handle.
     pub(super) fn suspend_deferred(&self) -> bool {
         let Some(deferred) = self.deferred.take() else { return false };
-        let has_events = deferred.count > 0;
+        let has_events = deferred.log.count > 0;
         self.txn.set_engine_state(Rc::new(deferred));
         has_events
     }
@@ -112,8 +130,8 @@ impl Run {
         let has_rows = |event: &&Event| !matches!(event.cause, Cause::Fired { .. });
         let mut tables =
             Vec::from_iter(self.events.borrow().iter().filter(has_rows).map(|it| it.table));
-        if let Some(deferred) = &*self.deferred.borrow() {
-            tables.extend(deferred.log.borrow()[..deferred.count].iter().map(|event| event.table));
+        if let Some(Deferred { log, .. }) = &*self.deferred.borrow() {
+            tables.extend(log.events.borrow()[..log.count].iter().map(|event| event.table));
         }
         tables.sort_unstable();
         tables.dedup();

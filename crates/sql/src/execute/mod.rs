@@ -12,6 +12,7 @@
 mod access;
 mod aggregate;
 mod check;
+mod copy;
 mod deferred;
 mod escrow;
 mod eval;

@@ -17,7 +17,7 @@ use super::access::Answer;
 use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::{Binder, Planned};
 use crate::catalog::Table;
-use crate::job::{self, Header, Job, Step};
+use crate::job::{self, CopyPiece, Header, Job, Step};
 use crate::{Assigned, Outcome, Reply, Sequences, SqlEngine, Tag, bail, ddl, error};
 
 /// A loop that waits for a write to find nothing would never end if all its writes were assumed to
@@ -206,11 +206,11 @@ impl Run {
                     .await
                     .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
                     .map(|()| outcome("COMMIT".into())),
-                Some(Step::Statement { key, shape, values }) => {
+                Some(Step::Statement { key, shape, values, piece }) => {
                     self.open_statement
                         .set((!is_whole).then(|| FxBuildHasher.hash_one(key) as u32));
                     let statement =
-                        pin!(self.statement(key, shape, values.into_owned(), &mut size));
+                        pin!(self.statement(key, shape, values.into_owned(), piece, &mut size));
                     guard_future(statement)
                         .await
                         .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
@@ -293,6 +293,7 @@ impl Run {
         key: &[u8],
         shape: Option<u32>,
         values: Vec<Value>,
+        piece: Option<CopyPiece>,
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
         let planned = self.database().plan(key)?;
@@ -306,6 +307,9 @@ impl Run {
             && !self.modes.read_only
         {
             backend.note_write();
+        }
+        if let Some(piece) = piece {
+            return Box::pin(self.copy_in(&planned, values, piece)).await.map(outcome);
         }
         let mut outcome = self.execute_within(&planned, values, size).await?;
         outcome.columns = planned.columns.clone().filter(|_| shape.is_none());

@@ -200,3 +200,42 @@ fn an_earlier_plan_does_not_show_a_migrations_rows_through_the_old_view() {
         assert_eq!(reply(node.wait(read)).outcomes[1].rows, [[7.into()]], "{table}");
     }
 }
+
+#[test]
+fn a_sequence_goes_on_after_its_change_is_undone() {
+    let node = shop();
+    let undone = "DO $$BEGIN
+        BEGIN ALTER SEQUENCE numbers INCREMENT 2; RAISE 'x'; EXCEPTION WHEN others THEN NULL; END;
+        PERFORM nextval('numbers');
+    END$$";
+    assert!(goes_through(&node, undone));
+    assert_eq!(value(&node, &mut open(&node, undone), "SELECT nextval('numbers')"), 3);
+}
+
+#[test]
+fn nextval_waits_for_an_open_change_of_its_sequence() {
+    for (commits, expected) in [(true, 11), (false, 2)] {
+        let node = shop();
+        let mut drawer = open(&node, "SELECT nextval('numbers')");
+        let change = open(&node, "ALTER SEQUENCE numbers INCREMENT 10");
+        let mut draw = pin!(node.step(&mut drawer, "SELECT nextval('numbers')"));
+        assert!(node.wait_at_most(Duration::from_millis(1500), &mut draw).is_none());
+        if commits {
+            node.wait(change.commit()).unwrap()
+        } else {
+            drop(change)
+        }
+        assert_eq!(node.wait(draw).outcomes[0].rows[0][0].as_int(), Some(expected));
+    }
+}
+
+#[test]
+fn a_deadlock_through_nextval_is_found() {
+    let node = shop();
+    let mut drawer = open(&node, "UPDATE a SET n = 1 WHERE id = 1");
+    let mut change = open(&node, "ALTER SEQUENCE numbers INCREMENT 10");
+    let steps = ["SELECT nextval('numbers')", "UPDATE a SET n = 2 WHERE id = 1"];
+    let [draw, update] = steps.map(|text| node.script(text).unwrap().encode());
+    let both = select(Box::pin(drawer.step(draw)), Box::pin(change.step(update)));
+    assert!(node.wait_at_most(A_WHILE, both).is_some());
+}

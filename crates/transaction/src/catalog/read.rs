@@ -155,7 +155,7 @@ impl Txn {
     }
 
     /// Takes locks in one partition, and returns its version of the catalog.
-    pub(super) async fn lock_in(
+    pub(crate) async fn lock_in(
         &self,
         partition: PartitionId,
         targets: Vec<Target>,

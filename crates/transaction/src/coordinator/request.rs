@@ -21,7 +21,7 @@ use crate::message::{Body, Bytes, Handoff, HotRows, Message, Request, RequestId,
 use crate::participant::branch::Branch;
 use crate::participant::primary::{Primary, Then};
 use crate::state::{Shared, State};
-use crate::timeouts::{FAILOVER, GIVE_UP, TICK};
+use crate::timeouts::{GIVE_UP, TICK};
 use crate::txn::counters::Counter;
 use crate::{Abort, Failure, Halt, Txn};
 
@@ -138,8 +138,8 @@ impl RequestContext {
             (Saved::Nothing, Body::Commit(handoff)) => {
                 Box::pin(self.commit_interactive(*handoff)).await?
             }
-            (Saved::Nothing, Body::Reserve { counter, count }) => {
-                Box::pin(self.reserve(counter, count)).await?
+            (Saved::Nothing, Body::Reserve { counter, count, attempt }) => {
+                Box::pin(self.reserve(counter, count, attempt)).await?
             }
         };
         self.shared.passed(self.here, barrier).await.ok()?;
@@ -294,11 +294,12 @@ impl RequestContext {
         }
     }
 
-    async fn reserve(&self, counter: u64, count: u64) -> Option<Ending> {
+    async fn reserve(&self, counter: u64, count: u64, attempt: AttemptId) -> Option<Ending> {
         let key = Counter::key(counter);
-        // The deadlock detector cannot see this wait, so it has a limit.
-        if count > 0 && !self.wait_for_writer(&key, FAILOVER).await? {
-            return self.ending(Err(Failure::Aborted(Abort::Deadlock)), false);
+        // The deadlock detector could not see a wait here, so the transaction does its own waiting.
+        let writer = self.with_primary(|primary, _| primary.locks.writer_of(&key))?;
+        if count > 0 && writer.is_some_and(|writer| writer != attempt) {
+            return self.ending(Err(Failure::Aborted(Abort::LockTimeout)), false);
         }
         let old =
             self.with_primary(|primary, node| Counter::stored_in(primary.rows(node), &key))?;

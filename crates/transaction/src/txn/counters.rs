@@ -41,11 +41,19 @@ impl Txn {
     /// Takes `count` numbers from a counter that starts at 0, and returns the first.
     pub async fn reserve(&self, counter: u64, count: u64) -> Result<u64, Abort> {
         let partition = self.partition_of_counter(counter);
-        match self.shared.request(partition, Body::Reserve { counter, count }).await {
+        let body = Body::Reserve { counter, count, attempt: self.attempt };
+        let mut result = self.shared.request(partition, body.clone()).await;
+        if result == Err(Failure::Aborted(Abort::LockTimeout)) {
+            // Another transaction is closing it. This lock waits for that one, and keeps out the next.
+            let key = Target::Key(Counter::key(counter));
+            Box::pin(self.lock_in(partition, vec![key], Mode::Shared)).await?;
+            result = self.shared.request(partition, body).await;
+        }
+        match result {
             Ok(reply) => {
                 reply.try_into().map(u64::from_le_bytes).map_err(|_| Abort::Lost(partition))
             }
-            Err(Failure::Aborted(abort @ (Abort::StaleCatalog | Abort::Deadlock))) => Err(abort),
+            Err(Failure::Aborted(Abort::StaleCatalog)) => Err(Abort::StaleCatalog),
             Err(_) => Err(Abort::Lost(partition)),
         }
     }

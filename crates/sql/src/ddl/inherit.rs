@@ -285,7 +285,7 @@ impl Editor<'_> {
                 index.method.clone(),
             )
         };
-        outline(one) == outline(other)
+        one.1.is_valid && other.1.is_valid && outline(one) == outline(other)
     }
 
     /// `ALTER INDEX ... ATTACH PARTITION`, by which a dump links indexes that it has made one by one.

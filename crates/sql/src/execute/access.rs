@@ -77,10 +77,12 @@ pub enum Verb {
         #[serde(with = "serde_bytes")]
         to: Vec<u8>,
     },
-    /// The same, without a lock.
+    /// The same without a lock, and only so many from one end.
     Peek {
         #[serde(with = "serde_bytes")]
         to: Vec<u8>,
+        limit: usize,
+        is_backward: bool,
     },
     /// Reads a row without a lock, unless it would have to wait for one.
     PeekIfFree(Mode),
@@ -268,18 +270,16 @@ impl Run {
         for Access { space, key, verb } in accesses {
             breathe!(self, ROWS_AN_ACCESS);
             let mode = match &verb {
-                Verb::Range { to } | Verb::Peek { to } => {
-                    let tree = match verb {
-                        Verb::Peek { .. } => self.peek_range(space, &key, to).await?,
-                        _ => self.lock_range(space, &key, to, Mode::Shared).await?,
-                    };
-                    let mut rows = Vec::new();
-                    for (_, row) in tree.range(&key, Some(to)) {
-                        shardline_fiber::step(row.len());
-                        rows.push(ByteBuf::from(row));
-                        breathe!(self);
-                    }
-                    answers.push(Answer::Rows(rows));
+                Verb::Range { to } => {
+                    let tree = self.lock_range(space, &key, to, Mode::Shared).await?;
+                    answers.push(self.copy_rows(tree.range(&key, Some(to))).await?);
+                    continue;
+                }
+                Verb::Peek { to, limit, is_backward } => {
+                    let tree = self.peek_range(space, &key, to).await?;
+                    let mut rows = tree.range(&key, Some(to));
+                    let next = || if *is_backward { rows.next_back() } else { rows.next() };
+                    answers.push(self.copy_rows(std::iter::from_fn(next).take(*limit)).await?);
                     continue;
                 }
                 &Verb::PeekIfFree(mode) => {
@@ -336,6 +336,16 @@ impl Run {
             answers.push(answer);
         }
         Ok(answers)
+    }
+
+    async fn copy_rows(&self, range: impl Iterator<Item = (&[u8], &[u8])>) -> Flow<Answer> {
+        let mut rows = Vec::new();
+        for (_, row) in range {
+            shardline_fiber::step(row.len());
+            rows.push(ByteBuf::from(row));
+            breathe!(self);
+        }
+        Ok(Answer::Rows(rows))
     }
 
     fn check_catalog_room(&self, more: &Batch) -> Result<()> {

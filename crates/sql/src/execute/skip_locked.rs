@@ -16,12 +16,14 @@ use shardline_value::{Result, Value};
 use super::access::{Access, Answer, Place, Spot, Verb};
 use super::scan::{KeyRange, after_key};
 use super::{Buffer, Flow, Frame, Row, Run, Sink, breathe, nulls};
-use crate::catalog::{Index, Relation};
+use crate::catalog::Relation;
 use crate::job;
 use crate::plan::{LockRows, Plan, Scan};
 
 /// How many more candidates than are needed are read at first, since others may get to some sooner.
-const SPARE_CANDIDATES: usize = 16;
+const SPARE_CANDIDATES: usize = 32;
+/// Each further pass reads this many times more.
+const GROWTH: usize = 4;
 
 #[derive(Deserialize, Serialize)]
 struct Mark<'a> {
@@ -53,7 +55,7 @@ impl Run {
         // A row may have changed since its index entry was read.
         let conditions = scan.all_conditions(table);
         let wanted = |column| scan.wanted[column] || scan.key_columns(table).contains(&column);
-        let mut values = nulls(relation.width() + 1);
+        let (mut values, mut bytes) = (nulls(relation.width() + 1), Vec::new());
         let mut offer = |place: Option<Place>, key: &[u8], row: &[u8]| -> Flow<bool> {
             shardline_fiber::step(row.len());
             relation.decode(key, row, wanted, &mut values);
@@ -64,18 +66,34 @@ impl Run {
                 return Ok(true);
             }
             let mark = Mark { partition, space: table.space, key, mode, digest: digest(row) };
-            values[relation.width()] = Value::Bytes(job::encode(&mark).into());
+            bytes.clear();
+            postcard::to_io(&mark, &mut bytes).expect("a mark always encodes");
+            values[relation.width()] = Value::Bytes(bytes[..].into());
             Ok(sink(&values)?)
         };
         let ranges = self.key_ranges(frame, scan, table)?;
         if let Some(index) = index {
-            for (spot, row) in self.peek_by_index(&relation, index, ranges, mode).await? {
-                if !offer(Some(spot.place), &spot.key, &row)? {
-                    return Ok(false);
+            // Each pass reads the entries from the start, and an entry that moves may be met twice.
+            let (mut seen, mut limit) = (FxHashSet::default(), SPARE_CANDIDATES);
+            loop {
+                let peek = |from: &[u8], to: Option<_>| {
+                    let to = to.unwrap_or_else(|| after_key(from));
+                    Verb::Peek { to, limit, is_backward: scan.is_backward }
+                };
+                let mut keys = self.read_entries(table, index, ranges.clone(), peek).await?;
+                let is_all = keys.len() < limit;
+                keys.retain(|key| seen.insert(key.clone()));
+                for (spot, row) in self.peek_rows(&relation, &keys, mode).await? {
+                    if !offer(Some(spot.place), &spot.key, &row)? {
+                        return Ok(false);
+                    }
+                    breathe!(self);
                 }
-                breathe!(self);
+                if is_all {
+                    return Ok(true);
+                }
+                limit *= GROWTH;
             }
-            return Ok(true);
         }
         for KeyRange { from, to, .. } in ranges.into_iter().filter(|range| self.may_hold(range)) {
             let to = to.unwrap_or_else(|| after_key(&from));
@@ -93,19 +111,13 @@ impl Run {
         Ok(true)
     }
 
-    async fn peek_by_index(
+    /// Those of the rows that are there and free.
+    async fn peek_rows(
         &self,
         relation: &Relation,
-        index: &Index,
-        ranges: Vec<KeyRange>,
+        keys: &[Vec<u8>],
         mode: Mode,
     ) -> Flow<Vec<(Spot, Vec<u8>)>> {
-        let peek =
-            |from: &[u8], to: Option<_>| Verb::Peek { to: to.unwrap_or_else(|| after_key(from)) };
-        let mut keys = self.read_entries(&relation.table, index, ranges, peek).await?;
-        // An entry that moves may be seen in both places.
-        let mut seen = FxHashSet::default();
-        keys.retain(|key| seen.insert(key.clone()));
         let spots = Vec::from_iter(keys.iter().map(|key| Spot::of_key(self, relation, key)));
         let fetches = spots.iter().map(|spot| spot.clone().access(Verb::PeekIfFree(mode)));
         let rows = self.exchange(fetches.collect()).await?;
@@ -164,7 +176,7 @@ impl Run {
             if is_all {
                 break;
             }
-            limit = limit.saturating_mul(2);
+            limit = limit.saturating_mul(GROWTH);
         }
         // A later pass may have found rows that come before those of an earlier one.
         locked.rows = self.sort(std::mem::take(&mut locked.rows), &lock.order.keys).await?;

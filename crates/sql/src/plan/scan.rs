@@ -215,16 +215,20 @@ impl Scan {
             &self.key_columns(table)[..if self.has_one_prefix() { self.prefix.len() } else { 0 }];
         let keys: Vec<&SortKey> = keys.iter().filter(|key| !named.contains(&key.column)).collect();
         let Some(first) = keys.first() else { return true };
-        let rest = &self.key_columns(table)[self.prefix.len()..];
+        let index = self.index.map(|index| &table.indexes[index]);
+        let tail = index.filter(|index| !index.is_unique()).map_or(&[][..], |_| &table.key);
+        let rest = [&self.key_columns(table)[self.prefix.len()..], tail].concat();
         let follows = |(key, &column): (&SortKey, &usize)| {
             key.column == column
                 && key.is_descending == first.is_descending
                 && (key.nulls_first == key.is_descending || table.columns[column].not_null)
         };
-        let is_ordered = self.index.is_none()
+        // Any other scan of an index locks and fetches all its range before it yields a row.
+        let can_stop = index.is_none() || self.wait == Wait::Skip && !self.prefix.is_empty();
+        let is_ordered = can_stop
             && self.has_one_prefix()
             && keys.len() <= rest.len()
-            && keys.iter().copied().zip(rest).all(follows);
+            && keys.iter().copied().zip(&rest).all(follows);
         self.is_backward = is_ordered && first.is_descending;
         is_ordered
     }

@@ -148,3 +148,30 @@ fn every_wait_ends_at_the_lock_timeout() {
         assert_eq!(ask(&node, &mut waiter, "SELECT 1"), "1");
     }
 }
+
+#[test]
+fn an_index_in_the_right_order_is_read_only_as_far_as_needed() {
+    let node = jobs("CREATE INDEX ON jobs (state, rank)");
+    let _held = open(&node, "UPDATE jobs SET taken = 1 WHERE id BETWEEN 1 AND 40", "UPDATE 40");
+    for (order, expected) in [("rank, id", "41"), ("rank DESC", "60")] {
+        let next = format!(
+            "SELECT id FROM jobs WHERE state = 'new' ORDER BY {order} LIMIT 1 FOR UPDATE SKIP LOCKED"
+        );
+        open(&node, &next, expected);
+        assert!(!render(&node.run(&format!("EXPLAIN {next}"))).contains("Sort"));
+    }
+}
+
+#[test]
+fn a_wait_for_a_hot_row_ends_at_the_lock_timeout_too() {
+    let node = jobs("");
+    let bump = "UPDATE jobs SET taken = taken + 1 WHERE id = 1 RETURNING taken";
+    let _holder = open(&node, bump, "1");
+    let _queued = Vec::from_iter((0..200).map(|_| node.submit(&node.script(bump).unwrap())));
+    node.idle(Duration::from_millis(20));
+    let speculations = node.count("speculation");
+    let limited = format!("SELECT set_config('lock_timeout', '10', true); {bump}");
+    let result = node.wait_at_most(A_WHILE, node.submit(&node.script(&limited).unwrap()));
+    assert!(render(&reply(result.unwrap())).starts_with("ERROR 55P03"));
+    assert!(node.count("speculation") > speculations);
+}

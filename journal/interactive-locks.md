@@ -32,4 +32,4 @@ A read of a column that its node has seen added to takes a shared lock as before
 | The same, 64 clients | 23,517 | 6 |
 
 TPC-C was go-tpc 1.0.7, with a PostgreSQL driver in place of its MySQL one. The few aborts that we looked at were on the `FOR UPDATE`
-of a district or a customer: a new order reads its customer before it locks the district, and a payment goes the other way.
+of a district or a customer. The likely cause is that a new order reads its customer before it locks the district, and a payment goes the other way.

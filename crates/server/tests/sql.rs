@@ -86,16 +86,38 @@ fn changes_of_schema_that_would_lose_data_are_refused() {
         CREATE TYPE size AS ENUM ('s');  CREATE TYPE parcel AS (size size, weight int);
         CREATE TYPE code AS ENUM ('a');  CREATE DOMAIN coded AS text CHECK (VALUE::code = 'a');
         CREATE TABLE t (id int PRIMARY KEY, v int, p parcel, c coded);  INSERT INTO t VALUES (1, 5);
-        CREATE FUNCTION v_of(int) RETURNS int LANGUAGE sql AS 'SELECT v FROM t WHERE id = $1'";
+        CREATE FUNCTION v_of(int) RETURNS int LANGUAGE sql AS 'SELECT v FROM t WHERE id = $1';
+        CREATE TYPE pair AS (a int, b int);  CREATE FUNCTION two() RETURNS int RETURN ('(1,2)'::pair).b";
     client.batch_execute(setup).unwrap();
     for change in [
         "ALTER TABLE t ALTER v TYPE bigint USING v_of(id)",
         "ALTER TABLE t ADD w int DEFAULT v_of(1)",
         "DROP TYPE size CASCADE",
         "DROP TYPE code CASCADE",
+        "ALTER TYPE pair DROP ATTRIBUTE a",
     ] {
         let error = client.batch_execute(change).unwrap_err();
         assert_eq!(error.code().unwrap().code(), "0A000", "{change}");
     }
     client.batch_execute("DROP SCHEMA public CASCADE").unwrap();
+}
+
+#[test]
+fn nothing_passes_for_valid_that_has_not_been_checked() {
+    let cluster = Cluster::start(2);
+    let mut client = cluster.connect(0);
+    let setup = "
+        CREATE TABLE t (id int PRIMARY KEY, u int, padding text);
+        INSERT INTO t SELECT i, i % 1000, repeat('x', 1000) FROM generate_series(1, 2000) i;
+        CREATE FUNCTION is_lucky(int) RETURNS boolean LANGUAGE sql AS 'SELECT $1 <> 13';
+        ALTER TABLE t ADD CONSTRAINT lucky CHECK (is_lucky(id)) NOT VALID";
+    client.batch_execute(setup).unwrap();
+    for (change, code) in [
+        ("ALTER TABLE t VALIDATE CONSTRAINT lucky", "23514"),
+        ("CREATE UNIQUE INDEX CONCURRENTLY once ON t (u)", "23505"),
+        ("REINDEX INDEX once", "0A000"),
+    ] {
+        let error = client.batch_execute(change).unwrap_err();
+        assert_eq!(error.code().unwrap().code(), code, "{change}");
+    }
 }

@@ -23,7 +23,12 @@ impl Editor<'_> {
             _ => (Vec::new(), "CHECKPOINT"),
         };
         for relation in relations {
-            self.schema.relation_named(tree::relation_name(Some(relation))?)?;
+            let id = self.schema.relation_named(tree::relation_name(Some(relation))?)?;
+            let mut named =
+                self.schema.indexes().filter(|(table, it)| [table.id, it.id].contains(&id));
+            if tag == "REINDEX" && named.any(|(_, index)| !index.is_valid) {
+                refuse!("REINDEX of an invalid index");
+            }
         }
         Ok(tag)
     }

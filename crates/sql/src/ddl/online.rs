@@ -133,7 +133,7 @@ impl Backfill {
         } else if let Some(key) = table.foreign_keys.iter().find(|key| key.id == self.object) {
             run.check_parents(&relation, key, &rows).await?;
         } else {
-            self.check(run, &relation, &rows)?;
+            self.check(run, &relation, &rows).await?;
         }
         Ok(vec![Value::Int(rows.len() as i64), next.map(|key| Value::Bytes(key.into())).into()])
     }
@@ -150,14 +150,16 @@ impl Backfill {
         Ok(None)
     }
 
-    fn check(&self, run: &Run, relation: &Relation, rows: &[Row]) -> Result<()> {
+    async fn check(&self, run: &Run, relation: &Relation, rows: &[Row]) -> Flow<()> {
         let (table, frame) = (&relation.table, run.frame(Vec::new()));
-        let checks = relation.checks.iter().zip(&table.checks);
+        let _owner = run.act_as(run.database().schema.owner_of(table.id));
+        let calling = relation.calling_checks.iter().map(|(at, it)| (it, &table.checks[*at]));
+        let checks = relation.checks.iter().zip(&table.checks).chain(calling);
         for (condition, check) in checks.filter(|(_, check)| check.id == self.object) {
             for row in rows {
-                if frame.eval(condition, row)?.as_bool() == Some(false) {
+                if run.evaluate(&frame, condition, row).await?.as_bool() == Some(false) {
                     let error = error!(CHECK_VIOLATION, "a row violates a check constraint");
-                    return Err(error.with_table(&table.name).with_constraint(&check.name));
+                    return Err(error.with_table(&table.name).with_constraint(&check.name).into());
                 }
             }
         }

@@ -11,7 +11,7 @@ use pg_raw_parse::raw::AlterTableType;
 use shardline_value::{Kind, Label, Layout, Result, Type};
 
 use super::{Editor, LONGEST_NAME};
-use crate::catalog::{Object, Oid, TypeBody, UserType};
+use crate::catalog::{Object, Oid, Routine, TypeBody, UserType};
 use crate::parse::{QualifiedName, tree};
 use crate::plan::{Expr, Op};
 use crate::{Column, bail, error, refuse};
@@ -152,8 +152,13 @@ impl Editor<'_> {
     pub(super) fn changeable_fields(&mut self, name: QualifiedName) -> Result<(Oid, Vec<Column>)> {
         let id = self.owned(self.type_named(name)?)?;
         let doomed = self.schema.doomed_by(&[Object::Whole(id)]);
-        if let Some((user, _)) =
-            doomed[1..].iter().find(|(it, _)| !self.schema.routines.contains_key(&it.oid()))
+        // Only a routine that is kept as text is bound anew.
+        let is_text = |it: &Routine| {
+            it.bound_body.is_none() && it.parameters.iter().all(|it| it.default.is_none())
+        };
+        if let Some((user, _)) = doomed[1..]
+            .iter()
+            .find(|(it, _)| !self.schema.routines.get(&it.oid()).is_some_and(is_text))
         {
             refuse!(
                 "changing a composite type that {} uses",

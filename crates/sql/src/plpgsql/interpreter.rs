@@ -11,7 +11,8 @@ use super::ahead::Ahead;
 use super::compile::{Function, Unit};
 use super::program::*;
 use super::raise::error_items;
-use crate::catalog::{Language, Returns};
+use crate::bind::Shape;
+use crate::catalog::{Language, Oid, Returns};
 use crate::execute::{Boxed, Buffer, Flow, Frame, ITEM_STEPS, Row, Run, Stop, breathe};
 use crate::plan::{Expr, Plan, Slot};
 use crate::{Tag, bail, ddl, error};
@@ -191,9 +192,24 @@ impl Interpreter<'_> {
         let scope = self.run.scope_changes.get();
         if self.run.has_outdated(self.frame) | (self.scope_changes.replace(scope) != scope) {
             let again = self.function.borrow().compiled_again(&self.run.database())?;
+            self.follow_types(&again);
             self.function.replace(Rc::new(again));
         }
         Ok(self.function.borrow().clone())
+    }
+
+    /// A value carries its enum's labels, and they may have been renamed.
+    fn follow_types(&self, function: &Function) {
+        let schema = &self.run.database().schema;
+        for variable in &function.variables {
+            if let Shape::Scalar(ty) = variable.shape
+                && ty.user_oid().is_some_and(|id| schema.types.contains_key(&Oid(id)))
+                && let Ok(layout) = schema.layout(ty)
+                && let Ok(value) = layout.read(&self.frame.get(variable.slot), &self.run.context())
+            {
+                self.frame.set(variable.slot, value);
+            }
+        }
     }
 
     /// A fragment that is about to run.

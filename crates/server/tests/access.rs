@@ -188,7 +188,7 @@ fn a_roles_settings_are_where_its_sessions_start() {
 }
 
 #[test]
-fn a_role_can_neither_bloat_the_schema_nor_keep_its_owners_from_changing_it() {
+fn a_role_can_neither_bloat_the_schema_nor_keep_others_from_changing_it() {
     let (_cluster, mut admin, mut gate) = with_gate();
     let huge = "A".repeat(100_000);
     assert_eq!(code(gate.batch_execute(&format!("ALTER ROLE gate SET a.b = '{huge}'"))), "54000");
@@ -198,8 +198,14 @@ fn a_role_can_neither_bloat_the_schema_nor_keep_its_owners_from_changing_it() {
     let stored = "SELECT length(rolpassword) < 1000 FROM pg_authid WHERE rolname = 'gate'";
     assert!(admin.query_one(stored, &[]).unwrap().get::<_, bool>(0));
 
-    admin.batch_execute("CREATE TABLE queue (id serial); SET statement_timeout = '20s'").unwrap();
-    for change in ["TRUNCATE queue", "SELECT setval('queue_id_seq', 5)"] {
+    let setup = "CREATE TABLE queue (id serial);  SET statement_timeout = '20s';
+        CREATE ROLE app;  GRANT TEMPORARY ON DATABASE shardline TO app";
+    admin.batch_execute(setup).unwrap();
+    for change in [
+        "TRUNCATE queue",
+        "SELECT setval('queue_id_seq', 5)",
+        "SET ROLE app; CREATE TEMP TABLE scratch (id int)",
+    ] {
         gate.batch_execute("BEGIN; ALTER ROLE gate SET lock_timeout = 1").unwrap();
         admin.batch_execute(change).unwrap();
         assert_eq!(code(gate.batch_execute("COMMIT")), "40001");

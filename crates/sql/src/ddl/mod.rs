@@ -88,7 +88,12 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             {
                 SchemaPriority::High
             }
-            _ if is_open => SchemaPriority::Low,
+            Node::AlterDefaultPrivilegesStmt(_) | Node::DropOwnedStmt(_)
+                if run.require_superuser("").is_err() =>
+            {
+                SchemaPriority::Least
+            }
+            _ if is_open => SchemaPriority::Least,
             _ => SchemaPriority::Normal,
         };
         let _elevation = is_open.then(|| run.elevate());
@@ -234,12 +239,12 @@ impl<'a> Editor<'a> {
         self.check_lifetimes()?;
         self.follow_row_types()?;
 
-        // Any role may make temporary tables.
         let mut owned =
             self.schema.access.owners.iter().filter(|(_, owner)| **owner == self.caller);
         let has_stake = self.run.require_superuser("").is_ok()
             || owned.any(|(&id, _)| !self.schema.is_temporary(id));
-        let priority = if has_stake { self.priority } else { SchemaPriority::Low };
+        let priority =
+            if has_stake { self.priority } else { self.priority.min(SchemaPriority::Low) };
         self.run.change_schema(&self.schema, &std::mem::take(&mut self.dropped), priority).await
     }
 

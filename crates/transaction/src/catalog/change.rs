@@ -27,6 +27,8 @@ const SMALL_DELTA: usize = 1024;
 pub enum SchemaPriority {
     /// What any role may do.
     #[default]
+    Least,
+    /// What a role may do that has been granted something, but owns nothing.
     Low,
     Normal,
     /// Taking rights away.

@@ -71,12 +71,7 @@ impl Batch {
 impl Connection<'_> {
     /// Makes a place for the answer to one statement, which the caller must push on the script.
     pub fn defer(&mut self, sink: Sink) -> &mut Script {
-        if !self.transaction.has_statements {
-            self.transaction.has_statements = true;
-            if self.modes().read_only && self.modes().deferrable {
-                self.defer(Sink::Nowhere).push_freeze();
-            }
-        }
+        self.transaction.has_statements = true;
         self.batch.waiting.push(Waiting {
             sink,
             mark: self.link.output.mark(),

@@ -22,9 +22,8 @@ use crate::net::routing::{LOSS_AFTER_BREAK, LOSS_AFTER_CHANGE, Routing};
 use crate::replica::transfer::Transfers;
 use crate::replica::{Leader, Replica, Replicas};
 use crate::{
-    Barrier, Config, Epoch, EpochNumber, EpochState, Event, Incarnation, LogWrite, LogicalTime,
-    Lsn, Malformed, MemberState, NodeId, Packet, PartitionId, Peer, Placement, Status, Time,
-    WriteNumber,
+    Barrier, Config, Epoch, EpochNumber, EpochState, Event, LogWrite, Lsn, Malformed, MemberState,
+    NodeId, Packet, PartitionId, Peer, Placement, Status, Time, WriteNumber,
 };
 
 /// How often the timers run while something is under way.
@@ -393,16 +392,9 @@ impl Replication {
         self.cx.now
     }
 
-    pub fn logical_time(&self) -> LogicalTime {
-        self.cx.logical_time
-    }
-
-    /// A logical time that a node is known to have reached.
-    pub fn latest_logical_time_of(&mut self, node: NodeId) -> Option<(Incarnation, LogicalTime)> {
-        match node == self.cx.me.node {
-            true => Some((self.cx.me.incarnation, self.cx.next_logical_time())),
-            false => self.cx.heard.get(&node).map(|&(incarnation, sent, _)| (incarnation, sent)),
-        }
+    /// The members that are expected to be running, in the same order on every node.
+    pub fn present_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.cx.directory.members().iter().filter(|(_, it)| it.is_present()).map(|(&id, _)| id)
     }
 
     pub fn partition_count(&self) -> u32 {

@@ -31,6 +31,7 @@ const RARE_PATHS: &[&str] = &[
     "claim_refused",
     "commit_by_last_agent",
     "coordinator crashed in mid-commit during a move",
+    "cut_spoilt",
     "decision_inherited",
     "degraded_holder_preempted",
     "directed test completed",
@@ -42,8 +43,6 @@ const RARE_PATHS: &[&str] = &[
     "failover",
     "failover_from_degraded_node",
     "loan_shared",
-    "lock_free_read",
-    "lock_free_read_invalidated",
     "locks_everywhere_given_back",
     "locks_lost",
     "log_truncated",
@@ -58,6 +57,8 @@ const RARE_PATHS: &[&str] = &[
     "outcome_repeated",
     "outcome_unknown",
     "partition_emptied_by_operator",
+    "pause_timed_out",
+    "pin_broken",
     "prepare_with_last_call",
     "prepared_locks_restored",
     "proposal_refused",
@@ -84,6 +85,7 @@ const RARE_PATHS: &[&str] = &[
     "switchover_to_backup",
     "switchover_to_learner",
     "waited_in_retry_queue",
+    "writer_undecided_at_cut",
 ];
 
 #[test]

@@ -79,7 +79,6 @@ pub enum Step<'a> {
         values: Cow<'a, [Value]>,
         piece: Option<CopyPiece>,
     },
-    Freeze,
     Backfill(Box<(Backfill, BackfillStep)>),
 }
 

@@ -72,7 +72,6 @@ pub struct Script {
 
 pub(crate) enum Entry {
     Statement { query: Query, shape: Option<u32>, values: Vec<Value>, piece: Option<CopyPiece> },
-    Freeze,
     Backfill(Box<(Backfill, BackfillStep)>),
 }
 
@@ -112,11 +111,6 @@ impl Script {
         self.entries.push(Entry::Statement { query, shape, values, piece: Some(piece) });
     }
 
-    /// Pins every table as it is now, for the rest of a transaction that writes nothing.
-    pub fn push_freeze(&mut self) {
-        self.entries.push(Entry::Freeze);
-    }
-
     pub fn len(&self) -> usize {
         self.entries.len()
     }
@@ -145,7 +139,6 @@ impl Script {
                     values: values.into(),
                     piece: *piece,
                 },
-                Entry::Freeze => Step::Freeze,
                 Entry::Backfill(work) => Step::Backfill(work.clone()),
             });
         }

@@ -66,6 +66,8 @@ pub enum Abort {
     /// A lock was not granted within the job's lock timeout. Unlike the others, this leaves the
     /// attempt alive, so the engine should make an error of it.
     LockTimeout,
+    /// It only reads, and is better run on a snapshot.
+    NeedsSnapshot,
     /// It needs a hot row whose queue is hopelessly long.
     Overloaded(PartitionId),
     Canceled,

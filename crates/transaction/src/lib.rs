@@ -7,7 +7,7 @@
 //!
 //! To follow a payment, read `gateway::requests`, `coordinator::request`, `coordinator::commit`,
 //! `participant::work` and `coordinator::decision`, in that order. `last_agent` is what happens
-//! instead when it needs a hot row. An [`Engine`] says what a transaction does, through a [`Txn`];
+//! instead when it needs a hot row, and `snapshot` is how to read without locks. An [`Engine`] says what a transaction does, through a [`Txn`];
 //! this crate knows no SQL.
 //!
 //! Like the layer below, nothing here does I/O, reads a clock or starts a thread. Transactions are
@@ -24,6 +24,7 @@ mod message;
 mod node;
 mod participant;
 mod runtime;
+mod snapshot;
 mod state;
 mod timeouts;
 mod txn;

@@ -10,12 +10,13 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{EpochNumber, Incarnation, LogicalTime, PartitionId, Peer};
+use shardline_replication::{EpochNumber, Incarnation, PartitionId, Peer};
 use shardline_store::Space;
 
 use crate::catalog::CatalogVersion;
 use crate::ids::{Age, AttemptId, Key};
 use crate::locks::{Borrower, Owner, Target};
+use crate::snapshot::{CutId, CutMessage, Question, Stamp};
 use crate::{Abort, Failure, Halt, Mode, SchemaPriority};
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -29,6 +30,7 @@ pub(crate) enum Message<'a> {
     Re(Incarnation, u64, ToGateway),
 
     Acks(Vec<Ack>),
+    Cut(CutMessage),
     /// The age that a transaction would get here and now, for a node whose own seem to lag.
     LatestAge(Age),
     WantCatalog {
@@ -53,10 +55,10 @@ impl Message<'_> {
         };
         let other = match self {
             Message::For(_, ToPrimary::Outcome { coordinator, outcome, .. }) => match outcome {
-                Outcome::Replace(last) => {
+                Outcome::Replace(_, last) => {
                     last.onward.iter().map(|(it, _)| it).fold(coordinator, Ord::max)
                 }
-                Outcome::Abort | Outcome::Commit { .. } => coordinator,
+                Outcome::Abort | Outcome::Commit(_) => coordinator,
             },
             Message::About(
                 ..,
@@ -117,6 +119,8 @@ pub(crate) enum ToPrimary<'a> {
         attempt: AttemptId,
         participant: PartitionId,
     },
+    /// From a reader of a snapshot.
+    IsUndecided(Question),
 
     /// For an attempt that may be waiting for a lock here.
     Probe(AttemptId, Probe),
@@ -127,12 +131,18 @@ pub(crate) enum ToPrimary<'a> {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) enum Outcome {
     Abort,
-    /// For `is_punctual`, see `participant::lone_read`.
-    Commit {
-        is_punctual: bool,
-    },
+    Commit(Stamp),
     /// Commits what a last agent's run wrote, in place of what was prepared.
-    Replace(Box<FinalWrites>),
+    Replace(Stamp, Box<FinalWrites>),
+}
+
+impl Outcome {
+    pub fn stamp(&self) -> Option<Stamp> {
+        match self {
+            Outcome::Abort => None,
+            Outcome::Commit(stamp) | Outcome::Replace(stamp, _) => Some(*stamp),
+        }
+    }
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -157,8 +167,7 @@ pub(crate) struct Done {
     pub step: u32,
     pub result: Result<Bytes, Halt>,
     pub wrote: bool,
-    /// See `Primary::unopposed_since`.
-    pub unopposed_since: LogicalTime,
+    pub is_prepared: bool,
     pub report: Report,
 }
 
@@ -337,6 +346,8 @@ pub(crate) struct Policy {
     /// Whether no client would notice its being a deadlock's victim.
     pub is_cheap_to_retry: bool,
     pub is_retry: bool,
+    /// Whether it would rather be run again on a snapshot than wait for a lock.
+    pub is_read_only: bool,
     /// Whether it is an interactive transaction whose gateway is degraded, and so may be preempted.
     pub is_degraded: bool,
 }
@@ -360,6 +371,8 @@ pub(crate) struct Work {
     /// is how a new primary knows that it lacks some.
     pub step: u32,
     pub catalog: Versions,
+    /// If it reads a snapshot.
+    pub cut: Option<CutId>,
     pub policy: Policy,
     /// How many participants the attempt has.
     pub breadth: u32,
@@ -376,12 +389,10 @@ pub(crate) enum Op {
     RollBack(u32),
     /// Takes all these locks within a timeout, and replies with the version of the partition's catalog.
     Lock(Vec<Target>, Mode, Option<Duration>),
-    /// Locks whole spaces for reading, and checks that the partition has the attempt's catalog.
-    LockForSnapshot(Vec<Space>),
-    /// Undoes the last of those two.
+    /// Undoes that.
     Unlock,
-    /// Pins these spaces, unlocks, and from then on reads what was pinned.
-    Snapshot(Vec<Space>),
+    /// Replies with the version of the catalog in the attempt's snapshot.
+    CatalogAtCut,
     LockSchema {
         priority: SchemaPriority,
         timeout: Option<Duration>,
@@ -414,9 +425,9 @@ pub(crate) enum Finish {
     Confirm,
     /// The same, but ends without writing.
     Release,
-    /// Logs its writes and locks. With nothing to write it releases instead, unless it is `early`:
-    /// the attempt may still be taking locks elsewhere, so its read locks must outlive a failover.
-    /// A speculative branch ignores this.
+    /// Logs its writes and locks. Even read locks must outlive a failover until the decision, which
+    /// is the instant that snapshots go by. If `early`, more work may follow. A speculative branch
+    /// ignores this.
     Prepare {
         coordinator: PartitionId,
         early: bool,

@@ -14,10 +14,11 @@ use shardline_replication::{
 use crate::coordinator::attempt::Verdict;
 use crate::ids::AttemptId;
 use crate::last_agent::delegation::decide;
-use crate::message::{Ack, Message, Outcome, RequestId, ToPrimary};
+use crate::message::{Ack, Message, RequestId, ToPrimary};
 use crate::participant::primary::{Primary, Then};
 use crate::participant::work::serve;
 use crate::runtime::tasks::Tasks;
+use crate::snapshot::Stamp;
 use crate::state::{Shared, State};
 use crate::timeouts::{FAILOVER, GIVE_UP, TICK, TIDY};
 use crate::{Abort, Activity, Client, Engine};
@@ -123,6 +124,11 @@ impl Node {
                 self.shared.on_rpc(from, number, &request.0);
             }
             Message::RpcResponse(to, number, bytes) => state.on_rpc_response(to, number, bytes.0),
+            Message::Cut(message) => {
+                if state.on_cut_message(from, message) {
+                    self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().lead_cuts()));
+                }
+            }
             Message::LatestAge(age) => state.observe(age),
             Message::Acks(acks) => {
                 acks.into_iter().for_each(|ack| state.on_ack(ack));
@@ -169,13 +175,12 @@ impl Node {
             }
             _ if !leads => {}
             ToPrimary::Abandon(attempt) => {
-                self.end_branch(&mut state, partition, attempt, false, move |state| {
+                self.end_branch(&mut state, partition, attempt, None, move |state| {
                     state.on_abandon(partition, attempt);
                 });
             }
             ToPrimary::Outcome { attempt, coordinator, outcome } => {
-                let commits = !matches!(outcome, Outcome::Abort);
-                self.end_branch(&mut state, partition, attempt, commits, move |state| {
+                self.end_branch(&mut state, partition, attempt, outcome.stamp(), move |state| {
                     state.on_outcome(partition, attempt, coordinator, outcome);
                 });
             }
@@ -188,6 +193,7 @@ impl Node {
                     self.tasks.borrow_mut().spawn(Box::pin(task));
                 }
             }
+            ToPrimary::IsUndecided(question) => state.on_question(partition, question),
             ToPrimary::Probe(attempt, probe) => state.on_probe(partition, attempt, probe),
             ToPrimary::Victim(victim) => state.on_victim(partition, victim),
         }
@@ -199,7 +205,7 @@ impl Node {
         state: &mut State,
         partition: PartitionId,
         attempt: AttemptId,
-        commits: bool,
+        committed: Option<Stamp>,
         end: impl FnOnce(&mut State) + 'static,
     ) {
         let branch = state.primaries[&partition].branches.get(&attempt);
@@ -209,7 +215,9 @@ impl Node {
         let shared = self.shared.clone();
         self.tasks.borrow_mut().spawn(Box::pin(async move {
             shared.next_free_turn().await;
-            if commits && !shared.apply_slices(partition, attempt).await {
+            if let Some(stamp) = committed
+                && !shared.apply_slices(partition, attempt, stamp).await
+            {
                 return;
             }
             let mut state = shared.state();
@@ -240,6 +248,7 @@ impl Node {
         let next = loop {
             self.run_ready();
             let state = &mut *self.shared.state();
+            state.release_cuts();
             state.end_quiescing();
             let next = state.replication.turn();
             state.acks.flush(&mut state.replication);
@@ -295,7 +304,7 @@ impl Node {
         }
         if due(&self.tidied_at, TIDY) {
             state.prefetch_catalog();
-            state.poll_snapshots();
+            state.poll_pins();
             if std::mem::take(&mut state.catalogs.may_disagree) {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_repair()));
             }
@@ -432,6 +441,9 @@ impl State {
             match then {
                 Then::Wake(waker) => waker.wake(),
                 Then::Send(to, message) => replication.send(to, &message),
+                Then::Confirm(pin) => {
+                    pin.upgrade().iter().for_each(|pin| pin.borrow_mut().confirm())
+                }
                 Then::Announce(attempt) => primary.announce(replication, attempt),
                 Then::Ack(attempt, coordinator) => {
                     self.acks.add(replication, Ack { attempt, coordinator, participant: partition })

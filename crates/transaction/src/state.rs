@@ -21,7 +21,7 @@ use crate::ids::{Age, AttemptId};
 use crate::message::{Message, ToPrimary};
 use crate::participant::branch::Branch;
 use crate::participant::primary::{Primary, Then};
-use crate::participant::snapshot::Snapshots;
+use crate::snapshot::Cuts;
 use crate::timeouts::TIDY;
 use crate::{Abort, Engine};
 
@@ -30,7 +30,9 @@ pub(crate) struct State {
     pub engine: Rc<dyn Engine>,
     /// The partitions that this node leads.
     pub primaries: FxHashMap<PartitionId, Primary>,
-    pub snapshots: Snapshots,
+    /// The branches that read snapshots, while they have work. They need no primary.
+    pub snapshots: FxHashMap<(PartitionId, AttemptId), Branch>,
+    pub cuts: Cuts,
     /// The attempts that this node runs, as their coordinator or as the gateway of an interactive transaction.
     pub attempts: FxHashMap<AttemptId, Attempt>,
     pub gateway: Gateway,
@@ -60,7 +62,8 @@ impl State {
             replication,
             engine,
             primaries: FxHashMap::default(),
-            snapshots: Snapshots::default(),
+            snapshots: FxHashMap::default(),
+            cuts: Cuts::default(),
             attempts: FxHashMap::default(),
             gateway: Gateway::default(),
             catalogs: Catalogs::default(),
@@ -83,7 +86,7 @@ impl State {
         self.replication.now()
     }
 
-    /// An attempt's branch at a partition's primary, or the snapshot that it has become.
+    /// An attempt's branch at a partition's primary, or in a snapshot.
     pub fn branch(&mut self, partition: PartitionId, attempt: AttemptId) -> Option<&mut Branch> {
         let primary = self.primaries.get_mut(&partition);
         let branch = primary.and_then(|primary| primary.branches.get_mut(&attempt));

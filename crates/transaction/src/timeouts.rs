@@ -44,6 +44,11 @@ pub fn commit_time(replication: &Replication) -> Duration {
     3 * TICK + replication.retry_delay()
 }
 
+/// How long the leader of a cut keeps commits paused for a node that does not reply.
+pub fn pause_limit(replication: &Replication, tries: u32) -> Duration {
+    (commit_time(replication) * (1 << tries.min(4))).min(FAILOVER / 8)
+}
+
 /// The time that one node may take to get round so many participants, which is added to every wait
 /// in their attempt. Otherwise thousands of them poll it, and keep it from ever finishing.
 pub fn fan_out(participants: usize) -> Duration {

@@ -82,6 +82,11 @@ impl Replication {
         self.cx.detector.is_failed(peer, since, self.cx.now)
     }
 
+    /// Starts a short watch on a node that is late.
+    pub fn probe(&mut self, node: NodeId) {
+        self.probe_soon(node);
+    }
+
     /// Tells a node that sent to the wrong primary what this one knows.
     pub fn redirect(&mut self, to: NodeId, partition: PartitionId) {
         self.cx.redirect(to, partition);

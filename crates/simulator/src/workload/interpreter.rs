@@ -29,8 +29,8 @@ impl Engine for Interpreter {
         let workload = self.0.clone();
         Box::pin(async move {
             // Often untrue, which the node must notice.
-            if steps.len() == 1 || id.0.is_multiple_of(8) {
-                txn.expect_lone_read();
+            if txn.here().is_some() && (steps.len() == 1 || id.0.is_multiple_of(8)) {
+                txn.expect_read_only();
             }
             let mut run = Run { txn, id, workload, report: Report::default(), tries: 0 };
             match run.steps(&steps).await {
@@ -136,7 +136,7 @@ impl Run {
                 let amount = Report::withdrawn(&self.report.seen);
                 self.visit(&[(to.0, vec![Step::Claim(to.1, amount)])]).await?;
             }
-            Step::Freeze => self.txn.freeze(&self.spaces()).await?,
+            Step::Freeze => self.txn.require_snapshot()?,
             &Step::Alter { truncate } => {
                 let dropped = truncate.then(|| self.space(Table::Lists));
                 self.alter(truncate, dropped.as_slice()).await?;

@@ -210,6 +210,35 @@ impl Schema {
         altered
     }
 
+    /// Whether a statement that is under way could mean something else under a later schema, or be
+    /// refused, other than by a change to its tables.
+    pub fn is_redefined_by(&self, later: &Schema) -> bool {
+        fn changed<'a, T: Serialize>(
+            old: &'a BTreeMap<Oid, T>,
+            new: &'a BTreeMap<Oid, T>,
+        ) -> impl Iterator<Item = Oid> {
+            let differs =
+                |&(id, it): &(&Oid, &T)| job::encode(&Some(it)) != job::encode(&new.get(id));
+            old.iter().filter(differs).map(|(&id, _)| id)
+        }
+        let (access, later_access) = (&self.access, &later.access);
+        let mut redefined = changed(&self.routines, &later.routines)
+            .chain(changed(&self.views, &later.views))
+            .chain(changed(&self.types, &later.types));
+        let mut disowned = changed(&access.owners, &later_access.owners)
+            .chain(access.grants.difference(&later_access.grants).map(|grant| grant.object));
+        let is_dropped = |id| self.contains(id) && !later.contains(id);
+        let has_moved = |(name, &id): (&String, &Oid)| {
+            later.namespaces.0.get(name) != Some(&id) && !self.temporaries.contains_key(&id)
+        };
+        redefined.any(|id| !self.is_temporary(id))
+            || disowned.any(|id| !is_dropped(id))
+            || self.namespaces.0.iter().any(has_moved)
+            || access.roles.iter().any(|(name, role)| {
+                job::encode(&Some(role)) != job::encode(&later_access.roles.get(name))
+            })
+    }
+
     /// Whether a later schema has all these types and routines as they are.
     pub fn has_types_and_routines_kept_by(&self, later: &Schema) -> bool {
         fn are_kept<T: Serialize>(old: &BTreeMap<Oid, T>, new: &BTreeMap<Oid, T>) -> bool {

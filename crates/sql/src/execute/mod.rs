@@ -260,6 +260,9 @@ impl Run {
         let old = &self.database().schema;
         self.save_schema(schema, dropped, priority).await?;
         self.txn.alter_spaces(old.spaces_altered_by(schema))?;
+        if old.is_redefined_by(schema) {
+            self.txn.redefine_schema()?;
+        }
         Ok(self.txn.retire_spaces(old.spaces_retired_by(schema))?)
     }
 

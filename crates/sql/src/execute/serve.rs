@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 use shardline_fiber::{guard_future, step};
-use shardline_store::Space;
 use shardline_transaction::{Abort, Halt, Txn};
 use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
@@ -16,7 +15,6 @@ use smallvec::SmallVec;
 use super::access::Answer;
 use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::{Binder, Planned};
-use crate::catalog::Table;
 use crate::job::{self, CopyPiece, Header, Job, Step};
 use crate::{Assigned, Outcome, Reply, Sequences, SqlEngine, Tag, bail, ddl, error};
 
@@ -185,10 +183,11 @@ impl Run {
         let travels = self.here.is_some();
         let mut size = ReplySize::up_to(if travels { LARGEST_REPLY_BYTES } else { usize::MAX });
         let is_whole = self.here.is_some() || is_only_step;
-        let mut is_frozen = false;
-        if is_whole && let Some(spaces) = self.plan_reads(&steps) {
-            is_frozen = true;
-            Box::pin(self.txn.freeze(&spaces)).await?;
+        if is_whole {
+            self.plan_reads(&steps)?;
+        } else if self.modes.read_only {
+            // It may be left open, and must hold up nobody.
+            self.txn.require_snapshot()?;
         }
         if !is_whole {
             self.resume_deferred();
@@ -197,9 +196,7 @@ impl Run {
         for step in steps.into_iter().map(Some).chain(end) {
             let is_end = step.is_none();
             let outcome = match step {
-                None if is_frozen
-                    || self.deferred.borrow().is_none() && !self.has_commit_actions() =>
-                {
+                None if self.deferred.borrow().is_none() && !self.has_commit_actions() => {
                     break;
                 }
                 None => guard_future(Box::pin(self.finish_deferred()).as_mut())
@@ -221,7 +218,6 @@ impl Run {
                         .await
                         .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
                 }
-                Some(Step::Freeze) => Box::pin(self.freeze_everything()).await,
             };
             match outcome {
                 Ok(_) | Err(Stop::Error(_)) if size.is_exceeded() || self.needs_gateway.get() => {
@@ -255,37 +251,24 @@ impl Run {
         if reply.error.is_some() { Err(Halt::Error(bytes)) } else { Ok(bytes) }
     }
 
-    /// A whole transaction that only reads, and reads all partitions, would hold up every writer
-    /// if it took locks. It reads a frozen view instead, and this returns the spaces to freeze. One
-    /// that reads a single row may not need its lock either.
-    fn plan_reads(&self, steps: &[Step]) -> Option<Vec<Space>> {
-        let database = self.database();
-        let plans = steps.iter().map(|step| match step {
-            Step::Statement { key, .. } => database.plan(key).ok().filter(|p| !p.footprint.writes),
-            Step::Freeze | Step::Backfill(_) => None,
-        });
-        let plans = plans.collect::<Option<SmallVec<[_; 1]>>>()?;
-        plans.iter().try_for_each(|planned| self.require(&planned.needs)).ok()?;
-        if matches!(&plans[..], [only] if only.footprint.is_one_row()) {
-            self.txn.expect_lone_read();
+    /// Has a whole transaction that only reads use a snapshot: at once if it would lock every
+    /// partition, and otherwise if it meets a writer.
+    fn plan_reads(&self, steps: &[Step]) -> Result<(), Abort> {
+        let (database, mut is_wide) = (self.database(), false);
+        for step in steps {
+            let Step::Statement { key, values, .. } = step else { return Ok(()) };
+            let Ok(planned) = database.plan(key) else { return Ok(()) };
+            if planned.footprint.writes && !self.modes.read_only
+                || self.require(&planned.needs).is_err()
+            {
+                return Ok(());
+            }
+            let arguments = || planned.arguments(values.to_vec(), &self.context()).ok();
+            is_wide |= planned.footprint.writes
+                || planned.footprint.scatters(|| Some(self.frame(arguments()?)));
         }
-        plans.iter().zip(steps).find(|(planned, step)| {
-            planned.footprint.scatters(|| {
-                let Step::Statement { values, .. } = step else { return None };
-                Some(self.frame(planned.arguments(values.to_vec(), &self.context()).ok()?))
-            })
-        })?;
-        let mut spaces: Vec<_> = plans.iter().flat_map(|p| p.footprint.spaces(&database)).collect();
-        spaces.sort_unstable();
-        spaces.dedup();
-        (!spaces.is_empty()).then_some(spaces)
-    }
-
-    async fn freeze_everything(&self) -> Flow<Outcome> {
-        let database = self.database();
-        let tables = database.schema.tables.values().filter(|table| !table.is_reference());
-        self.txn.freeze(&tables.flat_map(Table::spaces).collect::<Vec<_>>()).await?;
-        Ok(outcome("BEGIN".into()))
+        self.txn.expect_read_only();
+        if is_wide { self.txn.require_snapshot() } else { Ok(()) }
     }
 
     async fn statement(

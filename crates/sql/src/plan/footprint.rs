@@ -3,8 +3,6 @@
 //! That tells which partition should be a transaction's coordinator, whether a call can be sent whole to
 //! one partition, and whether a read can be served from a snapshot. It errs only by claiming more.
 
-use shardline_store::Space;
-
 use super::distribute::first_new_value;
 use super::locking::Touch;
 use super::{Expr, IntegerRange, Op, Operator, Plan, Route, Slot};
@@ -73,11 +71,6 @@ impl Footprint {
         matches!(self.reach(), Reach::Nowhere) && !self.writes
     }
 
-    /// Whether it seems to touch one row, and nothing else.
-    pub fn is_one_row(&self) -> bool {
-        matches!((self.reach(), &self.touches[..], &self.tables[..]), (Reach::One(_), [_], [_]))
-    }
-
     /// Whether it reads all partitions. `arguments` is called only if that depends on them.
     pub fn scatters<'a>(&self, arguments: impl FnOnce() -> Option<Frame<'a>>) -> bool {
         if self.scatters || self.ranges.is_empty() {
@@ -85,11 +78,6 @@ impl Footprint {
         }
         let Some(frame) = arguments() else { return true };
         !self.ranges.iter().all(|range| matches!(range.listed(&frame), Ok(Some(_))))
-    }
-
-    pub fn spaces<'a>(&'a self, database: &'a Database) -> impl Iterator<Item = Space> {
-        let tables = self.tables.iter().map(|table| &database.schema.tables[table]);
-        tables.filter(|table| !table.is_reference()).flat_map(|table| table.spaces())
     }
 
     pub fn needs_coordinator(&mut self) {

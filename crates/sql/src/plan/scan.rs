@@ -80,9 +80,9 @@ impl Scan {
         Plan::leaf(Operator::Scan(Box::new(scan)), width)
     }
 
-    /// Whether it is for `FOR UPDATE`, for a write, or has a clause about others' locks.
+    /// Whether it is for `FOR UPDATE` or `FOR SHARE`, for a write, or has a clause about others' locks.
     pub fn locks_explicitly(&self) -> bool {
-        self.mode != Mode::Shared || self.wait != Wait::Block
+        self.mode != Mode::Shared || self.wait != Wait::Block || self.intent == Intent::Share
     }
 
     pub fn key_columns<'a>(&self, table: &'a Table) -> &'a [usize] {

@@ -315,9 +315,7 @@ impl Settings {
             idle_session_timeout: timeout("idle_session_timeout"),
             default_modes: TransactionModes {
                 read_only: self.get("default_transaction_read_only") == "on",
-                // Otherwise a dump would lock out the writers of every table until it ends.
-                deferrable: self.get("default_transaction_deferrable") == "on"
-                    || self.get("application_name") == "pg_dump",
+                deferrable: self.get("default_transaction_deferrable") == "on",
             },
         }
     }

@@ -176,7 +176,8 @@ fn a_reader_that_waits_for_open_transactions_does_not_stop_a_hot_row() {
         block
     };
     let first = open();
-    let mut read = node.submit(&node.script("SELECT balance FROM pools WHERE id = 1").unwrap());
+    let mut read =
+        node.submit(&node.script("SELECT balance FROM pools WHERE id = 1 FOR SHARE").unwrap());
     node.idle(20 * A_WHILE);
     let second = open();
     node.wait(first.commit()).unwrap();
@@ -188,6 +189,21 @@ fn a_reader_that_waits_for_open_transactions_does_not_stop_a_hot_row() {
     }
     drop(second);
     assert_eq!(reply(node.wait(read)).outcomes[0].rows, [[1105.into()]]);
+}
+
+#[test]
+fn a_plain_read_waits_for_no_open_transaction() {
+    for write in [CREDIT, "UPDATE pools SET balance = 0 WHERE id = 1", "DELETE FROM pools"] {
+        let node = pools();
+        let read = |sql| node.wait_at_most(100 * A_WHILE, node.submit(&node.script(sql).unwrap()));
+        let reads = ["SELECT balance FROM pools WHERE id = 1", "SELECT sum(balance) FROM pools"];
+        let rows = || reads.map(|sql| reply(read(sql).expect("it waited")).outcomes.remove(0).rows);
+        let (before, mut block) = (rows(), node.node.client().begin(None));
+        assert_eq!(node.wait(node.step(&mut block, write)).error, None);
+        assert_eq!(rows(), before);
+        node.wait(block.commit()).unwrap();
+        assert_ne!(rows(), before);
+    }
 }
 
 #[test]

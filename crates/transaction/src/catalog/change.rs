@@ -1,6 +1,5 @@
 //! Changing the catalog. Changes are a private draft until the commit, and hold up no reader.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,13 +9,13 @@ use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 
 use super::cache::Catalogs;
 use super::read::MOST_KEYS;
-use super::{Catalog, Pointer, SCHEMA};
+use super::{Catalog, EVERY_SPACE, Pointer, SCHEMA};
 use crate::ids::{CATALOG, Key, Row};
 use crate::locks::Target;
 use crate::message::{Bytes, CatalogChange, HotRows, Op, Versions, encode};
 use crate::participant::writes::{Change, Writes};
 use crate::timeouts::PREEMPT;
-use crate::{Abort, FIRST_ENGINE_SPACE, Halt, Mode, Txn};
+use crate::{Abort, Halt, Mode, Txn};
 
 /// A delta of up to this size goes to every partition, so that no node need fetch it.
 const SMALL_DELTA: usize = 1024;
@@ -96,7 +95,12 @@ impl Draft {
         }
         spaces.sort_unstable();
         spaces.dedup();
-        spaces.into_iter().filter(|&space| space != SCHEMA).map(Target::space).chain(keys).collect()
+        spaces
+            .into_iter()
+            .filter(|it| ![SCHEMA, EVERY_SPACE].contains(it))
+            .map(Target::space)
+            .chain(keys)
+            .collect()
     }
 }
 
@@ -154,6 +158,12 @@ impl Txn {
         })
     }
 
+    /// Says that its change of the schema redefines what any statement may rely on. It waits for
+    /// nobody, but nobody planned earlier can take a lock afterwards.
+    pub fn redefine_schema(&self) -> Result<(), Abort> {
+        self.alter_spaces([EVERY_SPACE])
+    }
+
     /// Says that these spaces will not be used again, perhaps without ever having been. It is only a
     /// hint, which lets the partitions remember more changes.
     pub fn retire_spaces(&self, spaces: impl IntoIterator<Item = Space>) -> Result<(), Abort> {
@@ -204,13 +214,8 @@ impl Txn {
         let version = self.lock_in(PartitionId::SYSTEM, name, Mode::Exclusive).await?;
         let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
         self.rebase(self.shared.catalog(version, Some(system)).await?)?;
-        let draft = self.with_attempt(|it, _| it.catalog.clone())?;
-        let written = changes(draft.delta()).filter_map(|change| match change {
-            BatchChange::Put(space, ..) | BatchChange::Delete(space, _) => Some(space),
-            BatchChange::Clear(_) => None,
-        });
-        let altered = with_written(&draft.altered, written);
-        let Draft { base, current, dropped, retired, .. } = draft;
+        let Draft { base, current, altered, dropped, retired } =
+            self.with_attempt(|it, _| it.catalog.clone())?;
         let delta = current.delta.as_ref().map(|(_, delta)| Bytes(delta.clone()));
         let (base, version) = (Some(base.version), current.version);
         self.queue_everywhere(CatalogChange { base, version, delta, altered, dropped, retired })
@@ -269,8 +274,6 @@ impl Txn {
         }
         self.with_primary(|primary, replication| {
             replication.count("catalog_pointer_written");
-            let written = primary.branch(self.attempt).writes.keys().map(Key::space);
-            let altered = with_written(&altered, written);
             let pointer = match base {
                 Some(base) if base != primary.catalog.version => return Err(Abort::StaleCatalog),
                 Some(_) => primary.catalog.advanced(version, &altered, &retired),
@@ -285,16 +288,6 @@ impl Txn {
             Ok(())
         })?
     }
-}
-
-/// What a change of the schema has written is altered too. Or an earlier plan could show a
-/// migration's new rows through the view or function that it has replaced.
-fn with_written(altered: &[Space], written: impl Iterator<Item = Space>) -> Vec<Space> {
-    let mut all = BTreeSet::from_iter(altered.iter().copied());
-    if all.contains(&SCHEMA) {
-        all.extend(written.filter(|&space| space >= FIRST_ENGINE_SPACE));
-    }
-    Vec::from_iter(all)
 }
 
 /// Writes changes into the system partition's copy of the catalog.

@@ -10,9 +10,9 @@
 //!   in the system partition, and only to commit in all the others.
 //! - A change of the schema names the spaces whose rows it gives another meaning. To commit, it locks
 //!   those everywhere. An attempt that was planned earlier and comes to one afterwards is run again.
-//!   So is one that comes to a space which that transaction has written.
 //! - The rest of the schema, such as functions and grants, is read as of the start of each statement,
-//!   as in PostgreSQL.
+//!   as in PostgreSQL. If some of that is redefined, a statement that was planned earlier is run again
+//!   at its next lock. So an old function or grant never meets new rows.
 
 pub mod cache;
 pub mod change;
@@ -26,6 +26,8 @@ use crate::ids::{CATALOG, CATALOG_NAME};
 
 /// Among the altered spaces, this one stands for the schema itself.
 const SCHEMA: Space = CATALOG_NAME;
+/// And this one for every space, though none is locked for it.
+const EVERY_SPACE: Space = CATALOG;
 const MOST_ALTERED: usize = 64;
 
 /// Names one content of the catalog. The default names the empty one.
@@ -38,12 +40,6 @@ pub struct CatalogVersion {
     /// Tells drafts apart.
     #[serde(with = "postcard::fixint::le")]
     nonce: u64,
-}
-
-impl CatalogVersion {
-    pub(crate) fn sequence(self) -> u64 {
-        self.sequence
-    }
 }
 
 /// One version's rows. Its spaces are apart from those of the partitions.
@@ -105,6 +101,9 @@ impl Pointer {
         let mut next = Pointer { version, ..self.clone() };
         altered.iter().filter(|it| !retired.contains(it)).for_each(|&it| next.note(it, false));
         retired.iter().for_each(|&it| next.note(it, true));
+        if altered.contains(&EVERY_SPACE) {
+            (next.horizon, next.altered) = (version.sequence, Vec::new());
+        }
         next
     }
 

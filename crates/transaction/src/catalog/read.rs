@@ -69,7 +69,8 @@ impl Txn {
             matches!(branch.state, BranchState::Snapshot(_))
         })?;
         if !is_snapshot && (runs_jobs || must_be_latest) {
-            if must_be_latest {
+            // If it wrote here before the partition heard of its schema, the old one could meet its rows.
+            if must_be_latest || self.with_primary(|it, _| it.catalog.version < base)? {
                 Box::pin(self.wait_for_writer(Key::schema_commit())).await?;
             }
             let is_stale = self.with_primary(|primary, _| {
@@ -116,7 +117,7 @@ impl Txn {
         if !(1..=MOST_KEYS).contains(&keys.len()) {
             targets = vec![Target::space(space)];
         }
-        let is_snapshot = self.with_attempt(|attempt, _| attempt.is_snapshot) == Ok(true);
+        let is_snapshot = self.with_attempt(|attempt, _| attempt.is_snapshot()) == Ok(true);
         let partition = match self.here() {
             _ if is_snapshot => return Ok(self.catalog()),
             _ if mode == Mode::Exclusive && self.leads => PartitionId::SYSTEM,

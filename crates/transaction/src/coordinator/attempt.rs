@@ -6,9 +6,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::task::Waker;
 
-use shardline_replication::{
-    Incarnation, LogicalTime, NodeId, PartitionId, Peer, Replication, Time,
-};
+use shardline_replication::{NodeId, PartitionId, Peer, Replication, Time};
 
 use super::poller::Poller;
 use crate::catalog::change::Draft;
@@ -18,7 +16,7 @@ use crate::message::{
     Bytes, Done, Finish, Handoff, Message, Op, Outcome, Policy, Registration, Report,
     ToCoordinator, ToPrimary, Work,
 };
-use crate::participant::lone_read::LateLocks;
+use crate::snapshot::reader::Cut;
 use crate::state::{State, tell};
 use crate::timeouts::{GIVE_UP, POLL, TIDY, fan_out};
 use crate::{Abort, Halt, SchemaPriority};
@@ -73,15 +71,17 @@ pub(crate) struct Attempt {
     /// The partition that got the latest work, if no other was then at work. Its confirmation came
     /// after every lock had been taken.
     pub last_alone: Option<PartitionId>,
-    /// When it sent its first prepare, and whether a partition has had more work after its own.
-    pub prepared_at: Option<(Incarnation, LogicalTime)>,
-    prepared_twice: bool,
 
     pub may_defer: bool,
     pub deferred: usize,
     /// Deferred ops for the coordinator itself. They run when its rows are next read.
     pub deferred_here: Vec<Op>,
-    pub is_snapshot: bool,
+
+    /// If it reads a snapshot.
+    pub cut: Option<Rc<Cut>>,
+    /// Whether it can be run again on one, and whether that should be of every partition.
+    pub may_snapshot: bool,
+    pub reads_everywhere: bool,
 
     /// These three are for `last_agent`.
     pub has_speculated: bool,
@@ -101,19 +101,14 @@ pub(crate) struct Participant {
     pub ops: u32,
     pub unsent: Vec<Op>,
     pub wrote: bool,
-    /// Whether it has been told to prepare early, and whether that was its last step.
-    pub prepared_early: bool,
+    /// Whether it may have prepared, and whether its last step was to prepare early.
+    pub is_prepared: bool,
     pub is_ready: bool,
-    was_told_to_prepare: bool,
     pub registration: Option<Registration>,
     pub read_set: Option<Bytes>,
-    /// Where its node was known to be at the attempt's first prepare, and what it has said since.
-    heard: Option<(Incarnation, LogicalTime)>,
-    unopposed_since: Option<(Incarnation, LogicalTime)>,
     /// Who was sent its latest work.
     pub sent_to: Option<Peer>,
-    /// Who gave the latest answer, and the same once that is where its snapshot stays.
-    answered_by: Option<Peer>,
+    /// Who has its pin, if the attempt reads a snapshot.
     pub(super) snapshot_at: Option<Peer>,
     pub(super) bounced: Option<Box<Work>>,
     pub heard_at: Time,
@@ -166,12 +161,12 @@ impl Attempt {
             answered_at: Time::default(),
             replies: BTreeMap::new(),
             last_alone: None,
-            prepared_at: None,
-            prepared_twice: false,
             may_defer: false,
             deferred: 0,
             deferred_here: Vec::new(),
-            is_snapshot: false,
+            cut: None,
+            may_snapshot: false,
+            reads_everywhere: false,
             has_speculated: false,
             memo: Vec::new(),
             verdict: None,
@@ -187,10 +182,8 @@ impl Attempt {
         }
     }
 
-    /// Every partition has confirmed a snapshot's instant.
-    pub fn become_snapshot(&mut self) {
-        self.is_snapshot = true;
-        self.participants.values_mut().for_each(|it| it.snapshot_at = it.answered_by);
+    pub fn is_snapshot(&self) -> bool {
+        self.cut.is_some()
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = PartitionId> {
@@ -217,7 +210,9 @@ impl Attempt {
     /// Tells the participants that this attempt will not commit. Only a coordinator's word binds
     /// those that have prepared.
     pub fn abandon(&self, replication: &mut Replication) {
-        for (&partition, participant) in self.participants.iter().filter(|(_, p)| p.steps > 0) {
+        let has_branch =
+            |it: &Participant| if self.is_snapshot() { it.is_awaited() } else { it.steps > 0 };
+        for (&partition, participant) in self.participants.iter().filter(|(_, it)| has_branch(it)) {
             let message = match self.coordinator {
                 Some(coordinator) => {
                     ToPrimary::Outcome { attempt: self.id, coordinator, outcome: Outcome::Abort }
@@ -225,21 +220,6 @@ impl Attempt {
                 None => ToPrimary::Abandon(self.id),
             };
             participant.tell(replication, partition, message);
-        }
-    }
-
-    /// Once all have voted. `own` is the same as they said, for the coordinator's own locks.
-    pub fn late_locks(&self, here: PartitionId, own: (Incarnation, LogicalTime)) -> LateLocks {
-        let others = self.participants.iter().map(|(&id, p)| (id, p.unopposed_since, p.heard));
-        let all = others.chain([(here, Some(own), self.prepared_at)]);
-        let mut late = all.filter(|&(_, since, heard)| {
-            !since.zip(heard).is_some_and(|(since, heard)| since.0 == heard.0 && since.1 < heard.1)
-        });
-        match (self.prepared_twice, late.next(), late.next()) {
-            (false, None, _) => LateLocks::None,
-            // A read at the coordinator does not wait for it to prepare, so it has no such excuse.
-            (false, Some((only, ..)), None) if only != here => LateLocks::One(only),
-            _ => LateLocks::Unknown,
         }
     }
 
@@ -259,29 +239,23 @@ impl Attempt {
         assert_eq!(self.phase, Phase::Running, "only a running attempt sends work");
         self.policy.is_degraded =
             self.tries.is_none() && (node.is_degraded() || node.extra_delay(partition) > TIDY);
-        let prepares = matches!(finish, Finish::Prepare { .. });
-        if prepares && self.prepared_at.is_none() {
-            self.prepared_at = node.latest_logical_time_of(node.me().node);
-            for (&partition, participant) in &mut self.participants {
-                participant.heard = node.latest_logical_time_of(node.route(partition).primary.node);
-            }
-        }
         let (catalog, breadth) =
             (self.catalog.versions(self.must_check_schema), self.participants.len());
         let participant = self.participants.entry(partition).or_default();
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         let alone = self.unanswered == (step - participant.answered) as usize;
         self.last_alone = alone.then_some(partition);
-        self.prepared_twice |= std::mem::replace(&mut participant.was_told_to_prepare, prepares);
+        participant.snapshot_at = self.cut.as_ref().and_then(|cut| cut.holder_of(partition));
         self.unanswered += 1;
         participant.poller = Poller::default();
         participant.steps = step.saturating_add(1);
         participant.is_ready = matches!(finish, Finish::Prepare { early: true, .. });
-        participant.prepared_early |= participant.is_ready;
+        participant.is_prepared |= participant.is_ready;
         (participant.heard_at, participant.poll_at) =
             (node.now(), node.now() + POLL + fan_out(breadth));
         let (attempt, age, policy, breadth) = (self.id, self.age, self.policy, breadth as u32);
-        let work = Work { attempt, age, step, catalog, policy, breadth, ops, finish };
+        let cut = self.cut.as_ref().map(|cut| cut.id);
+        let work = Work { attempt, age, step, catalog, cut, policy, breadth, ops, finish };
         participant.deliver(node, partition, work);
         step
     }
@@ -319,7 +293,7 @@ impl Attempt {
         done: Done,
         now: Time,
     ) -> Result<(), Abort> {
-        let Done { step, result, wrote, unopposed_since, report } = done;
+        let Done { step, result, wrote, is_prepared, report } = done;
         let participant = self.participants.get_mut(&partition);
         let Some(participant) = participant.filter(|it| step >= it.answered) else { return Ok(()) };
         participant.read_set = None;
@@ -345,8 +319,7 @@ impl Attempt {
             return Err(Abort::Lost(partition));
         }
         (participant.answered, participant.wrote, participant.heard_at) = (step + 1, wrote, now);
-        participant.unopposed_since = Some((from.incarnation, unopposed_since));
-        participant.answered_by = Some(from);
+        participant.is_prepared |= is_prepared;
         (self.unanswered, self.answered_at) = (self.unanswered - 1, now);
         if let Some(reply) = self.replies.get_mut(&(partition, step)) {
             (*reply, is_news) = (result.map(|reply| reply.0), true);
@@ -389,6 +362,14 @@ impl State {
         self.attempts.remove(&id);
     }
 
+    pub fn on_holding_up_move(&mut self, id: AttemptId, partition: PartitionId) {
+        let attempt = &self.attempts[&id];
+        if attempt.phase == Phase::Idle && self.now() - attempt.answered_at > GIVE_UP {
+            self.replication.count("idle_transaction_ended_for_move");
+            self.abort(id, Abort::Lost(partition));
+        }
+    }
+
     pub fn on_coordinator_message(
         &mut self,
         from: Peer,
@@ -405,12 +386,7 @@ impl State {
         };
         match (message, attempt.participants.get_mut(&partition)) {
             (ToCoordinator::Probe(probe), _) => self.forward_probe(id, probe),
-            (ToCoordinator::HoldsUpMove, _) => {
-                if attempt.phase == Phase::Idle && now - attempt.answered_at > GIVE_UP {
-                    self.replication.count("idle_transaction_ended_for_move");
-                    self.abort(id, Abort::Lost(partition));
-                }
-            }
+            (ToCoordinator::HoldsUpMove, _) => self.on_holding_up_move(id, partition),
             (ToCoordinator::IsRunning, _) | (_, None) => {}
             (ToCoordinator::Working, Some(participant)) => participant.heard_at = now,
             (ToCoordinator::Bounced(work), Some(participant)) => participant.hold(work, now),

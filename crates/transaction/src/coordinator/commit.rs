@@ -13,7 +13,6 @@ use super::decision::Decision;
 use super::replies::record_reply;
 use crate::ids::Key;
 use crate::message::{Finish, Op, RequestId};
-use crate::participant::lone_read::LateLocks;
 use crate::participant::primary::Then;
 use crate::{Abort, Failure, Txn};
 
@@ -36,7 +35,15 @@ impl Txn {
         request: RequestId,
     ) -> Result<Ending, Abort> {
         let (is_snapshot, changes_catalog) =
-            self.with_attempt(|attempt, _| (attempt.is_snapshot, attempt.catalog.is_changed()))?;
+            self.with_attempt(|attempt, _| (attempt.is_snapshot(), attempt.catalog.is_changed()))?;
+        if is_snapshot && changes_catalog {
+            return Err(Abort::Mispredicted);
+        } else if is_snapshot {
+            self.all_answered().await?;
+            self.shared.state().discard(self.attempt);
+            let decided = Decided { barrier: Barrier::default(), recorded: false };
+            return Ok((result.map_err(Failure::Error), decided));
+        }
         if result.is_ok() && changes_catalog {
             Box::pin(self.lock_catalog_changes()).await?;
             Box::pin(self.publish_catalog()).await?;
@@ -45,11 +52,12 @@ impl Txn {
             self.run_deferred_here().await?;
         }
         let is_speculative = self.is_speculative()?;
-        if is_speculative && (is_snapshot || changes_catalog) {
+        if is_speculative && changes_catalog {
             return Err(Abort::Diverged);
         }
+        let commits = result.is_ok() && (is_speculative || self.may_write()?);
         // An error that rests on a hot row is only a prediction, like any other result.
-        if is_speculative || result.is_ok() && !is_snapshot {
+        if is_speculative || commits {
             self.send_prepares(is_speculative)?;
             self.until_answered(|attempt| is_speculative || attempt.has_speculated).await?;
             if self.is_speculative()?
@@ -59,10 +67,19 @@ impl Txn {
             }
         }
         let decided = match &result {
-            Ok(reply) if !is_snapshot => self.decide(request, reply).await?,
+            Ok(reply) if commits => self.decide(request, reply).await?,
             Ok(_) | Err(_) => self.release().await?,
         };
         Ok((result.map_err(Failure::Error), decided))
+    }
+
+    fn may_write(&self) -> Result<bool, Abort> {
+        let may_write = |it: &Participant| it.wrote || it.is_awaited() || !it.unsent.is_empty();
+        Ok(self.with_branch(|branch| !branch.writes.is_empty())?
+            || self.with_attempt(|attempt, _| {
+                // The participants of an interactive transaction have yet to tell this node.
+                attempt.tries.is_none() || attempt.participants.values().any(may_write)
+            })?)
     }
 
     /// Has every participant prepare that has not, or has had more work since.
@@ -82,7 +99,12 @@ impl Txn {
     /// Commits, once all have voted.
     async fn decide(&self, request: RequestId, reply: &[u8]) -> Result<Decided, Abort> {
         self.save_slices().await?;
-        // One that prepared early may turn out to have written nothing. Its locks last until the
+        if self.shared.state().cuts.member.is_paused() {
+            let others =
+                self.with_attempt(|it, _| Vec::from_iter(it.participants.keys().copied()))?;
+            Box::pin(self.shared.until_resumed([others, vec![self.partition()]].concat())).await;
+        }
+        // One that prepared may turn out to have written nothing. Its locks last until the
         // coordinator has confirmed, and then an abort frees them as well as a commit would.
         let others_wrote = self.with_attempt(|attempt, _| {
             assert_eq!(attempt.unanswered, 0, "a decision needs every vote");
@@ -92,9 +114,10 @@ impl Txn {
             return self.release_coordinator();
         }
         let (here, state) = (self.partition(), &mut *self.shared.state());
+        let stamp = state.stamp();
         let attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
         let primary = state.primaries.get_mut(&here).expect("the branch was just seen");
-        let prepared = attempt.participants.iter().filter(|(_, it)| it.prepared_early || it.wrote);
+        let prepared = attempt.participants.iter().filter(|(_, it)| it.is_prepared);
         let mut prepared: Vec<PartitionId> = prepared.map(|(&partition, _)| partition).collect();
         // It then hears the outcome like any participant. So a bulky commit can take many records,
         // and no node ever goes by a catalog that is not durable.
@@ -104,14 +127,7 @@ impl Txn {
         let (mut batch, spans) = (Batch::with_capacity(250), !prepared.is_empty());
         record_reply(&mut batch, request, reply);
         if spans {
-            let own = (state.replication.me().incarnation, primary.unopposed_since(self.attempt));
-            let late_locks = attempt.late_locks(here, own);
-            primary.branch(self.attempt).is_punctual = matches!(late_locks, LateLocks::None);
-            primary.decisions.record_into(
-                &mut batch,
-                self.attempt,
-                Decision::new(prepared, late_locks),
-            );
+            primary.decisions.record_into(&mut batch, self.attempt, Decision::new(prepared, stamp));
         }
         let barrier = match prepares_too {
             true => primary.prepare(&mut state.replication, self.attempt, here, batch),
@@ -131,10 +147,7 @@ impl Txn {
     /// Ends without writing, having confirmed all that was read. An error needs this as much as
     /// rows do: "duplicate key" from a deposed primary would tell a client that it had been charged.
     async fn release(&self) -> Result<Decided, Abort> {
-        self.with_attempt(|attempt, replication| {
-            let is_confirmed = attempt.is_snapshot;
-            attempt.send_to(replication, Finish::Release, |_, _| !is_confirmed);
-        })?;
+        self.with_attempt(|attempt, node| attempt.send_to(node, Finish::Release, |_, _| true))?;
         self.all_answered().await?;
         self.release_coordinator()
     }
@@ -144,10 +157,9 @@ impl Txn {
             replication.count("commit_without_writes");
             replication.read_index(primary.partition, primary.branches[&self.attempt].seen)
         })?;
-        // The participants have ended by themselves, but for a snapshot's and any that prepared.
+        // The participants have ended by themselves, but for any that prepared.
         self.with_attempt(|attempt, _| {
-            let is_open = |it: &Participant| it.prepared_early || it.registration.is_some();
-            attempt.participants.retain(|_, it| attempt.is_snapshot || is_open(it));
+            attempt.participants.retain(|_, it| it.is_prepared || it.registration.is_some());
         })?;
         self.shared.state().discard(self.attempt);
         Ok(Decided { barrier, recorded: false })

@@ -16,8 +16,8 @@ use super::replies::{has_later_reply, record_reply};
 use crate::Abort;
 use crate::ids::{AttemptId, DECISIONS};
 use crate::message::{Ack, FinalWrites, Message, Outcome, ToCoordinator, ToPrimary, encode};
-use crate::participant::lone_read::LateLocks;
 use crate::participant::primary::{Primary, Then};
+use crate::snapshot::Stamp;
 use crate::state::{State, tell};
 use crate::timeouts::{FAILOVER, TIDY, fan_out};
 
@@ -32,31 +32,29 @@ pub(crate) struct Decisions {
 pub(crate) struct Decision {
     /// Who has yet to acknowledge it. In order, since there may be thousands.
     awaited: Vec<PartitionId>,
+    stamp: Stamp,
     /// If a last agent made it.
     writes: Vec<(PartitionId, FinalWrites)>,
     /// None until it has been announced.
     #[serde(skip)]
     repeat_at: Option<Time>,
-    /// Not logged, since not knowing costs only a lock-free read.
-    #[serde(skip)]
-    late_locks: LateLocks,
 }
 
 impl Decision {
-    pub fn new(mut awaited: Vec<PartitionId>, late_locks: LateLocks) -> Decision {
+    pub fn new(mut awaited: Vec<PartitionId>, stamp: Stamp) -> Decision {
         awaited.sort_unstable();
-        Decision { awaited, writes: Vec::new(), repeat_at: None, late_locks }
+        Decision { awaited, writes: Vec::new(), repeat_at: None, stamp }
     }
 
-    pub fn replacing(writes: Vec<(PartitionId, FinalWrites)>) -> Decision {
+    pub fn replacing(writes: Vec<(PartitionId, FinalWrites)>, stamp: Stamp) -> Decision {
         let awaited = writes.iter().map(|&(partition, _)| partition).collect();
-        Decision { writes, ..Decision::new(awaited, LateLocks::Unknown) }
+        Decision { writes, ..Decision::new(awaited, stamp) }
     }
 
     fn outcome_for(&self, participant: PartitionId) -> Outcome {
         match self.writes.iter().find(|(partition, _)| *partition == participant) {
-            Some((_, writes)) => Outcome::Replace(Box::new(writes.clone())),
-            None => Outcome::Commit { is_punctual: self.late_locks.is_punctual_for(participant) },
+            Some((_, writes)) => Outcome::Replace(self.stamp, Box::new(writes.clone())),
+            None => Outcome::Commit(self.stamp),
         }
     }
 }
@@ -161,9 +159,12 @@ impl State {
                 }
                 return;
             }
-            Outcome::Commit { is_punctual } => primary.branch(id).is_punctual = is_punctual,
-            Outcome::Replace(last) => {
-                if primary.replace_writes(replication, id, &last).is_none() {
+            Outcome::Commit(stamp) => {
+                primary
+                    .show_pins(id, stamp, &*self.engine, || primary.branches[&id].writes.effects());
+            }
+            Outcome::Replace(stamp, last) => {
+                if primary.replace_writes(replication, &*self.engine, id, stamp, &last).is_none() {
                     return;
                 }
                 replication.count("last_agents_writes_applied");
@@ -179,7 +180,11 @@ impl State {
                 }
                 passes_on = !onward.is_empty();
                 if passes_on {
-                    primary.decisions.record_into(&mut batch, id, Decision::replacing(onward));
+                    primary.decisions.record_into(
+                        &mut batch,
+                        id,
+                        Decision::replacing(onward, stamp),
+                    );
                 }
             }
         }

@@ -97,7 +97,7 @@ impl Participant {
     }
 
     pub(super) fn deliver(&mut self, node: &mut Replication, partition: PartitionId, work: Work) {
-        if work.step == 0 && node.is_primary_unreachable(partition) {
+        if work.step == 0 && self.snapshot_at.is_none() && node.is_primary_unreachable(partition) {
             self.hold(work, node.now());
         } else {
             self.sent_to = Some(node.route(partition).primary);

@@ -231,6 +231,7 @@ impl RequestContext {
         let mut attempt = Attempt::new(id, self.age, Some(self.here), txn.catalog.clone(), now);
         (attempt.tries, attempt.policy, attempt.may_defer) =
             (Some(retries.count), policy, retries.may_defer);
+        attempt.may_snapshot = retries.may_snapshot;
         self.shared.state().attempts.insert(id, attempt);
 
         let result = match job {
@@ -238,7 +239,10 @@ impl RequestContext {
                 if let Some(priority) = retries.schema_priority {
                     Box::pin(txn.take_schema_lock(priority, false)).await?;
                 }
-                txn.start_from_current_catalog().await?;
+                match &retries.snapshot {
+                    Some(scope) => Box::pin(txn.begin_snapshot(scope)).await?,
+                    None => txn.start_from_current_catalog().await?,
+                }
                 let engine = self.shared.state().engine.clone();
                 engine.run(txn.clone(), job.to_vec()).await
             }
@@ -253,7 +257,6 @@ impl RequestContext {
             }
             Err(Halt::Error(error)) => Err(error),
         };
-        txn.check_lone_read()?;
         txn.complete(result, job.unwrap_or_default(), self.id).await
     }
 

@@ -4,6 +4,7 @@ use shardline_replication::{PartitionId, Peer, Replication, Time};
 
 use crate::ids::{Age, AttemptId};
 use crate::message::{Body, HotRows, Policy};
+use crate::snapshot::Scope;
 use crate::state::Shared;
 use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK};
 use crate::{Abort, Failure, SchemaPriority};
@@ -36,6 +37,9 @@ pub(crate) struct Retries {
     pub count: u32,
     pub may_defer: bool,
     pub hot_rows: HotRows,
+    /// What the next attempt is to read without locks.
+    pub snapshot: Option<Scope>,
+    pub may_snapshot: bool,
     /// Set if the next attempt is to begin by locking the schema.
     pub schema_priority: Option<SchemaPriority>,
     deadlocks: u32,
@@ -54,6 +58,8 @@ impl Retries {
             may_defer: true,
             hot_rows: HotRows::Speculate,
             schema_priority: None,
+            snapshot: None,
+            may_snapshot: true,
             deadlocks: 0,
             stale: 0,
             age,
@@ -70,6 +76,7 @@ impl Retries {
             hot_rows: self.hot_rows,
             is_cheap_to_retry,
             is_retry: self.count > 0,
+            is_read_only: false,
             is_degraded: false,
         }
     }
@@ -92,6 +99,7 @@ impl Shared {
                 Abort::StaleCatalog => "abort_by_stale_catalog",
                 Abort::Mispredicted => "abort_by_misprediction",
                 Abort::Diverged => "abort_by_divergence",
+                Abort::NeedsSnapshot => "abort_for_snapshot",
                 Abort::LockTimeout => "abort_by_lock_timeout",
                 Abort::Overloaded(_) => "abort_by_overload",
                 Abort::Canceled => "abort_by_cancel",
@@ -110,6 +118,21 @@ impl Shared {
                 if retries.deadlocks > CHEAP_RETRIES {
                     self.sleep(POLL.min(TICK / 8 * retries.deadlocks)).await;
                 }
+            }
+            Abort::NeedsSnapshot => {
+                let narrow = attempt.filter(|it| !it.reads_everywhere && it.coordinator.is_some());
+                let visited =
+                    narrow.map(|it| Scope::of(it.participants.into_keys().chain(it.coordinator)));
+                (retries.snapshot, retries.schema_priority) =
+                    (Some(visited.unwrap_or(Scope::All)), None);
+            }
+            Abort::Lost(partition)
+                if retries.snapshot.as_ref().is_some_and(|scope| !scope.contains(partition)) =>
+            {
+                retries.snapshot = Some(Scope::All);
+            }
+            Abort::Mispredicted if retries.snapshot.take().is_some() => {
+                retries.may_snapshot = false
             }
             Abort::Mispredicted => retries.may_defer = false,
             Abort::Diverged if retries.hot_rows == HotRows::Speculate => {

@@ -26,10 +26,6 @@ impl Age {
     pub(crate) fn elapsed(self, age_clock: u64) -> Duration {
         Duration::from_micros(age_clock.saturating_sub(self.micros))
     }
-
-    pub(crate) fn is_urgent(self, age_clock: u64) -> bool {
-        self.elapsed(age_clock) > URGENT
-    }
 }
 
 #[derive(Default)]

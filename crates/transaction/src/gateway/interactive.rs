@@ -23,6 +23,8 @@ pub struct Interactive {
     txn: Option<Txn>,
     /// Left set by a step that did not end in a result or an engine's error.
     stepping: bool,
+    /// Whether a job has given its client a result.
+    has_shown: bool,
     is_locked_for_commit: bool,
     /// Its attempt, from when that is handed to its coordinator until it is known to have committed.
     handed_off: Option<Attempt>,
@@ -46,6 +48,7 @@ impl Interactive {
             age,
             txn: None,
             stepping: false,
+            has_shown: false,
             is_locked_for_commit: false,
             handed_off: None,
         }
@@ -81,18 +84,29 @@ impl Interactive {
             });
         }
         // Until the client has seen a result, an attempt that fails can be made again unseen.
-        let (first, mut retries) = (self.txn.is_none(), Retries::new(self.age));
+        let (first, mut retries) = (!self.has_shown, Retries::new(self.age));
         loop {
             if first {
                 self.age = self.shared.state().date(self.age);
             }
-            let txn = self.txn.clone().filter(|_| !first).unwrap_or_else(|| self.open(&retries));
+            let kept = self.txn.clone().filter(|_| retries.count == 0);
+            let mut txn = kept.unwrap_or_else(|| self.open(&retries));
             self.txn = Some(txn.clone());
             let guard = Guard(&self.shared, txn.attempt);
-            match txn.step(job.as_deref(), finish).await {
+            let step = async {
+                txn.with_attempt(|attempt, _| {
+                    (attempt.phase, attempt.policy.is_read_only) = (Phase::Running, false);
+                    attempt.may_snapshot = first && retries.may_snapshot;
+                })?;
+                if let Some(scope) = &retries.snapshot {
+                    Box::pin(txn.begin_snapshot(scope)).await?;
+                }
+                txn.step(job.as_deref(), finish).await
+            };
+            match step.await {
                 Ok(result) => {
                     std::mem::forget(guard);
-                    self.stepping = false;
+                    (self.stepping, self.has_shown) = (false, !first || job.is_some());
                     return result.map_err(Failure::Error);
                 }
                 Err(why) if first => self.shared.recover(txn.attempt, why, &mut retries).await?,
@@ -194,8 +208,8 @@ impl Txn {
     ) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
         let savepoint = self.savepoint();
         let (is_snapshot, base) = self.with_attempt(|attempt, _| {
-            (attempt.phase, attempt.must_check_schema) = (Phase::Running, true);
-            (attempt.is_snapshot, attempt.catalog.base.version)
+            attempt.must_check_schema = true;
+            (attempt.is_snapshot(), attempt.catalog.base.version)
         })?;
         let latest = self.shared.state().catalogs.latest.clone();
         if !is_snapshot && latest.version > base {
@@ -215,7 +229,7 @@ impl Txn {
                 })?;
                 return result;
             }
-            if finish == Finish::Release || self.with_attempt(|it, _| it.is_snapshot)? {
+            if finish == Finish::Release || self.with_attempt(|it, _| it.is_snapshot())? {
                 break;
             }
             self.shared.state().replication.count("step_run_again");
@@ -258,7 +272,7 @@ impl Txn {
         // It has read the catalog, if nothing else, and any partition can vouch for that.
         let witness = self.any_participant()?;
         self.with_attempt(|attempt, replication| {
-            if !attempt.is_snapshot {
+            if !attempt.is_snapshot() {
                 attempt.participants.entry(witness).or_default();
                 let confirmed = attempt.last_alone;
                 attempt.send_to(replication, finish, |id, _| Some(id) != confirmed);

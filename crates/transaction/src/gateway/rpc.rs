@@ -45,8 +45,7 @@ impl Client {
 
     /// The members that are expected to be running.
     pub fn nodes(&self) -> Vec<NodeId> {
-        let members = self.0.state().replication.status().members;
-        members.iter().filter(|it| it.is_present()).map(|it| it.profile.id()).collect()
+        self.0.state().replication.present_nodes().collect()
     }
 
     /// Sends bytes to [`crate::Engine::respond`] on a node, which may be this one.

@@ -194,13 +194,17 @@ impl Txn {
         mut batch: Batch,
     ) -> Result<Barrier, Abort> {
         let state = &mut *self.shared.state();
-        let engine = state.engine.clone();
+        let (engine, stamp) = (state.engine.clone(), state.stamp());
         self.in_state(state, |primary, replication| {
             replication.count("commit_by_last_agent");
             if writes.is_empty() {
                 return primary.commit(replication, &*engine, self.attempt, batch);
             }
-            primary.decisions.record_into(&mut batch, self.attempt, Decision::replacing(writes));
+            primary.decisions.record_into(
+                &mut batch,
+                self.attempt,
+                Decision::replacing(writes, stamp),
+            );
             let barrier = primary.commit(replication, &*engine, self.attempt, batch);
             primary.after(barrier, Then::Announce(self.attempt));
             barrier
@@ -263,7 +267,7 @@ impl State {
             return None;
         }
         let branch = primary.branch(it.attempt);
-        (branch.task, branch.since) = (Some(task), now);
+        (branch.task, branch.since, branch.is_deciding) = (Some(task), now, true);
         Some(task)
     }
 }

@@ -25,7 +25,9 @@ use crate::locks::{Borrower, LockMode};
 use crate::message::{Candidate, FinalWrites, encode};
 use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, Writes};
-use crate::{Abort, Txn};
+use crate::snapshot::Stamp;
+use crate::snapshot::pin::Effect;
+use crate::{Abort, Engine, Txn};
 
 /// The lender's record of a loan. It is a row, so it survives a failover with the prepared branches.
 #[derive(Clone, Copy, Deserialize, Serialize)]
@@ -87,10 +89,23 @@ impl Primary {
     pub fn replace_writes(
         &mut self,
         replication: &mut Replication,
+        engine: &dyn Engine,
         attempt: AttemptId,
+        stamp: Stamp,
         last: &FinalWrites,
     ) -> Option<()> {
         let mut writes: Writes = postcard::from_bytes(&last.writes.0).ok()?;
+        self.show_pins(attempt, stamp, engine, || {
+            let lent = last.lent.iter().filter_map(|(key, version, row)| {
+                let loan = Loan { version: *version, ..Loan::of(self.rows(replication), key)? };
+                Some(Effect::Lent(
+                    key.clone(),
+                    loan,
+                    row.as_ref().map(|row| Row::from_slice(&row.0)),
+                ))
+            });
+            writes.effects().chain(lent)
+        });
         for (key, version, row) in &last.lent {
             let loan = Loan::of(self.rows(replication), key)?;
             if *version <= loan.version {

@@ -174,6 +174,8 @@ pub(crate) struct Finished {
 impl Txn {
     /// Runs the job again, from this attempt's speculative branch at the agent.
     pub(crate) async fn rerun(&self, delegation: &mut Delegation) -> Result<Finished, Halt> {
+        // Before it takes its locks too, or a queue would form behind them.
+        self.until_may_decide(delegation).await;
         let (skipped, policy, age) = self.with_primary(|primary, replication| {
             replication.count("rerun");
             primary.borrowed.trim(replication);
@@ -201,6 +203,7 @@ impl Txn {
             result = Err(abort.into());
         }
 
+        self.until_may_decide(delegation).await;
         self.with_primary(|primary, _| {
             if has_loans && primary.borrower() != delegation.registration.borrower {
                 return Err(Abort::Lost(rerun.agent).into());
@@ -224,6 +227,13 @@ impl Txn {
             let writes = shadows.into_iter().map(|it| it.into_final(primary, &*engine)).collect();
             Ok(Finished { reply, writes })
         })?
+    }
+
+    async fn until_may_decide(&self, delegation: &Delegation) {
+        if self.shared.state().cuts.member.is_paused() {
+            let others = delegation.read_sets.iter().map(|&(partition, _)| partition);
+            Box::pin(self.shared.until_resumed(others.chain([self.partition()]).collect())).await;
+        }
     }
 
     async fn make_shadows(&self, delegation: &Delegation) -> Result<Vec<Shadow>, Abort> {

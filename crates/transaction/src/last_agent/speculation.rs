@@ -94,7 +94,9 @@ impl Primary {
         };
         let begins = heat.is_some() && self.may_speculate(attempt, target.start());
         let branch = self.branches.get_mut(&attempt).expect("the branch was just seen");
-        if begins {
+        if begins && branch.policy.is_read_only && branch.sender.is_some() {
+            return Err(Abort::NeedsSnapshot);
+        } else if begins {
             replication.count("speculation");
             branch.state = Speculation::begin(replication, self.tip);
         }

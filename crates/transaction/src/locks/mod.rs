@@ -374,6 +374,14 @@ impl LockTable {
         holders.take_while(move |held| held.mode == mode).map(|held| held.owner.attempt)
     }
 
+    /// Those who may write anything in a target, some more than once.
+    pub fn writers_of<'a>(&'a self, target: &'a Target) -> impl Iterator<Item = AttemptId> + 'a {
+        let of_keys = self.queues(target).flat_map(|(_, queue)| queue.holders.requests());
+        let ranges = self.ranges.iter().filter(|it| it.granted && it.target.overlaps(target));
+        let all = of_keys.chain(ranges.map(|range| &range.request));
+        all.filter(|held| !held.mode.access().is_read()).map(|held| held.owner.attempt)
+    }
+
     pub fn is_in_use(&self, key: &Key) -> bool {
         self.keys.contains_key(key)
     }

@@ -3,17 +3,16 @@
 use std::collections::VecDeque;
 use std::task::Waker;
 
-use shardline_replication::{LogicalTime, Lsn, PartitionId, Peer, Time};
-use shardline_store::{Space, Tree};
+use shardline_replication::{Lsn, PartitionId, Peer, Time};
 
 use super::lock_wait::Wait;
-use super::lone_read::LoneRead;
 use super::writes::Writes;
 use crate::SchemaPriority;
 use crate::coordinator::poller::Poller;
 use crate::ids::{Age, Key};
 use crate::last_agent::speculation::Speculation;
 use crate::message::{Policy, Work};
+use crate::snapshot::pin::SharedPin;
 
 /// A participant's state in two-phase commit. A branch that has ended is simply gone.
 pub(crate) enum BranchState {
@@ -26,8 +25,8 @@ pub(crate) enum BranchState {
     Prepared(PartitionId),
     /// Prepared, and known to have committed. A task is applying its slices; see `bulk`.
     Applying(PartitionId),
-    /// It holds no locks, and reads these trees; see `snapshot`.
-    Snapshot(Vec<(Space, Tree)>),
+    /// It holds no locks, and reads a snapshot.
+    Snapshot(SharedPin),
 }
 
 pub(crate) struct Branch {
@@ -41,6 +40,8 @@ pub(crate) struct Branch {
     pub seen: Lsn,
     /// The keys that it has prepared to lend.
     pub lent: Vec<Key>,
+    /// Whether it is at a last agent that has been handed the decision.
+    pub is_deciding: bool,
     pub schema_priority: SchemaPriority,
 
     /// The node that sends it work. None at the attempt's coordinator, and after a failover.
@@ -60,11 +61,6 @@ pub(crate) struct Branch {
     pub wait: Option<Box<Wait>>,
     pub waker: Option<Waker>,
 
-    /// These three are for `lone_read`. The first is when it last took a lock or made a claim.
-    pub locked_at: LogicalTime,
-    pub is_punctual: bool,
-    pub lone_read: LoneRead,
-
     pub began_at: Time,
     /// When it last got work or prepared, and when it next asks why nothing has followed.
     pub since: Time,
@@ -82,6 +78,7 @@ impl Branch {
             writes: Writes::default(),
             seen: Lsn::default(),
             lent: Vec::new(),
+            is_deciding: false,
             schema_priority: SchemaPriority::default(),
             sender: None,
             breadth: 0,
@@ -92,9 +89,6 @@ impl Branch {
             lock_mark: None,
             wait: None,
             waker: None,
-            locked_at: LogicalTime::default(),
-            is_punctual: false,
-            lone_read: LoneRead::Unexpected,
             began_at: now,
             since: now,
             poll_at: now,
@@ -112,6 +106,10 @@ impl Branch {
 
     pub fn is_prepared(&self) -> bool {
         self.prepared_for().is_some()
+    }
+
+    pub fn pin(&self) -> Option<SharedPin> {
+        if let BranchState::Snapshot(pin) = &self.state { Some(pin.clone()) } else { None }
     }
 
     pub fn is_speculative(&self) -> bool {

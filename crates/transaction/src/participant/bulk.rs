@@ -20,9 +20,11 @@ use crate::ids::{AttemptId, Key, SLICES};
 use crate::participant::branch::BranchState;
 use crate::participant::primary::Primary;
 use crate::participant::writes::Writes;
+use crate::snapshot::Stamp;
+use crate::snapshot::pin::Effect;
 use crate::state::Shared;
 use crate::timeouts::POLL;
-use crate::{Abort, Txn};
+use crate::{Abort, Engine, Txn};
 
 /// How many slices of no branch are deleted at a time.
 const SWEPT_AT_ONCE: usize = 16;
@@ -70,7 +72,12 @@ impl Txn {
 impl Shared {
     /// Applies the slices of a branch that has committed, unless somebody is doing that already.
     /// Returns whether only its last record is left.
-    pub async fn apply_slices(&self, partition: PartitionId, attempt: AttemptId) -> bool {
+    pub async fn apply_slices(
+        &self,
+        partition: PartitionId,
+        attempt: AttemptId,
+        stamp: Stamp,
+    ) -> bool {
         let mut is_mine = false;
         loop {
             let barrier = {
@@ -85,7 +92,7 @@ impl Shared {
                 }
                 is_mine = true;
                 branch.poll_at = state.replication.now() + POLL;
-                primary.apply_slice(&mut state.replication, attempt)
+                primary.apply_slice(&mut state.replication, &*state.engine, attempt, stamp)
             };
             let Some(barrier) = barrier else { return true };
             if self.passed(partition, barrier).await.is_err() {
@@ -109,11 +116,14 @@ impl Primary {
     fn apply_slice(
         &mut self,
         replication: &mut Replication,
+        engine: &dyn Engine,
         attempt: AttemptId,
+        stamp: Stamp,
     ) -> Option<Barrier> {
         let end = slice_key(attempt, self.branches[&attempt].writes.slices);
         let slices = self.rows(replication).tree(SLICES);
         let (slice_key, slice) = slices.range(&attempt.key(), Some(&end)).next()?;
+        self.show_pins(attempt, stamp, engine, || [Effect::Batch(slice.to_vec())]);
         let (mut batch, mut keys) = (Batch::with_capacity(slice.len() + 64), Vec::new());
         for change in changes(slice) {
             let (space, key) = match change {

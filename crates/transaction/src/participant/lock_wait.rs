@@ -43,9 +43,8 @@ impl Primary {
     ) -> Result<bool, Abort> {
         let branch = self.branch(attempt);
         if matches!(branch.state, BranchState::Snapshot(_)) {
-            return Err(Abort::Canceled);
+            return Err(Abort::Mispredicted);
         }
-        branch.locked_at = replication.logical_time();
         let (owner, key) = (Owner { age: branch.age, attempt }, target.start().clone());
         if mode == LockMode::Exclusive
             && branch.writes.outgrow_row_locks(replication.config())
@@ -64,6 +63,19 @@ impl Primary {
             self.contention.count(key, replication.now());
         }
         Ok(grant == Grant::Queued)
+    }
+
+    /// How long a queued branch waits before it is run again on a snapshot, if it only reads. With
+    /// several holders the row is hot, and more of its writers would queue behind the reader.
+    pub fn read_only_wait(
+        &self,
+        replication: &Replication,
+        attempt: AttemptId,
+    ) -> Option<Duration> {
+        self.branches[&attempt].policy.is_read_only.then(|| {
+            let is_hot = self.locks.holders_blocking(attempt).nth(1).is_some();
+            if is_hot { Duration::ZERO } else { commit_time(replication) }
+        })
     }
 
     /// Aborts the unprepared holders that are driven from a degraded machine. Its partitions can be
@@ -172,12 +184,15 @@ impl Txn {
         timeout: Option<Duration>,
         leaves: fn(&Primary, AttemptId) -> bool,
     ) -> Result<bool, Abort> {
-        let deadline = self.begin_wait(timeout)?;
+        let limit =
+            self.with_primary(|primary, node| primary.read_only_wait(node, self.attempt))?;
+        let too_long = if limit.is_some() { Abort::NeedsSnapshot } else { Abort::LockTimeout };
+        let deadline = self.begin_wait(limit.or(timeout))?;
         let mut round = 0u8;
         let result = loop {
             let now = self.shared.state().now();
             if now >= deadline {
-                break Err(Abort::LockTimeout);
+                break Err(too_long);
             }
             self.shared.state().start_probe(self.partition(), self.attempt, round);
             let review_at = self.with_primary(|primary, _| primary.blocks_until(self.attempt))?;
@@ -194,9 +209,8 @@ impl Txn {
             })?;
             round = round.saturating_add(1);
         };
-        self.with_primary(|primary, replication| {
-            let branch = primary.branch(self.attempt);
-            (branch.wait, branch.locked_at) = (None, replication.logical_time());
+        self.with_primary(|primary, _| {
+            primary.branch(self.attempt).wait = None;
             primary.unlock_after(self.attempt, usize::MAX);
         })?;
         result

@@ -8,19 +8,18 @@
 //! writes next gives no answer before they are durable: its own record is behind in the same log, or
 //! its ReadIndex waits for the last record that it saw.
 
+use std::cell::RefCell;
+use std::rc::Weak;
 use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{
-    Barrier, EpochNumber, LogicalTime, Lsn, NodeId, PartitionId, Replication,
-};
+use shardline_replication::{Barrier, EpochNumber, Lsn, NodeId, PartitionId, Replication};
 use shardline_store::{Batch, Rows};
 
 use super::activity::Contention;
 use super::branch::{Branch, BranchState};
 use super::key_times::KeyTimes;
-use super::lone_read::PendingRead;
 use super::switchover::WaitingMove;
 use super::writes::Writes;
 use crate::catalog::Pointer;
@@ -31,6 +30,7 @@ use crate::last_agent::hot_keys::HotKeys;
 use crate::last_agent::loans::Borrowed;
 use crate::locks::{Grant, LockMode, LockTable, Owner, Target};
 use crate::message::{Message, encode};
+use crate::snapshot::pin::Pin;
 use crate::{Abort, Claim, Engine};
 
 const MOST_WAITING: usize = 50_000;
@@ -51,7 +51,8 @@ pub(crate) struct Primary {
     pub hot_keys: HotKeys,
     pub borrowed: Borrowed,
     pub key_times: KeyTimes,
-    pub lone_reads: Vec<PendingRead>,
+    /// Those that may yet have to take in a commit.
+    pub pins: Vec<Weak<RefCell<Pin>>>,
     pub waiting_move: Option<WaitingMove>,
     waiting: Vec<(Barrier, Then)>,
 }
@@ -60,6 +61,7 @@ pub(crate) struct Primary {
 pub(crate) enum Then {
     Wake(Waker),
     Send(NodeId, Box<Message<'static>>),
+    Confirm(Weak<RefCell<Pin>>),
     /// A decision is durable, so the participants may hear of it.
     Announce(AttemptId),
     /// A participant's commit is durable, so its coordinator may forget the decision.
@@ -110,8 +112,8 @@ impl Primary {
             contention: Contention::default(),
             hot_keys: HotKeys::default(),
             borrowed: Borrowed::default(),
-            key_times: KeyTimes::new(replication.logical_time()),
-            lone_reads: Vec::new(),
+            key_times: KeyTimes::default(),
+            pins: Vec::new(),
             waiting_move: None,
             waiting: Vec::new(),
         }
@@ -123,13 +125,6 @@ impl Primary {
 
     pub fn branch(&mut self, attempt: AttemptId) -> &mut Branch {
         self.branches.get_mut(&attempt).expect("the branch was just seen")
-    }
-
-    /// Since when a branch might as well have had all its locks: it took the last, or the last of
-    /// them was free for the taking.
-    pub fn unopposed_since(&self, attempt: AttemptId) -> LogicalTime {
-        let freed_at = self.key_times.freed_at(self.locks.targets_of(attempt));
-        freed_at.min(self.branches[&attempt].locked_at)
     }
 
     /// Notes that a branch reads a key, or a range that starts there. Its lock keeps the space's
@@ -212,7 +207,6 @@ impl Primary {
         attempt: AttemptId,
         mut batch: Batch,
     ) -> Barrier {
-        self.show_commit(attempt, engine);
         let branch = self.remove(replication, attempt, &mut batch).expect("a branch to commit");
         assert!(!branch.is_speculative(), "a prediction is never committed");
         branch.writes.commit_into(&mut batch, self.rows(replication), engine);
@@ -243,19 +237,18 @@ impl Primary {
         attempt: AttemptId,
         batch: &mut Batch,
     ) -> Option<Branch> {
-        self.unlock(replication, attempt);
-        self.show_end(attempt);
+        self.unlock(attempt);
         let mut branch = self.branches.remove(&attempt)?;
         branch.wake();
         if branch.is_prepared() {
+            self.settle_pins(attempt);
             batch.delete(PREPARED, &attempt.key());
             self.end_loans(replication, &branch.lent, batch);
         }
         Some(branch)
     }
 
-    pub fn unlock(&mut self, replication: &Replication, attempt: AttemptId) {
-        self.key_times.free_all(self.locks.targets_of(attempt), replication.logical_time());
+    pub fn unlock(&mut self, attempt: AttemptId) {
         let granted = self.locks.release(attempt);
         self.wake_all(granted);
     }
@@ -272,6 +265,7 @@ impl Primary {
 
     /// Wakes everything that waits here, to find that the term is over.
     pub fn close(mut self) {
+        self.break_pins();
         self.branches.values_mut().for_each(Branch::wake);
         for (_, then) in self.waiting {
             if let Then::Wake(waker) = then {

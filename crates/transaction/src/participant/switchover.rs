@@ -33,8 +33,10 @@ impl State {
                 self.replication.postpone_switchover(partition);
                 return false;
             }
-            let Some(primary) = self.primaries.get(&partition) else { return false };
-            let quiet = primary.branches.values().all(|b| b.is_prepared() && b.task.is_none());
+            let Some(primary) = self.primaries.get_mut(&partition) else { return false };
+            primary.forget_settled_pins();
+            let quiet = primary.branches.values().all(|b| b.is_prepared() && b.task.is_none())
+                && primary.pins.is_empty();
             if quiet {
                 self.replication.end_quiescing(partition);
             }
@@ -52,14 +54,12 @@ impl State {
         primary.waiting_move = Some(WaitingMove { age, tried_at: now });
 
         // A snapshot outlives the move, but not its node, which is about to be stopped if it is drained.
-        let is_leaving = self.replication.is_leaving();
-        let snapshots = self.snapshots.iter().filter(|((of, _), _)| is_leaving && *of == partition);
-        let branches =
-            primary.branches.iter().chain(snapshots.map(|((_, id), snapshot)| (id, snapshot)));
-        let older = branches.filter(|(_, branch)| {
+        let mut pins = self.cuts.member.pinned_since(partition, age);
+        let mut is_held_up =
+            self.replication.is_leaving() && pins.any(|since| now - since < ENDLESS);
+        let older = primary.branches.iter().filter(|(_, branch)| {
             !branch.is_prepared() && branch.age < age && now - branch.began_at < ENDLESS
         });
-        let mut is_held_up = false;
         for (&attempt, branch) in older {
             let notice = Message::About(attempt, partition, ToCoordinator::HoldsUpMove);
             self.replication.send(branch.sender.unwrap_or(me).node, &notice);

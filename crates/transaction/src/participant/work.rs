@@ -1,7 +1,7 @@
 //! A partition's side of an attempt that is run from elsewhere: it does the work that it is sent,
 //! in order, and then confirms, releases or prepares as it is told.
 
-use shardline_replication::{LogicalTime, Lsn, NodeId, PartitionId, Peer};
+use shardline_replication::{Lsn, NodeId, PartitionId, Peer};
 use shardline_store::Batch;
 
 use super::branch::{Branch, BranchState};
@@ -16,7 +16,7 @@ use crate::{Abort, Halt, Txn};
 
 fn lost(attempt: AttemptId, partition: PartitionId, step: u32) -> Message<'static> {
     let (result, report) = (Err(Halt::Abort(Abort::Lost(partition))), Report::Nothing);
-    let done = Done { step, result, wrote: false, unopposed_since: LogicalTime::NEVER, report };
+    let done = Done { step, result, wrote: false, is_prepared: false, report };
     Message::About(attempt, partition, ToCoordinator::Done(done))
 }
 
@@ -34,21 +34,30 @@ impl State {
         if work.step == 0 {
             self.compare_ages(from.node, work.age);
         }
-        if work.step == 0 && !self.replication.accepts_work(partition) {
+        if work.step == 0 && work.cut.is_none() && !self.replication.accepts_work(partition) {
             self.send(from.node, &Message::About(attempt, partition, ToCoordinator::Bounced(work)));
             return None;
         }
         let first_vote = matches!(work.finish, Finish::Prepare { .. }) && !work.policy.is_retry;
-        let branch = self.primaries.get_mut(&partition).and_then(|primary| match work.step {
-            0 if primary.branches.contains_key(&attempt) => None,
-            // Its vote would be long in coming. It had better wait for that without its locks.
-            0 if first_vote && self.replication.has_overdue_replica(partition) => None,
-            0 => {
-                Some(primary.branches.entry(attempt).or_insert_with(|| Branch::new(work.age, now)))
-            }
-            _ => primary.branches.get_mut(&attempt),
-        });
-        let branch = branch.or_else(|| self.snapshots.get_mut(&(partition, attempt)));
+        let new = || Branch::new(work.age, now);
+        let branch = match work.cut {
+            // Between its steps it has nothing to remember.
+            Some(cut) => self.cuts.member.pin(cut, partition).map(|pin| {
+                let (state, steps) = (BranchState::Snapshot(pin.clone()), work.step);
+                self.snapshots.entry((partition, attempt)).or_insert_with(|| Branch {
+                    state,
+                    steps,
+                    ..new()
+                })
+            }),
+            None => self.primaries.get_mut(&partition).and_then(|primary| match work.step {
+                0 if primary.branches.contains_key(&attempt) => None,
+                // Its vote would be long in coming. It had better wait for that without its locks.
+                0 if first_vote && self.replication.has_overdue_replica(partition) => None,
+                0 => Some(primary.branches.entry(attempt).or_insert_with(new)),
+                _ => primary.branches.get_mut(&attempt),
+            }),
+        };
         let Some(branch) = branch.filter(|b| b.steps == work.step && !b.is_sealed()) else {
             self.replication.count("locks_lost");
             self.send(from.node, &lost(attempt, partition, work.step));
@@ -123,7 +132,9 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
             });
             return;
         }
-        state.detach_snapshot(partition, attempt);
+        if state.snapshots.get(&(partition, attempt)).is_some_and(|it| it.queue.is_empty()) {
+            state.snapshots.remove(&(partition, attempt));
+        }
     }
 }
 
@@ -135,13 +146,18 @@ impl Txn {
         let state =
             self.with_branch(|b| (!b.writes.is_empty(), b.is_prepared(), b.is_speculative()));
         let (wrote, is_prepared, is_speculative) = state.unwrap_or_default();
-        let unopposed_since = self.with_primary(|primary, _| primary.unopposed_since(self.attempt));
+        let holds_nothing =
+            || self.with_primary(|it, _| it.locks.targets_of(self.attempt).is_empty());
         let finish = match finish {
             _ if matches!(result, Err(Halt::Abort(_))) => Finish::Nothing,
             Finish::Prepare { .. } if is_speculative => Finish::Nothing,
             // The locks in a prepare record stay until the coordinator says otherwise.
             Finish::Release if is_prepared => Finish::Confirm,
-            Finish::Prepare { early: false, .. } if !wrote && !is_prepared => Finish::Release,
+            Finish::Prepare { early: false, .. }
+                if !wrote && !is_prepared && holds_nothing() == Ok(true) =>
+            {
+                Finish::Release
+            }
             finish => finish,
         };
         if let Err(abort) = self.finish(finish).await {
@@ -162,7 +178,8 @@ impl Txn {
             step,
             result: result.map(Bytes),
             wrote,
-            unopposed_since: unopposed_since.unwrap_or(LogicalTime::NEVER),
+            is_prepared: is_prepared
+                || matches!(finish, Finish::Prepare { .. } | Finish::Lend { .. }),
             report: report.unwrap_or_default(),
         };
         (done, is_over)
@@ -199,6 +216,11 @@ impl Txn {
     /// Does one op in this partition.
     pub(crate) async fn apply(&self, op: Op) -> Result<Vec<u8>, Halt> {
         match op {
+            Op::Lock(..) | Op::LockSchema { .. } | Op::CloseCounter(_) | Op::SetCatalog(_)
+                if self.with_branch(|branch| branch.pin().is_some())? =>
+            {
+                return Err(Abort::Mispredicted.into());
+            }
             Op::Job(job) => return self.run_piece(job.0).await,
             Op::Assumed(job) => match self.run_piece(job.0).await {
                 Ok(_) => {}
@@ -214,13 +236,12 @@ impl Txn {
                 Box::pin(self.lock_all(targets, mode, timeout)).await?;
                 return Ok(self.with_primary(|primary, _| encode(&primary.catalog.version))?);
             }
-            Op::LockForSnapshot(spaces) => Box::pin(self.lock_for_snapshot(spaces)).await?,
             Op::Unlock => self.with_primary(|primary, _| {
                 if let Some(mark) = primary.branch(self.attempt).lock_mark.take() {
                     primary.unlock_after(self.attempt, mark);
                 }
             })?,
-            Op::Snapshot(spaces) => self.take_snapshot(spaces)?,
+            Op::CatalogAtCut => return Ok(encode(&Box::pin(self.catalog_at_cut()).await?)),
             Op::LockSchema { priority, timeout, has_planned } => {
                 Box::pin(self.lock_schema(priority, timeout)).await?;
                 if has_planned {
@@ -247,7 +268,7 @@ impl Txn {
             Finish::Confirm | Finish::Release => self.with_primary(|primary, replication| {
                 let seen = primary.branch(attempt).seen;
                 if finish == Finish::Release {
-                    primary.unlock(replication, attempt);
+                    primary.unlock(attempt);
                 }
                 replication.read_index(primary.partition, seen)
             })?,

@@ -7,6 +7,7 @@ use shardline_store::{Batch, Rows, Space, Tree};
 use smallvec::SmallVec;
 
 use crate::ids::{Key, Row, as_bytes};
+use crate::snapshot::pin::Effect;
 use crate::{Claim, CommandId, Engine, FIRST_ENGINE_SPACE, Overwritten};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -268,6 +269,13 @@ impl Writes {
         }
         self.slices += 1;
         Some(slice)
+    }
+
+    pub fn effects(&self) -> impl Iterator<Item = Effect> {
+        let mut dropped = Batch::new();
+        self.dropped.iter().for_each(|&space| dropped.clear_space(space));
+        let changes = self.latest().map(|it| Effect::Change(it.key.clone(), it.change.clone()));
+        changes.chain([Effect::Batch(dropped.into_bytes())])
     }
 
     /// Adds the writes to a commit record.

@@ -52,10 +52,7 @@ impl Txn {
     /// Like `call`, for a job that writes and is probably the last to be sent anywhere. The prepares
     /// go with it, which saves a round trip; if more work follows after all, they are made again.
     pub fn call_last(&self, partition: PartitionId, job: Vec<u8>) -> Call {
-        // A snapshot's branches hold no locks, and so have nothing to prepare.
-        let may_prepare = self.with_attempt(|attempt, _| attempt.may_defer && !attempt.is_snapshot);
-        let Some(coordinator) =
-            self.here().filter(|&here| here != partition && may_prepare == Ok(true))
+        let Some(coordinator) = self.here().filter(|&here| here != partition && self.may_defer())
         else {
             return self.call(partition, job);
         };
@@ -86,7 +83,7 @@ impl Txn {
     fn send_op(&self, partition: PartitionId, op: Op, finish: Option<Finish>) -> Call {
         let step = self.with_attempt(|attempt, replication| {
             // An interactive transaction shows its client each result, so each is confirmed as it is read.
-            let confirms = attempt.coordinator.is_none() && !attempt.is_snapshot;
+            let confirms = attempt.coordinator.is_none() && !attempt.is_snapshot();
             let finish = finish.unwrap_or(if confirms { Finish::Confirm } else { Finish::Nothing });
             attempt.queue(partition, op);
             let step = attempt.send(replication, partition, finish);

@@ -1,4 +1,4 @@
-//! Taking locks in every partition, as a snapshot or a change of the catalog does.
+//! Taking locks in every partition, as a change of the catalog does.
 //!
 //! The whole cluster queues behind the locks that it has, while it waits for the rest. So if those
 //! do not come soon, it gives back what it has, waits for the stragglers with nothing held, and tries
@@ -7,43 +7,12 @@
 use std::time::Duration;
 
 use shardline_replication::PartitionId;
-use shardline_store::Space;
 
 use crate::message::{Finish, HotRows, Op};
 use crate::timeouts::{FAILOVER, POLL, commit_time, fan_out};
 use crate::{Abort, Halt, Txn};
 
 impl Txn {
-    /// For a long read in a transaction that writes nothing: pins these spaces in every partition at
-    /// one instant. From then on no locks are taken, and to write or read another space aborts.
-    pub async fn freeze(&self, spaces: &[Space]) -> Result<(), Abort> {
-        let must_keep_locks = self.with_attempt(|attempt, _| {
-            // A prepare record lists its branch's locks, so they may not be let go before it is.
-            let wrote = attempt.participants.values().any(|p| p.wrote || p.prepared_early);
-            attempt.is_snapshot || wrote || attempt.catalog.is_changed() || attempt.deferred > 0
-        })?;
-        if must_keep_locks
-            || self.rerun.is_some()
-            || self.here().is_some()
-                && (self.is_speculative()? || !self.with_writes(|it| it.is_empty())?)
-        {
-            return Ok(());
-        }
-        self.lock_everywhere(Op::LockForSnapshot(spaces.to_vec())).await?;
-        // Each partition confirms only now that all the locks are held, which fixes the instant.
-        let snapshot = Op::Snapshot(spaces.to_vec());
-        self.send_everywhere(&snapshot, Finish::Confirm)?;
-        if self.here().is_some() {
-            self.do_here(snapshot).await?;
-            self.finish(Finish::Confirm).await?;
-        }
-        self.all_answered().await?;
-        self.with_attempt(|attempt, replication| {
-            replication.count("snapshot");
-            attempt.become_snapshot();
-        })
-    }
-
     /// Does an op that `Op::Unlock` undoes.
     pub(crate) async fn lock_everywhere(&self, op: Op) -> Result<(), Abort> {
         self.all_answered().await?;

@@ -8,9 +8,9 @@ use shardline_store::{Space, Tree};
 use crate::ids::{Key, Row};
 use crate::locks::Target;
 use crate::message::HotRows;
-use crate::participant::lone_read::LoneRead;
 use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, hold_alone};
+use crate::snapshot::pin::SharedPin;
 use crate::{Abort, Claim, Mode, Txn};
 
 /// A branch that has locked this many ranges locks whole spaces instead.
@@ -51,22 +51,22 @@ impl Txn {
         Ok(())
     }
 
+    /// What to read instead, if the attempt has a snapshot. That cannot be written.
+    fn pin(&self, mode: Mode) -> Result<Option<SharedPin>, Abort> {
+        match self.with_branch(|branch| branch.pin())? {
+            Some(_) if !mode.is_read() => Err(Abort::Mispredicted),
+            pin => Ok(pin),
+        }
+    }
+
     /// Locks a key, present or not, and reads it with this transaction's own writes.
     /// Under `Escrow` or `KeyShare` its counters may be changing: rely on one only by a claim.
     pub async fn get(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
         self.run_deferred_here().await?;
-        let (snapshot, lone_read) =
-            self.with_branch(|b| (b.snapshot_of(space, mode), b.lone_read))?;
-        if let Some(tree) = snapshot? {
-            return Ok(tree.get(key).map(Row::from_slice));
-        }
         let key = Key::new(space, key);
-        if mode == Mode::Shared
-            && lone_read == LoneRead::Expected
-            && self.rerun.is_none()
-            && let Some(row) = Box::pin(self.read_without_lock(&key)).await?
-        {
-            return Ok(Some(row));
+        if let Some(pin) = self.pin(mode)? {
+            let tree = Box::pin(self.read_pin(&pin, Target::Key(key.clone()))).await?;
+            return Ok(tree.get(key.bytes()).map(Row::from_slice));
         }
         self.protect(Target::Key(key.clone()), mode).await?;
         self.with_rows(|writes, rows, engine| writes.read(rows, &key, engine))
@@ -86,8 +86,8 @@ impl Txn {
         if from >= to {
             return Ok(Tree::default());
         }
-        if let Some(tree) = self.with_branch(|branch| branch.snapshot_of(space, mode))?? {
-            return Ok(tree);
+        if let Some(pin) = self.pin(mode)? {
+            return Box::pin(self.read_pin(&pin, Target::range(from, to))).await;
         }
         let target =
             match self.with_primary(|primary, _| primary.locks.range_count(self.attempt))? {
@@ -157,8 +157,6 @@ impl Txn {
         let admitted = self.in_state(state, |primary, replication| {
             let row = primary.rows(replication).get(space, key.bytes())?;
             let branch = primary.branches.get_mut(&self.attempt)?;
-            // It may rest on what has been added since the lock was taken.
-            branch.locked_at = replication.logical_time();
             let deltas = branch.writes.deltas(&key)?;
             let holds = match branch.is_speculative() {
                 true => hold_alone(row, &deltas, claims, &*engine),

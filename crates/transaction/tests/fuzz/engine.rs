@@ -38,7 +38,7 @@ async fn lead(txn: &Txn, job: &[u8]) -> Result<(), Halt> {
         let piece = vec![PIECE, verb, key];
         match how % 64 {
             // Writing after this breaks the engine's side of the contract, as a damaged job might.
-            0..3 => txn.freeze(&[SPACE]).await?,
+            0..3 => txn.require_snapshot()?,
             3 => {
                 let mut changes = Batch::new();
                 changes.put(SPACE, &[key], &[verb]);

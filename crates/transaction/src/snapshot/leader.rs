@@ -1,0 +1,229 @@
+//! Makes cuts, one at a time, each for all the readers that are waiting. Any node can. They agree on
+//! one only so that the cluster is paused for a small share of the time.
+
+use std::collections::BTreeMap;
+use std::task::Waker;
+use std::time::Duration;
+
+use shardline_replication::{NodeId, PartitionId, Peer};
+
+use super::{CutId, CutMessage, Scope, Stamp};
+use crate::state::{Shared, State};
+use crate::timeouts::{POLL, TICK, TIDY, pause_limit};
+
+/// A node or a partition that is missing from a cut may spoil it later, when its reader can no longer
+/// start again unseen. So it is given this many more chances.
+const TRIES_FOR_ALL: u32 = 2;
+/// After so many its reader may be gone. If not, it asks again.
+const MOST_TRIES: u32 = 6;
+
+#[derive(Default)]
+pub(crate) struct Leader {
+    is_running: bool,
+    /// Those not yet served, in order of arrival.
+    requests: Vec<Request>,
+    round: Option<Round>,
+}
+
+struct Request {
+    reader: Peer,
+    number: u64,
+    scope: Scope,
+    tries: u32,
+}
+
+struct Round {
+    cut: CutId,
+    awaited: Vec<NodeId>,
+    /// How many partitions are led by nodes that have yet to pause.
+    unaccounted: u32,
+    members: BTreeMap<Peer, (Stamp, bool)>,
+    /// None until the members are resumed.
+    pins: Option<Vec<(Peer, Vec<PartitionId>)>>,
+    is_spoilt: bool,
+    waker: Option<Waker>,
+}
+
+impl Round {
+    fn has_replied(&mut self, node: NodeId) -> bool {
+        let rank = self.awaited.iter().position(|&it| it == node);
+        rank.inspect(|&rank| _ = self.awaited.swap_remove(rank));
+        if self.awaited.is_empty() {
+            self.waker.take().into_iter().for_each(Waker::wake);
+        }
+        rank.is_some()
+    }
+}
+
+impl Leader {
+    pub fn on_wanted(&mut self, reader: Peer, number: u64, scope: Scope) -> bool {
+        if !self.requests.iter().any(|it| (it.reader, it.number) == (reader, number)) {
+            self.requests.push(Request { reader, number, scope, tries: 0 });
+        }
+        !std::mem::replace(&mut self.is_running, true)
+    }
+
+    pub fn on_paused(&mut self, from: Peer, cut: CutId, stamp: Stamp, leads: u32, has_pins: bool) {
+        if let Some(round) = self.round.as_mut().filter(|it| it.cut == cut && it.pins.is_none()) {
+            if leads > 0 && round.members.insert(from, (stamp, has_pins)).is_none() {
+                round.unaccounted = round.unaccounted.saturating_sub(leads);
+            }
+            if round.unaccounted == 0 {
+                round.awaited.clear();
+            }
+            round.has_replied(from.node);
+        }
+    }
+
+    pub fn on_resumed(&mut self, from: Peer, cut: CutId, pinned: Option<Vec<PartitionId>>) {
+        if let Some(round) = self.round.as_mut().filter(|it| it.cut == cut)
+            && round.pins.is_some()
+            && round.members.contains_key(&from)
+            && round.has_replied(from.node)
+        {
+            round.is_spoilt |= pinned.is_none();
+            let pinned = pinned.filter(|it| !it.is_empty());
+            round.pins.get_or_insert_default().extend(pinned.map(|it| (from, it)));
+        }
+    }
+
+    fn round(&mut self) -> &mut Round {
+        self.round.as_mut().expect("a cut is being made")
+    }
+}
+
+impl State {
+    fn pause_all(&mut self, scope: &Scope, limit: Duration) -> Vec<NodeId> {
+        let cut = CutId(self.replication.me().incarnation, self.next_number());
+        let nodes = Vec::from_iter(self.replication.present_nodes());
+        for &node in &nodes {
+            // They allow for this node's wait, and for the way there and back.
+            self.send_cut(node, CutMessage::Pause { cut, scope: scope.clone(), limit: 2 * limit });
+        }
+        let (awaited, members) = (nodes.clone(), BTreeMap::new());
+        let unaccounted = self.replication.partition_count();
+        let round =
+            Round { cut, awaited, unaccounted, members, pins: None, is_spoilt: false, waker: None };
+        self.cuts.leader.round = Some(round);
+        nodes
+    }
+
+    fn resume_all(&mut self, nodes: &[NodeId], served: &[(Peer, u64)]) {
+        let round = self.cuts.leader.round();
+        let (cut, members) = (round.cut, round.members.clone());
+        (round.awaited, round.pins) =
+            (members.keys().map(|it| it.node).collect(), Some(Vec::new()));
+        let mut all = Vec::from_iter(members.values().map(|&(stamp, _)| stamp));
+        all.sort_unstable();
+        let mut readers = Vec::from_iter(served.iter().map(|&(reader, _)| reader));
+        readers.dedup();
+        for &node in nodes {
+            let (members, readers) = match members.iter().find(|(peer, _)| peer.node == node) {
+                Some((_, (_, true))) => (all.clone(), readers.clone()),
+                Some((_, (own, false))) => (vec![*own], Vec::new()),
+                None => Default::default(),
+            };
+            self.send_cut(node, CutMessage::Resume { cut, members, readers });
+        }
+    }
+
+    fn lacks_a_partition(&self, scope: &Scope, pins: &[(Peer, Vec<PartitionId>)]) -> bool {
+        let all = (0..self.replication.partition_count()).map(PartitionId);
+        let up =
+            all.filter(|&it| scope.contains(it) && !self.replication.is_primary_unreachable(it));
+        pins.iter().map(|(_, pinned)| pinned.len()).sum::<usize>() < up.count()
+    }
+}
+
+impl Shared {
+    /// The leader's task, which ends when nobody is waiting.
+    pub async fn lead_cuts(self) {
+        loop {
+            let (scope, tries) = {
+                let leader = &mut self.state().cuts.leader;
+                let Some(oldest) = leader.requests.first() else {
+                    return leader.is_running = false;
+                };
+                let scopes = leader.requests.iter().map(|it| &it.scope);
+                (scopes.fold(oldest.scope.clone(), |all, one| all.union(one)), oldest.tries)
+            };
+            let began = self.state().now();
+            let paused_for = self.make_cut(&scope, tries).await;
+            // A narrow pause holds only the writers of a few partitions.
+            let rest = paused_for * if scope == Scope::All { 3 } else { 1 };
+            let next = began + paused_for + rest.min(TIDY);
+            let now = self.state().now();
+            self.sleep(next - now).await;
+        }
+    }
+
+    /// Returns how long the pause was.
+    async fn make_cut(&self, scope: &Scope, tries: u32) -> Duration {
+        let (began, limit) = {
+            let state = self.state();
+            (state.now(), pause_limit(&state.replication, tries))
+        };
+        let nodes = self.state().pause_all(scope, limit);
+        let is_whole = self.replies(limit).await || tries >= TRIES_FOR_ALL;
+
+        // This instant is the cut, so it serves only those who have asked by now.
+        let (paused_for, served) = {
+            let state = &mut *self.state();
+            let requests = state.cuts.leader.requests.iter_mut();
+            let covered = requests.filter(|it| scope.union(&it.scope) == *scope);
+            let mut served = Vec::from_iter(covered.map(|request| {
+                request.tries += 1;
+                (request.reader, request.number)
+            }));
+            served.sort_unstable();
+            served.retain(|_| is_whole);
+            state.resume_all(&nodes, &served);
+            (state.now() - began, served)
+        };
+        if is_whole {
+            self.replies(2 * limit + POLL).await;
+        }
+
+        let state = &mut *self.state();
+        let Round { cut, awaited, pins, is_spoilt, .. } =
+            state.cuts.leader.round.take().expect("a cut is being made");
+        let pins = pins.unwrap_or_default();
+        let is_usable = is_whole
+            && awaited.is_empty()
+            && !is_spoilt
+            && (tries >= TRIES_FOR_ALL || !state.lacks_a_partition(scope, &pins));
+        state.replication.count(if is_usable { "cut" } else { "cut_spoilt" });
+        state.cuts.leader.requests.retain(|it| {
+            it.tries < MOST_TRIES
+                && !(is_usable && served.binary_search(&(it.reader, it.number)).is_ok())
+        });
+        for of_one_node in served.chunk_by(|one, other| one.0 == other.0) {
+            // With no numbers, it only lets go of the pins.
+            let numbers = of_one_node.iter().filter(|_| is_usable).map(|it| it.1).collect();
+            let Peer { node, incarnation: to } = of_one_node[0].0;
+            state.send_cut(node, CutMessage::Ready { cut, to, numbers, pins: pins.clone() });
+        }
+        paused_for
+    }
+
+    /// Returns whether all the awaited nodes have replied in time, but for any that are known to be down.
+    async fn replies(&self, limit: Duration) -> bool {
+        let deadline = self.state().now() + limit;
+        loop {
+            let left = deadline - self.state().now();
+            let replied = self.within(left.min(TICK), |state, waker| {
+                let (round, replication) = (state.cuts.leader.round(), &state.replication);
+                round.waker = Some(waker.clone());
+                round.awaited.iter().all(|&it| replication.is_unreachable(it)).then_some(())
+            });
+            if replied.await.is_some() {
+                return true;
+            } else if left <= TICK {
+                let state = &mut *self.state();
+                let awaited = &state.cuts.leader.round().awaited;
+                awaited.iter().for_each(|&node| state.replication.probe(node));
+                return false;
+            }
+        }
+    }
+}

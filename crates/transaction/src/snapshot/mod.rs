@@ -1,0 +1,179 @@
+//! Snapshot reads: strictly serializable, with no locks and no clocks.
+//!
+//! A writer commits at an instant when it holds all its locks, so the order of those instants is a
+//! serial one. A snapshot is the state at one more instant, the *cut*. Without clocks, the only way
+//! to tell which writers came before it is to keep any from being in doubt:
+//!
+//! 1. A leader gathers the readers that are waiting, and *pauses* every node ([`leader`]). A paused
+//!    node makes no commit decision that involves the partitions to be read ([`pause`]). It *pins*
+//!    the rows of those that it leads, and replies with a counter that it has just advanced.
+//! 2. When all have replied, they are all paused, and that is the cut. The leader resumes them.
+//! 3. Each decision carries a *stamp*, its node's counter. A pin takes in the commits that arrive
+//!    later but were stamped before their node paused ([`pin`]).
+//! 4. A read waits for the prepared writers of its rows, until they end or their coordinators say
+//!    that they are undecided. So it never waits for an idle transaction ([`reader`]).
+//!
+//! Commits are held for one round trip to the slowest node. A node that is kept waiting resumes by
+//! itself, which spoils the cut. One that does not reply is no *member* of it, and a pin that meets
+//! its stamp cannot be used. Neither is ever a wrong answer, and nor are two leaders at once.
+
+pub mod leader;
+pub mod pause;
+pub mod pin;
+pub mod reader;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::{Incarnation, NodeId, PartitionId, Peer};
+
+use crate::ids::AttemptId;
+use crate::message::Message;
+use crate::state::State;
+
+/// A node's part in snapshots, in each of its three roles.
+#[derive(Default)]
+pub(crate) struct Cuts {
+    pub leader: leader::Leader,
+    pub member: pause::Member,
+    pub reader: reader::Reader,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Deserialize, Serialize)]
+pub(crate) struct CutId(Incarnation, u64);
+
+/// Who decided a commit, and how many times it had paused by then.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub(crate) struct Stamp {
+    node: Incarnation,
+    count: u64,
+}
+
+/// The partitions that a cut's readers may read.
+#[derive(Clone, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub(crate) enum Scope {
+    Only(Vec<PartitionId>),
+    All,
+}
+
+impl Scope {
+    const MOST_LISTED: usize = 32;
+
+    pub fn of(partitions: impl IntoIterator<Item = PartitionId>) -> Scope {
+        let mut listed = Vec::from_iter(partitions);
+        listed.sort_unstable();
+        listed.dedup();
+        if listed.len() <= Scope::MOST_LISTED { Scope::Only(listed) } else { Scope::All }
+    }
+
+    pub fn contains(&self, partition: PartitionId) -> bool {
+        match self {
+            Scope::Only(listed) => listed.contains(&partition),
+            Scope::All => true,
+        }
+    }
+
+    fn union(&self, other: &Scope) -> Scope {
+        match (self, other) {
+            (Scope::Only(one), Scope::Only(other)) => Scope::of(one.iter().chain(other).copied()),
+            (Scope::All, _) | (_, Scope::All) => Scope::All,
+        }
+    }
+}
+
+/// In the order in which they are sent.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) enum CutMessage {
+    /// From a reader to the leader, again and again until it is served.
+    Wanted {
+        number: u64,
+        scope: Scope,
+    },
+    Pause {
+        cut: CutId,
+        scope: Scope,
+        limit: Duration,
+    },
+    /// With the last stamp that is before the cut, and the number of partitions that it leads.
+    Paused {
+        cut: CutId,
+        stamp: Stamp,
+        leads: u32,
+        has_pins: bool,
+    },
+    /// A node that has pins gets every member's stamp, and any other only its own.
+    Resume {
+        cut: CutId,
+        members: Vec<Stamp>,
+        readers: Vec<Peer>,
+    },
+    /// None if it had resumed by itself.
+    Resumed {
+        cut: CutId,
+        pinned: Option<Vec<PartitionId>>,
+    },
+    Ready {
+        cut: CutId,
+        to: Incarnation,
+        numbers: Vec<u64>,
+        pins: Vec<(Peer, Vec<PartitionId>)>,
+    },
+    /// The answer to a [`Question`].
+    Undecided {
+        cut: CutId,
+        partition: PartitionId,
+        attempt: AttemptId,
+    },
+    /// From a node that has kept its pins for long. It may be waiting to leave the cluster.
+    IsReading {
+        cut: CutId,
+        is_leaving: bool,
+    },
+    Release(CutId),
+}
+
+/// Asks whether a prepared writer is still undecided. It is passed on towards whoever decides.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub(crate) struct Question {
+    cut: CutId,
+    attempt: AttemptId,
+    asker: (NodeId, PartitionId),
+    hops: u8,
+}
+
+impl State {
+    fn send_cut(&mut self, to: NodeId, message: CutMessage) {
+        self.send(to, &Message::Cut(message));
+    }
+
+    /// Returns whether a leader's task must be started.
+    pub fn on_cut_message(&mut self, from: Peer, message: CutMessage) -> bool {
+        match message {
+            CutMessage::Wanted { number, scope } => {
+                return self.cuts.leader.on_wanted(from, number, scope);
+            }
+            CutMessage::Pause { cut, scope, limit } => self.on_pause(from.node, cut, scope, limit),
+            CutMessage::Paused { cut, stamp, leads, has_pins } => {
+                self.cuts.leader.on_paused(from, cut, stamp, leads, has_pins);
+            }
+            CutMessage::Resume { cut, members, readers } => {
+                self.on_resume(from.node, cut, members, readers);
+            }
+            CutMessage::Resumed { cut, pinned } => self.cuts.leader.on_resumed(from, cut, pinned),
+            CutMessage::Ready { cut, to, numbers, pins } => {
+                if to == self.replication.me().incarnation {
+                    self.cuts.reader.on_ready(cut, &numbers, pins);
+                }
+            }
+            CutMessage::Undecided { cut, partition, attempt } => {
+                self.cuts
+                    .member
+                    .pin(cut, partition)
+                    .inspect(|pin| pin.borrow_mut().settle(attempt));
+            }
+            CutMessage::IsReading { cut, is_leaving } => self.on_is_reading(from, cut, is_leaving),
+            CutMessage::Release(cut) => self.cuts.member.release(cut, from),
+        }
+        false
+    }
+}

@@ -1,0 +1,181 @@
+//! A node as a member of cuts: it holds back its commit decisions, and keeps its pins for the readers.
+
+use std::rc::Rc;
+use std::task::Waker;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shardline_replication::{NodeId, PartitionId, Peer, Time};
+
+use super::pin::{Pin, SharedPin};
+use super::{CutId, CutMessage, Scope, Stamp};
+use crate::ids::Age;
+use crate::message::Message;
+use crate::participant::primary::Then;
+use crate::state::{Shared, State};
+use crate::timeouts::{FAILOVER, GIVE_UP};
+
+#[derive(Default)]
+pub(crate) struct Member {
+    /// How many times it has paused.
+    count: u64,
+    pauses: Vec<Pause>,
+    writers: Vec<Waker>,
+    held: FxHashMap<CutId, Held>,
+}
+
+struct Pause {
+    cut: CutId,
+    scope: Scope,
+    /// The last before it.
+    stamp: Stamp,
+    until: Time,
+    pins: FxHashMap<PartitionId, SharedPin>,
+}
+
+/// A pin is right for good once it is settled, whoever leads its partition later. So it is read on
+/// the node that made it, and outlives a move.
+struct Held {
+    pins: FxHashMap<PartitionId, SharedPin>,
+    readers: Vec<Peer>,
+    age: Age,
+    since: Time,
+    polled_at: Time,
+}
+
+impl Member {
+    pub fn is_paused(&self) -> bool {
+        !self.pauses.is_empty()
+    }
+
+    pub fn pin(&self, cut: CutId, partition: PartitionId) -> Option<&SharedPin> {
+        self.held.get(&cut)?.pins.get(&partition)
+    }
+
+    pub fn release(&mut self, cut: CutId, reader: Peer) {
+        let Some(held) = self.held.get_mut(&cut) else { return };
+        held.readers.retain(|&it| it != reader);
+        if held.readers.is_empty() {
+            self.held.remove(&cut);
+        }
+    }
+
+    /// Since when it has had pins of a partition that are older than this.
+    pub fn pinned_since(&self, partition: PartitionId, age: Age) -> impl Iterator<Item = Time> {
+        let older = self.held.values().filter(move |it| it.age < age);
+        older.filter(move |it| it.pins.contains_key(&partition)).map(|it| it.since)
+    }
+}
+
+impl State {
+    /// For a decision that is logged now. [`Shared::until_resumed`] must have just returned.
+    pub fn stamp(&self) -> Stamp {
+        Stamp { node: self.replication.me().incarnation, count: self.cuts.member.count }
+    }
+
+    pub(super) fn on_pause(&mut self, leader: NodeId, cut: CutId, scope: Scope, limit: Duration) {
+        let leads = self.primaries.len() as u32;
+        if leads == 0 {
+            let stamp = self.stamp();
+            return self
+                .send_cut(leader, CutMessage::Paused { cut, stamp, leads, has_pins: false });
+        } else if self.cuts.member.pauses.iter().any(|it| it.cut == cut) {
+            return;
+        }
+        let (stamp, until) = (self.stamp(), self.now() + limit.min(FAILOVER));
+        let mut pins = FxHashMap::default();
+        for (&partition, primary) in self.primaries.iter_mut().filter(|it| scope.contains(*it.0)) {
+            // One that is being handed over could not be confirmed.
+            if self.replication.accepts_work(partition) || self.quiescing.contains(&partition) {
+                let pin = Pin::of(cut, primary.rows(&self.replication).clone());
+                primary.pins.push(Rc::downgrade(&pin));
+                pins.insert(partition, pin);
+            }
+        }
+        self.send_cut(leader, CutMessage::Paused { cut, stamp, leads, has_pins: !pins.is_empty() });
+        self.cuts.member.count += 1;
+        self.cuts.member.pauses.push(Pause { cut, scope, stamp, until, pins });
+    }
+
+    pub(super) fn on_resume(
+        &mut self,
+        leader: NodeId,
+        cut: CutId,
+        members: Vec<Stamp>,
+        readers: Vec<Peer>,
+    ) {
+        let member = &mut self.cuts.member;
+        member.writers.drain(..).for_each(Waker::wake);
+        let pause = member.pauses.extract_if(.., |it| it.cut == cut).next();
+        // A duplicated message could have paused it again, but not with the same stamp.
+        let Some(Pause { mut pins, .. }) = pause.filter(|it| members.contains(&it.stamp)) else {
+            return self.send_cut(leader, CutMessage::Resumed { cut, pinned: None });
+        };
+        let members: Rc<[Stamp]> = members.into();
+        pins.retain(|partition, pin| {
+            let primary = self.primaries.get_mut(partition).filter(|_| !readers.is_empty());
+            let Some(primary) = primary.filter(|_| !pin.borrow().is_broken()) else { return false };
+            let prepared = primary.branches.iter().filter(|(_, it)| it.is_prepared());
+            let prepared = prepared.map(|(&attempt, _)| attempt).collect();
+            pin.borrow_mut().resume(members.clone(), prepared, &*self.engine);
+            // This shows that it was still the primary at the cut, and that its rows are durable.
+            primary.confirm(&mut self.replication, Then::Confirm(Rc::downgrade(pin)));
+            true
+        });
+        let pinned = Some(pins.keys().copied().collect());
+        self.send_cut(leader, CutMessage::Resumed { cut, pinned });
+        if !pins.is_empty() {
+            let (age, since) = (self.new_age(), self.now());
+            self.cuts.member.held.insert(cut, Held { pins, readers, age, since, polled_at: since });
+        }
+    }
+
+    /// Drops the pins whose readers have failed, and asks whether the old ones are still wanted.
+    pub fn poll_pins(&mut self) {
+        let (now, replication) = (self.now(), &mut self.replication);
+        let Member { pauses, held, .. } = &mut self.cuts.member;
+        pauses.retain(|pause| now < pause.until + FAILOVER);
+        held.retain(|&cut, Held { readers, since, polled_at, .. }| {
+            if now - *polled_at < FAILOVER {
+                // The watch that the last question began may be over before the next.
+                readers.retain(|&reader| !replication.is_known_failed(reader, *since));
+                return !readers.is_empty();
+            }
+            *polled_at = now;
+            let question = CutMessage::IsReading { cut, is_leaving: replication.is_leaving() };
+            let question = Message::Cut(question);
+            readers.iter().for_each(|reader| replication.send(reader.node, &question));
+            readers.retain(|&reader| !replication.is_failed(reader, *since));
+            // Old versions of rows are the first thing to give up.
+            !(readers.is_empty() || self.memory_is_short && now - *since > GIVE_UP)
+        });
+        self.primaries.values_mut().for_each(|primary| primary.forget_settled_pins());
+    }
+}
+
+impl Shared {
+    /// Waits until a decision that involves these partitions may be made.
+    pub async fn until_resumed(&self, involved: Vec<PartitionId>) {
+        let holds = |pause: &Pause| involved.iter().any(|&it| pause.scope.contains(it));
+        loop {
+            let left = {
+                let state = &mut *self.state();
+                let (now, pauses) = (state.now(), &mut state.cuts.member.pauses);
+                if pauses.extract_if(.., |it| it.until <= now && holds(it)).count() > 0 {
+                    state.replication.count("pause_timed_out");
+                }
+                let Some(pause) = pauses.iter().find(|it| holds(it)) else { return };
+                pause.until - now
+            };
+            self.state().replication.count("commit_paused");
+            let mut is_woken = false;
+            let woken = self.within(left, |state, waker| {
+                if !is_woken {
+                    state.cuts.member.writers.push(waker.clone());
+                }
+                std::mem::replace(&mut is_woken, true).then_some(())
+            });
+            woken.await;
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! One partition's rows as of a cut: those that it had when its node paused, and the commits that
+//! were on their way.
+//!
+//! A writer that is before the cut had all its votes by then. So here it has either committed by the
+//! time that the node resumes, or is prepared at that time. Any other is after the cut.
+
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
+use std::task::Waker;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use shardline_store::{Batch, Rows};
+
+use super::{CutId, Stamp};
+use crate::Engine;
+use crate::ids::{AttemptId, Key, Row};
+use crate::last_agent::loans::Loan;
+use crate::participant::primary::Primary;
+use crate::participant::writes::Change;
+
+pub(crate) type SharedPin = Rc<RefCell<Pin>>;
+
+pub(crate) struct Pin {
+    pub cut: CutId,
+    pub rows: Rows,
+    phase: Phase,
+    is_confirmed: bool,
+    /// The latest write to each lent row that has been taken in.
+    loans: FxHashMap<Key, Loan>,
+    pub readers: Vec<Waker>,
+}
+
+enum Phase {
+    /// Which commits are before the cut is not yet known.
+    Paused(Vec<(Stamp, Rc<Effect>)>),
+    /// `pending` are the prepared branches that may be.
+    Resumed {
+        members: Rc<[Stamp]>,
+        pending: FxHashSet<AttemptId>,
+    },
+    Broken,
+}
+
+/// A part of a prepared branch's commit.
+pub(crate) enum Effect {
+    /// Additions stay deltas, since later ones may have been applied first.
+    Change(Key, Change),
+    Batch(Vec<u8>),
+    /// For the same reason, a lent row comes with its version.
+    Lent(Key, Loan, Option<Row>),
+}
+
+impl Pin {
+    pub fn of(cut: CutId, rows: Rows) -> SharedPin {
+        let (phase, loans, readers) = (Phase::Paused(Vec::new()), Default::default(), Vec::new());
+        Rc::new(RefCell::new(Pin { cut, rows, phase, is_confirmed: false, loans, readers }))
+    }
+
+    pub fn resume(
+        &mut self,
+        members: Rc<[Stamp]>,
+        pending: FxHashSet<AttemptId>,
+        engine: &dyn Engine,
+    ) {
+        if let Phase::Paused(early) =
+            std::mem::replace(&mut self.phase, Phase::Resumed { members, pending })
+        {
+            early.into_iter().for_each(|(stamp, effect)| self.take_in(stamp, effect, engine));
+        }
+    }
+
+    fn take_in(&mut self, stamp: Stamp, effect: Rc<Effect>, engine: &dyn Engine) {
+        match &mut self.phase {
+            Phase::Paused(early) => early.push((stamp, effect)),
+            Phase::Resumed { members, .. } => {
+                match members.binary_search_by_key(&stamp.node, |member| member.node) {
+                    Ok(rank) if stamp <= members[rank] => self.apply(&effect, engine),
+                    Ok(_) => {}
+                    Err(_) => self.give_up(),
+                }
+            }
+            Phase::Broken => {}
+        }
+    }
+
+    fn apply(&mut self, effect: &Effect, engine: &dyn Engine) {
+        let (key, row) = match effect {
+            Effect::Batch(batch) => return self.rows.apply(batch),
+            Effect::Change(key, change) => {
+                (key, change.applied_to(self.rows.get(key.space(), key.bytes()), engine))
+            }
+            Effect::Lent(key, loan, row) => {
+                let known = self.loans.get(key).copied().or_else(|| Loan::of(&self.rows, key));
+                if known.is_some_and(|it| it.id == loan.id && it.version >= loan.version) {
+                    return;
+                }
+                self.loans.insert(key.clone(), *loan);
+                (key, row.clone())
+            }
+        };
+        let mut batch = Batch::new();
+        match row {
+            Some(row) => batch.put(key.space(), key.bytes(), &row),
+            None => batch.delete(key.space(), key.bytes()),
+        }
+        self.rows.apply(batch.as_bytes());
+    }
+
+    /// A branch has ended, or is known to be after the cut.
+    pub fn settle(&mut self, attempt: AttemptId) {
+        if let Phase::Resumed { pending, .. } = &mut self.phase
+            && pending.remove(&attempt)
+        {
+            self.wake();
+        }
+    }
+
+    pub fn confirm(&mut self) {
+        self.is_confirmed = true;
+        self.wake();
+    }
+
+    fn give_up(&mut self) {
+        (self.phase, self.rows) = (Phase::Broken, Rows::default());
+        self.wake();
+    }
+
+    fn wake(&mut self) {
+        self.readers.drain(..).for_each(Waker::wake);
+    }
+
+    pub fn is_broken(&self) -> bool {
+        matches!(self.phase, Phase::Broken)
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
+    pub fn awaits(&self, attempt: AttemptId) -> bool {
+        match &self.phase {
+            Phase::Paused(_) => true,
+            Phase::Resumed { pending, .. } => pending.contains(&attempt),
+            Phase::Broken => false,
+        }
+    }
+
+    /// Whether it has no more need of its primary.
+    pub fn is_settled(&self) -> bool {
+        match &self.phase {
+            Phase::Paused(_) => false,
+            Phase::Resumed { pending, .. } => self.is_confirmed && pending.is_empty(),
+            Phase::Broken => true,
+        }
+    }
+}
+
+impl Primary {
+    fn live_pins(&self) -> impl Iterator<Item = SharedPin> {
+        self.pins.iter().filter_map(Weak::upgrade)
+    }
+
+    /// Shows the pins what a prepared branch is about to write.
+    pub fn show_pins<Effects: IntoIterator<Item = Effect>>(
+        &self,
+        attempt: AttemptId,
+        stamp: Stamp,
+        engine: &dyn Engine,
+        effects: impl FnOnce() -> Effects,
+    ) {
+        let pins = Vec::from_iter(self.live_pins().filter(|pin| pin.borrow().awaits(attempt)));
+        if !pins.is_empty() {
+            for effect in effects().into_iter().map(Rc::new) {
+                pins.iter().for_each(|pin| pin.borrow_mut().take_in(stamp, effect.clone(), engine));
+            }
+        }
+    }
+
+    pub fn settle_pins(&mut self, attempt: AttemptId) {
+        self.live_pins().for_each(|pin| pin.borrow_mut().settle(attempt));
+        self.forget_settled_pins();
+    }
+
+    pub fn forget_settled_pins(&mut self) {
+        self.pins.retain(|pin| pin.upgrade().is_some_and(|pin| !pin.borrow().is_settled()));
+    }
+
+    /// At the end of its term.
+    pub fn break_pins(&mut self) {
+        self.forget_settled_pins();
+        self.live_pins().for_each(|pin| pin.borrow_mut().give_up());
+    }
+}

@@ -1,0 +1,233 @@
+//! Getting a cut for an attempt, and reading its pins.
+
+use std::rc::Rc;
+use std::task::Waker;
+
+use rustc_hash::FxHashMap;
+use shardline_replication::{PartitionId, Peer};
+use shardline_store::Tree;
+
+use super::pin::{Pin, SharedPin};
+use super::{CutId, CutMessage, Question, Scope};
+use crate::catalog::change::Draft;
+use crate::catalog::{CatalogVersion, Pointer};
+use crate::coordinator::attempt::Phase;
+use crate::ids::{AttemptId, Key};
+use crate::locks::Target;
+use crate::message::{Op, ToPrimary};
+use crate::participant::branch::BranchState;
+use crate::state::{State, tell};
+use crate::timeouts::{GIVE_UP, POLL, TICK};
+use crate::{Abort, Halt, Txn};
+
+/// From a participant to its coordinator, and on to a last agent.
+const MOST_HOPS: u8 = 2;
+
+#[derive(Default)]
+pub(crate) struct Reader {
+    waiting: FxHashMap<u64, (Option<Rc<Cut>>, Waker)>,
+    /// Each is released when no attempt has it any more.
+    cuts: Vec<Rc<Cut>>,
+}
+
+pub(crate) struct Cut {
+    pub id: CutId,
+    holders: Vec<Peer>,
+    pins: FxHashMap<PartitionId, Peer>,
+}
+
+impl Cut {
+    pub fn holder_of(&self, partition: PartitionId) -> Option<Peer> {
+        self.pins.get(&partition).copied()
+    }
+}
+
+impl Reader {
+    pub fn on_ready(&mut self, id: CutId, numbers: &[u64], pins: Vec<(Peer, Vec<PartitionId>)>) {
+        if self.cuts.iter().any(|cut| cut.id == id) {
+            return;
+        }
+        let holders = pins.iter().map(|&(holder, _)| holder).collect();
+        let pins = pins.iter().flat_map(|(holder, all)| all.iter().map(|&it| (it, *holder)));
+        let cut = Rc::new(Cut { id, holders, pins: pins.collect() });
+        for number in numbers {
+            if let Some((answer, waker)) = self.waiting.get_mut(number) {
+                *answer = Some(cut.clone());
+                waker.wake_by_ref();
+            }
+        }
+        self.cuts.push(cut);
+    }
+}
+
+impl State {
+    pub fn release_cuts(&mut self) {
+        let unused = self.cuts.reader.cuts.extract_if(.., |cut| Rc::strong_count(cut) == 1);
+        for cut in Vec::from_iter(unused) {
+            cut.holders.iter().for_each(|it| self.send_cut(it.node, CutMessage::Release(cut.id)));
+        }
+    }
+
+    pub(super) fn on_is_reading(&mut self, from: Peer, id: CutId, is_leaving: bool) {
+        let Some(cut) = self.cuts.reader.cuts.iter().find(|cut| cut.id == id) else {
+            return self.send_cut(from.node, CutMessage::Release(id));
+        };
+        if is_leaving && let Some((&partition, _)) = cut.pins.iter().find(|it| *it.1 == from) {
+            let readers =
+                self.attempts.values().filter(|it| it.cut.as_ref().is_some_and(|it| it.id == id));
+            for attempt in Vec::from_iter(readers.map(|it| it.id)) {
+                self.on_holding_up_move(attempt, partition);
+            }
+        }
+    }
+
+    pub fn on_question(&mut self, here: PartitionId, question: Question) {
+        let Question { cut, attempt, asker: (node, partition), hops } = question;
+        let Some(branch) = self.primaries[&here].branches.get(&attempt) else { return };
+        // A deposed primary may say so too, since no other could decide without this branch.
+        let own = self.attempts.get(&attempt).filter(|it| it.coordinator == Some(here));
+        if branch.is_deciding || own.is_some_and(|it| it.phase == Phase::Running) {
+            self.replication.count("writer_undecided_at_cut");
+            self.send_cut(node, CutMessage::Undecided { cut, partition, attempt });
+        } else if let Some(decider) = branch.prepared_for().filter(|_| hops < MOST_HOPS) {
+            let question = ToPrimary::IsUndecided(Question { hops: hops + 1, ..question });
+            tell(&mut self.replication, decider, question);
+        }
+    }
+
+    /// The prepared writers of a target that may be before a pin's cut.
+    fn pending_writers<'a>(
+        &'a self,
+        pin: &'a Pin,
+        here: PartitionId,
+        target: &'a Target,
+    ) -> impl Iterator<Item = AttemptId> + 'a {
+        let primary = self.primaries.get(&here).filter(|_| !pin.is_settled());
+        let writers = primary.into_iter().flat_map(|primary| primary.locks.writers_of(target));
+        writers.filter(|&writer| pin.awaits(writer))
+    }
+}
+
+impl Txn {
+    /// Says that this transaction will write nothing. Rather than wait for a writer, or hold up a
+    /// hot row, it is then run again on a snapshot. If it does write, it is run again with locks.
+    pub fn expect_read_only(&self) {
+        let is_free = self.with_attempt(|attempt, _| {
+            attempt.policy.is_read_only = attempt.may_snapshot;
+            attempt.may_snapshot
+        });
+        if is_free == Ok(true) && self.here().is_some() {
+            let _ = self.with_branch(|branch| branch.policy.is_read_only = true);
+        }
+    }
+
+    /// For a long or wide read: has the transaction run again on a snapshot of every partition,
+    /// unless its client has seen results already.
+    pub fn require_snapshot(&self) -> Result<(), Abort> {
+        self.with_attempt(|attempt, _| {
+            attempt.reads_everywhere = true;
+            if attempt.may_snapshot { Err(Abort::NeedsSnapshot) } else { Ok(()) }
+        })?
+    }
+
+    /// Before its job starts: gives an attempt a cut, and the catalog as of that.
+    pub(crate) async fn begin_snapshot(&mut self, scope: &Scope) -> Result<(), Abort> {
+        let cut = self.request_cut(scope).await?;
+        let partition = self.here().unwrap_or_else(|| self.shared.state().nearby());
+        let pin = self.shared.state().cuts.member.pin(cut.id, partition).cloned();
+        self.with_attempt(|attempt, replication| {
+            replication.count("snapshot");
+            (attempt.cut, attempt.may_snapshot, attempt.may_defer) = (Some(cut), false, false);
+        })?;
+        if self.here().is_some() {
+            let pin = pin.ok_or(Abort::Lost(partition))?;
+            self.with_branch(|branch| branch.state = BranchState::Snapshot(pin))?;
+        }
+        let version = match self.do_op(partition, Op::CatalogAtCut).await {
+            Ok(reply) => postcard::from_bytes(&reply).map_err(|_| Abort::Lost(partition))?,
+            Err(Halt::Abort(abort)) => return Err(abort),
+            Err(Halt::Error(_)) => return Err(Abort::Lost(partition)),
+        };
+        let hint = self.shared.state().replication.route(partition).primary.node;
+        self.catalog = self.shared.catalog(version, Some(hint)).await?;
+        self.with_attempt(|attempt, _| attempt.catalog = Draft::of(self.catalog.clone()))
+    }
+
+    async fn request_cut(&self, scope: &Scope) -> Result<Rc<Cut>, Abort> {
+        let (number, began) = {
+            let mut state = self.shared.state();
+            (state.next_number(), state.now())
+        };
+        let _guard = Waiting(self, number);
+        loop {
+            self.with_attempt(|_, _| ())?;
+            {
+                let state = &mut *self.shared.state();
+                let (waited, replication) = (state.now() - began, &mut state.replication);
+                // Placement keeps primaries on healthy machines.
+                let all = (0..replication.partition_count()).map(PartitionId);
+                let mut primaries = all.map(|it| replication.route(it).primary.node);
+                let sound = primaries.find(|&it| !replication.is_suspect(it));
+                let leader = sound.unwrap_or(replication.me().node);
+                if waited > GIVE_UP {
+                    return Err(Abort::Lost(PartitionId::SYSTEM));
+                } else if waited >= POLL {
+                    replication.probe(leader);
+                }
+                state.send_cut(leader, CutMessage::Wanted { number, scope: scope.clone() });
+            }
+            let ready = self.shared.within(POLL, |state, waker| {
+                let waiting = state.cuts.reader.waiting.entry(number);
+                waiting.or_insert_with(|| (None, waker.clone())).0.take()
+            });
+            if let Some(cut) = ready.await {
+                return Ok(cut);
+            }
+        }
+    }
+
+    pub(crate) async fn catalog_at_cut(&self) -> Result<CatalogVersion, Abort> {
+        let pin = self.with_branch(|branch| branch.pin())?.ok_or(Abort::Canceled)?;
+        self.read_pin(&pin, Target::Key(Key::catalog_name())).await?;
+        Ok(Pointer::stored_in(&pin.borrow().rows).version)
+    }
+
+    /// Returns a tree that is as of the cut within the target.
+    pub(crate) async fn read_pin(&self, pin: &SharedPin, target: Target) -> Result<Tree, Abort> {
+        let (here, mut pause) = (self.partition(), TICK);
+        loop {
+            let ready = self.shared.within(pause, |state, waker| {
+                let is_clear = state.pending_writers(&pin.borrow(), here, &target).next().is_none();
+                let pin = &mut *pin.borrow_mut();
+                if pin.is_broken() {
+                    state.replication.count("pin_broken");
+                    return Some(Err(Abort::Lost(here)));
+                } else if is_clear && pin.is_confirmed() {
+                    return Some(Ok(pin.rows.tree(target.start().space()).clone()));
+                }
+                pin.readers.push(waker.clone());
+                None
+            });
+            if let Some(tree) = ready.await {
+                return tree;
+            }
+            self.with_branch(|_| ())?;
+            let state = &mut *self.shared.state();
+            let (cut, asker) = (pin.borrow().cut, (state.replication.me().node, here));
+            let pending = Vec::from_iter(state.pending_writers(&pin.borrow(), here, &target));
+            for attempt in pending {
+                state.on_question(here, Question { cut, attempt, asker, hops: 0 });
+            }
+            pause = POLL;
+        }
+    }
+}
+
+/// Withdraws a request for a cut when it is dropped.
+struct Waiting<'a>(&'a Txn, u64);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.shared.state().cuts.reader.waiting.remove(&self.1);
+    }
+}

@@ -87,6 +87,7 @@ const FRESH_SCHEMA: &str = "
     CREATE SCHEMA public;
     GRANT USAGE ON SCHEMA public TO PUBLIC;
     CREATE FUNCTION create_distributed_table(text, text) RETURNS void LANGUAGE plpgsql AS 'BEGIN END';
+    CREATE FUNCTION create_distributed_table(text, text, anyelement) RETURNS void LANGUAGE plpgsql AS 'BEGIN END';
     CREATE FUNCTION create_reference_table(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN END';";
 
 impl Drop for Reference {

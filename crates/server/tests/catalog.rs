@@ -134,6 +134,7 @@ fn a_dump_under_load_is_consistent_and_keeps_the_distribution() {
     source.ask(
         "CREATE TABLE fares (id int PRIMARY KEY, fare int); SELECT create_reference_table('fares');
          CREATE TABLE trips (id int PRIMARY KEY, rider int); SELECT create_distributed_table('trips', 'rider');
+         CREATE TABLE days (day date PRIMARY KEY); SELECT create_distributed_table('days', 'day', interval '7 days');
          INSERT INTO fares VALUES (1, 150); INSERT INTO trips VALUES (1, 7), (2, 8)",
     );
     let (ours, theirs) = (source.create("copy"), Database::of_postgres(&postgres));

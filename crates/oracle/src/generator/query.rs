@@ -7,6 +7,7 @@ impl Generator {
     /// A query, and whether the order of its rows is defined.
     pub fn top_query(&mut self) -> (String, bool) {
         match self.rng.u8(..10) {
+            0 if self.chance(70) => (self.page_query(), true),
             0..3 => self.table_query(),
             3 => {
                 let (name, classes) = (self.name("w"), self.classes());
@@ -54,6 +55,39 @@ impl Generator {
             sql += &format!(" ORDER BY {first}{}{}", key.join(", "), self.limit());
         }
         (sql + self.pick(&["", "", "", "", " FOR UPDATE"]), ordered)
+    }
+
+    /// The rows that follow some value of the first column, perhaps with those of another table.
+    fn page_query(&mut self) -> String {
+        let table = self.any_table();
+        let scope = table.operands("x");
+        let (Operand { sql: first, class, .. }, is_descending) =
+            (scope[0].clone(), self.rng.bool());
+        let [start, end] = if is_descending { ["<", ">"] } else { [">", "<"] };
+        let bound = |g: &mut Self, operator| {
+            format!("{first} {operator}{} {}", g.pick(&["", "="]), g.literal(class))
+        };
+        let start = bound(self, start);
+        let end = self.maybe(30, |g| format!(" AND {}", bound(g, end)));
+        let other = self.any_table();
+        let join = match &other.operands("y")[0] {
+            key if key.class == class && self.chance(40) => {
+                format!(
+                    " {} JOIN {} y ON {} = {first}",
+                    self.pick(&["", "LEFT"]),
+                    other.name,
+                    key.sql
+                )
+            }
+            _ => String::new(),
+        };
+        let (count, offset) = (self.rng.u8(..6), self.pick(&[0, 0, 1, 3]));
+        let direction = if is_descending { " DESC" } else { "" };
+        let page = format!(
+            "SELECT {first} AS o0 FROM {} x{join} WHERE {start}{end} ORDER BY 1{direction} LIMIT {count} OFFSET {offset}",
+            table.name
+        );
+        format!("SELECT {} FROM ({page}) s ORDER BY o0", class.settled("o0"))
     }
 
     /// Sorted by all that it shows, so that rows that tie are identical and may swap their values.

@@ -117,13 +117,20 @@ impl Generator {
         let sql = format!("CREATE TABLE {name} ({})", parts.join(", "));
         let sql = sql + &partitioning(&table, self.names);
         self.emit(sql).writes = true;
-        let column = self.pick(&table.columns[..key_length.max(1)]).name;
+        let column = self.pick(&table.columns[..key_length.max(1)]);
         self.tables.push(table);
         match self.rng.u8(..6) {
             0 => drop(self.emit(format!("SELECT 1 FROM create_reference_table('{name}')"))),
-            1 | 2 => drop(
-                self.emit(format!("SELECT 1 FROM create_distributed_table('{name}', '{column}')")),
-            ),
+            1..4 => {
+                let widths: &[&str] = match column.class {
+                    Class::Int => &["", ", 2", ", 4", ", 4"],
+                    Class::Date => &["", ", interval '7 days'"],
+                    Class::Timestamp => &["", ", interval '1 hour'", ", interval '30 days'"],
+                    _ => &[""],
+                };
+                let arguments = format!("'{name}', '{}'{}", column.name, self.pick(widths));
+                self.emit(format!("SELECT 1 FROM create_distributed_table({arguments})"));
+            }
             _ => {}
         }
         for _ in 0..self.rng.usize(..3) {

@@ -22,6 +22,10 @@ INSERT INTO "Odd ""name"";" (colour, price) VALUES ('red', 1.5), ('teal', 2), (N
 ALTER TABLE "Odd ""name"";" DROP COLUMN doomed;
 ALTER TABLE "Odd ""name"";" ADD COLUMN late int DEFAULT twice(4);
 
+CREATE TABLE readings (at timestamptz PRIMARY KEY, n int);
+SELECT create_distributed_table('readings', 'at', interval '90 minutes');
+INSERT INTO readings SELECT timestamptz '2024-01-01' + n * interval '1 hour', n FROM generate_series(1, 20) n;
+
 CREATE TABLE parts (id serial PRIMARY KEY, maker int NOT NULL, whole int REFERENCES parts ON DELETE CASCADE);
 SELECT create_distributed_table('parts', 'maker');
 CREATE INDEX parts_by_whole ON parts (whole);

@@ -4,6 +4,7 @@
 //! Beside the schema lies its stamp, a hash of its content. Plans are cached by that, because the
 //! catalog's own version also changes with every write to a reference table.
 
+mod bucket;
 mod cluster;
 mod database;
 mod definition;
@@ -23,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hasher};
 use std::rc::Rc;
 
+pub use bucket::{BucketWidth, Unit, ordinal, with_ordinal};
 pub use database::Database;
 pub use definition::*;
 pub use dependency::{Dependency, Object};

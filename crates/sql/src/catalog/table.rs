@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardline_store::Space;
 use shardline_value::{Result, Type, Value};
 
-use super::{Definition, Oid, PartitionOf, Partitioning, View};
+use super::{BucketWidth, Definition, Oid, PartitionOf, Partitioning, Unit, View};
 use crate::{Column, error};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -45,7 +45,7 @@ pub enum OnCommit {
 pub enum Distribution {
     /// By the first column of the key, whichever that is.
     Default,
-    By(usize),
+    By(usize, BucketWidth),
     /// A whole copy on every node, in the catalog.
     Reference,
 }
@@ -278,9 +278,25 @@ impl Table {
     pub fn distribution_column(&self) -> Option<usize> {
         match self.distribution {
             Distribution::Default => self.key.first().copied(),
-            Distribution::By(column) => Some(column),
+            Distribution::By(column, _) => Some(column),
             Distribution::Reference => None,
         }
+    }
+
+    /// How the values of a column are grouped for hashing, in the rows and in any index that starts with it.
+    pub fn bucket_width(&self, column: usize) -> BucketWidth {
+        match self.distribution {
+            Distribution::By(own, width) if own == column => width,
+            Distribution::By(..) | Distribution::Default | Distribution::Reference => {
+                BucketWidth::ONE
+            }
+        }
+    }
+
+    /// Whether a range of a column may well cover few values, or few buckets.
+    pub fn is_countable(&self, column: usize) -> bool {
+        matches!(Unit::of(self.columns[column].ty), Some(Unit::One | Unit::Day))
+            || self.bucket_width(column) != BucketWidth::ONE
     }
 
     pub fn is_reference(&self) -> bool {

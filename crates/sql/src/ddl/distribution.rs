@@ -5,37 +5,63 @@
 //! and `pg_dump` copies that out as it is.
 
 use pg_raw_parse::Node;
-use shardline_value::Result;
+use shardline_value::{Result, Value};
 
 use super::Editor;
 use super::constraint::Consequence;
-use crate::catalog::{Distribution, Oid};
+use crate::catalog::{BucketWidth, Distribution, Oid, Table};
 use crate::execute::{Flow, Run};
 use crate::parse::tree;
 use crate::refuse;
 
-pub fn distribution_hint(is_reference: bool) -> String {
-    let choice = if is_reference { "reference table" } else { "distribution column" };
-    format!("n_distinct=0 /* shardline: {choice} */")
+const HINT: &str = "n_distinct=0 /* shardline: ";
+const REFERENCE: &str = "reference table";
+const COLUMN: &str = "distribution column";
+const BUCKETS: &str = "distribution column in buckets of ";
+
+pub fn distribution_hint(distribution: Distribution) -> String {
+    match distribution {
+        Distribution::Reference => format!("{HINT}{REFERENCE} */"),
+        Distribution::Default | Distribution::By(_, BucketWidth::ONE) => {
+            format!("{HINT}{COLUMN} */")
+        }
+        Distribution::By(_, width) => format!("{HINT}{BUCKETS}{} */", width.units()),
+    }
 }
 
 /// Without a column, it becomes a reference table.
-pub async fn distribute(run: &Run, table: Oid, column: Option<&str>) -> Flow<()> {
+pub async fn distribute(
+    run: &Run,
+    table: Oid,
+    column: Option<&str>,
+    width: Option<&Value>,
+) -> Flow<()> {
     let mut editor = Editor::new(run, "");
     editor.schema.table(editor.owned(table)?)?;
-    for table in editor.schema.family(table) {
-        let column = column.map(|column| editor.table(table).column_named(column)).transpose()?;
-        editor.set_distribution(table, column);
+    for id in editor.schema.family(table) {
+        let table = editor.table(id);
+        let distribution = match column.map(|column| table.column_named(column)).transpose()? {
+            Some(column) => {
+                let width =
+                    width.map(|it| BucketWidth::from_argument(it, table.columns[column].ty));
+                Distribution::By(column, width.unwrap_or(Ok(BucketWidth::ONE))?)
+            }
+            None => Distribution::Reference,
+        };
+        editor.set_distribution(id, distribution);
     }
     editor.finish().await
 }
 
 impl Editor<'_> {
-    fn set_distribution(&mut self, table: Oid, column: Option<usize>) {
-        if self.table(table).distribution_column() != column {
-            self.require(table, Consequence::Rewrite);
+    pub(super) fn set_distribution(&mut self, id: Oid, distribution: Distribution) {
+        let placement =
+            |table: &Table| table.distribution_column().map(|it| (it, table.bucket_width(it)));
+        let before = placement(self.table(id));
+        self.table(id).distribution = distribution;
+        if placement(self.table(id)) != before {
+            self.require(id, Consequence::Rewrite);
         }
-        self.table(table).distribution = column.map_or(Distribution::Reference, Distribution::By);
     }
 
     /// `ALTER COLUMN … SET (…)`. PostgreSQL's options here only tune its statistics.
@@ -50,11 +76,19 @@ impl Editor<'_> {
                 refuse!("the column option {}", tree::option_name(option));
             }
         }
-        for is_reference in [false, true] {
-            if self.text.contains(&distribution_hint(is_reference)) {
-                self.set_distribution(table, (!is_reference).then_some(column));
-            }
-        }
+        let hint = self.text.split_once(HINT).and_then(|(_, rest)| rest.split_once(" */"));
+        let distribution = match hint.map_or("", |(hint, _)| hint) {
+            REFERENCE => Distribution::Reference,
+            COLUMN => Distribution::By(column, BucketWidth::ONE),
+            other => match other.strip_prefix(BUCKETS).and_then(|units| units.parse().ok()) {
+                Some(units) => Distribution::By(
+                    column,
+                    BucketWidth::new(units, self.table(table).columns[column].ty)?,
+                ),
+                None => return Ok(()),
+            },
+        };
+        self.set_distribution(table, distribution);
         Ok(())
     }
 }

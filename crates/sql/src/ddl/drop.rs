@@ -136,7 +136,7 @@ impl Editor<'_> {
             Object::Column(id, column) => {
                 let table = self.table(id);
                 table.columns[column].retire();
-                if table.distribution == Distribution::By(column) {
+                if matches!(table.distribution, Distribution::By(own, _) if own == column) {
                     table.distribution = Distribution::Default;
                 }
                 if table.key.contains(&column) {

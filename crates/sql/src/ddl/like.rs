@@ -96,8 +96,8 @@ impl Editor<'_> {
     pub(super) fn copy_distribution(&mut self, source: &Table, id: Oid) -> Result<()> {
         let table = self.table(id);
         table.distribution = match source.distribution {
-            Distribution::By(column) => {
-                Distribution::By(table.column_named(&source.columns[column].name)?)
+            Distribution::By(column, width) => {
+                Distribution::By(table.column_named(&source.columns[column].name)?, width)
             }
             other => other,
         };

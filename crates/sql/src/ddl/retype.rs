@@ -6,7 +6,7 @@ use shardline_value::{Coercion, Result, SqlState, Type, Value};
 use super::Editor;
 use super::constraint::{Consequence, check_key_types, make_equal_keys};
 use crate::bind::{self, Binder, Typed};
-use crate::catalog::{Database, Object, Oid};
+use crate::catalog::{BucketWidth, Database, Distribution, Object, Oid, Unit};
 use crate::parse::tree;
 use crate::plan::Expr;
 use crate::{bail, error};
@@ -48,6 +48,11 @@ impl Editor<'_> {
         };
         self.check_unused(Object::Column(id, column), &old.name)?;
         self.table(id).columns[column].ty = ty;
+        if Unit::of(ty) != Unit::of(old.ty)
+            && self.table(id).bucket_width(column) != BucketWidth::ONE
+        {
+            self.set_distribution(id, Distribution::By(column, BucketWidth::ONE));
+        }
         if old.identity.is_some() {
             self.retype_sequence(self.identity_sequence(id, column)?, ty)?;
         }

@@ -134,7 +134,7 @@ impl Editor<'_> {
     pub(super) fn lay_out(&mut self, id: Oid) {
         let mut table = self.schema.tables[&id].clone();
         let chosen = match table.distribution {
-            Distribution::By(column) => Some(column),
+            Distribution::By(column, _) => Some(column),
             Distribution::Default | Distribution::Reference => None,
         };
         let row_id = table.row_id();

@@ -14,7 +14,7 @@ use shardline_value::{Result, SqlError, Value};
 use super::memory::ITEM_STEPS;
 use super::scan::after_prefix;
 use super::{Flow, Run, breathe};
-use crate::catalog::{Index, Relation};
+use crate::catalog::{Index, Relation, Table};
 use crate::error;
 use crate::job::{self, Job};
 use crate::plan::Credit;
@@ -149,20 +149,22 @@ impl Verb {
 
 impl Spot {
     pub fn of_row(run: &Run, relation: &Relation, values: &[Value]) -> Spot {
-        let place =
-            run.place_by(relation.table.distribution_column().map(|column| &values[column]));
+        let place = run.place_by(&relation.table, relation.table.distribution_column(), values);
         Spot { place, space: relation.table.space, key: relation.key(values) }
     }
 
     pub fn of_key(run: &Run, relation: &Relation, key: &[u8]) -> Spot {
-        let place = run.place_by(relation.distribution_value(key).as_ref());
+        let table = &relation.table;
+        let routing = table.distribution_column().zip(relation.distribution_value(key));
+        let place = routing.map_or(Place::Catalog, |(column, value)| {
+            Place::Partition(run.partition_in(table.bucket_width(column), &value))
+        });
         Spot { place, space: relation.table.space, key: key.to_vec() }
     }
 
     pub fn of_entry(run: &Run, relation: &Relation, index: &Index, values: &[Value]) -> Spot {
         let Some(space) = index.space else { return Spot::of_row(run, relation, values) };
-        let place =
-            run.place_by(relation.table.routing_column(index).map(|column| &values[column]));
+        let place = run.place_by(&relation.table, relation.table.routing_column(index), values);
         Spot { place, space, key: relation.index_key(index, values) }
     }
 
@@ -186,9 +188,10 @@ fn split(accesses: Vec<(Place, Access)>) -> Shares {
 }
 
 impl Run {
-    fn place_by(&self, distribution_value: Option<&Value>) -> Place {
-        distribution_value
-            .map_or(Place::Catalog, |value| Place::Partition(self.partition_of(value)))
+    fn place_by(&self, table: &Table, routing: Option<usize>, values: &[Value]) -> Place {
+        routing.map_or(Place::Catalog, |column| {
+            Place::Partition(self.partition_in(table.bucket_width(column), &values[column]))
+        })
     }
 
     fn remote(&self, place: Place) -> Option<PartitionId> {

@@ -5,7 +5,7 @@
 //! whole transaction is run again with nothing deferred. So deferring never changes an answer.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use shardline_value::{Result, SqlError, Value, row};
 use super::memory::ITEM_STEPS;
 use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe};
 use crate::access::Privilege;
-use crate::catalog::Oid;
+use crate::catalog::{BucketWidth, Oid};
 use crate::job::{self, Header, Job};
 use crate::plan::{Credit, Expr, Gather, Op, Operator, Plan, Reach, Route};
 use crate::{bail, plpgsql};
@@ -56,16 +56,11 @@ impl Run {
                     partition => partition.map(|partition| vec![partition]),
                 }
             }
-            Route::Several(list) => {
-                return Box::pin(self.gather_listed(frame, gather, input, list, sink));
+            Route::Several(list, width) => {
+                return Box::pin(self.gather_listed(frame, gather, input, (list, *width), sink));
             }
-            Route::Range(range) => range.listed(frame).map(|values| match values {
-                Some(values) => {
-                    let partitions = values.map(|value| self.partition_of(&Value::Int(value)));
-                    Vec::from_iter(BTreeSet::from_iter(partitions))
-                }
-                None => self.partitions().collect(),
-            }),
+            Route::Walk(walk) => return Box::pin(self.walk(frame, (gather, walk), input, sink)),
+            Route::Range(range) => range.listed(frame).map(|buckets| self.partitions_of(buckets)),
             Route::Numbered(number) => frame.eval(number, &[]).map(|number| {
                 self.partitions()
                     .filter(|partition| number.as_int() == Some(partition.0.into()))
@@ -74,6 +69,18 @@ impl Run {
             Route::All => Ok(self.partitions().collect()),
         };
         Box::pin(async move { self.gather_from(frame, gather, input, &partitions?, sink).await })
+    }
+
+    /// The partitions of some buckets, or all if those were too many to list.
+    pub(super) fn partitions_of(
+        &self,
+        buckets: Option<impl Iterator<Item = Value>>,
+    ) -> Vec<PartitionId> {
+        let Some(buckets) = buckets else { return self.partitions().collect() };
+        let mut partitions = Vec::from_iter(buckets.map(|bucket| self.partition_of(&bucket)));
+        partitions.sort_unstable();
+        partitions.dedup();
+        partitions
     }
 
     pub async fn gather_from(
@@ -106,14 +113,14 @@ impl Run {
         frame: &Frame<'_>,
         gather: &Gather,
         input: &Plan,
-        list: &Expr,
+        (list, width): (&Expr, BucketWidth),
         sink: Sink<'_>,
     ) -> Flow<bool> {
         self.check_plan_current(frame, input)?;
         let mut shares = BTreeMap::<PartitionId, Vec<Value>>::new();
         for value in frame.eval(list, &[])?.as_array().unwrap_or_default() {
             shardline_fiber::step(ITEM_STEPS);
-            shares.entry(self.partition_of(value)).or_default().push(value.clone());
+            shares.entry(self.partition_in(width, value)).or_default().push(value.clone());
         }
         let includes_here = self.here.is_some_and(|here| shares.remove(&here).is_some());
         let parcel = gather.parcel(&self.database().schema, input);

@@ -39,6 +39,7 @@ mod update;
 mod upgrades;
 mod upsert;
 mod wait;
+mod walk;
 mod window;
 mod write;
 
@@ -61,7 +62,7 @@ pub use size::Extent;
 pub use upgrades::Upgrades;
 pub use write::Change;
 
-use crate::catalog::{Database, Oid, Relation, Schema};
+use crate::catalog::{BucketWidth, Database, Oid, Relation, Schema};
 use crate::plan::{Credit, Operator, Plan};
 use crate::{
     Assigned, Backend, Backfill, Cursors, Notice, Sequences, Severity, SqlEngine, TransactionModes,
@@ -321,6 +322,12 @@ impl Run {
 
     pub fn partition_of(&self, value: &Value) -> PartitionId {
         partition_of(value, self.partition_count).unwrap_or(PartitionId::SYSTEM)
+    }
+
+    /// The same for a value of a column that may be in buckets.
+    #[inline]
+    pub fn partition_in(&self, width: BucketWidth, value: &Value) -> PartitionId {
+        self.partition_of(width.bucket(value).as_ref().unwrap_or(value))
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {

@@ -9,7 +9,7 @@ use shardline_value::{Result, SqlState, Value, key};
 use super::access::{Access, Place, Spot, Verb};
 use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe, nulls};
 use crate::access::Privilege;
-use crate::catalog::{Index, Relation, Table};
+use crate::catalog::{BucketWidth, Index, Relation, Table};
 use crate::error;
 use crate::plan::{Intent, KeyPart, Scan, few_between};
 
@@ -308,7 +308,8 @@ impl Run {
             }
             let longer = prefixes.iter().flat_map(|(prefix, partition)| {
                 values.iter().map(|value| {
-                    let routed = (Some(column) == routing).then(|| self.partition_of(value));
+                    let routed = (Some(column) == routing)
+                        .then(|| self.partition_in(table.bucket_width(column), value));
                     (extended(prefix, value, false), routed.or(*partition))
                 })
             });
@@ -327,6 +328,7 @@ impl Run {
         }
         if let ([(prefix, _)], Some(from), Some(to)) = (&prefixes[..], &low, &high)
             && Some(columns[named]) == routing
+            && table.bucket_width(columns[named]) == BucketWidth::ONE
             && let Some(values) = few_between(from, to)
         {
             let values = values.map(Value::Int).map(|value| (self.partition_of(&value), value));

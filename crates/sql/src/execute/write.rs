@@ -221,7 +221,9 @@ impl Run {
         let table = &relation.table;
         let is_plain =
             table.foreign_keys.is_empty() && table.indexes.iter().all(|i| i.space.is_none());
-        let partition = table.distribution_column().map(|column| self.partition_of(&row[column]));
+        let partition = table
+            .distribution_column()
+            .map(|column| self.partition_in(table.bucket_width(column), &row[column]));
         if !is_plain || partition.is_none() || partition != self.here {
             Box::pin(self.make_changes(frame, &relation, &[Change::insert(&row)], &write.credit))
                 .await?;

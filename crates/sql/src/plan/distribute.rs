@@ -8,7 +8,7 @@ use super::{
     Action, Aggregation, Escrow, Expr, Gather, Join, JoinKind, Operator, Order, Plan, Route, Scan,
     SortKey, Stage, Write,
 };
-use crate::catalog::{Database, Table};
+use crate::catalog::{BucketWidth, Database, Table};
 use crate::system;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -20,7 +20,7 @@ enum Locus {
     /// a row is distributed by, so that rows equal in one of them are in the same share.
     Partitions {
         route: Route,
-        key: Vec<usize>,
+        key: Vec<(usize, BucketWidth)>,
     },
 }
 
@@ -48,7 +48,7 @@ impl Placed {
         match &self.locus {
             Locus::Anywhere | Locus::Coordinator => true,
             Locus::Partitions { route, key } => {
-                matches!(route, Route::One(_)) || key.iter().any(|&column| is_listed(column))
+                matches!(route, Route::One(_)) || key.iter().any(|&(column, _)| is_listed(column))
             }
         }
     }
@@ -56,7 +56,8 @@ impl Placed {
     /// Runs `top` where this runs. `moved` tells where it puts a column of its input.
     fn under(mut self, top: Plan, moved: impl Fn(usize) -> Option<usize>) -> Placed {
         if let Locus::Partitions { key, .. } = &mut self.locus {
-            *key = key.iter().filter_map(|&column| moved(column)).collect();
+            *key =
+                key.iter().filter_map(|&(column, width)| Some((moved(column)?, width))).collect();
         }
         Placed { plan: Plan { inputs: vec![self.plan], ..top }, locus: self.locus }
     }
@@ -139,9 +140,10 @@ fn scan_locus(scan: &Scan, table: &Table) -> Locus {
         Some(_) if scan.index.is_some_and(|i| !table.is_beside_rows(&table.indexes[i])) => {
             Locus::Coordinator
         }
-        Some(column) => {
-            Locus::Partitions { route: scan.route_by(table, column), key: vec![column] }
-        }
+        Some(column) => Locus::Partitions {
+            route: scan.route_by(table, column),
+            key: vec![(column, table.bucket_width(column))],
+        },
     }
 }
 
@@ -221,7 +223,9 @@ fn join_locus(join: &Join, inputs: &[Placed]) -> Locus {
         return Locus::Coordinator;
     }
     let is_inner = join.kind == JoinKind::Inner;
-    let shifted = |key: &[usize]| key.iter().map(|column| column + left.plan.width).collect();
+    let shifted = |key: &[(usize, BucketWidth)]| {
+        key.iter().map(|&(column, width)| (column + left.plan.width, width)).collect()
+    };
     let (route, key) = match (&left.locus, &right.locus) {
         (Locus::Anywhere, Locus::Anywhere) => return Locus::Anywhere,
         (Locus::Partitions { route, key }, Locus::Anywhere)
@@ -238,9 +242,12 @@ fn join_locus(join: &Join, inputs: &[Placed]) -> Locus {
             (route, shifted(key))
         }
         (Locus::Partitions { route, key }, Locus::Partitions { route: other, key: other_key }) => {
-            let is_in =
-                |expr: &Expr, key: &[usize]| expr.as_column().is_some_and(|c| key.contains(&c));
-            let on_key = join.keys.iter().any(|(l, r)| is_in(l, key) && is_in(r, other_key));
+            let width_of = |expr: &Expr, key: &[(usize, BucketWidth)]| {
+                key.iter().find(|(column, _)| expr.as_column() == Some(*column)).map(|it| it.1)
+            };
+            let on_key = join.keys.iter().any(|(l, r)| {
+                width_of(l, key).is_some_and(|width| Some(width) == width_of(r, other_key))
+            });
             let are_together = on_key || (matches!(route, Route::One(_)) && route == other);
             match join.kind {
                 _ if !are_together => return Locus::Coordinator,
@@ -300,16 +307,17 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
     Ok(if is_with_rows { input.under(top, Some) } else { at_coordinator(top, vec![input]) })
 }
 
-/// The value that the first new row is distributed by, if it is known without making the row.
-pub fn first_new_value<'a>(table: &Table, rows: &'a Plan) -> Option<&'a Expr> {
+/// What is hashed for the first new row, if that is known without making the row.
+pub fn first_new_value(table: &Table, rows: &Plan) -> Option<Expr> {
     let Operator::Values(rows) = &rows.operator else { return None };
     let column = table.distribution_column().filter(|&it| !table.columns[it].is_generated())?;
-    Some(&rows.first()?[column]).filter(|value| value.is_steady())
+    let value = Some(&rows.first()?[column]).filter(|value| value.is_steady())?;
+    Some(value.clone().bucket(table.bucket_width(column)))
 }
 
 /// The same, if it goes for all the new rows.
 fn insert_route(table: &Table, rows: &Plan) -> Option<Expr> {
     let (value, column) = (first_new_value(table, rows)?, table.distribution_column()?);
-    let is_shared = matches!(&rows.operator, Operator::Values(rows) if rows.iter().all(|row| row[column] == *value));
-    is_shared.then(|| value.clone())
+    let is_shared = matches!(&rows.operator, Operator::Values(rows) if rows.iter().all(|row| row[column] == rows[0][column]));
+    is_shared.then_some(value)
 }

@@ -113,8 +113,9 @@ impl Explainer<'_> {
             }
             Operator::Gather(gather) => match gather.route {
                 Route::One(_) | Route::Numbered(_) => "Gather (shards: 1)",
-                Route::Several(_) => "Gather (shards: those of the listed keys)",
+                Route::Several(..) => "Gather (shards: those of the listed keys)",
                 Route::Range(_) => "Gather (shards: those of the keys if the range is short)",
+                Route::Walk(_) => "Gather (shards: those of the next keys, until it has enough)",
                 Route::All => "Gather (shards: all)",
             },
             Operator::Aggregate(aggregation) => match aggregation.stage {

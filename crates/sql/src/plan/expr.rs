@@ -13,7 +13,7 @@ use shardline_value::{
 };
 
 use super::{Generator, Plan, SortKey, Window};
-use crate::catalog::Oid;
+use crate::catalog::{BucketWidth, Oid};
 use crate::execute::Frame;
 use crate::system::Builtin;
 
@@ -78,6 +78,8 @@ pub enum Op {
     },
     /// `x = ANY (array)`, for a sorted array.
     InSorted,
+    /// What is hashed for a value of a distribution column.
+    Bucket(BucketWidth),
     /// An expression whose row is the arguments, so that it can use each of them several times.
     Template(Box<Expr>),
 
@@ -272,6 +274,11 @@ impl Expr {
 
     pub fn equal(left: Expr, right: Expr) -> Expr {
         Expr::Apply(Op::Compare(Comparison::Equal), vec![left, right])
+    }
+
+    /// What is hashed for this value of a distribution column.
+    pub fn bucket(self, width: BucketWidth) -> Expr {
+        if width == BucketWidth::ONE { self } else { Expr::apply(Op::Bucket(width), vec![self]) }
     }
 
     pub fn negated(self) -> Expr {

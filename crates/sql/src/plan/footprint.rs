@@ -5,7 +5,7 @@
 
 use super::distribute::first_new_value;
 use super::locking::Touch;
-use super::{Expr, IntegerRange, Op, Operator, Plan, Route, Slot};
+use super::{Expr, Op, Operator, Plan, Route, Slot, ValueRange};
 use crate::catalog::{Database, Oid};
 use crate::execute::Frame;
 
@@ -25,7 +25,7 @@ pub struct Footprint {
     /// Whether it cannot avoid reading all partitions.
     scatters: bool,
     /// The ranges for which it reads all partitions, unless they turn out to be short.
-    ranges: Vec<IntegerRange>,
+    ranges: Vec<ValueRange>,
     /// Whether it may write, or do anything else that the footprint does not show.
     pub writes: bool,
     /// Whether it may insert, update or delete.
@@ -97,7 +97,7 @@ impl Footprint {
         self.touches.retain(|touch| !touch.key.iter().any(|part| part.contains(&is_unknown)));
         self.roams |= self.places.len() < count;
         let is_open =
-            |range: &mut IntegerRange| range.bounds().iter().any(|b| b.contains(&is_unknown));
+            |range: &mut ValueRange| range.bounds().iter().any(|b| b.contains(&is_unknown));
         self.scatters |= self.ranges.extract_if(.., is_open).count() > 0;
     }
 
@@ -187,9 +187,7 @@ impl Footprint {
                 if !is_sent && write.inserts() {
                     let table = &database.schema.tables[&write.table];
                     let first = first_new_value(table, &plan.inputs[0]);
-                    first
-                        .into_iter()
-                        .for_each(|value| self.add_place(value.clone(), Stake::Effect));
+                    first.into_iter().for_each(|value| self.add_place(value, Stake::Effect));
                 }
             }
             Operator::System(_) => self.roams = true,
@@ -222,10 +220,14 @@ impl Footprint {
             let key = touch.key.iter().map(&translated).collect::<Option<_>>();
             self.add_touch(key.map(|key| touch.with_key(key)));
         }
-        for IntegerRange { low, high } in &other.ranges {
+        for ValueRange { low, high, width } in &other.ranges {
             match translated(&low.0).zip(translated(&high.0)) {
                 Some((from, to)) => {
-                    self.add_range(IntegerRange { low: (from, low.1), high: (to, high.1) });
+                    self.add_range(ValueRange {
+                        low: (from, low.1),
+                        high: (to, high.1),
+                        width: *width,
+                    });
                 }
                 None => self.scatters = true,
             }
@@ -241,16 +243,20 @@ impl Footprint {
     fn add_route(&mut self, route: &Route) {
         match route {
             Route::One(place) => self.add_place(place.clone(), Stake::Answer),
-            Route::Several(list) => {
+            Route::Several(list, width) => {
                 self.add_place(
-                    Expr::apply(Op::Element, vec![list.clone(), Expr::constant(1)]),
+                    Expr::apply(Op::Element, vec![list.clone(), Expr::constant(1)]).bucket(*width),
                     Stake::Answer,
                 );
                 self.roams = true;
             }
             Route::Range(range) => {
-                self.add_place(range.low.0.clone(), Stake::Answer);
+                self.add_place(range.low.0.clone().bucket(range.width), Stake::Answer);
                 self.add_range((**range).clone());
+                self.roams = true;
+            }
+            Route::Walk(walk) => {
+                self.add_place(walk.start.0.clone().bucket(walk.width), Stake::Answer);
                 self.roams = true;
             }
             Route::Numbered(_) => self.roams = true,
@@ -266,7 +272,7 @@ impl Footprint {
         }
     }
 
-    fn add_range(&mut self, range: IntegerRange) {
+    fn add_range(&mut self, range: ValueRange) {
         match self.ranges.len() {
             MOST_LISTED.. => self.scatters = true,
             _ => self.ranges.push(range),

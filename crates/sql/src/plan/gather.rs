@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Expr, IntegerRange, Op, Operator, Plan, Slot};
+use super::{Expr, Op, Operator, Plan, Slot, ValueRange, Walk};
 use crate::access::Need;
-use crate::catalog::Schema;
+use crate::catalog::{BucketWidth, Schema};
 use crate::job;
 
 /// Runs its input on some partitions, and yields all their rows.
@@ -29,11 +29,14 @@ pub struct Gather {
 /// Partitions, named by values of a distribution column.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub enum Route {
+    /// By what is hashed, which for a column in buckets is the number of one.
     One(Expr),
     /// By the elements of an array.
-    Several(Expr),
+    Several(Expr, BucketWidth),
     /// By the values in a range if it is short, and otherwise all.
-    Range(Box<IntegerRange>),
+    Range(Box<ValueRange>),
+    /// By the first values in a range, and then more if those have too few rows.
+    Walk(Box<Walk>),
     /// Not by a value, but by its number.
     Numbered(Expr),
     All,
@@ -84,8 +87,10 @@ impl Gather {
     fn pack(&self, schema: &Schema, input: &Plan) -> Parcel {
         let mut input = input.clone();
         let share = match &self.route {
-            Route::Several(list) => Some(share_list(schema, &mut input, list)),
-            Route::One(_) | Route::Range(_) | Route::Numbered(_) | Route::All => None,
+            Route::Several(list, width) => Some(share_list(schema, &mut input, (list, *width))),
+            Route::One(_) | Route::Range(_) | Route::Walk(_) | Route::Numbered(_) | Route::All => {
+                None
+            }
         };
         let mut variables = Vec::new();
         input.visit_exprs(&mut |expr| {
@@ -125,8 +130,8 @@ impl Plan {
 
 /// Makes the scans that look up a list of distribution values take it from a new variable. Each
 /// partition is then sent only its own values, and a long list is not multiplied by their number.
-fn share_list(schema: &Schema, plan: &mut Plan, list: &Expr) -> Slot {
-    fn replace(schema: &Schema, plan: &mut Plan, list: &Expr, share: Slot) {
+fn share_list(schema: &Schema, plan: &mut Plan, list: (&Expr, BucketWidth)) -> Slot {
+    fn replace(schema: &Schema, plan: &mut Plan, list: (&Expr, BucketWidth), share: Slot) {
         if let Operator::Scan(scan) = &mut plan.operator {
             scan.replace_list(&schema.tables[&scan.table], list, &Expr::Variable(share));
         }

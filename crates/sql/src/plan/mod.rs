@@ -36,7 +36,7 @@ pub use expr::*;
 pub use footprint::{Footprint, Reach, Stake};
 pub use gather::{Credit, Gather, Piece, Route};
 pub use locking::fit_locks;
-pub use range::{IntegerRange, few_between};
+pub use range::{Bound, Span, ValueRange, Walk, few_between};
 pub use scan::{Intent, KeyPart, Scan, Wait};
 use serde::{Deserialize, Serialize};
 use shardline_value::{Function, Result, Value};
@@ -398,8 +398,13 @@ macro_rules! list_exprs {
                 Operator::LockRows(lock) => vec![&$($mut)? lock.order.count, &$($mut)? lock.order.offset],
                 Operator::Let(variables) => variables.$iter().map(|(_, expr)| expr).collect(),
                 Operator::Gather(gather) => match &$($mut)? gather.route {
-                    Route::One(expr) | Route::Several(expr) | Route::Numbered(expr) => vec![expr],
+                    Route::One(expr) | Route::Several(expr, _) | Route::Numbered(expr) => vec![expr],
                     Route::Range(range) => vec![&$($mut)? range.low.0, &$($mut)? range.high.0],
+                    Route::Walk(walk) => {
+                        let limit = [&$($mut)? walk.limit.count, &$($mut)? walk.limit.offset];
+                        let end = walk.end.$iter().map(|(e, _)| e);
+                        end.chain([&$($mut)? walk.start.0]).chain(limit).collect()
+                    }
                     Route::All => vec![],
                 },
                 Operator::Write(write) => {
@@ -452,7 +457,9 @@ fn optimize_query(database: &Database, slots: &mut Slots, plan: Plan) -> Result<
     optimize_subqueries(database, slots, &mut plan)?;
     let everything = vec![true; plan.width];
     prune::prune(&mut plan, everything);
-    distribute::distribute(database, plan)
+    let mut plan = distribute::distribute(database, plan)?;
+    range::find_walks(&database.schema, slots, &mut plan);
+    Ok(plan)
 }
 
 fn optimize_subqueries(database: &Database, slots: &mut Slots, plan: &mut Plan) -> Result<()> {

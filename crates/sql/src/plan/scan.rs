@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use shardline_transaction::Mode;
 
-use super::{Comparison, Expr, IntegerRange, Op, Operator, Plan, Route, SortKey};
-use crate::catalog::{Oid, Table};
+use super::{Bound, Comparison, Expr, Op, Operator, Plan, Route, SortKey, ValueRange};
+use crate::catalog::{BucketWidth, Oid, Table};
 
 /// The cost of reading a whole table, beside 0 for one key.
 const WHOLE_TABLE: usize = 1000;
@@ -17,8 +17,8 @@ pub struct Scan {
     /// The values of the key's first columns.
     pub prefix: Vec<KeyPart>,
     /// Bounds on the column after the prefix, and whether each is inclusive.
-    pub low: Option<(Expr, bool)>,
-    pub high: Option<(Expr, bool)>,
+    pub low: Option<Bound>,
+    pub high: Option<Bound>,
     /// The number of the only partition to read, if not all that the conditions allow.
     pub partition: Option<Expr>,
     /// All the conditions but those that the prefix's leading [`KeyPart::Is`] stand for.
@@ -112,7 +112,7 @@ impl Scan {
         })
     }
 
-    fn has_one_prefix(&self) -> bool {
+    pub(super) fn has_one_prefix(&self) -> bool {
         self.prefix.iter().all(|part| matches!(part, KeyPart::Is(_)))
     }
 
@@ -178,22 +178,28 @@ impl Scan {
 
     /// The partitions that may hold rows with the values that the conditions give to `column`.
     pub fn route_by(&self, table: &Table, column: usize) -> Route {
-        let conditions = self.all_conditions(table);
+        let (conditions, width) = (self.all_conditions(table), table.bucket_width(column));
         if let Some((_, value)) = find_comparison(&conditions, column, Comparison::Equal) {
-            return Route::One(value);
+            return Route::One(value.bucket(width));
         }
         match (find_list(&conditions, column), find_bounds(&conditions, column)) {
-            (Some(list), _) => Route::Several(list),
-            (None, (Some(low), Some(high))) if table.columns[column].ty.is_integer() => {
-                Route::Range(Box::new(IntegerRange { low, high }))
+            (Some(list), _) => Route::Several(list, width),
+            (None, (Some(low), Some(high))) if table.is_countable(column) => {
+                Route::Range(Box::new(ValueRange { low, high, width }))
             }
             (None, _) => Route::All,
         }
     }
 
     /// Puts `other`, a sorted array, wherever the distribution column must be in `list`.
-    pub fn replace_list(&mut self, table: &Table, list: &Expr, other: &Expr) {
-        let Some(column) = table.distribution_column() else { return };
+    pub fn replace_list(
+        &mut self,
+        table: &Table,
+        (list, width): (&Expr, BucketWidth),
+        other: &Expr,
+    ) {
+        let column = table.distribution_column().filter(|&it| table.bucket_width(it) == width);
+        let Some(column) = column else { return };
         let position = self.key_columns(table).iter().position(|&key| key == column);
         if let Some(KeyPart::In(own)) = position.and_then(|position| self.prefix.get_mut(position))
             && own == list
@@ -247,9 +253,7 @@ fn find_comparison(
     })
 }
 
-type Bound = Option<(Expr, bool)>;
-
-fn find_bounds(conditions: &[Expr], column: usize) -> (Bound, Bound) {
+fn find_bounds(conditions: &[Expr], column: usize) -> (Option<Bound>, Option<Bound>) {
     use Comparison::*;
     let bound = |wanted, inclusive| {
         find_comparison(conditions, column, wanted).map(|(_, value)| (value, inclusive))

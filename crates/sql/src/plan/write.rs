@@ -147,7 +147,7 @@ impl Write {
         let moves_entry = |columns| adds(columns) || removes(columns) || removes(&table.key);
         let checks_parent =
             |key: &ForeignKey| adds(&key.columns) || !key.is_valid && adds(&table.key);
-        let is_near = |key| is_parent_near(schema, distribution, key);
+        let is_near = |key| is_parent_near(schema, table, distribution, key);
         self.leaves.is_none()
             && !self.assigns_any(&[distribution])
             && table.indexes.iter().all(|i| table.is_beside_rows(i) || !moves_entry(&i.columns))
@@ -157,9 +157,10 @@ impl Write {
 }
 
 /// Whether the key that a row refers to is found on the row's own partition.
-fn is_parent_near(schema: &Schema, distribution: usize, key: &ForeignKey) -> bool {
+fn is_parent_near(schema: &Schema, table: &Table, distribution: usize, key: &ForeignKey) -> bool {
     let parent = &schema.tables[&key.parent];
     let index = parent.indexes.iter().find(|index| index.id == key.parent_index);
     let Some(routing) = index.and_then(|index| parent.routing_column(index)) else { return true };
-    key.columns.iter().zip(&key.parent_columns).any(|pair| pair == (&distribution, &routing))
+    table.bucket_width(distribution) == parent.bucket_width(routing)
+        && key.columns.iter().zip(&key.parent_columns).any(|pair| pair == (&distribution, &routing))
 }

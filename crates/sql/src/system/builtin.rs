@@ -76,6 +76,8 @@ static SIGNATURES: &[Signature] = signatures! {
     pg_trigger_depth() -> INT4 = TriggerDepth;
     pg_sleep(FLOAT8) -> VOID = Sleep;
     create_distributed_table(REGCLASS, TEXT) -> VOID = CreateDistributedTable;
+    create_distributed_table(REGCLASS, TEXT, INT8) -> VOID = CreateDistributedTable;
+    create_distributed_table(REGCLASS, TEXT, INTERVAL) -> VOID = CreateDistributedTable;
     create_reference_table(REGCLASS) -> VOID = CreateReferenceTable;
     shardline_dump_sequence(REGCLASS) -> TEXT = DumpSequence;
 };
@@ -210,11 +212,11 @@ impl Builtin {
                 "".into()
             }
             Builtin::CreateDistributedTable => {
-                ddl::distribute(run, relation(), Some(text(1))).await?;
+                ddl::distribute(run, relation(), Some(text(1)), arguments.get(2)).await?;
                 "".into()
             }
             Builtin::CreateReferenceTable => {
-                ddl::distribute(run, relation(), None).await?;
+                ddl::distribute(run, relation(), None, None).await?;
                 "".into()
             }
         })

@@ -15,7 +15,7 @@ pub fn tables() -> Vec<SystemTable> {
     vec![
         SystemTable::new(
             "shardline_tables",
-            "table_name name, distribution_column name",
+            "table_name name, distribution_column name, bucket_width int8",
             distributions,
         ),
         SystemTable::new(
@@ -67,7 +67,8 @@ fn distributions(run: &Run) -> Vec<Record> {
     let database = run.database();
     let rows = database.schema.tables.values().map(|table| {
         let column = table.distribution_column().map(|column| &table.columns[column].name);
-        record! { table_name: table.name, distribution_column: column }
+        let width = table.distribution_column().map(|column| table.bucket_width(column).units());
+        record! { table_name: table.name, distribution_column: column, bucket_width: width }
     });
     rows.collect()
 }

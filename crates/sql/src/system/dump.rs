@@ -21,8 +21,9 @@ use crate::access::{
     DATABASE_ID, GrantKind, MAINTENANCE_DATABASE_ID, PUBLIC, Role, SUPERUSER, SUPERUSER_ID,
 };
 use crate::catalog::{
-    Attribute, Database, Dependency, Distribution, Identity, IndexKind, Language, Object, Oid,
-    Routine, Schema, SearchPath, Sequence, Table, TriggerState, TypeBody, UserType, names_in,
+    Attribute, BucketWidth, Database, Dependency, Distribution, Identity, IndexKind, Language,
+    Object, Oid, Routine, Schema, SearchPath, Sequence, Table, TriggerState, TypeBody, UserType,
+    names_in,
 };
 use crate::execute::{Flow, Run};
 use crate::{bind, ddl};
@@ -206,9 +207,11 @@ fn create(
         let relation = literal(&schema.show(id));
         match table.distribution {
             Distribution::Default => {}
-            Distribution::By(column) => {
-                let column = literal(&table.columns[column].name);
-                sql.push(format!("SELECT create_distributed_table({relation}, {column})"));
+            Distribution::By(column, width) => {
+                let column = &table.columns[column];
+                let mut arguments = vec![relation, literal(&column.name)];
+                arguments.extend((width != BucketWidth::ONE).then(|| width.argument(column.ty)));
+                sql.push(format!("SELECT create_distributed_table({})", arguments.join(", ")));
             }
             Distribution::Reference => {
                 sql.push(format!("SELECT create_reference_table({relation})"))

@@ -14,6 +14,7 @@ mod locks;
 mod node;
 mod online;
 mod queues;
+mod range_locks;
 mod round_trips;
 mod triggered_ledger;
 
@@ -113,4 +114,4 @@ macro_rules! stories {
     )*};
 }
 
-stories!(deferring, joins, plans, kestrel, triggers);
+stories!(deferring, joins, plans, ranges, kestrel, triggers);

@@ -145,10 +145,10 @@ pub fn attributes(schema: &Schema) -> Vec<Record> {
 fn hinted_column(table: &Table) -> Option<(usize, String)> {
     let position = match table.distribution {
         Distribution::Default => return None,
-        Distribution::By(position) => position,
+        Distribution::By(position, _) => position,
         Distribution::Reference => table.visible_columns().next()?.0,
     };
-    Some((position, distribution_hint(table.is_reference())))
+    Some((position, distribution_hint(table.distribution)))
 }
 
 fn attribute(relation: Oid, number: usize, column: &Attribute) -> Record {

@@ -1,0 +1,50 @@
+//! A range or a page locks what it reads, and little else.
+
+use std::time::Duration;
+
+use crate::node::TestNode;
+
+/// Longer than any statement here takes, in the node's own time, unless it waits for a lock.
+const A_WHILE: Duration = Duration::from_millis(3);
+
+/// Those of `ids` that cannot be written beside an open transaction that has run `read`.
+fn locked(width: i64, read: &str, ids: &[i64]) -> Vec<i64> {
+    let node = TestNode::start(8);
+    let setup = format!(
+        "CREATE TABLE t (id int PRIMARY KEY, n int); SELECT create_distributed_table('t', 'id', {width});
+         INSERT INTO t SELECT n, 0 FROM generate_series(1, 1000) n WHERE n <> 103"
+    );
+    assert_eq!(node.run(&setup).error, None);
+    let mut reader = node.node.client().begin(None);
+    assert_eq!(node.wait(node.step(&mut reader, read)).error, None);
+    let waits = |id: &i64| {
+        let write = format!("INSERT INTO t VALUES ({id}, 0) ON CONFLICT (id) DO UPDATE SET n = 1");
+        let mut writer = node.node.client().begin(None);
+        node.wait_at_most(A_WHILE, node.step(&mut writer, &write)).is_none()
+    };
+    ids.iter().copied().filter(waits).collect()
+}
+
+#[test]
+fn a_range_locks_its_keys_and_its_gaps() {
+    for width in [1, 50] {
+        for last in [110, 600] {
+            let read = format!("SELECT sum(n) FROM t WHERE id BETWEEN 100 AND {last}");
+            assert_eq!(locked(width, &read, &[99, 100, 103, last, last + 1]), [100, 103, last]);
+        }
+    }
+}
+
+#[test]
+fn a_page_does_not_lock_the_rest_of_the_table() {
+    let ids = [50, 95, 100, 103, 106, 150, 2000];
+    for width in [1, 10] {
+        let next = "SELECT * FROM t WHERE id > 100 ORDER BY id LIMIT 5";
+        assert_eq!(locked(width, next, &ids), [103, 106]);
+        let previous = "SELECT * FROM t WHERE id < 100 ORDER BY id DESC LIMIT 5 FOR UPDATE";
+        assert_eq!(locked(width, previous, &ids), [95]);
+        // Any new row would have been on the last page.
+        let last = "SELECT * FROM t WHERE id > 998 ORDER BY id LIMIT 5";
+        assert_eq!(locked(width, last, &ids), [2000]);
+    }
+}

@@ -48,3 +48,7 @@ SELECT pg_get_triggerdef(oid), tgenabled, obj_description(oid) FROM pg_trigger O
 SELECT *, (SELECT count(*) FROM split_early), (SELECT count(*) FROM pg_inherits) FROM split ORDER BY k
 /* fails */ INSERT INTO split VALUES (1, '2021-01-01', 1)
 /* fails */ INSERT INTO split VALUES (3, '2021-01-01', 9)
+SELECT *, (SELECT relrowsecurity FROM pg_class WHERE relname = 'guarded') FROM outermost
+/* fails */ INSERT INTO guarded VALUES (-1)
+/* fails */ TABLE unfilled
+UPDATE typed SET stage = stage::varchar WHERE n = 5 RETURNING n

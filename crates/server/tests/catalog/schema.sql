@@ -88,3 +88,8 @@ CREATE TABLE readings_early PARTITION OF readings_north FOR VALUES FROM (MINVALU
 CREATE TABLE readings_rest PARTITION OF readings DEFAULT;
 CREATE INDEX ON readings (level);
 INSERT INTO readings VALUES ('north', '2019-01-01', 1), ('south', '2021-01-01', 2);
+CREATE MATERIALIZED VIEW levels AS SELECT level FROM readings;
+CREATE UNIQUE INDEX ON levels (level);
+CREATE TYPE tide AS ENUM ('ebb', 'flood');
+CREATE CAST (varchar AS tide) WITH INOUT AS IMPLICIT;
+ALTER TABLE sealed ENABLE ROW LEVEL SECURITY;

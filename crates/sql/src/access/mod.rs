@@ -14,7 +14,7 @@ use shardline_value::{Result, SqlError};
 pub use verifier::Verifier;
 
 use crate::catalog::{FIRST_PUBLIC, Oid, Schema};
-use crate::{bail, error};
+use crate::error;
 
 /// The database that every cluster starts with.
 pub const DATABASE: &str = "shardline";
@@ -38,6 +38,8 @@ pub struct Access {
     /// The role that owns each object, unless that is the built-in superuser.
     pub owners: BTreeMap<Oid, Oid>,
     pub default_grants: BTreeSet<DefaultGrant>,
+    /// The tables with row-level security. There are no policies, so only their owners may use them.
+    pub secured: BTreeSet<Oid>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -113,6 +115,7 @@ impl Default for Access {
                 .into(),
             owners: BTreeMap::new(),
             default_grants: BTreeSet::new(),
+            secured: BTreeSet::new(),
         }
     }
 }
@@ -180,9 +183,14 @@ impl Access {
             Some((name, _)) => {
                 let groups = self.inherited_by(name);
                 let held = self.grants.iter().filter(|grant| groups.contains(&grant.role[..]));
+                let held = held.filter(|grant| !self.is_secured_from(grant.object, id));
                 Rights::Granted(held.map(|grant| (grant.object, grant.privilege)).collect())
             }
         }
+    }
+
+    fn is_secured_from(&self, table: Oid, role: Oid) -> bool {
+        self.secured.contains(&table) && !self.has_rights_of(role, self.owner_of(table))
     }
 
     /// Whether a role may take on another.
@@ -233,15 +241,25 @@ impl Rights {
     pub fn require(&self, schema: &Schema, needs: &[Need]) -> Result<()> {
         let Some((object, _)) = needs.iter().find(|&&need| !self.has(need)) else { return Ok(()) };
         let (kind, name) = schema.kind_and_name(*object);
-        bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}")
+        let error = error!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}");
+        Err(match schema.access.secured.contains(object) {
+            true => error.with_detail(
+                "It has row-level security, and policies are not supported, so only its owner may use it.",
+            ),
+            false => error,
+        })
     }
 }
 
-pub fn no_such_role(name: &str) -> SqlError {
+pub fn is_predefined(name: &str) -> bool {
     const PREDEFINED: &str = "pg_checkpoint pg_database_owner pg_execute_server_program pg_monitor \
         pg_read_all_data pg_read_all_settings pg_read_all_stats pg_read_server_files \
         pg_signal_backend pg_stat_scan_tables pg_write_all_data pg_write_server_files";
-    if PREDEFINED.split(' ').any(|predefined| predefined == name) {
+    PREDEFINED.split(' ').any(|predefined| predefined == name)
+}
+
+pub fn no_such_role(name: &str) -> SqlError {
+    if is_predefined(name) {
         return SqlError::unsupported(format!("the predefined role {name}"));
     }
     error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")

@@ -104,6 +104,7 @@ impl Access {
     pub fn forget(&mut self, object: Oid) {
         self.owners.remove(&object);
         self.grants.retain(|grant| grant.object != object);
+        self.secured.remove(&object);
         self.default_grants.retain(|default| default.within != object);
     }
 
@@ -135,7 +136,7 @@ impl Schema {
 
     pub fn grant_kind(&self, object: Oid) -> GrantKind {
         match self.kind_and_name(object).0 {
-            "table" | "view" => GrantKind::Table,
+            "table" | "view" | "materialized view" => GrantKind::Table,
             "sequence" => GrantKind::Sequence,
             "function" | "procedure" => GrantKind::Routine,
             "schema" => GrantKind::Namespace,

@@ -254,9 +254,8 @@ impl Binder<'_> {
                 names.iter().zip(types).map(|(&name, ty)| Column { name: name.into(), ty });
             return Ok(Callee::Set(Set { generator, arguments, columns: columns.collect() }));
         }
-        if let Some(Typed { expr, ty, .. }) = self.introspection(name, &arguments.values)? {
-            let (arguments, columns) = (vec![expr], vec![Column { name: name.into(), ty }]);
-            return Ok(Callee::Set(Set { generator: Generator::Elements, arguments, columns }));
+        if let Some(set) = self.introspection(name, &arguments.values)? {
+            return Ok(Callee::Set(set));
         }
         match name {
             "generate_series" => self.series(arguments.values).map(Callee::Set),

@@ -69,10 +69,14 @@ impl Binder<'_> {
             let Node::IndexElem(element) = node else { continue };
             elements.push(match element.name() {
                 Some(name) => Expr::Column(table.column_named(name)?),
-                None => self.in_clause("index expressions", element.expr())?.expr,
+                None => {
+                    let element = self.in_clause(super::INDEX_EXPRESSION, element.expr())?;
+                    self.inline(element.expr)?
+                }
             });
         }
         let known = self.conditions("index predicates", target.where_clause())?;
+        let known = known.into_iter().map(|it| self.inline(it)).collect::<Result<Vec<_>>>()?;
         let relation = self.database.relation(table.id)?;
         let is_meant = |index: &Index| {
             let (columns, condition) = table.index_parts(index);

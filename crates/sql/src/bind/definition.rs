@@ -3,6 +3,7 @@
 //! The binder runs in both cases. The first time it records what each name resolves to. Ever after
 //! it is given those answers, and looks nothing up by name.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use pg_raw_parse::Node;
@@ -83,6 +84,7 @@ impl<'a> Binder<'a> {
         let tree = Tree::parse(&definition.source)?;
         let mut binder = Binder::new(self.database, Vec::new()).replaying(definition);
         (binder.slots.0, binder.depth) = (self.slots.0, self.depth);
+        binder.is_rehearsal = self.is_defining() || self.is_rehearsal;
         let bound = binder.nested(|binder| bind(binder, tree.root()))?;
         self.slots = binder.slots;
         Ok(bound)
@@ -135,6 +137,8 @@ impl<'a> Binder<'a> {
         })?;
         if typed.expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Subquery(_), _))) {
             bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in {clause}");
+        } else if [INDEX_EXPRESSION, GENERATION].contains(&clause) {
+            return Ok(Typed { expr: self.inline(typed.expr)?, ..typed });
         }
         Ok(typed)
     }
@@ -160,6 +164,23 @@ impl<'a> Binder<'a> {
     pub(super) fn recall(&self, location: i32) -> Option<Option<&'a Binding>> {
         let Naming::Replaying(definition) = self.naming else { return None };
         Some(usize::try_from(location).ok().and_then(|offset| definition.bindings.get(&offset)))
+    }
+
+    /// The bodies that the definition which is being replayed was made with.
+    pub(super) fn recall_inlined(&self) -> Option<&'a BTreeMap<Oid, Definition>> {
+        let Naming::Replaying(definition) = self.naming else { return None };
+        Some(&definition.inlined)
+    }
+
+    pub(super) fn defining_context(&mut self) -> Option<&'a Context> {
+        self.recorder().map(|recorder| recorder.context)
+    }
+
+    pub(super) fn record_inlined(&mut self, routine: Oid, body: Definition) {
+        if let Some(Recorder { definition, .. }) = self.recorder() {
+            definition.dependencies.extend(&body.dependencies);
+            definition.inlined.insert(routine, body);
+        }
     }
 
     pub(super) fn record(&mut self, location: i32, binding: Binding) {
@@ -341,9 +362,16 @@ fn regclass(id: Oid) -> Expr {
 
 /// Makes the value of an index's expression, or of its `WHERE`, what its hidden column must equal.
 pub fn derive(binder: &mut Binder, value: Typed, presence: Presence) -> Result<Typed> {
-    if value.expr.waits() {
-        refuse!("an index that calls a user's function");
-    } else if !value.expr.is_immutable() {
+    // What waits may serve in an index that is never used, if it says that it is immutable.
+    let (routines, mut rest) = (&binder.database.schema.routines, value.expr.clone());
+    rest.visit_mut(&mut |part| {
+        if let Expr::Apply(op, _) = part
+            && matches!(&*op, Op::Routine(id) if routines[id].is_immutable)
+        {
+            *op = Op::Array;
+        }
+    });
+    if !rest.is_immutable() {
         bail!(INVALID_OBJECT_DEFINITION, "functions in index expression must be marked IMMUTABLE");
     } else if presence != Presence::Condition {
         return Ok(value);
@@ -352,13 +380,16 @@ pub fn derive(binder: &mut Binder, value: Typed, presence: Presence) -> Result<T
     Ok(Typed::boolean(Expr::Apply(Op::NullIf, vec![condition, Expr::constant(false)])))
 }
 
+pub const INDEX_EXPRESSION: &str = "index expressions";
 pub const GENERATION: &str = "column generation expressions";
 
 /// Makes a value what a generated column must equal.
 pub fn generate(binder: &mut Binder, value: Typed, column: &Attribute) -> Result<Typed> {
     let expr = binder.assigned(value, column)?;
     if expr.contains(&|part| matches!(part, Expr::Apply(Op::Routine(_), _))) {
-        refuse!("a generated column that calls a user's function");
+        refuse!(
+            "a generated column that calls a function which is not one immutable expression in SQL"
+        );
     } else if !expr.is_immutable() {
         bail!(INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
     }
@@ -373,7 +404,7 @@ pub fn derived(database: &Database, table: &Table, position: usize) -> Result<Op
         let value = binder.stored(definition, Some(table), GENERATION)?;
         return generate(&mut binder, value, column).map(Some);
     }
-    let value = binder.stored(definition, Some(table), "index expressions")?;
+    let value = binder.stored(definition, Some(table), INDEX_EXPRESSION)?;
     derive(&mut binder, value, column.presence).map(Some)
 }
 

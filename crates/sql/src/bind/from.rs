@@ -15,7 +15,7 @@ use crate::access::Privilege;
 use crate::catalog::{Binding, View, no_such_relation};
 use crate::parse::tree;
 use crate::plan::{Expr, Join, JoinKind, Op, Operator, Plan, Scan, Slot, Window};
-use crate::{Column, bail, refuse, system};
+use crate::{Column, bail, error, refuse, system};
 
 /// A plan, and the names by which its columns are known.
 pub struct Source {
@@ -150,6 +150,16 @@ impl Binder<'_> {
             Source::new(self.sequence_rows(id), Some(name))
         } else {
             let table = schema.table_to_use(id)?;
+            if table.materialized.as_ref().is_some_and(|it| !it.is_populated)
+                && !self.is_defining()
+                && !self.is_rehearsal
+            {
+                return Err(error!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "materialized view \"{}\" has not been populated", table.name
+                )
+                .with_hint("Use the REFRESH MATERIALIZED VIEW command."));
+            }
             self.add_lockable(id);
             let plan = if relation.inh {
                 self.scan(table, Mode::Shared)

@@ -1,36 +1,45 @@
 //! The set-returning functions that clients use to walk the arrays in PostgreSQL's catalog.
-//! Each is bound as `unnest` of an array, so that several can stand in one select list.
 
-use shardline_value::{Coercion, NoOverload, Result, Type};
+use shardline_value::{NoOverload, Result, Type};
 
+use super::call::Set;
 use super::subquery::subquery;
 use super::{Binder, Typed};
-use crate::plan::{Expr, Generator, Op, Plan, SubqueryKind};
+use crate::Column;
+use crate::plan::{Expr, Generator, Op, Plan, SubqueryKind, Window};
 use crate::system::{Builtin, SessionFunction};
 
-/// What `_pg_expandarray` gives in place of a record: an array of these fields.
-pub const EXPANDED_FIELDS: [&str; 2] = ["x", "n"];
-pub const EXPANDED: Type = Type::INT2.array();
-
 impl Binder<'_> {
-    /// An array of the function's results, and the type of each. `None` if it is no such function.
-    pub(super) fn introspection(&mut self, name: &str, values: &[Typed]) -> Result<Option<Typed>> {
+    /// `None` if it is no such function.
+    pub(super) fn introspection(&mut self, name: &str, values: &[Typed]) -> Result<Option<Set>> {
+        let column = |name: &str, ty| Column { name: name.into(), ty };
+        let elements = |array, ty| Set {
+            generator: Generator::Elements,
+            arguments: vec![array],
+            columns: vec![column(name, ty)],
+        };
         Ok(Some(match (name, values) {
             ("generate_subscripts", [array, dimension]) => {
-                Typed::new(self.subscripts(array.clone(), dimension.clone())?, Type::INT4)
+                elements(self.subscripts(array.clone(), dimension.clone())?, Type::INT4)
             }
-            ("_pg_expandarray", [array]) => {
-                let array = self.cast(array.clone(), EXPANDED, Coercion::Implicit)?;
-                let first = Typed::new(Expr::constant(1), Type::INT4);
-                let numbers = self.subscripts(Typed::new(array.clone(), EXPANDED), first)?;
-                let captures = vec![(self.slots.take(), array), (self.slots.take(), numbers)];
-                let arrays = captures.iter().map(|(slot, _)| Expr::Variable(*slot)).collect();
-                let pairs = Plan::row(vec![]).expand(Generator::Elements, arrays, 2);
-                Typed::new(subquery(SubqueryKind::Rows, pairs, captures), EXPANDED)
+            ("_pg_expandarray", [array]) if let Some(ty) = array.ty.element() => {
+                let slot = self.slots.take();
+                let pairs =
+                    Plan::row(vec![]).expand(Generator::Elements, vec![Expr::Variable(slot)], 1);
+                let pairs = pairs.window(Window::ORDINAL);
+                Set {
+                    generator: Generator::Rows,
+                    arguments: vec![subquery(
+                        SubqueryKind::Rows,
+                        pairs,
+                        vec![(slot, array.expr.clone())],
+                    )],
+                    columns: vec![column("x", ty), column("n", Type::INT4)],
+                }
             }
             ("pg_listening_channels", []) => {
                 let channels = Op::Builtin(Builtin::Session(SessionFunction::Channels));
-                Typed::new(Expr::Apply(channels, Vec::new()), Type::TEXT)
+                elements(Expr::Apply(channels, Vec::new()), Type::TEXT)
             }
             ("generate_subscripts" | "_pg_expandarray", _) => {
                 let types: Vec<Type> = values.iter().map(|value| value.ty).collect();

@@ -10,6 +10,7 @@ mod definition;
 mod expression;
 mod from;
 mod grouping;
+mod inline;
 mod introspection;
 mod locking;
 mod merge;
@@ -33,7 +34,9 @@ mod with;
 mod write;
 
 use definition::Naming;
-pub use definition::{GENERATION, as_check, as_table_check, check, derive, derived, generate};
+pub use definition::{
+    GENERATION, INDEX_EXPRESSION, as_check, as_table_check, check, derive, derived, generate,
+};
 pub use expression::column_name;
 pub use partition::{PARTITION_KEY, partition_condition, partition_key};
 use pg_raw_parse::Node;
@@ -80,6 +83,8 @@ pub struct Binder<'a> {
     /// The fields of each type of record that has been made.
     row_types: rustc_hash::FxHashMap<Type, RowType>,
     depth: usize,
+    /// It binds a view only so that something which uses the view can be defined.
+    is_rehearsal: bool,
     /// The tables and views that have been named.
     pub reads: Vec<Oid>,
     /// The privileges that its own text needs. A view or a default acts with its owner's.
@@ -153,6 +158,7 @@ impl<'a> Binder<'a> {
             common_tables: Vec::new(),
             row_types: Default::default(),
             depth: 0,
+            is_rehearsal: false,
             reads: Vec::new(),
             needs: Vec::new(),
             lockables: Vec::new(),
@@ -250,7 +256,16 @@ impl<'a> Binder<'a> {
             value = self.read_input(expr, ty)?;
         }
         self.settle_literal(&mut value, to)?;
-        let Some(cast) = Cast::find(value.ty, to, coercion) else { return Ok(None) };
+        let allowed = || {
+            self.database.schema.find_cast(value.ty, to).filter(|(_, it)| it.coercion <= coercion)
+        };
+        let Some(cast) = Cast::find(value.ty, to, coercion) else {
+            let Some((id, _)) = allowed() else { return Ok(None) };
+            self.depend_on(crate::catalog::Object::Whole(id));
+            // An explicit cast to the type itself would cut a long label short.
+            let whole = self.cast(value, to.base(), Coercion::Explicit)?;
+            return self.try_cast(Typed::new(whole, to.base()), to, Coercion::Assignment);
+        };
         if let Some(expr) = self.system_cast(&value, to)? {
             return Ok(Some(expr));
         }

@@ -7,7 +7,7 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::ColumnRef;
 use shardline_value::{Result, Type};
 
-use super::system::{SYSTEM_COLUMNS, table_oid};
+use super::system::SYSTEM_COLUMNS;
 use super::{Binder, Typed};
 use crate::catalog::{Binding, Oid, Table};
 use crate::parse::tree;
@@ -41,6 +41,8 @@ pub struct Level {
     pub windows: Vec<(String, super::window::Definition)>,
     /// The [`Name::origin`] of each of its targets.
     pub origins: Vec<Option<(Oid, usize)>>,
+    /// In the `RETURNING` of an insert, what tells the rows that it has updated instead.
+    pub xmax: Option<Expr>,
 }
 
 #[derive(Clone)]
@@ -111,7 +113,7 @@ impl Name {
         self
     }
 
-    fn is_in(&self, table: Option<&str>) -> bool {
+    pub(super) fn is_in(&self, table: Option<&str>) -> bool {
         if table.is_some() { self.table.as_deref() == table } else { !self.is_merged }
     }
 }
@@ -311,9 +313,8 @@ impl Binder<'_> {
                 (Some(_), Some(_)) => {
                     bail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
                 }
-                (None, _) if name == "tableoid" => {
-                    let mut names = self.levels[depth].names.iter().filter(|it| it.is_in(table));
-                    if let Some(value) = names.find_map(table_oid) {
+                (None, _) if SYSTEM_COLUMNS.contains(&name) => {
+                    if let Some(value) = self.system_column(depth, table, name)? {
                         return Ok(Some(self.taken_from(depth, value)));
                     }
                 }

@@ -4,7 +4,6 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{A_ArrayExpr, A_Indices, A_Indirection};
 use shardline_value::{Coercion, Kind, Result, Type};
 
-use super::introspection::{EXPANDED, EXPANDED_FIELDS};
 use super::select::Targets;
 use super::{Binder, Typed};
 use crate::parse::tree;
@@ -69,14 +68,6 @@ impl Binder<'_> {
             let subscripts = leading_subscripts(steps);
             steps = &steps[subscripts.len().max(1)..];
             value = match step {
-                Node::String(name)
-                    if value.ty == EXPANDED
-                        && let Some(field) =
-                            EXPANDED_FIELDS.iter().position(|&it| Some(it) == name.sval()) =>
-                {
-                    let arguments = vec![value.expr, Expr::constant(field as i64 + 1)];
-                    Typed::new(Expr::apply(Op::Element, arguments), Type::INT2)
-                }
                 Node::String(name) => self.field_of(value, name.sval().unwrap_or_default())?,
                 Node::A_Star(_) => value,
                 Node::A_Indices(at) if value.ty == Type::NAME && !at.is_slice => {

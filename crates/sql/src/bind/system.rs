@@ -3,12 +3,13 @@
 use pg_raw_parse::Node;
 use shardline_value::{Coercion, Result, Type};
 
+use super::row::record;
 use super::scope::Name;
 use super::{Binder, Rows, Typed};
-use crate::Column;
 use crate::catalog::{Definition, Oid};
 use crate::plan::{Expr, Op, Operator, Plan};
 use crate::system::{Builtin, SystemTable, TABLES};
+use crate::{Column, bail};
 
 /// The columns that every table has in PostgreSQL.
 pub const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
@@ -45,6 +46,51 @@ impl Binder<'_> {
         });
         let values = values.collect::<Result<_>>()?;
         Ok(Rows { plan: rows.plan.project(values), columns })
+    }
+
+    /// A system column of an item of the query at `depth`, or of its only one.
+    pub(super) fn system_column(
+        &mut self,
+        depth: usize,
+        qualifier: Option<&str>,
+        column: &str,
+    ) -> Result<Option<Typed>> {
+        let (level, schema) = (&self.levels[depth], &self.database.schema);
+        let mut names = level.names.iter().filter(|it| it.is_in(qualifier) && it.origin.is_some());
+        let Some(Name { origin: Some((id, position)), value, table, .. }) = names.next() else {
+            return Ok(None);
+        };
+        let oid = Typed::new(Expr::constant(*id), Type::OID);
+        if column == "tableoid" && id.is_built_in() {
+            return Ok(Some(unless_missing(value.expr.clone(), oid)));
+        } else if names.any(|other| other.table != *table) {
+            bail!(AMBIGUOUS_COLUMN, "column reference \"{column}\" is ambiguous");
+        } else if column == "xmax"
+            && let Some(xmax) = &level.xmax
+        {
+            return Ok(Some(Typed::new(xmax.clone(), Type::OID)));
+        }
+        let table = schema.tables.get(id).filter(|it| it.partitioning.is_none());
+        let (Some(table), Some(at), "tableoid" | "ctid", false) =
+            (table, value.expr.as_column(), column, self.is_defining())
+        else {
+            // It must not be taken for the column of an outer query.
+            crate::refuse!("the system column {column}")
+        };
+        let key = table.key.iter().map(|&column| {
+            let value = Expr::Column(at - position + column);
+            (String::new(), Typed::new(value, table.columns[column].ty))
+        });
+        let key = Vec::from_iter(key);
+        let present = key[key.len() - 1].1.expr.clone();
+        // A row has no address but its key.
+        let value = match column {
+            "ctid" => {
+                Typed::new(self.cast(record(key), Type::TEXT, Coercion::Explicit)?, Type::TEXT)
+            }
+            _ => oid,
+        };
+        Ok(Some(unless_missing(present, value)))
     }
 
     /// A sequence reads as a table of one row.
@@ -144,10 +190,8 @@ fn shown_type(ty: Type) -> Type {
     }
 }
 
-/// `tableoid`, if this is the first column of a system table. It is NULL where the row is missing.
-pub fn table_oid(first: &Name) -> Option<Typed> {
-    let (table, _) = first.origin.filter(|&(table, at)| table.is_built_in() && at == 0)?;
-    let is_missing = Expr::Apply(Op::IsNull, vec![first.value.expr.clone()]);
-    let oid = Expr::Apply(Op::Case, vec![is_missing, Expr::NULL, Expr::constant(table)]);
-    Some(Typed::new(oid, Type::OID))
+/// A value, or NULL where an outer join has left out the row that `present` is from.
+fn unless_missing(present: Expr, value: Typed) -> Typed {
+    let is_missing = Expr::Apply(Op::IsNull, vec![present]);
+    Typed::new(Expr::Apply(Op::Case, vec![is_missing, Expr::NULL, value.expr]), value.ty)
 }

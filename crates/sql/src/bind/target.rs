@@ -138,6 +138,10 @@ impl<'a> Binder<'a> {
         is_checked: bool,
     ) -> Result<Target<'a>> {
         let schema = &self.database.schema;
+        if schema.is_materialized(id) {
+            let name = &schema.tables[&id].name;
+            bail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{name}\"");
+        }
         let Some(view) = schema.views.get(&id) else {
             return Ok(Target::of_table(schema.table_to_use(id)?));
         };

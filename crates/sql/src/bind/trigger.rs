@@ -95,7 +95,8 @@ impl<'a> Binder<'a> {
         write.triggers.need_coordinator |= !write.calling_checks(self.database).is_empty();
         self.allow_for_triggers(target, &mut write);
         self.list_derived(target, &mut write)?;
-        Ok(input.then(Operator::Write(Box::new(write))))
+        let width = input.width + usize::from(write.tells_updates);
+        Ok(Plan { width, ..input.then(Operator::Write(Box::new(write))) })
     }
 
     /// Some columns are worked out from the new row. They are listed so that it is known that they change.

@@ -61,13 +61,23 @@ impl Binder<'_> {
                 _ => refuse!("this kind of statement in a query"),
             };
             binder.need(table, privileges(node, &write))?;
-            let written = binder.whole_write(table, input, write)?;
-            let rows = binder.returning(written, returning)?;
+            let rows = binder.returning(table, input, write, returning)?;
             if binder.level().first_named.is_some_and(|column| column < table.columns.len()) {
                 binder.need(table, &[Privilege::Select])?;
             }
             Ok(rows)
         })
+    }
+
+    /// Inserts the rows of a materialized view's query.
+    pub fn population(&mut self, table: &Table) -> Result<Plan> {
+        let (view, target) =
+            (table.as_view().expect("it is materialized"), Target::of_table(table));
+        let rows = self.view_rows(&view)?;
+        let mut filler = self.filler(&target, Vec::new(), OverridingKind::OVERRIDING_NOT_SET)?;
+        let row = self.fill(&mut filler, rows.outputs().map(Some).collect())?;
+        let write = Write::new(table.id, Action::Insert, Vec::new());
+        Ok(self.whole_write(&target, rows.plan.project(row), write)?.project(Vec::new()))
     }
 
     /// A statement's one write, with its triggers and its views' checks.
@@ -82,13 +92,27 @@ impl Binder<'_> {
         Ok(triggers.around(target.checked(written)))
     }
 
-    fn returning(&mut self, plan: Plan, clause: Option<&ReturningClause>) -> Result<Rows> {
+    fn returning(
+        &mut self,
+        table: &Target,
+        input: Plan,
+        mut write: Write,
+        clause: Option<&ReturningClause>,
+    ) -> Result<Rows> {
         self.level().clause = Some("RETURNING");
+        self.level().xmax = match write.action {
+            _ if table.partitioning.is_some() || table.is_view || !write.inserts() => None,
+            Action::Upsert(_) => Some(Expr::Column(input.width)),
+            _ => Some(Expr::constant(0)),
+        };
         let list = clause.into_iter().flat_map(|clause| clause.exprs()).filter_map(as_target);
         let targets = self.targets(list, &[])?;
         let columns =
             targets.iter().map(|(name, value)| Column { name: name.clone(), ty: value.ty });
         let columns = columns.collect();
+        write.tells_updates =
+            targets.iter().any(|(_, it)| !it.expr.uses_only(|at| at < input.width));
+        let plan = self.whole_write(table, input, write)?;
         let plan = plan.project(targets.into_iter().map(|(_, value)| value.expr).collect());
         Ok(Rows { plan, columns })
     }

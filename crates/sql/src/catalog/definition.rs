@@ -24,6 +24,8 @@ pub struct Definition {
     /// The relations whose columns it could see, as they then were.
     pub layouts: BTreeMap<Oid, Layout>,
     pub dependencies: BTreeSet<Object>,
+    /// The bodies of the functions whose calls it holds as plain expressions.
+    pub inlined: BTreeMap<Oid, Definition>,
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]

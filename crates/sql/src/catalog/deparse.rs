@@ -5,7 +5,9 @@
 
 use std::ops::Range;
 
-use shardline_value::{Context, Extension, PostgresRoutine, Type, quote_identifier, quote_literal};
+use shardline_value::{
+    Context, Extension, PostgresRoutine, Type, Value, quote_identifier, quote_literal,
+};
 
 use super::definition::{Alias, EXPRESSION_PREFIX};
 use super::{Binding, Definition, Oid, PG_CATALOG, Routine, Schema, View};
@@ -28,8 +30,30 @@ impl Definition {
 
     /// For one that is an expression.
     pub fn expression(&self, schema: &Schema) -> String {
-        self.sql(schema).split_off(EXPRESSION_PREFIX.len())
+        in_usual_case(&self.sql(schema)[EXPRESSION_PREFIX.len()..])
     }
+}
+
+/// Puts each word in the case that PostgreSQL prints it in. Rails, for one, knows `false` as a
+/// default, but not `FALSE`.
+fn in_usual_case(expression: &str) -> String {
+    const CAPITALS: &str = "ALL AND ANY ARRAY AS BETWEEN CASE CAST COALESCE COLLATE CURRENT_DATE \
+        CURRENT_ROLE CURRENT_TIME CURRENT_TIMESTAMP CURRENT_USER DISTINCT ELSE END FROM GREATEST \
+        ILIKE IN IS LEAST LIKE LOCALTIME LOCALTIMESTAMP NOT NULL NULLIF OR SELECT SESSION_USER THEN \
+        WHEN WHERE";
+    let (mut sql, mut follows_is) = (expression.to_owned(), false);
+    for token in Lexer::new(expression) {
+        let is_capital = follows_is || CAPITALS.split(' ').any(|word| token.is(word));
+        match (token.kind, &mut sql[token.start..token.end()]) {
+            // A column of this name is printed in lower case already, and a domain's is in capitals.
+            _ if token.is("value") => {}
+            (Kind::Word, word) if is_capital => word.make_ascii_uppercase(),
+            (Kind::Word, word) => word.make_ascii_lowercase(),
+            _ => {}
+        }
+        follows_is = token.is("is") || follows_is && token.is("not");
+    }
+    sql
 }
 
 impl View {
@@ -257,6 +281,17 @@ impl Printer<'_> {
             || self.is(position.saturating_sub(2), "extract");
         if follows_type || ty == Type::UNKNOWN || self.is(position + 1, "::") {
             return literal;
+        }
+        let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+        match ty {
+            // Only a lone constant goes without quotes, since in `GROUP BY` a number is a position.
+            _ if self.tokens.len() > 2 => {}
+            Type::BOOL if let Ok(truth) = Value::from_text(text, ty, &Context::default()) => {
+                return (truth == Value::Bool(true)).to_string();
+            }
+            Type::INT4 if is_digits(text) => return text.into(),
+            Type::NUMERIC if text.split('.').map(is_digits).eq([true, true]) => return text.into(),
+            _ => {}
         }
         format!("{literal}::{}", self.schema.type_name(ty))
     }

@@ -86,6 +86,7 @@ impl Edges {
     fn add_table(&mut self, table: &Table) {
         use Object::{Column, Whole};
         self.uses(Whole(table.id), Whole(table.namespace));
+        table.materialized.iter().for_each(|it| self.is_defined_by(Whole(table.id), &it.query));
         for (position, column) in table.visible_columns() {
             self.has_type(Column(table.id, position), column.ty);
             if let Some(expression) = &column.derivation {
@@ -143,6 +144,9 @@ impl Schema {
             .iter()
             .for_each(|(&copy, &original)| edges.belongs_to(Whole(copy), Whole(original)));
         self.types.values().for_each(|ty| edges.add_type(ty));
+        for (&id, cast) in &self.casts {
+            [cast.from, cast.to].into_iter().for_each(|ty| edges.has_type(Whole(id), ty));
+        }
         for view in self.views.values() {
             edges.uses(Whole(view.id), Whole(view.namespace));
             edges.is_defined_by(Whole(view.id), &view.query);
@@ -218,6 +222,9 @@ impl Schema {
                 };
                 ("column", format!("{name} of {}", self.describe(Object::Whole(id))?))
             }
+            Object::Whole(_) if let Some(cast) = self.casts.get(&id) => {
+                ("cast", self.name_types(&format!("from {} to {}", cast.from, cast.to)))
+            }
             Object::Whole(_) => match (self.constraint(id), self.kind_and_name(id)) {
                 (Some((table, name)), _) => {
                     ("constraint", format!("{name} on table {}", self.show(table.id)))
@@ -253,6 +260,8 @@ impl Schema {
             }
             _ if let Some(ty) = self.types.get(&id) => ("type", &ty.name),
             _ if let Some(trigger) = self.triggers.get(&id) => ("trigger", &trigger.name),
+            _ if self.casts.contains_key(&id) => ("cast", ""),
+            _ if self.is_materialized(id) => relation("materialized view"),
             _ if self.tables.contains_key(&id) => relation("table"),
             _ if self.views.contains_key(&id) => relation("view"),
             _ if self.sequences.contains_key(&id) => relation("sequence"),

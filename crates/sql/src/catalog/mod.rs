@@ -41,7 +41,7 @@ use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
 use shardline_value::{Context, Result, Type, key};
 pub use table::*;
 pub use trigger::{Operation, Timing, Trigger, TriggerState};
-pub use types::{Domain, TypeBody, UserType, named_by};
+pub use types::{Domain, TypeBody, UserCast, UserType, named_by};
 
 use crate::access::Access;
 use crate::{Column, job};
@@ -84,6 +84,7 @@ pub struct Schema {
     pub routines: BTreeMap<Oid, Routine>,
     pub triggers: BTreeMap<Oid, Trigger>,
     pub types: BTreeMap<Oid, UserType>,
+    pub casts: BTreeMap<Oid, UserCast>,
     /// Besides `plpgsql`, which is always there.
     pub extensions: BTreeMap<Oid, Installed>,
     /// On an object, or on one of a relation's columns.
@@ -278,6 +279,15 @@ impl Schema {
             Some(view) => Ok(view.columns.clone()),
             None => self.table(relation).map(Table::row_type),
         }
+    }
+
+    /// Materialized or not.
+    pub fn all_views(&self) -> impl Iterator<Item = View> {
+        self.views.values().cloned().chain(self.tables.values().filter_map(Table::as_view))
+    }
+
+    pub fn is_materialized(&self, relation: Oid) -> bool {
+        self.tables.get(&relation).is_some_and(|table| table.materialized.is_some())
     }
 
     /// The unused ones too.

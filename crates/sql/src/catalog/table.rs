@@ -28,8 +28,18 @@ pub struct Table {
     pub on_commit: OnCommit,
     pub partitioning: Option<Partitioning>,
     pub partition_of: Option<PartitionOf>,
+    /// A materialized view is a table that only `REFRESH` writes.
+    pub materialized: Option<Materialized>,
     /// After `DISABLE TRIGGER ALL`, its writes neither check foreign keys nor set off their actions.
     pub ignores_foreign_keys: bool,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Materialized {
+    pub query: Definition,
+    /// What the query itself calls the columns.
+    pub query_names: Vec<String>,
+    pub is_populated: bool,
 }
 
 /// What becomes of a temporary table at the end of each transaction.
@@ -260,6 +270,7 @@ impl Table {
             on_commit: OnCommit::default(),
             partitioning: None,
             partition_of: None,
+            materialized: None,
             ignores_foreign_keys: false,
         }
     }
@@ -268,6 +279,14 @@ impl Table {
     pub fn standing_for(view: &View) -> Table {
         let columns = view.columns.iter().map(|it| Attribute::new(&it.name, it.ty)).collect();
         Table { columns, ..Table::new(view.id, view.namespace, &view.name, Space(0)) }
+    }
+
+    /// For a materialized view, the view whose rows it keeps.
+    pub fn as_view(&self) -> Option<View> {
+        let Materialized { query, query_names, .. } = self.materialized.clone()?;
+        let (id, name, namespace, columns) =
+            (self.id, self.name.clone(), self.namespace, self.row_type());
+        Some(View { id, name, namespace, columns, query, query_names, check_option: None })
     }
 
     pub fn all_indexes(&self) -> impl Iterator<Item = &Index> {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use pg_raw_parse::nodes::TypeName;
 use serde::{Deserialize, Serialize};
-use shardline_value::{Label, Layout, Result, RowType, SqlError, SqlState, Type, quote_identifier};
+use shardline_value::{
+    Coercion, Label, Layout, Result, RowType, SqlError, SqlState, Type, quote_identifier,
+};
 
 use super::{Check, Definition, Oid, PG_CATALOG, Schema};
 use crate::parse::{QualifiedName, tree};
@@ -35,6 +37,30 @@ pub struct Domain {
     pub default: Option<Definition>,
     /// In the order of their names.
     pub checks: Vec<Check>,
+}
+
+/// Lets a conversion by way of text, which can always be asked for, be made without asking.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct UserCast {
+    pub from: Type,
+    pub to: Type,
+    pub coercion: Coercion,
+}
+
+impl UserCast {
+    /// As it follows `CREATE CAST`.
+    pub fn sql(&self, schema: &Schema) -> String {
+        let when = match self.coercion {
+            Coercion::Implicit => " AS IMPLICIT",
+            Coercion::Assignment => " AS ASSIGNMENT",
+            Coercion::Explicit => "",
+        };
+        format!(
+            "({} AS {}) WITH INOUT{when}",
+            schema.type_name(self.from),
+            schema.type_name(self.to)
+        )
+    }
 }
 
 /// The user's type that a type is made from, if any.
@@ -140,6 +166,11 @@ impl Schema {
             true => quote_identifier(name).into_owned(),
             false => self.qualify(self.namespace_of(id)?, name),
         })
+    }
+
+    pub fn find_cast(&self, from: Type, to: Type) -> Option<(Oid, &UserCast)> {
+        let mut casts = self.casts.iter().map(|(&id, cast)| (id, cast));
+        casts.find(|(_, cast)| (cast.from, cast.to) == (from.base(), to.base()))
     }
 
     pub fn labels(&self, ty: Type) -> Option<&[Arc<Label>]> {

@@ -25,6 +25,7 @@ impl Editor<'_> {
         let tag = match alter.objtype {
             ObjectType::OBJECT_TABLE => "ALTER TABLE",
             ObjectType::OBJECT_VIEW => "ALTER VIEW",
+            ObjectType::OBJECT_MATVIEW => "ALTER MATERIALIZED VIEW",
             ObjectType::OBJECT_INDEX => "ALTER INDEX",
             ObjectType::OBJECT_SEQUENCE => "ALTER SEQUENCE",
             _ => refuse!("{}", tree::leading_words(self.text)),
@@ -67,6 +68,10 @@ impl Editor<'_> {
             return Ok(self.change_owner(id, self.role_id(Node::RoleSpec(owner))?)?);
         } else if self.schema.views.contains_key(&id) {
             refuse!("this form of ALTER VIEW");
+        } else if self.schema.is_materialized(id)
+            && !matches!(command.subtype, Command::AT_SetOptions | Command::AT_ResetOptions)
+        {
+            return Ok(self.schema.is_not("a table", id)?);
         }
         let (table, name) = (self.schema.table(id)?, command.name().unwrap_or_default());
         let column = table.column_named(name);
@@ -154,10 +159,10 @@ impl Editor<'_> {
             (Command::AT_SetOptions | Command::AT_ResetOptions, options) => {
                 self.set_column_options(id, column?, options)?
             }
-            (Command::AT_DisableRowSecurity | Command::AT_NoForceRowSecurity, _) => {}
-            (Command::AT_EnableRowSecurity | Command::AT_ForceRowSecurity, _) => {
-                refuse!("row-level security")
-            }
+            (Command::AT_EnableRowSecurity, _) => _ = self.schema.access.secured.insert(id),
+            (Command::AT_DisableRowSecurity, _) => _ = self.schema.access.secured.remove(&id),
+            (Command::AT_NoForceRowSecurity, _) => {}
+            (Command::AT_ForceRowSecurity, _) => refuse!("row-level security for a table's owner"),
             _ => refuse!("this form of ALTER TABLE"),
         }
         Ok(())

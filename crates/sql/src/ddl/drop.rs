@@ -25,6 +25,9 @@ impl Editor<'_> {
                 Ok(id) if let Some(trigger) = self.schema.triggers.get(&id) => {
                     targets.push(self.owned(trigger.relation).map(|_| Object::Whole(id))?);
                 }
+                Ok(id) if let Some(cast) = self.schema.casts.get(&id) => {
+                    targets.push(self.owned_cast(cast).map(|()| Object::Whole(id))?);
+                }
                 Ok(id) => {
                     // The owner of a namespace may drop anything in it.
                     let namespace = self.schema.namespace_of(id);
@@ -153,6 +156,7 @@ impl Editor<'_> {
                 schema.routines.remove(&id);
                 schema.triggers.remove(&id);
                 schema.types.remove(&id);
+                schema.casts.remove(&id);
                 schema.extensions.remove(&id);
                 self.dropped.extend(schema.tables.remove(&id).iter().flat_map(|it| it.spaces()));
                 for table in schema.tables.values_mut() {
@@ -221,7 +225,9 @@ impl Editor<'_> {
         for relation in statement.relations() {
             if let Node::RangeVar(relation) = relation {
                 let table = self.schema.table_named(tree::relation_name(Some(relation))?)?;
-                if table.partitioning.is_some() && !relation.inh {
+                if table.materialized.is_some() {
+                    return self.schema.is_not("a table", table.id);
+                } else if table.partitioning.is_some() && !relation.inh {
                     bail!(WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");
                 }
                 self.require_privilege(table.id, Privilege::Truncate)?;

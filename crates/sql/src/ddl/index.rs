@@ -12,7 +12,9 @@ use shardline_value::{Result, Type};
 use super::Editor;
 use super::constraint::{Consequence, column_named};
 use super::maintenance::{check_placement, storage_option};
-use crate::catalog::{Attribute, Deferral, ElementOptions, Index, IndexKind, Oid, Presence};
+use crate::catalog::{
+    Attribute, Database, Deferral, ElementOptions, Index, IndexKind, Oid, Presence,
+};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
 use crate::{Severity, bail, bind, error, refuse};
@@ -66,6 +68,14 @@ impl Editor<'_> {
             let text = tree::text_after(self.text, "where");
             columns.push(self.derive(id, "predicate", text, Presence::Condition)?);
         }
+        let (database, mut calls_function) = (Database::draft(&self.schema), false);
+        for column in width..database.schema.tables[&id].columns.len() {
+            let derived = bind::derived(&database, &database.schema.tables[&id], column)?;
+            calls_function |= derived.is_some_and(|it| it.expr.waits());
+        }
+        if calls_function && create.unique {
+            refuse!("a unique index that calls a function which is not one expression in SQL");
+        }
         let kind = if create.unique { IndexKind::Unique } else { IndexKind::Plain };
         let index =
             self.add_index(id, create.idxname(), (kind, Deferral::Never), columns, included)?;
@@ -74,13 +84,15 @@ impl Editor<'_> {
         let added = table.indexes.last_mut().expect("it was just added");
         added.clashing_nulls = if create.nulls_not_distinct { options.len() } else { 0 };
         (added.options, added.method) = (options, method.into());
-        if is_unused {
+        if is_unused || calls_function {
+            let reason = match is_unused {
+                true => format!("There is no access method {method}"),
+                false => "It calls a function which is not one expression in SQL".into(),
+            };
             let (name, index) = (added.name.clone(), table.indexes.pop());
             table.unused_indexes.extend(index.map(|index| Index { space: None, ..index }));
             let warning = error!(WARNING, "index \"{name}\" will not be used")
-                .with_detail(format!(
-                    "There is no access method {method}, so queries will scan the table."
-                ))
+                .with_detail(format!("{reason}, so queries will scan the table."))
                 .with_hint("Such indexes are listed in shardline_unused_indexes.");
             return self.run.notify(Severity::Warning, warning);
         }
@@ -97,7 +109,7 @@ impl Editor<'_> {
     ) -> Result<usize> {
         let table = Some(&self.schema.tables[&id]);
         let (definition, value) =
-            self.define(text, table, "index expressions", |binder, value| {
+            self.define(text, table, bind::INDEX_EXPRESSION, |binder, value| {
                 bind::derive(binder, value, presence)
             })?;
         let (derivation, columns) = (Some(definition), &mut self.table(id).columns);

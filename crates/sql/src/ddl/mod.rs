@@ -6,6 +6,7 @@
 //! that it has altered, and for nobody else. Some statements can leave the rows for later; see `online`.
 
 mod alter;
+mod cast;
 mod comment;
 mod constraint;
 mod database;
@@ -20,6 +21,7 @@ mod index;
 mod inherit;
 mod like;
 mod maintenance;
+mod materialized;
 mod namespace;
 mod object;
 mod online;
@@ -117,11 +119,13 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             Node::CreateTableAsStmt(create) => {
                 return editor.create_table_as(create, variables).await;
             }
+            Node::RefreshMatViewStmt(refresh) => return editor.refresh(refresh).await,
             Node::CreateStmt(create) => editor.create_table(create).map(|()| "CREATE TABLE")?,
             Node::IndexStmt(create) => editor.create_index(create).map(|()| "CREATE INDEX")?,
             Node::CreateExtensionStmt(it) => {
                 editor.create_extension(it).map(|()| "CREATE EXTENSION")?
             }
+            Node::CreateCastStmt(create) => editor.create_cast(create).map(|()| "CREATE CAST")?,
             Node::CreateEnumStmt(create) => editor.create_enum(create).map(|()| "CREATE TYPE")?,
             Node::AlterEnumStmt(alter) => editor.alter_enum(alter).map(|()| "ALTER TYPE")?,
             Node::CompositeTypeStmt(create) => {
@@ -237,6 +241,7 @@ impl<'a> Editor<'a> {
             return Ok(());
         }
         self.check_lifetimes()?;
+        self.check_materialized()?;
         self.follow_row_types()?;
 
         let mut owned =

@@ -29,6 +29,7 @@ macro_rules! kinds {
 static KINDS: &[ObjectKind] = kinds! {
     OBJECT_TABLE "table" "TABLE",
     OBJECT_VIEW "view" "VIEW",
+    OBJECT_MATVIEW "materialized view" "MATERIALIZED VIEW",
     OBJECT_INDEX "index" "INDEX",
     OBJECT_SEQUENCE "sequence" "SEQUENCE",
     OBJECT_FUNCTION "function" "FUNCTION",
@@ -37,6 +38,7 @@ static KINDS: &[ObjectKind] = kinds! {
     OBJECT_EXTENSION "extension" "EXTENSION",
     OBJECT_TYPE "type" "TYPE",
     OBJECT_DOMAIN "type" "DOMAIN",
+    OBJECT_CAST "cast" "CAST",
     OBJECT_TRIGGER "trigger" "TRIGGER",
     OBJECT_SCHEMA "schema" "SCHEMA",
     OBJECT_DATABASE "database" "DATABASE",
@@ -52,6 +54,7 @@ impl Editor<'_> {
 
     pub(super) fn find(&self, kind: &ObjectKind, object: Node) -> Result<Oid> {
         match object {
+            types if kind.ty == OBJECT_CAST => self.find_cast(types),
             Node::ObjectWithArgs(routine) => self.find_routine(kind.noun, routine),
             Node::String(name) if kind.ty == OBJECT_EXTENSION => {
                 let name = name.sval().unwrap_or_default();
@@ -96,7 +99,8 @@ impl Editor<'_> {
 
     pub(super) fn of_kind(&self, kind: &ObjectKind, relation: Oid) -> Result<Oid> {
         let (is_of_kind, noun) = match kind.ty {
-            OBJECT_TABLE => (self.schema.tables.contains_key(&relation), "a table"),
+            OBJECT_TABLE => (self.schema.kind_and_name(relation).0 == "table", "a table"),
+            OBJECT_MATVIEW => (self.schema.is_materialized(relation), "a materialized view"),
             OBJECT_VIEW => (self.schema.views.contains_key(&relation), "a view"),
             OBJECT_SEQUENCE => (self.schema.sequences.contains_key(&relation), "a sequence"),
             _ => (self.schema.index(relation).is_some(), "an index"),

@@ -20,13 +20,14 @@ impl Editor<'_> {
         create: &CreateTableAsStmt,
         variables: Variables<'_>,
     ) -> Flow<Tag> {
-        let (Some(into), ObjectType::OBJECT_TABLE) = (create.into(), create.objtype) else {
-            refuse!("a materialized view")
-        };
+        let Some(into) = create.into() else { bail!(SYNTAX_ERROR, "a name is missing") };
         if matches!(create.query(), Node::ExecuteStmt(_)) {
             refuse!("CREATE TABLE AS EXECUTE");
         }
         let query = without_closing_clause(tree::text_after(self.text, "as"));
+        if create.objtype == ObjectType::OBJECT_MATVIEW {
+            return self.create_materialized(into, query.trim_end(), create.if_not_exists).await;
+        }
         self.create_from_query(into, query, create.if_not_exists, variables).await
     }
 

@@ -11,12 +11,11 @@ use pg_raw_parse::raw::FunctionParameterMode::*;
 use shardline_value::{Coercion, Result, SqlState, Type};
 
 use super::Editor;
-use crate::bind::{Binder, Precedence, Shape, Variable};
-use crate::catalog::{Database, Definition, Language, Oid, Parameter, Returns, Routine};
+use crate::bind::Binder;
+use crate::catalog::{Database, Definition, Language, Object, Oid, Parameter, Returns, Routine};
 use crate::execute::{Flow, Run};
 use crate::parse::lexer::Lexer;
 use crate::parse::{QualifiedName, tree};
-use crate::plan::Slot;
 use crate::plpgsql::{self, Function};
 use crate::{Column, Tag, bail, error, refuse};
 
@@ -133,6 +132,7 @@ impl Editor<'_> {
             }
             Some(old) => routine.id = check_replaceable(old, &routine).and(self.owned(old.id))?,
         }
+        self.check_not_inlined(&routine)?;
         if self.schema.routines.insert(routine.id, routine.clone()).is_none() {
             self.adopt(routine.id, self.caller);
         }
@@ -156,16 +156,9 @@ impl Editor<'_> {
     }
 
     fn define_body(&self, routine: &Routine) -> Result<Definition> {
-        let variables = routine.arguments().enumerate().map(|(slot, parameter)| Variable {
-            name: parameter.name.clone(),
-            label: Some(routine.name.clone()),
-            slot: Slot(slot),
-            shape: Shape::Scalar(parameter.ty),
-        });
-        let (database, types) = (self.run.database(), routine.signature());
         let results: Vec<Type> = routine.columns().iter().map(|column| column.ty).collect();
-        let binder = Binder::new(&database, types.clone());
-        let binder = binder.with_variables(variables.collect(), Precedence::Column, types.len());
+        let database = self.run.database();
+        let binder = Binder::for_body(&database, routine);
         let context = &self.run.context();
         Ok(binder
             .define_statement(&routine.body, context, |binder, root| binder.query(root, &results))?
@@ -191,9 +184,28 @@ impl Editor<'_> {
     pub(super) fn alter_routine(&mut self, alter: &AlterFunctionStmt) -> Result<&'static str> {
         let Some(wanted) = alter.func() else { bail!(SYNTAX_ERROR, "a function is missing") };
         let id = self.owned(self.find_routine("routine", wanted)?)?;
-        let routine = self.schema.routines.get_mut(&id).expect("the routine was just found");
-        alter.actions().iter().try_for_each(|option| configure(self.run, routine, option))?;
-        Ok(if routine.is_procedure { "ALTER PROCEDURE" } else { "ALTER FUNCTION" })
+        let mut routine = self.schema.routines[&id].clone();
+        alter.actions().iter().try_for_each(|option| configure(self.run, &mut routine, option))?;
+        self.check_not_inlined(&routine)?;
+        let tag = if routine.is_procedure { "ALTER PROCEDURE" } else { "ALTER FUNCTION" };
+        self.schema.routines.insert(id, routine);
+        Ok(tag)
+    }
+
+    /// Stored rows hold what the old version gave.
+    fn check_not_inlined(&self, new: &Routine) -> Result<()> {
+        let meaning =
+            |it: &Routine| (it.body.clone(), it.is_strict, it.is_immutable, it.settings.len());
+        let columns = self.schema.tables.values().flat_map(|table| &table.columns);
+        let mut derivations = columns.filter_map(|column| column.derivation.as_ref());
+        if self.schema.routines.get(&new.id).is_some_and(|old| meaning(old) != meaning(new))
+            && derivations.any(|it| {
+                !it.inlined.is_empty() && it.dependencies.contains(&Object::Whole(new.id))
+            })
+        {
+            refuse!("changing a function that an index or a generated column calls");
+        }
+        Ok(())
     }
 
     fn parameter(&self, parameter: &FunctionParameter) -> Result<Parameter> {

@@ -1,12 +1,13 @@
 //! `CREATE VIEW`.
 
+use pg_raw_parse::Node;
 use pg_raw_parse::nodes::ViewStmt;
 use pg_raw_parse::raw::ViewCheckOption;
 use shardline_value::{Result, quote_identifier};
 
 use super::Editor;
 use crate::bind::Binder;
-use crate::catalog::{CheckOption, View};
+use crate::catalog::{CheckOption, Definition, View};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
 use crate::{Column, Severity, Tag, bail, error, refuse};
@@ -16,10 +17,7 @@ impl Editor<'_> {
         let check_option = check_option(create)?;
         let (name, database) = (tree::relation_name(create.view())?, self.run.database());
         let (written, name) = (name, name.name);
-        let (mut source, context) = (
-            without_check_option(tree::text_after(self.text, "as")).to_owned(),
-            &self.run.context(),
-        );
+        let mut source = without_check_option(tree::text_after(self.text, "as")).to_owned();
         if Lexer::new(self.text).take_while(|word| !word.is("view")).any(|it| it.is("recursive")) {
             let columns: Vec<_> =
                 tree::names(create.aliases()).into_iter().map(quote_identifier).collect();
@@ -28,20 +26,7 @@ impl Editor<'_> {
                 "WITH RECURSIVE {name}({columns}) AS ({source}) SELECT {columns} FROM {name}"
             );
         }
-        let (query, mut columns) = Binder::new(&database, Vec::new()).define_statement(
-            &source,
-            context,
-            |binder, root| match binder.statement(root)? {
-                Some(bound) if bound.tag == Tag::Select(0) => Ok(bound.rows.columns),
-                _ => bail!(SYNTAX_ERROR, "a view must be a query"),
-            },
-        )?;
-        if writes_in_with(create) {
-            bail!(
-                FEATURE_NOT_SUPPORTED,
-                "views must not contain data-modifying statements in WITH"
-            );
-        }
+        let (query, mut columns) = self.define_query(&source)?;
         let needs_temporary =
             query.dependencies.iter().any(|it| self.schema.is_temporary(it.oid()));
         let namespace = match self
@@ -91,13 +76,26 @@ impl Editor<'_> {
         }
         Ok(())
     }
+
+    pub(super) fn define_query(&self, source: &str) -> Result<(Definition, Vec<Column>)> {
+        let (database, context) = (self.run.database(), &self.run.context());
+        Binder::new(&database, Vec::new()).define_statement(source, context, |binder, root| {
+            match binder.statement(root)? {
+                _ if writes_in_with(root) => bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "views must not contain data-modifying statements in WITH"
+                ),
+                Some(bound) if bound.tag == Tag::Select(0) => Ok(bound.rows.columns),
+                _ => bail!(SYNTAX_ERROR, "a view must be a query"),
+            }
+        })
+    }
 }
 
-fn writes_in_with(create: &ViewStmt) -> bool {
-    use pg_raw_parse::Node::SelectStmt;
-    let SelectStmt(select) = create.query() else { return false };
+fn writes_in_with(query: Node) -> bool {
+    let Node::SelectStmt(select) = query else { return false };
     let mut tables = select.with_clause().into_iter().flat_map(|clause| clause.ctes());
-    tables.any(|table| !matches!(table.ctequery(), SelectStmt(_)))
+    tables.any(|table| !matches!(table.ctequery(), Node::SelectStmt(_)))
 }
 
 fn check_option(create: &ViewStmt) -> Result<Option<CheckOption>> {

@@ -230,7 +230,7 @@ impl<'a> Frame<'a> {
                 None => Value::Null,
             },
             (Op::Bucket(width), [value]) => width.bucket(value).unwrap_or_else(|| value.clone()),
-            (Op::Template(template), _) => self.eval(template, values)?,
+            (Op::Template(template) | Op::Inlined(template), _) => self.eval(template, values)?,
             (Op::InSorted, [value, array]) => {
                 array.as_array().and_then(|set| is_in(value, set)).into()
             }

@@ -24,7 +24,7 @@ impl Run {
     ) -> Flow<Batch> {
         let relation = self.relation(frame, write.table)?;
         let rows = Bulk(Vec::from_iter(proposed.take().into_iter().filter_map(|[_, new]| new)));
-        if let (Some(escrow), [new]) = (&write.escrow, &rows[..]) {
+        if let (Some(escrow), [new], false) = (&write.escrow, &rows[..], write.tells_updates) {
             self.check_row(frame, &relation, new)?;
             let (key, mut both) = (relation.key(new), [&new[..], new].concat());
             let tried = self

@@ -109,6 +109,11 @@ impl Run {
             }
             _ => self.store(frame, write, &relation, &mut batch).await?,
         }
+        if write.tells_updates {
+            for [old, new] in batch.iter_mut() {
+                new.iter_mut().for_each(|new| new.push(i64::from(old.is_some()).into()));
+            }
+        }
         for row in batch.iter().filter_map(|[old, new]| new.as_ref().or(old.as_ref())) {
             if !sink(row)? {
                 return Ok(false);

@@ -82,6 +82,8 @@ pub enum Op {
     Bucket(BucketWidth),
     /// An expression whose row is the arguments, so that it can use each of them several times.
     Template(Box<Expr>),
+    /// The same for the body of a function, which is taken at its word that it is immutable.
+    Inlined(Box<Expr>),
 
     // These evaluate only the arguments that they need.
     And,

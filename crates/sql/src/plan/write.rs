@@ -28,6 +28,8 @@ pub struct Write {
     pub leaves: Option<Vec<Leaf>>,
     /// `ON CONFLICT` names no index, so in a leaf it means that one's own too.
     pub skips_any_conflict: bool,
+    /// An upsert yields one more column, which is 0 for a row that it inserted, as `xmax` is.
+    pub tells_updates: bool,
     /// For an update in place or an upsert, how to make it if it commutes.
     pub escrow: Option<Escrow>,
     #[serde(skip)]
@@ -73,6 +75,7 @@ impl Write {
             is_merge: false,
             leaves: None,
             skips_any_conflict: false,
+            tells_updates: false,
             triggers: RowTriggers::default(),
             escrow: None,
             credit,

@@ -502,6 +502,10 @@ impl Interpreter<'_> {
         let routine = &self.function.borrow().routine;
         let here = match routine.language {
             Language::Sql => format!("SQL function \"{}\"", routine.name),
+            // A trigger's variables are passed to it as parameters.
+            Language::PlPgSql if self.function.borrow().firing.is_some() => {
+                format!("PL/pgSQL function {}() line {}", routine.name, self.line.get())
+            }
             Language::PlPgSql => {
                 format!("PL/pgSQL function {} line {}", routine.describe(), self.line.get())
             }

@@ -102,7 +102,8 @@ pub const MEANINGFUL: &[Parameter] = &[
 
 /// Facts about the server that clients ask for.
 const FIXED: &str = "
-    block_size=8192 fsync=on hot_standby=off lc_collate=C lc_ctype=C.UTF-8 max_connections=10000
+    autovacuum=off autovacuum_naptime=1min autovacuum_vacuum_scale_factor=0.2
+    autovacuum_vacuum_threshold=50 block_size=8192 fsync=on hot_standby=off lc_collate=C lc_ctype=C.UTF-8 max_connections=10000
     max_function_args=100 max_identifier_length=63 max_index_keys=32 max_prepared_transactions=0
     max_replication_slots=0 max_wal_senders=0 server_version_num=150000 shared_preload_libraries=
     track_activity_query_size=1kB track_commit_timestamp=off";
@@ -142,7 +143,7 @@ const WITHOUT_EFFECT: &str = "
 
 /// All the others. A name that ends in `_` stands for those that it begins.
 const MISSING: &str = "
-    allow_ archive_ authentication_timeout autovacuum autovacuum_ backtrace_functions bgwriter_
+    allow_ archive_ authentication_timeout autovacuum_ backtrace_functions bgwriter_
     bonjour bonjour_name checkpoint_ cluster_name config_file data_ db_user_namespace debug_
     dynamic_ event_source extension_destdir external_pid_file full_page_writes hba_file
     hot_standby_feedback huge_ ident_file ignore_ jit_ krb_ listen_addresses lo_compat_privileges

@@ -33,8 +33,11 @@ pub fn rows(run: &Run) -> Vec<Record> {
     let mut schema = ddl::without_temporaries(run).with_path(SearchPath(Vec::new()));
     let (validations, schema) = (put_off_constraints(&mut schema), &schema);
     let row = |step: &str, sql: String| record! { step: step, sql: sql };
-    let mut rows: Vec<_> = before(schema).into_iter().map(|sql| row("before", sql)).collect();
-    for table in schema.tables.values().filter(|table| table.partitioning.is_none()) {
+    let (statements, order) = before(schema);
+    let mut rows: Vec<_> = statements.into_iter().map(|sql| row("before", sql)).collect();
+    for table in
+        schema.tables.values().filter(|it| it.partitioning.is_none() && it.materialized.is_none())
+    {
         let partitions = (!table.is_reference()).then(|| run.partitions().count() as i64);
         let stored = table.visible_columns().filter(|(_, column)| !column.is_generated());
         let columns = list(stored.map(|(_, column)| &*column.name));
@@ -50,6 +53,12 @@ pub fn rows(run: &Run) -> Vec<Record> {
     }
     rows.extend(validations.into_iter().map(|sql| row("after", sql)));
     rows.extend(triggers(schema).into_iter().map(|sql| row("after", sql)));
+    // As with `pg_dump`, a materialized view's rows are worked out again.
+    for table in order.iter().filter_map(|id| schema.tables.get(id)) {
+        let refresh =
+            |_| row("after", format!("REFRESH MATERIALIZED VIEW {}", schema.show(table.id)));
+        rows.extend(table.materialized.as_ref().filter(|it| it.is_populated).map(refresh));
+    }
     // By name, because a restore makes those of identity columns first.
     let mut sequences: Vec<_> = schema.sequences.values().collect();
     sequences.sort_by_key(|sequence| schema.show(sequence.id));
@@ -140,7 +149,8 @@ pub async fn sequence_position(run: &Run, sequence: &Sequence) -> Flow<String> {
     Ok(format!("SELECT setval({}, '{number}', {is_used})", literal(&name)))
 }
 
-fn before(schema: &Schema) -> Vec<String> {
+/// With the objects in the order in which they are made.
+fn before(schema: &Schema) -> (Vec<String>, Vec<Oid>) {
     // A body is bound by the search path of whoever calls it.
     let mut sql = vec!["SET LOCAL check_function_bodies = off".to_owned()];
     if schema.find_namespace("public").is_none() {
@@ -148,16 +158,17 @@ fn before(schema: &Schema) -> Vec<String> {
     }
     let namespaces = schema.namespaces.0.keys().filter(|&namespace| namespace != "public");
     sql.extend(namespaces.map(|namespace| format!("CREATE SCHEMA {}", name(namespace))));
-    let (dependencies, mut made) = (schema.dependencies(), BTreeSet::new());
+    let (dependencies, mut made) = (schema.dependencies(), Made::default());
     let all = (schema
         .extensions
         .keys()
         .chain(schema.types.keys())
+        .chain(schema.casts.keys())
         .chain(schema.tables.keys())
         .chain(schema.sequences.keys()))
     .chain(schema.routines.keys().chain(schema.views.keys()));
     all.for_each(|&id| create(schema, &dependencies, id, &mut made, &mut sql));
-    let quoted = schema.routines.values().filter(|routine| routine.bound_body.is_none());
+    let quoted = schema.routines.values().filter(|it| it.bound_body.is_none() && !it.is_immutable);
     sql.extend(quoted.map(|it| routine(schema, it, it.language, &it.body)));
     schema.tables.values().for_each(|table| finish_table(schema, table, &mut sql));
     for (table, of) in schema.tables.values().filter_map(|it| Some((it, it.partition_of.as_ref()?)))
@@ -184,7 +195,13 @@ fn before(schema: &Schema) -> Vec<String> {
         sql.extend(added.map(|(database, _)| format!("CREATE DATABASE {}", name(database))));
     }
     grants(schema, &mut sql);
-    sql
+    (sql, made.order)
+}
+
+#[derive(Default)]
+struct Made {
+    begun: BTreeSet<Oid>,
+    order: Vec<Oid>,
 }
 
 /// Adds an object, after those that it needs.
@@ -192,16 +209,17 @@ fn create(
     schema: &Schema,
     dependencies: &[Dependency],
     id: Oid,
-    made: &mut BTreeSet<Oid>,
+    made: &mut Made,
     sql: &mut Vec<String>,
 ) {
-    if !made.insert(id) {
+    if !made.begun.insert(id) {
         return;
     }
     let is_own = |object: Object| object.oid() == id && !matches!(object, Object::Default(..));
     for edge in dependencies.iter().filter(|edge| is_own(edge.dependent)) {
         create(schema, dependencies, edge.on.oid(), made, sql);
     }
+    made.order.push(id);
     if let Some(table) = schema.tables.get(&id) {
         sql.push(bare_table(schema, table));
         let relation = literal(&schema.show(id));
@@ -237,12 +255,18 @@ fn create(
             view.query.sql(schema)
         ));
     } else if let Some(function) = schema.routines.get(&id) {
-        sql.push(routine(schema, function, Language::PlPgSql, "BEGIN END"));
+        // A generated column needs the body of what it calls.
+        sql.push(match function.is_immutable {
+            true => routine(schema, function, function.language, &function.body),
+            false => routine(schema, function, Language::PlPgSql, "BEGIN END"),
+        });
     } else if let Some(extension) = schema.extensions.get(&id) {
         let namespace = name(schema.namespace_name(extension.namespace));
         sql.push(format!("CREATE EXTENSION {} SCHEMA {namespace}", name(&extension.name)));
     } else if let Some(ty) = schema.types.get(&id) {
         sql.push(user_type(schema, ty));
+    } else if let Some(cast) = schema.casts.get(&id) {
+        sql.push(format!("CREATE CAST {}", cast.sql(schema)));
     }
 }
 
@@ -339,7 +363,7 @@ fn grants(schema: &Schema, sql: &mut Vec<String>) {
         if schema.types.contains_key(&id) {
             continue;
         }
-        let object = object.strip_prefix("VIEW ").unwrap_or(&object);
+        let object = object.trim_start_matches("MATERIALIZED ").trim_start_matches("VIEW ");
         privileges.push(format!("REVOKE ALL ON {object} FROM PUBLIC, {}", role_name(owner)));
         let grants = access.grants.iter().filter(|grant| grant.object == id);
         privileges.extend(grants.map(|it| {
@@ -379,6 +403,8 @@ fn subject(schema: &Schema, id: Oid) -> String {
     } else if let Some(routine) = schema.routines.get(&id) {
         let types: Vec<_> = routine.signature().iter().map(|&ty| schema.type_name(ty)).collect();
         return format!("ROUTINE {}({})", schema.show(id), types.join(", "));
+    } else if let Some(cast) = schema.casts.get(&id) {
+        return format!("CAST ({} AS {})", schema.type_name(cast.from), schema.type_name(cast.to));
     } else if let ("extension", extension) = schema.kind_and_name(id) {
         return format!("EXTENSION {}", name(extension));
     } else if let Some(ty) = schema.types.get(&id) {
@@ -397,6 +423,11 @@ fn list<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
 }
 
 fn bare_table(schema: &Schema, table: &Table) -> String {
+    if let Some(view) = &table.materialized {
+        let columns = list(table.visible_columns().map(|(_, column)| &*column.name));
+        let (own, query) = (schema.show(table.id), view.query.sql(schema));
+        return format!("CREATE MATERIALIZED VIEW {own} ({columns}) AS {query} WITH NO DATA");
+    }
     let column = |(position, column): (usize, &Attribute)| {
         let mut sql = format!("{} {}", name(&column.name), schema.type_name(column.ty));
         if column.not_null {
@@ -438,6 +469,9 @@ fn comment(schema: &Schema, (id, column): (Oid, Option<usize>), text: &str) -> S
 
 fn finish_table(schema: &Schema, table: &Table, sql: &mut Vec<String>) {
     let alter = format!("ALTER TABLE {}", schema.show(table.id));
+    if schema.access.secured.contains(&table.id) {
+        sql.push(format!("{alter} ENABLE ROW LEVEL SECURITY"));
+    }
     for (_, column) in table.visible_columns() {
         let set = |default| format!("{alter} ALTER {} SET DEFAULT {default}", name(&column.name));
         sql.extend(definition::of_default(schema, column).map(set));
@@ -485,7 +519,8 @@ fn routine(schema: &Schema, routine: &Routine, language: Language, body: &str) -
     };
     let options = [
         (routine.is_strict, " STRICT"),
-        (routine.is_stable, " STABLE"),
+        (routine.is_immutable, " IMMUTABLE"),
+        (routine.is_stable && !routine.is_immutable, " STABLE"),
         (routine.is_definer, " SECURITY DEFINER"),
     ];
     sql.extend(options.into_iter().filter_map(|(is_on, words)| is_on.then_some(words)));

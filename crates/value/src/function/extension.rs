@@ -24,8 +24,16 @@ pub struct Extension {
     functions: &'static str,
 }
 
-pub const EXTENSIONS: [Extension; 3] = [
+pub const EXTENSIONS: [Extension; 6] = [
     Extension { name: "plpgsql", version: "1.0", functions: "" },
+    // These are for GIN and GiST indexes, which are accepted and never used.
+    Extension { name: "btree_gin", version: "1.3", functions: "" },
+    Extension { name: "btree_gist", version: "1.7", functions: "" },
+    Extension {
+        name: "pg_trgm",
+        version: "1.6",
+        functions: "set_limit show_limit show_trgm similarity strict_word_similarity word_similarity",
+    },
     Extension {
         name: "pgcrypto",
         version: "1.3",

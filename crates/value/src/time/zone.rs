@@ -56,6 +56,17 @@ impl TimeZone {
         zone.ok_or_else(|| SqlError::invalid_parameter(invalid()))
     }
 
+    /// The name of every zone, with the abbreviation, the offset and whether it is daylight time now.
+    pub fn all() -> impl Iterator<Item = (String, String, i64, bool)> {
+        let now = jiff::Timestamp::now();
+        DATABASE.available().filter_map(move |name| {
+            let rules = DATABASE.get(name.as_str()).ok()?;
+            let info = rules.to_offset_info(now);
+            let offset = i64::from(info.offset().seconds()) * SECOND;
+            Some((name.to_string(), info.abbreviation().into(), offset, info.dst().is_dst()))
+        })
+    }
+
     /// Reads the zone of `AT TIME ZONE` or of a timestamp, where abbreviations count too.
     pub(crate) fn lookup(name: &str) -> Result<Self> {
         let mut entries = ABBREVIATIONS.split_whitespace().filter_map(|it| it.split_once('='));

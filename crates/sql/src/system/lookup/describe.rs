@@ -151,7 +151,9 @@ impl Call<'_> {
     /// With the space before and the semicolon after that `pg_dump` relies on.
     pub(super) fn view_definition(&self) -> Result<Option<String>> {
         let id = self.relation(0)?;
-        let own = self.schema().views.get(&id).map(|view| view.sql(self.schema()));
+        let materialized = self.schema().tables.get(&id).and_then(|table| table.as_view());
+        let own =
+            self.schema().views.get(&id).or(materialized.as_ref()).map(|it| it.sql(self.schema()));
         let query = own.or_else(|| Some(table_with_oid(id)?.query()?.into()));
         Ok(query.map(|query| format!(" {query};")))
     }

@@ -3,7 +3,7 @@
 use shardline_value::{Result, Type, Value};
 
 use super::{Call, Lookup, array};
-use crate::access::{Grant, GrantKind, PUBLIC, Privilege};
+use crate::access::{Grant, GrantKind, PUBLIC, Privilege, is_predefined};
 use crate::catalog::{Oid, SYSTEM_NAMESPACES};
 use crate::system::pg_catalog::{columns_of, default_acl};
 use crate::system::table_with_oid;
@@ -125,7 +125,11 @@ impl Call<'_> {
             return Ok(None);
         }
         let (access, (member, at)) = (&self.schema().access, self.subject(2)?);
-        let group = self.object(at, |name| self.role_named(name))?;
+        // A predefined role cannot be granted, so only superusers have it.
+        let group = match self.arguments[at].as_str().is_some_and(is_predefined) {
+            true => Oid::default(),
+            false => self.object(at, |name| self.role_named(name))?,
+        };
         let (member, name) = (member.unwrap_or_default(), access.role(group).map_or("", |it| it.0));
         let answers = self.asked().map(|word| match &*word {
             "USAGE" => Ok(access.has_rights_of(member, group)),

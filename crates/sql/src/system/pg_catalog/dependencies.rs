@@ -9,6 +9,7 @@ use crate::system::definition::{constraints, domain_checks};
 use crate::system::table::{Record, record};
 
 const PG_ATTRDEF: Oid = Oid(2604);
+const PG_CAST: Oid = Oid(2605);
 const PG_CLASS: Oid = Oid(1259);
 const PG_CONSTRAINT: Oid = Oid(2606);
 const PG_DATABASE: Oid = Oid(1262);
@@ -29,6 +30,7 @@ fn classes(schema: &Schema) -> BTreeMap<Oid, Oid> {
     classes.extend(constraints(schema).map(|(_, it)| (it.id(), PG_CONSTRAINT)));
     classes.extend(schema.routines.keys().map(|&id| (id, PG_PROC)));
     classes.extend(schema.triggers.keys().map(|&id| (id, PG_TRIGGER)));
+    classes.extend(schema.casts.keys().map(|&id| (id, PG_CAST)));
     classes.extend(schema.types.keys().map(|&id| (id, PG_TYPE)));
     classes.extend(schema.all_extensions().map(|(id, ..)| (id, PG_EXTENSION)));
     classes.extend(domain_checks(schema).map(|(_, check)| (check.id, PG_CONSTRAINT)));
@@ -80,7 +82,9 @@ pub fn dependencies(schema: &Schema) -> Vec<Record> {
         };
         let [from, to] = [dependent, on].map(|object| address(schema, &classes, object));
         let (Some(mut from), Some(mut to)) = (from, to) else { continue };
-        if schema.views.contains_key(&from.1) && to.0 != PG_NAMESPACE {
+        let is_view =
+            schema.views.contains_key(&from.1) || schema.is_materialized(from.1) && from.2 == 0;
+        if is_view && to.0 != PG_NAMESPACE {
             from.0 = PG_REWRITE;
         }
         // A foreign key needs the index of the key that it refers to.
@@ -102,8 +106,8 @@ pub fn dependencies(schema: &Schema) -> Vec<Record> {
             },
         ));
     }
-    for &view in schema.views.keys() {
-        edges.insert(((PG_REWRITE, view, 0), (PG_CLASS, view, 0), "i"));
+    for view in schema.all_views() {
+        edges.insert(((PG_REWRITE, view.id, 0), (PG_CLASS, view.id, 0), "i"));
     }
     for trigger in schema.triggers.values().filter(|trigger| trigger.deferral.is_some()) {
         edges.insert(((PG_CONSTRAINT, trigger.id, 0), (PG_TRIGGER, trigger.id, 0), "i"));

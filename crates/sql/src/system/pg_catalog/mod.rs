@@ -17,11 +17,12 @@ pub use dependencies::object_in;
 pub use relations::{column_at, column_number, columns_of};
 pub use roles::default_acl;
 
-use shardline_value::EXTENSIONS;
+use shardline_value::{EXTENSIONS, Interval, TimeZone};
 
 use super::postgres::PostgresRelation;
 use super::table::{Record, SystemTable, record};
 use crate::catalog::{Oid, Schema};
+use crate::execute::Run;
 
 const HEAP: u32 = 2;
 const BTREE: u32 = 403;
@@ -51,6 +52,7 @@ pub fn tables() -> Vec<SystemTable> {
         catalog("pg_attribute", relations::ATTRIBUTE_DEFAULTS, relations::attributes),
         catalog("pg_auth_members", "grantor=10", roles::memberships),
         catalog("pg_authid", roles::ROLE_DEFAULTS, roles::with_passwords).restricted(),
+        catalog("pg_cast", "castmethod=i", types::casts),
         catalog("pg_class", relations::CLASS_DEFAULTS, relations::classes),
         catalog("pg_collation", COLLATION_DEFAULTS, collations),
         catalog("pg_constraint", "convalidated=t conislocal=t", relations::all_constraints),
@@ -79,6 +81,11 @@ pub fn tables() -> Vec<SystemTable> {
         catalog("pg_sequence", "", relations::sequences),
         catalog("pg_shdescription", "", dependencies::shared_descriptions),
         catalog("pg_tablespace", "spcowner=10", tablespaces),
+        SystemTable::new(
+            "pg_timezone_names",
+            "name text, abbrev text, utc_offset interval, is_dst bool",
+            time_zones,
+        ),
         catalog("pg_trigger", "", triggers::triggers),
         catalog("pg_type", types::DEFAULTS, types::types),
     ];
@@ -91,14 +98,17 @@ pub fn tables() -> Vec<SystemTable> {
     tables
 }
 
-const EMPTY_VIEWS: [&str; 11] = [
-    "pg_matviews",
+const EMPTY_VIEWS: &[&str] = &[
     "pg_policies",
     "pg_prepared_xacts",
     "pg_publication_tables",
     "pg_replication_slots",
     "pg_rules",
     "pg_seclabels",
+    "pg_stat_progress_analyze",
+    "pg_stat_progress_cluster",
+    "pg_stat_progress_create_index",
+    "pg_stat_progress_vacuum",
     "pg_stat_replication",
     "pg_stats",
     "pg_stats_ext",
@@ -150,4 +160,12 @@ fn languages(_: &Schema) -> Vec<Record> {
 
 fn tablespaces(_: &Schema) -> Vec<Record> {
     vec![record! { oid: 1663, spcname: "pg_default" }, record! { oid: 1664, spcname: "pg_global" }]
+}
+
+fn time_zones(_: &Run) -> Vec<Record> {
+    let rows = TimeZone::all().map(|(name, abbreviation, micros, is_daylight)| {
+        let offset = Interval { micros, ..Interval::default() };
+        record! { name: name, abbrev: abbreviation, utc_offset: offset, is_dst: is_daylight }
+    });
+    rows.collect()
 }

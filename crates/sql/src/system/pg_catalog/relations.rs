@@ -90,9 +90,11 @@ pub fn classes(schema: &Schema) -> Vec<Record> {
             // In PostgreSQL a foreign key is a trigger, and psql looks for none without this.
             let has_keys = !table.foreign_keys.is_empty() || schema.references_to(id).count() > 0;
             record! {
-                relkind: "r", reltype: id, relam: HEAP, relfilenode: id, relreplident: "d",
+                relkind: if table.materialized.is_some() { "m" } else { "r" },
+                relispopulated: table.materialized.as_ref().is_none_or(|it| it.is_populated),
+                relhasrules: table.materialized.is_some(), reltype: id, relam: HEAP, relfilenode: id, relreplident: "d",
                 relchecks: table.checks.len(), relhasindex: table.all_indexes().count() > 0,
-                relhastriggers: has_keys || has_triggers,
+                relhastriggers: has_keys || has_triggers, relrowsecurity: schema.access.secured.contains(&id),
             }
         } else if let Some(view) = schema.views.get(&id) {
             let option = view.check_option.map(|it| format!("check_option={}", it.sql()));
@@ -294,7 +296,7 @@ pub fn sequences(schema: &Schema) -> Vec<Record> {
 
 /// In PostgreSQL a view's query is a rule. Here the two share an OID.
 pub fn view_rules(schema: &Schema) -> Vec<Record> {
-    let rows = schema.views.values().map(|view| {
+    let rows = schema.all_views().map(|view| {
         record! { oid: view.id, rulename: "_RETURN", ev_class: view.id, ev_action: view.sql(schema) }
     });
     rows.collect()

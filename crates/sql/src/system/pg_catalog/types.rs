@@ -1,6 +1,6 @@
 //! Types, and their operator classes.
 
-use shardline_value::{PostgresRoutine, Type};
+use shardline_value::{Coercion, PostgresRoutine, Type};
 
 use super::TRIGGER_TYPE;
 use super::roles::acl;
@@ -163,4 +163,16 @@ pub fn operator_classes(_: &Schema) -> Vec<Record> {
 /// Each class is a family by itself.
 pub fn operator_families(_: &Schema) -> Vec<Record> {
     all_classes().map(|(oid, name, _)| record! { oid: oid, opfname: name }).collect()
+}
+
+pub fn casts(schema: &Schema) -> Vec<Record> {
+    let rows = schema.casts.iter().map(|(id, cast)| {
+        let context = match cast.coercion {
+            Coercion::Implicit => "i",
+            Coercion::Assignment => "a",
+            Coercion::Explicit => "e",
+        };
+        record! { oid: id, castsource: cast.from, casttarget: cast.to, castcontext: context }
+    });
+    rows.collect()
 }

@@ -1,0 +1,93 @@
+//! Calls of users' functions in indexes and generated columns.
+//!
+//! Those are worked out wherever a row is written, and cannot wait for a function to run. So an
+//! immutable function in SQL that is one expression is put in place of its call.
+
+use pg_raw_parse::Node;
+use shardline_value::Result;
+
+use super::{Binder, Precedence, Shape, Typed, Variable};
+use crate::catalog::{Database, Definition, Language, Oid, Returns, Routine};
+use crate::parse::tree::Tree;
+use crate::plan::{Expr, Op, Slot};
+
+impl Binder<'_> {
+    /// Leaves the calls that cannot be replaced.
+    pub(super) fn inline(&mut self, expr: Expr) -> Result<Expr> {
+        let Expr::Apply(op, arguments) = expr else { return Ok(expr) };
+        let arguments = arguments.into_iter().map(|it| self.inline(it)).collect::<Result<_>>()?;
+        let body = match op {
+            Op::Routine(id) => self.nested(|binder| binder.body_of(id))?,
+            _ => None,
+        };
+        Ok(Expr::Apply(body.map_or(op, |body| Op::Inlined(Box::new(body))), arguments))
+    }
+
+    /// As an expression over a row of the arguments.
+    fn body_of(&mut self, id: Oid) -> Result<Option<Expr>> {
+        let routine = &self.database.schema.routines[&id];
+        let is_plain = routine.language == Language::Sql
+            && routine.is_immutable
+            && !routine.returns_set
+            && routine.settings.is_empty()
+            && routine.parameters.iter().all(|it| it.is_input && it.ty.domain().is_none())
+            && crate::parse::split(&routine.body).count() == 1;
+        if !is_plain {
+            return Ok(None);
+        }
+        let mut binder = Binder::for_body(self.database, routine);
+        binder.depth = self.depth;
+        let bind = |binder: &mut Binder, root: Node| binder.lone_result(routine, root);
+        let replay = |binder: Binder, definition: &Definition| {
+            bind(&mut binder.replaying(definition), Tree::parse(&definition.source)?.root())
+        };
+        if let Some(inlined) = self.recall_inlined() {
+            return inlined.get(&id).map_or(Ok(None), |body| replay(binder, body));
+        }
+        let source = routine.bound_body.as_ref().map(|body| body.sql(&self.database.schema));
+        let context = self.defining_context().cloned().unwrap_or_default();
+        let (definition, body) =
+            binder.define_statement(source.as_ref().unwrap_or(&routine.body), &context, bind)?;
+        if body.is_some() {
+            self.record_inlined(id, definition);
+        }
+        Ok(body)
+    }
+
+    fn lone_result(&mut self, routine: &Routine, root: Node) -> Result<Option<Expr>> {
+        let (&Returns::Scalar(ty), Node::SelectStmt(_)) = (&routine.returns, root) else {
+            return Ok(None);
+        };
+        let rows = self.query(root, &[ty])?;
+        let Some([result]) = rows.plan.as_row() else { return Ok(None) };
+        let result = self.convert(Typed::new(result.clone(), rows.columns[0].ty), ty)?;
+        let mut result = self.inline(result)?;
+        if !result.is_movable() {
+            return Ok(None);
+        }
+        result.visit_mut(&mut |part| {
+            if let Expr::Variable(slot) = part {
+                *part = Expr::Column(slot.0);
+            }
+        });
+        let tested = if routine.is_strict { routine.parameters.len() } else { 0 };
+        let nulls =
+            (0..tested).map(|at| [Expr::Apply(Op::IsNull, vec![Expr::Column(at)]), Expr::NULL]);
+        Ok(Some(Expr::Apply(Op::Case, nulls.flatten().chain([result]).collect())))
+    }
+}
+
+impl<'a> Binder<'a> {
+    /// For a statement of a function in SQL, which sees the function's parameters.
+    pub fn for_body(database: &'a Database, routine: &Routine) -> Binder<'a> {
+        let variables = routine.arguments().enumerate().map(|(slot, parameter)| Variable {
+            name: parameter.name.clone(),
+            label: Some(routine.name.clone()),
+            slot: Slot(slot),
+            shape: Shape::Scalar(parameter.ty),
+        });
+        let types = Vec::from_iter(routine.arguments().map(|parameter| parameter.ty));
+        let count = types.len();
+        Binder::new(database, types).with_variables(variables.collect(), Precedence::Column, count)
+    }
+}

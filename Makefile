@@ -10,7 +10,7 @@ BINARY  := target/release/shardline
 CHECKER := target/release/shardline-checker
 SIMULATOR := cargo run --profile simulation --package shardline-scale-simulator --
 
-.PHONY: build demo stop test test-faults simulate simulate-scale simulate-faults fuzz build-checker lint packages
+.PHONY: build demo stop test test-applications test-faults simulate simulate-scale simulate-faults fuzz build-checker lint packages
 
 # Makes a faster binary than `cargo build --release`, which works too.
 build: packages
@@ -60,6 +60,11 @@ test-faults: build-checker
 	    --beside copy,cancel,constraints,rights,reports,sequences,transfers
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --founders 1 \
 	    --hot --beside beacons,bulk,schema,savepoints,ledger -- --checkpoint-bytes 256KiB
+
+# Frameworks, migration tools, ledgers and queues that were written for PostgreSQL, each on a cluster.
+test-applications: packages
+	crates/server/tests/applications/install
+	cargo test --locked --package shardline --test applications -- --ignored --test-threads 4 $(ARGS)
 
 # Kestrel on a simulated cluster. ARGS may give its size, a variant or faults; see ARGS=--help.
 simulate: packages

@@ -1,0 +1,1 @@
+CREATE UNIQUE INDEX CONCURRENTLY by_name ON accounts (name);

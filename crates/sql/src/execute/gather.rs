@@ -53,20 +53,22 @@ impl Run {
                     Ok(partition) if Some(partition) == self.here => {
                         return self.stream(frame, input, sink);
                     }
-                    partition => partition.map(|partition| vec![partition]),
+                    partition => partition.map(|partition| vec![partition]).map_err(Stop::from),
                 }
             }
             Route::Several(list, width) => {
                 return Box::pin(self.gather_listed(frame, gather, input, (list, *width), sink));
             }
             Route::Walk(walk) => return Box::pin(self.walk(frame, (gather, walk), input, sink)),
-            Route::Range(range) => range.listed(frame).map(|buckets| self.partitions_of(buckets)),
-            Route::Numbered(number) => frame.eval(number, &[]).map(|number| {
+            Route::Range(range) => {
+                range.listed(frame).map_err(Stop::from).and_then(|it| self.partitions_of(it))
+            }
+            Route::Numbered(number) => frame.eval(number, &[]).map_err(Stop::from).map(|number| {
                 self.partitions()
                     .filter(|partition| number.as_int() == Some(partition.0.into()))
                     .collect()
             }),
-            Route::All => Ok(self.partitions().collect()),
+            Route::All => self.all_partitions(),
         };
         Box::pin(async move { self.gather_from(frame, gather, input, &partitions?, sink).await })
     }
@@ -75,12 +77,20 @@ impl Run {
     pub(super) fn partitions_of(
         &self,
         buckets: Option<impl Iterator<Item = Value>>,
-    ) -> Vec<PartitionId> {
-        let Some(buckets) = buckets else { return self.partitions().collect() };
+    ) -> Flow<Vec<PartitionId>> {
+        let Some(buckets) = buckets else { return self.all_partitions() };
         let mut partitions = Vec::from_iter(buckets.map(|bucket| self.partition_of(&bucket)));
         partitions.sort_unstable();
         partitions.dedup();
-        partitions
+        Ok(partitions)
+    }
+
+    /// A transaction that only reads is run again on a snapshot, rather than lock every partition.
+    pub(super) fn all_partitions(&self) -> Flow<Vec<PartitionId>> {
+        if self.only_reads.get() {
+            self.txn.require_snapshot()?;
+        }
+        Ok(self.partitions().collect())
     }
 
     pub async fn gather_from(

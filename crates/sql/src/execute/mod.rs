@@ -131,6 +131,8 @@ pub struct Run {
     /// Present in a script that runs on its session's node.
     backend: Option<Rc<Backend>>,
     needs_gateway: Cell<bool>,
+    /// Whether it is a whole transaction that is expected to write nothing.
+    only_reads: Cell<bool>,
     /// See [`crate::job::Header::open_statement`].
     open_statement: Cell<Option<u32>>,
     context: RefCell<Context>,

@@ -267,7 +267,7 @@ impl Run {
                     .map(Place::Partition)
                     .collect(),
                 Some(partition) => vec![Place::Partition(partition)],
-                None => self.partitions().map(Place::Partition).collect(),
+                None => self.all_partitions()?.into_iter().map(Place::Partition).collect(),
             };
             let verb = verb(&range.from, range.to);
             let access =

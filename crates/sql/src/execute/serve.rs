@@ -39,6 +39,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         backfill: Cell::default(),
         backend: txn.here().is_none().then(|| engine.sessions()?.find(pid)).flatten(),
         needs_gateway: Cell::default(),
+        only_reads: Cell::default(),
         open_statement: Cell::new(header.open_statement),
         here: txn.here(),
         modes: header.modes,
@@ -256,17 +257,16 @@ impl Run {
     fn plan_reads(&self, steps: &[Step]) -> Result<(), Abort> {
         let (database, mut is_wide) = (self.database(), false);
         for step in steps {
-            let Step::Statement { key, values, .. } = step else { return Ok(()) };
+            let Step::Statement { key, .. } = step else { return Ok(()) };
             let Ok(planned) = database.plan(key) else { return Ok(()) };
             if planned.footprint.writes && !self.modes.read_only
                 || self.require(&planned.needs).is_err()
             {
                 return Ok(());
             }
-            let arguments = || planned.arguments(values.to_vec(), &self.context()).ok();
-            is_wide |= planned.footprint.writes
-                || planned.footprint.scatters(|| Some(self.frame(arguments()?)));
+            is_wide |= planned.footprint.writes || planned.footprint.scatters;
         }
+        self.only_reads.set(true);
         self.txn.expect_read_only();
         if is_wide { self.txn.require_snapshot() } else { Ok(()) }
     }

@@ -36,7 +36,7 @@ impl Run {
                 .filter(|[window, _]| window.buckets(walk.width).is_some())
                 .unwrap_or_else(|| split(i128::MAX));
             walk.window.into_iter().zip(window.ends()).for_each(|(at, end)| frame.set(at, end));
-            let partitions = self.partitions_of(window.buckets(walk.width));
+            let partitions = self.partitions_of(window.buckets(walk.width))?;
             let mut count = |row: &[Value]| {
                 found += 1;
                 sink(row)

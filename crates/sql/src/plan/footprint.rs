@@ -5,9 +5,8 @@
 
 use super::distribute::first_new_value;
 use super::locking::Touch;
-use super::{Expr, Op, Operator, Plan, Route, Slot, ValueRange};
+use super::{Expr, Op, Operator, Plan, Route, Slot};
 use crate::catalog::{Database, Oid};
-use crate::execute::Frame;
 
 /// Keeps calls within calls from multiplying the places and the rows.
 const MOST_LISTED: usize = 64;
@@ -23,9 +22,7 @@ pub struct Footprint {
     /// Whether it is known to call something that only its session's node can.
     pub needs_session: bool,
     /// Whether it cannot avoid reading all partitions.
-    scatters: bool,
-    /// The ranges for which it reads all partitions, unless they turn out to be short.
-    ranges: Vec<ValueRange>,
+    pub scatters: bool,
     /// Whether it may write, or do anything else that the footprint does not show.
     pub writes: bool,
     /// Whether it may insert, update or delete.
@@ -71,15 +68,6 @@ impl Footprint {
         matches!(self.reach(), Reach::Nowhere) && !self.writes
     }
 
-    /// Whether it reads all partitions. `arguments` is called only if that depends on them.
-    pub fn scatters<'a>(&self, arguments: impl FnOnce() -> Option<Frame<'a>>) -> bool {
-        if self.scatters || self.ranges.is_empty() {
-            return self.scatters;
-        }
-        let Some(frame) = arguments() else { return true };
-        !self.ranges.iter().all(|range| matches!(range.listed(&frame), Ok(Some(_))))
-    }
-
     pub fn needs_coordinator(&mut self) {
         self.roams = true;
     }
@@ -96,9 +84,6 @@ impl Footprint {
         self.places.retain(|(place, _)| !place.contains(&is_unknown));
         self.touches.retain(|touch| !touch.key.iter().any(|part| part.contains(&is_unknown)));
         self.roams |= self.places.len() < count;
-        let is_open =
-            |range: &mut ValueRange| range.bounds().iter().any(|b| b.contains(&is_unknown));
-        self.scatters |= self.ranges.extract_if(.., is_open).count() > 0;
     }
 
     /// Adds a plan whose rows are needed.
@@ -149,11 +134,10 @@ impl Footprint {
         let inputs = if touch.is_some() { &[][..] } else { &plan.inputs };
         self.add_touch(touch);
         for (position, input) in inputs.iter().enumerate() {
-            let (scattered, ranges) = (self.scatters, self.ranges.len());
+            let scattered = self.scatters;
             self.add_operator(database, input, is_sent);
             if is_narrowed && position == 1 {
                 self.scatters = scattered;
-                self.ranges.truncate(ranges);
             }
         }
         plan.operator.exprs().into_iter().for_each(|expr| self.add_expr(database, expr));
@@ -220,18 +204,6 @@ impl Footprint {
             let key = touch.key.iter().map(&translated).collect::<Option<_>>();
             self.add_touch(key.map(|key| touch.with_key(key)));
         }
-        for ValueRange { low, high, width } in &other.ranges {
-            match translated(&low.0).zip(translated(&high.0)) {
-                Some((from, to)) => {
-                    self.add_range(ValueRange {
-                        low: (from, low.1),
-                        high: (to, high.1),
-                        width: *width,
-                    });
-                }
-                None => self.scatters = true,
-            }
-        }
         other.tables.iter().for_each(|&table| self.add_table(table));
         self.roams |= other.roams;
         self.needs_session |= other.needs_session;
@@ -252,7 +224,6 @@ impl Footprint {
             }
             Route::Range(range) => {
                 self.add_place(range.low.0.clone().bucket(range.width), Stake::Answer);
-                self.add_range((**range).clone());
                 self.roams = true;
             }
             Route::Walk(walk) => {
@@ -269,13 +240,6 @@ impl Footprint {
             Some(known) => self.places[known].1 = stake.min(self.places[known].1),
             None if self.places.len() == MOST_LISTED => self.roams = true,
             None => self.places.push((place, stake)),
-        }
-    }
-
-    fn add_range(&mut self, range: ValueRange) {
-        match self.ranges.len() {
-            MOST_LISTED.. => self.scatters = true,
-            _ => self.ranges.push(range),
         }
     }
 

@@ -51,10 +51,6 @@ impl ValueRange {
         let span = Span::evaluate(frame, Some(&self.low), Some(&self.high))?;
         Ok(span.buckets(self.width))
     }
-
-    pub fn bounds(&self) -> [&Expr; 2] {
-        [&self.low.0, &self.high.0]
-    }
 }
 
 impl Span {

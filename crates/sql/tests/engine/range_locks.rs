@@ -48,3 +48,25 @@ fn a_page_does_not_lock_the_rest_of_the_table() {
         assert_eq!(locked(width, last, &ids), [2000]);
     }
 }
+
+#[test]
+fn a_lone_read_takes_a_snapshot_only_if_it_needs_every_partition() {
+    let node = TestNode::start(8);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE INDEX ON t (n);
+                 INSERT INTO t SELECT n, n FROM generate_series(1, 100) n";
+    assert_eq!(node.run(setup).error, None);
+    let expected = [
+        ("id BETWEEN 10 AND 40", 0),
+        ("id BETWEEN 10 AND 4000", 1),
+        ("n BETWEEN 10 AND 40", 0),
+        ("n BETWEEN 10 AND 4000", 1),
+        ("id > 10 ORDER BY id LIMIT 20", 0),
+        ("id > 90 ORDER BY id LIMIT 20", 1),
+    ];
+    let snapshots = |rest: &str| {
+        let before = node.count("snapshot");
+        assert_eq!(node.run(&format!("SELECT * FROM t WHERE {rest}")).error, None);
+        node.count("snapshot") - before
+    };
+    assert_eq!(expected.map(|(rest, _)| (rest, snapshots(rest))), expected);
+}

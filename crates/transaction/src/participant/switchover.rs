@@ -55,8 +55,8 @@ impl State {
 
         // A snapshot outlives the move, but not its node, which is about to be stopped if it is drained.
         let mut pins = self.cuts.member.pinned_since(partition, age);
-        let mut is_held_up =
-            self.replication.is_leaving() && pins.any(|since| now - since < ENDLESS);
+        let mut is_held_up = now < self.cuts.member.moves_held_until
+            || self.replication.is_leaving() && pins.any(|since| now - since < ENDLESS);
         let older = primary.branches.iter().filter(|(_, branch)| {
             !branch.is_prepared() && branch.age < age && now - branch.began_at < ENDLESS
         });

@@ -11,15 +11,18 @@ use super::{CutId, CutMessage, Scope, Stamp};
 use crate::state::{Shared, State};
 use crate::timeouts::{POLL, TICK, TIDY, pause_limit};
 
-/// A node or a partition that is missing from a cut may spoil it later, when its reader can no longer
-/// start again unseen. So it is given this many more chances.
-const TRIES_FOR_ALL: u32 = 2;
+/// What is missing from a cut may spoil it later, when its reader can no longer start again unseen.
+/// So a slow node gets this many more chances, and a partition that is being moved this many.
+const TRIES_FOR_NODES: u32 = 2;
+const TRIES_FOR_PARTITIONS: u32 = 6;
 /// After so many its reader may be gone. If not, it asks again.
-const MOST_TRIES: u32 = 6;
+const MOST_TRIES: u32 = 10;
 
 #[derive(Default)]
 pub(crate) struct Leader {
     is_running: bool,
+    /// Whether the last cut lacked a partition. In a large cluster, some partition is always moving.
+    holds_moves: bool,
     /// Those not yet served, in order of arrival.
     requests: Vec<Request>,
     round: Option<Round>,
@@ -96,9 +99,13 @@ impl State {
     fn pause_all(&mut self, scope: &Scope, limit: Duration) -> Vec<NodeId> {
         let cut = CutId(self.replication.me().incarnation, self.next_number());
         let nodes = Vec::from_iter(self.replication.present_nodes());
+        let holds_moves = self.cuts.leader.holds_moves;
         for &node in &nodes {
             // They allow for this node's wait, and for the way there and back.
-            self.send_cut(node, CutMessage::Pause { cut, scope: scope.clone(), limit: 2 * limit });
+            self.send_cut(
+                node,
+                CutMessage::Pause { cut, scope: scope.clone(), limit: 2 * limit, holds_moves },
+            );
         }
         let (awaited, members) = (nodes.clone(), BTreeMap::new());
         let unaccounted = self.replication.partition_count();
@@ -151,7 +158,9 @@ impl Shared {
             let paused_for = self.make_cut(&scope, tries).await;
             // A narrow pause holds only the writers of a few partitions.
             let rest = paused_for * if scope == Scope::All { 3 } else { 1 };
-            let next = began + paused_for + rest.min(TIDY);
+            let least =
+                if self.state().cuts.leader.holds_moves { POLL / 2 } else { Duration::ZERO };
+            let next = began + paused_for + rest.clamp(least, TIDY);
             let now = self.state().now();
             self.sleep(next - now).await;
         }
@@ -164,7 +173,7 @@ impl Shared {
             (state.now(), pause_limit(&state.replication, tries))
         };
         let nodes = self.state().pause_all(scope, limit);
-        let is_whole = self.replies(limit).await || tries >= TRIES_FOR_ALL;
+        let is_whole = self.replies(limit).await || tries >= TRIES_FOR_NODES;
 
         // This instant is the cut, so it serves only those who have asked by now.
         let (paused_for, served) = {
@@ -188,10 +197,12 @@ impl Shared {
         let Round { cut, awaited, pins, is_spoilt, .. } =
             state.cuts.leader.round.take().expect("a cut is being made");
         let pins = pins.unwrap_or_default();
-        let is_usable = is_whole
-            && awaited.is_empty()
-            && !is_spoilt
-            && (tries >= TRIES_FOR_ALL || !state.lacks_a_partition(scope, &pins));
+        let is_sound = is_whole && awaited.is_empty() && !is_spoilt;
+        let waits_for_moves =
+            is_sound && tries < TRIES_FOR_PARTITIONS && state.lacks_a_partition(scope, &pins);
+        let is_usable = is_sound && !waits_for_moves;
+        state.cuts.leader.holds_moves = waits_for_moves;
+        tracing::debug!(?cut, tries, is_sound, is_usable, "cut made");
         state.replication.count(if is_usable { "cut" } else { "cut_spoilt" });
         state.cuts.leader.requests.retain(|it| {
             it.tries < MOST_TRIES

@@ -93,6 +93,7 @@ pub(crate) enum CutMessage {
         cut: CutId,
         scope: Scope,
         limit: Duration,
+        holds_moves: bool,
     },
     /// With the last stamp that is before the cut, and the number of partitions that it leads.
     Paused {
@@ -152,7 +153,12 @@ impl State {
             CutMessage::Wanted { number, scope } => {
                 return self.cuts.leader.on_wanted(from, number, scope);
             }
-            CutMessage::Pause { cut, scope, limit } => self.on_pause(from.node, cut, scope, limit),
+            CutMessage::Pause { cut, scope, limit, holds_moves } => {
+                if holds_moves {
+                    self.cuts.member.hold_moves(self.replication.now());
+                }
+                self.on_pause(from.node, cut, scope, limit);
+            }
             CutMessage::Paused { cut, stamp, leads, has_pins } => {
                 self.cuts.leader.on_paused(from, cut, stamp, leads, has_pins);
             }

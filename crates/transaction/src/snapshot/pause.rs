@@ -13,7 +13,7 @@ use crate::ids::Age;
 use crate::message::Message;
 use crate::participant::primary::Then;
 use crate::state::{Shared, State};
-use crate::timeouts::{FAILOVER, GIVE_UP};
+use crate::timeouts::{FAILOVER, GIVE_UP, TIDY};
 
 #[derive(Default)]
 pub(crate) struct Member {
@@ -22,6 +22,7 @@ pub(crate) struct Member {
     pauses: Vec<Pause>,
     writers: Vec<Waker>,
     held: FxHashMap<CutId, Held>,
+    pub moves_held_until: Time,
 }
 
 struct Pause {
@@ -46,6 +47,13 @@ struct Held {
 impl Member {
     pub fn is_paused(&self) -> bool {
         !self.pauses.is_empty()
+    }
+
+    /// For half of the time at most.
+    pub fn hold_moves(&mut self, now: Time) {
+        if now > self.moves_held_until + TIDY {
+            self.moves_held_until = now + TIDY;
+        }
     }
 
     pub fn pin(&self, cut: CutId, partition: PartitionId) -> Option<&SharedPin> {

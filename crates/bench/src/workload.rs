@@ -123,8 +123,9 @@ impl Workload {
             let mut inherited = self::manifest(&Files::at(base))?;
             inherited.variables.extend(manifest.variables);
             files.fall_back_on(base);
-            let Manifest { about, scripts, keys, .. } = manifest;
-            manifest = Manifest { about, scripts, keys, ..inherited };
+            let Manifest { about, scripts, keys, stored, .. } = manifest;
+            let stored = if stored.is_empty() { inherited.stored } else { stored };
+            manifest = Manifest { about, scripts, keys, stored, ..inherited };
         }
         let constants = constants(manifest.variables, choice)?;
 
@@ -158,7 +159,7 @@ impl Workload {
         Ok(Self {
             choice: choice.clone(),
             about: manifest.about,
-            schema: statements("schema.sql")?,
+            schema: statements("schema.sql")?.iter().map(fill).collect::<Result<_>>()?,
             functions: statements("functions.sql").unwrap_or_default(),
             tables: tables.collect::<Result<_>>()?,
             setup: variant.setup,

@@ -10,6 +10,9 @@ use std::process::{Command, Stdio};
 use harness::{Cluster, Payments, succeed};
 use shardline_oracle::Reference;
 
+/// PostgreSQL must be able to restore this too.
+const EXPIRY: &str = "ALTER TABLE trips SET (ttl_expiration_expression =
+    $$now() + interval '2 days' /* it's */ / (rider % 2 + 2)$$)";
 const SCHEMA: &str = "tests/catalog/schema.sql";
 const ROLES: &str = "CREATE ROLE gate LOGIN; CREATE ROLE clerks; GRANT clerks TO gate";
 /// Counts the accounts that disagree with the ledger of [`Payments`].
@@ -138,6 +141,7 @@ fn a_dump_under_load_is_consistent_and_keeps_the_distribution() {
          INSERT INTO fares VALUES (1, 150); INSERT INTO trips VALUES (1, 7), (2, 8)",
     );
     let (ours, theirs) = (source.create("copy"), Database::of_postgres(&postgres));
+    source.ask(EXPIRY);
     let payments = Payments::start(&cluster, &[1, 2]);
     source.copy_to(&ours, "custom");
     payments.await_more();

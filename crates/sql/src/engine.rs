@@ -16,7 +16,8 @@ use crate::plan::Expr;
 use crate::plan::Stake;
 use crate::script::Entry;
 use crate::{
-    Assignment, Prepared, Query, Reply, Role, Script, Sessions, Settings, Statement, job, parse,
+    Assignment, Prepared, Query, Reply, Role, Script, Sessions, Settings, Statement, Sweeps, job,
+    parse,
 };
 
 /// How many schemas keep their plans. Several are in use only around a change.
@@ -35,6 +36,7 @@ struct Caches {
     latest: Cell<Option<(CatalogVersion, Stamp)>>,
     sequence_blocks: SequenceBlocks,
     upgrades: Upgrades,
+    sweeps: Sweeps,
     settings: Cache<Rc<Settings>>,
     sessions: RefCell<Weak<Sessions>>,
 }
@@ -261,6 +263,10 @@ impl SqlEngine {
     /// `None` on a node that takes no connections.
     pub(crate) fn sessions(&self) -> Option<Rc<Sessions>> {
         self.0.sessions.borrow().upgrade()
+    }
+
+    pub fn sweeps(&self) -> &Sweeps {
+        &self.0.sweeps
     }
 
     pub(crate) fn upgrades(&self) -> &Upgrades {

@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use crate::catalog::Oid;
 use crate::execute::Access;
+use crate::expiry::ExpiryStep;
 use crate::session::Operation;
 use crate::{Backfill, BackfillStep, Sequences, TransactionModes};
 
@@ -80,6 +81,7 @@ pub enum Step<'a> {
         piece: Option<CopyPiece>,
     },
     Backfill(Box<(Backfill, BackfillStep)>),
+    Expiry(Box<ExpiryStep>),
 }
 
 /// Which part of the rows of a `COPY FROM` a step has.

@@ -7,6 +7,7 @@ use shardline_value::{Type, Value};
 use smallvec::SmallVec;
 
 use crate::catalog::{Oid, Schema};
+use crate::expiry::ExpiryStep;
 use crate::job::{self, CopyPiece, Header, Job, Step};
 use crate::system::column_number;
 use crate::{Backfill, BackfillStep, Column, Query, Session};
@@ -73,6 +74,7 @@ pub struct Script {
 pub(crate) enum Entry {
     Statement { query: Query, shape: Option<u32>, values: Vec<Value>, piece: Option<CopyPiece> },
     Backfill(Box<(Backfill, BackfillStep)>),
+    Expiry(Box<ExpiryStep>),
 }
 
 impl Script {
@@ -83,6 +85,12 @@ impl Script {
     pub fn backfill(session: Session, backfill: Backfill, step: BackfillStep) -> Script {
         let mut script = Script { commits: true, ..Script::new(session) };
         script.entries.push(Entry::Backfill(Box::new((backfill, step))));
+        script
+    }
+
+    pub(crate) fn expiry(session: Session, step: ExpiryStep) -> Script {
+        let mut script = Script { commits: true, ..Script::new(session) };
+        script.entries.push(Entry::Expiry(Box::new(step)));
         script
     }
 
@@ -140,6 +148,7 @@ impl Script {
                     piece: *piece,
                 },
                 Entry::Backfill(work) => Step::Backfill(work.clone()),
+                Entry::Expiry(work) => Step::Expiry(work.clone()),
             });
         }
         let (context, settings) = (Cow::Borrowed(context), settings.bytes());

@@ -39,6 +39,7 @@ impl Snapshot {
     fn take(server: &Server) -> Snapshot {
         let (sql, peers) = (server.frontend.metrics(), server.peers.traffic());
         let (disk, memory) = (server.disk.progress(), &server.memory);
+        let expiry = server.engine.sweeps().metrics();
         let status = server.driver.node.status();
         let read = |number: &AtomicU64| number.load(Ordering::Relaxed);
         let row_bytes = status.copies.iter().map(|copy| copy.bytes).sum();
@@ -65,6 +66,9 @@ impl Snapshot {
             (Counter, "log_written_bytes_total", "Bytes appended", read(&disk.bytes_written)),
             (Gauge, "log_bytes", "How much log a restart would read", read(&disk.log_bytes)),
             (Gauge, "row_bytes", "Size of the rows held, backups included", row_bytes),
+            (Counter, "expiry_rows_deleted_total", "Rows deleted because they had expired", expiry.deleted),
+            (Counter, "expiry_rows_failed_total", "Failures to test or delete a row", expiry.failed),
+            (Gauge, "expiry_lag_seconds", "Since the start of the last sweep that ended", expiry.lag.as_secs()),
             (Gauge, "memory_resident_bytes", "Memory in use", memory.resident().unwrap_or(0)),
             (Gauge, "memory_limit_bytes", "The --memory-limit", memory.limit),
             (Gauge, "memory_limit_reached", "1 while adding data is refused", memory.is_short().into()),

@@ -24,7 +24,7 @@ use anyhow::Result;
 use shardline_postgres::Frontend;
 use shardline_replication::{Config, Incarnation};
 use shardline_sql::SqlEngine;
-use shardline_transaction::Node;
+use shardline_transaction::{Client, Node};
 use tokio::net::TcpListener;
 use tokio::runtime::LocalRuntime;
 use tokio::sync::{mpsc, oneshot};
@@ -131,6 +131,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     });
     affinity::pin_to(cpus.node);
     args.join.into_iter().for_each(|address| server.peers.join(address));
+    spawn_local(expire_rows(server.engine.clone(), server.driver.node.client()));
     spawn_local(accept_clients(sql_listener, server.frontend.clone()));
     http::start(http_listener, Handle::start(server.clone()), credentials, args.certs.as_deref())?;
 
@@ -158,6 +159,18 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
         server.driver.run(&server.peers, &server.disk, &server.memory, starvation).await
     };
     Ok(spawn_local(turns).await?)
+}
+
+async fn expire_rows(engine: SqlEngine, client: Client) {
+    loop {
+        let sweeps = Box::pin(shardline_sql::sweep_for_ever(engine.clone(), client.clone()));
+        let pause = async |rest| {
+            client.rest(rest).await;
+            None
+        };
+        _ = shardline_fiber::run(sweeps, pause).await;
+        warn!("the sweep for expired rows has failed, and starts again");
+    }
 }
 
 async fn accept_clients(listener: TcpListener, frontend: Rc<Frontend>) {

@@ -156,3 +156,5 @@ CREATE UNIQUE INDEX ON "Sum" (total);
 COMMENT ON MATERIALIZED VIEW "Sum" IS 'kept';
 ALTER MATERIALIZED VIEW unfilled OWNER TO tenant;
 CREATE CAST (varchar AS "Stage") WITH INOUT AS ASSIGNMENT;
+CREATE TABLE visits (id int PRIMARY KEY, at timestamptz) WITH (ttl_expiration_expression = $$at + '1 day'$$);
+ALTER TABLE visits RENAME at TO "When";

@@ -7,6 +7,7 @@ mod aggregate;
 mod call;
 mod conflict;
 mod definition;
+mod expiry;
 mod expression;
 mod from;
 mod grouping;
@@ -37,6 +38,7 @@ use definition::Naming;
 pub use definition::{
     GENERATION, INDEX_EXPRESSION, as_check, as_table_check, check, derive, derived, generate,
 };
+pub use expiry::{EXPIRY, as_expiry, delete_rows, expiry};
 pub use expression::column_name;
 pub use partition::{PARTITION_KEY, partition_condition, partition_key};
 use pg_raw_parse::Node;

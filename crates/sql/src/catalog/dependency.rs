@@ -102,6 +102,10 @@ impl Edges {
             let others = part.dependencies.iter().filter(|on| on.oid() != table.id);
             others.for_each(|&on| self.uses(Whole(table.id), on));
         }
+        if let Some(expiry) = &table.expiry {
+            self.belongs_to(Whole(expiry.id), Whole(table.id));
+            self.is_defined_by(Whole(expiry.id), &expiry.expression);
+        }
         for check in &table.checks {
             self.is_on(check.id, table.id, check.columns.iter().copied());
             self.is_defined_by(Whole(check.id), &check.condition);
@@ -229,7 +233,11 @@ impl Schema {
                 (Some((table, name)), _) => {
                     ("constraint", format!("{name} on table {}", self.show(table.id)))
                 }
-                (_, ("", _)) => return None,
+                (_, ("", _)) => {
+                    let is_its =
+                        |table: &&Table| table.expiry.as_ref().is_some_and(|it| it.id == id);
+                    ("expiry of table", self.show(self.tables.values().find(is_its)?.id))
+                }
                 _ if self.routines.contains_key(&id) => {
                     ("function", self.name_types(&self.routines[&id].describe()))
                 }

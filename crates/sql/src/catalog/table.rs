@@ -32,6 +32,14 @@ pub struct Table {
     pub materialized: Option<Materialized>,
     /// After `DISABLE TRIGGER ALL`, its writes neither check foreign keys nor set off their actions.
     pub ignores_foreign_keys: bool,
+    pub expiry: Option<Expiry>,
+}
+
+/// Its `ttl_expiration_expression`: the time after which a row is deleted in the background.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Expiry {
+    pub id: Oid,
+    pub expression: Definition,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -272,6 +280,7 @@ impl Table {
             partition_of: None,
             materialized: None,
             ignores_foreign_keys: false,
+            expiry: None,
         }
     }
 

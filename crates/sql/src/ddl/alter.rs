@@ -68,6 +68,10 @@ impl Editor<'_> {
             return Ok(self.change_owner(id, self.role_id(Node::RoleSpec(owner))?)?);
         } else if self.schema.views.contains_key(&id) {
             refuse!("this form of ALTER VIEW");
+        } else if let Command::AT_SetRelOptions | Command::AT_ResetRelOptions = command.subtype {
+            let options = command.def().as_node_list().into_iter().flat_map(tree::options);
+            let resets = command.subtype == Command::AT_ResetRelOptions;
+            return Ok(self.set_storage(id, options, resets)?);
         } else if self.schema.is_materialized(id)
             && !matches!(command.subtype, Command::AT_SetOptions | Command::AT_ResetOptions)
         {
@@ -204,7 +208,7 @@ impl Editor<'_> {
 fn pass(command: &AlterTableCmd) -> u8 {
     match (command.subtype, command.def()) {
         (Command::AT_DropColumn | Command::AT_DropConstraint | Command::AT_DropNotNull, _)
-        | (Command::AT_DropIdentity, _)
+        | (Command::AT_DropIdentity | Command::AT_ResetRelOptions, _)
         | (Command::AT_ColumnDefault, Node::None) => 0,
         (Command::AT_AlterColumnType, _) => 1,
         (Command::AT_AddColumn, _) => 2,

@@ -160,6 +160,7 @@ impl Editor<'_> {
                 schema.extensions.remove(&id);
                 self.dropped.extend(schema.tables.remove(&id).iter().flat_map(|it| it.spaces()));
                 for table in schema.tables.values_mut() {
+                    table.expiry.take_if(|expiry| expiry.id == id);
                     table.checks.retain(|check| check.id != id);
                     table.foreign_keys.retain(|key| key.id != id);
                 }

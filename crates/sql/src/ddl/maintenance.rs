@@ -43,10 +43,6 @@ impl Editor<'_> {
                     .into_iter()
                     .try_for_each(|name| self.column_of(id, name).map(drop))?
             }
-            Command::AT_SetRelOptions | Command::AT_ResetRelOptions => {
-                let options = command.def().as_node_list().into_iter();
-                options.flat_map(tree::options).try_for_each(storage_option)?
-            }
             Command::AT_SetTableSpace => check_placement(command.name(), None)?,
             Command::AT_SetAccessMethod => check_placement(None, command.name())?,
             Command::AT_SetLogged

@@ -14,6 +14,7 @@ mod deferral;
 mod distribution;
 mod domain;
 mod drop;
+mod expiry;
 mod extension;
 mod generated;
 mod grant;
@@ -44,6 +45,7 @@ mod view;
 use std::collections::BTreeMap;
 
 pub use distribution::{distribute, distribution_hint};
+pub use expiry::expiry_hint;
 pub(crate) use online::BackfillKind;
 pub use online::{Backfill, BackfillStep};
 use pg_raw_parse::Node;
@@ -240,6 +242,7 @@ impl<'a> Editor<'a> {
         if self.dropped.is_empty() && self.schema.is_same_as(&self.run.database().schema) {
             return Ok(());
         }
+        self.check_expiring_tables()?;
         self.check_lifetimes()?;
         self.check_materialized()?;
         self.follow_row_types()?;

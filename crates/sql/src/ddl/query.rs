@@ -4,7 +4,7 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{CreateTableAsStmt, IntoClause, SelectStmt};
 use pg_raw_parse::raw::ObjectType;
 
-use super::maintenance::{check_placement, storage_option};
+use super::maintenance::check_placement;
 use super::{Editor, Variables};
 use crate::bind::Binder;
 use crate::catalog::{Attribute, Database};
@@ -57,7 +57,6 @@ impl Editor<'_> {
         is_excused: bool,
         variables: Variables<'_>,
     ) -> Flow<Tag> {
-        tree::options(into.options()).try_for_each(storage_option)?;
         check_placement(into.table_space_name(), into.access_method())?;
         let name = tree::relation_name(into.rel())?;
         let namespace = self.place(name)?;
@@ -96,6 +95,7 @@ impl Editor<'_> {
             self.schema = self.run.database().schema.clone();
         }
         self.table(id).name = name.name.into();
+        self.set_storage(id, tree::options(into.options()), false)?;
         self.install().await.map(|()| tag)
     }
 }

@@ -7,7 +7,7 @@ use shardline_value::{Result, Type};
 
 use super::Editor;
 use super::deferral::{deferral_of, is_attribute};
-use super::maintenance::{check_placement, storage_option};
+use super::maintenance::check_placement;
 use crate::bind::Binder;
 use crate::catalog::{Attribute, Deferral, Identity, Index, IndexKind, Oid, Table};
 
@@ -36,7 +36,6 @@ impl Editor<'_> {
             }
             _ => None,
         };
-        tree::options(create.options()).try_for_each(storage_option)?;
         check_placement(create.tablespacename(), create.access_method())?;
         let namespace = self.place(name)?;
         if !self.is_free(namespace, name.name, create.if_not_exists)? {
@@ -95,7 +94,7 @@ impl Editor<'_> {
             self.attach(parent.id, id, bound)?;
         }
         self.lay_out(id);
-        Ok(())
+        self.set_storage(id, tree::options(create.options()), false)
     }
 
     pub(super) fn new_table(&mut self, namespace: Oid, name: &str) -> Oid {

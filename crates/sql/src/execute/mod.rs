@@ -137,7 +137,7 @@ pub struct Run {
     open_statement: Cell<Option<u32>>,
     context: RefCell<Context>,
     assigned: RefCell<Assigned>,
-    engine: SqlEngine,
+    pub engine: SqlEngine,
     here: Option<PartitionId>,
     partition_count: u32,
     /// Whether it may call other partitions.

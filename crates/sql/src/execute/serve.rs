@@ -219,6 +219,9 @@ impl Run {
                         .await
                         .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
                 }
+                Some(Step::Expiry(work)) => guard_future(Box::pin(work.run(self)).as_mut())
+                    .await
+                    .unwrap_or_else(|failure| Err(Stop::Error(failure.into()))),
             };
             match outcome {
                 Ok(_) | Err(Stop::Error(_)) if size.is_exceeded() || self.needs_gateway.get() => {

@@ -5,17 +5,19 @@ use std::collections::BTreeMap;
 
 use shardline_store::Space;
 use shardline_transaction::replication::NodeId;
-use shardline_value::Interval;
+use shardline_value::{Interval, Value};
 
 use super::dump;
 use super::table::{Record, SystemTable, record};
 use crate::execute::Run;
+use crate::expiry::Progress;
 
 pub fn tables() -> Vec<SystemTable> {
     vec![
         SystemTable::new(
             "shardline_tables",
-            "table_name name, distribution_column name, bucket_width int8",
+            "table_name name, distribution_column name, bucket_width int8,
+             ttl_expiration_expression text",
             distributions,
         ),
         SystemTable::new(
@@ -60,6 +62,14 @@ pub fn tables() -> Vec<SystemTable> {
         )
         .per_partition()
         .restricted(),
+        SystemTable::new(
+            "shardline_expiry",
+            "partition int4, schema_name name, table_name name, swept_at timestamptz,
+             deleted int8, failed int8, error text",
+            expiry,
+        )
+        .per_partition()
+        .restricted(),
     ]
 }
 
@@ -68,7 +78,11 @@ fn distributions(run: &Run) -> Vec<Record> {
     let rows = database.schema.tables.values().map(|table| {
         let column = table.distribution_column().map(|column| &table.columns[column].name);
         let width = table.distribution_column().map(|column| table.bucket_width(column).units());
-        record! { table_name: table.name, distribution_column: column, bucket_width: width }
+        let expiry = table.expiry.as_ref().map(|it| it.expression.expression(&database.schema));
+        record! {
+            table_name: table.name, distribution_column: column, bucket_width: width,
+            ttl_expiration_expression: expiry,
+        }
     });
     rows.collect()
 }
@@ -148,6 +162,20 @@ fn hot_rows(run: &Run) -> Vec<Record> {
         record! {
             partition: activity.partition.0, table_name: table, key: key,
             meetings_per_second: row.meetings_per_second,
+        }
+    });
+    rows.collect()
+}
+
+fn expiry(run: &Run) -> Vec<Record> {
+    let (schema, Some(here)) = (&run.database().schema, run.txn.here()) else { return Vec::new() };
+    let rows = schema.tables.values().filter(|table| table.expiry.is_some()).map(|table| {
+        let progress = run.engine.sweeps().progress.borrow().get(&(table.id, here)).cloned();
+        let Progress { swept_at, deleted, failed, error, .. } = progress.unwrap_or_default();
+        record! {
+            partition: here.0, schema_name: schema.namespace_name(table.namespace),
+            table_name: table.name, swept_at: swept_at.map(Value::TimestampTz), deleted: deleted,
+            failed: failed, error: error.map(|error| error.message.clone()),
         }
     });
     rows.collect()

@@ -20,6 +20,7 @@ use super::table::{Record, record};
 use crate::access::{
     DATABASE_ID, GrantKind, MAINTENANCE_DATABASE_ID, PUBLIC, Role, SUPERUSER, SUPERUSER_ID,
 };
+use crate::bind::EXPIRY;
 use crate::catalog::{
     Attribute, BucketWidth, Database, Dependency, Distribution, Identity, IndexKind, Language,
     Object, Oid, Routine, Schema, SearchPath, Sequence, Table, TriggerState, TypeBody, UserType,
@@ -58,6 +59,11 @@ pub fn rows(run: &Run) -> Vec<Record> {
         let refresh =
             |_| row("after", format!("REFRESH MATERIALIZED VIEW {}", schema.show(table.id)));
         rows.extend(table.materialized.as_ref().filter(|it| it.is_populated).map(refresh));
+    }
+    // No row may expire before all of its constraints and triggers are there.
+    for (table, expiry) in schema.tables.values().filter_map(|it| Some((it, it.expiry.as_ref()?))) {
+        let (table, text) = (schema.show(table.id), literal(&expiry.expression.expression(schema)));
+        rows.push(row("after", format!("ALTER TABLE {table} SET ({EXPIRY} = {text})")));
     }
     // By name, because a restore makes those of identity columns first.
     let mut sequences: Vec<_> = schema.sequences.values().collect();

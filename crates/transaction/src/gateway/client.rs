@@ -34,6 +34,11 @@ impl Client {
         self.0.state().nearby()
     }
 
+    /// The partitions whose primary is on this node.
+    pub fn led_partitions(&self) -> Vec<PartitionId> {
+        self.0.state().primaries.keys().copied().collect()
+    }
+
     /// The latest catalog that this node has seen. Good for choosing a coordinator, but it may be stale.
     pub fn catalog(&self) -> Rc<Catalog> {
         self.0.state().catalogs.latest.clone()

@@ -10,7 +10,7 @@ use crate::catalog::{
     Attribute, Deferral, Distribution, Identity, Index, IndexKind, Oid, Presence, Reaction, Schema,
     Table, TypeBody,
 };
-use crate::ddl::distribution_hint;
+use crate::ddl::{distribution_hint, expiry_hint};
 use crate::system::definition::{self, Constraint, constraints};
 use crate::system::table::{Record, record};
 use crate::system::{SystemTable, TABLES, table_with_oid};
@@ -131,8 +131,8 @@ pub fn attributes(schema: &Schema) -> Vec<Record> {
     for id in relations {
         let columns = columns_of(schema, id);
         let mut own: Vec<_> = columns.iter().zip(1..).map(|(it, n)| attribute(id, n, it)).collect();
-        if let Some((position, hint)) = schema.tables.get(&id).and_then(hinted_column) {
-            own[column_number(schema, id, position) - 1].extend(record! { attoptions: vec![hint] });
+        if let Some((position, hints)) = schema.tables.get(&id).and_then(|it| hints(schema, it)) {
+            own[column_number(schema, id, position) - 1].extend(record! { attoptions: hints });
         }
         if schema.tables.get(&id).is_some_and(|table| table.partition_of.is_some()) {
             own.iter_mut()
@@ -143,14 +143,16 @@ pub fn attributes(schema: &Schema) -> Vec<Record> {
     rows
 }
 
-/// The column whose options carry a table's distribution through `pg_dump`, with that option.
-fn hinted_column(table: &Table) -> Option<(usize, String)> {
+/// The column whose options carry a table's distribution and expiry through `pg_dump`, with those.
+fn hints(schema: &Schema, table: &Table) -> Option<(usize, Vec<String>)> {
     let position = match table.distribution {
-        Distribution::Default => return None,
         Distribution::By(position, _) => position,
-        Distribution::Reference => table.visible_columns().next()?.0,
+        Distribution::Default | Distribution::Reference => table.visible_columns().next()?.0,
     };
-    Some((position, distribution_hint(table.distribution)))
+    let is_chosen = table.distribution != Distribution::Default;
+    let mut hints = Vec::from_iter(is_chosen.then(|| distribution_hint(table.distribution)));
+    hints.extend(table.expiry.iter().map(|it| expiry_hint(&it.expression.expression(schema))));
+    (!hints.is_empty()).then_some((position, hints))
 }
 
 fn attribute(relation: Oid, number: usize, column: &Attribute) -> Record {

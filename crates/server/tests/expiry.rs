@@ -1,0 +1,181 @@
+//! Expired rows are deleted in the background, and no others, whatever fails meanwhile.
+
+mod harness;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use harness::{Cluster, Payments, eventually};
+use postgres::{Client, SimpleQueryMessage};
+
+/// The first value of the answer, or else the error's code.
+fn ask(client: &mut Client, sql: &str) -> String {
+    let first = |message| match message {
+        SimpleQueryMessage::Row(row) => row.get(0).map(String::from),
+        _ => None,
+    };
+    match client.simple_query(sql) {
+        Ok(messages) => messages.into_iter().find_map(first).unwrap_or_default(),
+        Err(error) => error.code().map_or("lost", |code| code.code()).into(),
+    }
+}
+
+#[track_caller]
+fn comes_to(client: &mut Client, sql: &str, expected: &str) {
+    eventually(&format!("{sql} gives {expected}"), || ask(client, sql) == expected);
+}
+
+/// Setting it again starts a sweep at once.
+fn expire(client: &mut Client, table: &str, expression: &str) -> String {
+    ask(
+        client,
+        &format!("ALTER TABLE {table} SET (ttl_expiration_expression = $e${expression}$e$)"),
+    )
+}
+
+#[test]
+fn the_expression_is_bound_and_has_dependencies() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, at timestamptz, day date)
+            WITH (fillfactor = 90, ttl_expiration_expression = $$at + '1 day'$$);
+        CREATE TABLE u WITH (ttl_expiration_expression = 'day') AS TABLE t;
+        CREATE TABLE parts (at timestamptz) PARTITION BY RANGE (at);
+        CREATE FUNCTION f() RETURNS timestamptz LANGUAGE plpgsql AS 'BEGIN RETURN now(); END';
+        CREATE ROLE other";
+    client.batch_execute(schema).unwrap();
+    let refused = [
+        ("id", "42804"),
+        ("missing", "42703"),
+        ("at, at", "22023"),
+        ("at FROM t", "22023"),
+        ("at AS text) FROM t WHERE CAST(true", "22023"),
+        ("", "22023"),
+        ("(SELECT now())", "0A000"),
+        ("f()", "0A000"),
+        ("at + random() * interval '1 day'", "42P17"),
+    ];
+    for (expression, code) in refused {
+        assert_eq!(expire(client, "t", expression), code, "{expression}");
+    }
+    assert_eq!(expire(client, "parts", "at"), "42809");
+    assert_eq!(expire(client, "t_pkey", "at"), "42809");
+    let shown = "SELECT ttl_expiration_expression FROM shardline_tables WHERE table_name = 't'";
+    let steps = [
+        ("SELECT create_reference_table('t')", "0A000"),
+        ("CREATE TEMP TABLE v (at date) WITH (ttl_expiration_expression = 'at')", "0A000"),
+        ("SET ROLE other; ALTER TABLE t RESET (ttl)", "42501"),
+        ("ALTER TABLE t RENAME at TO ends", ""),
+        (shown, "ends + '1 day'::interval"),
+        ("ALTER TABLE t DROP ends", "2BP01"),
+        ("ALTER TABLE t ALTER ends TYPE text", "0A000"),
+        ("ALTER TABLE t DROP ends CASCADE", ""),
+        (shown, ""),
+        ("ALTER TABLE t SET (ttl_expiration_expression = 'until'), ADD until timestamp", ""),
+        (shown, "until"),
+        ("ALTER TABLE t RESET (ttl_expiration_expression), DROP until", ""),
+        ("DROP TABLE u", ""),
+        ("SELECT count(ttl_expiration_expression) FROM shardline_tables", "0"),
+    ];
+    for (sql, expected) in steps {
+        assert_eq!(ask(client, sql), expected, "{sql}");
+    }
+}
+
+#[test]
+fn deletes_keep_constraints_and_fire_triggers_as_the_owner() {
+    let cluster = Cluster::start_with(3, &["--partitions", "4"]);
+    let mut admin = cluster.connect(0);
+    admin.batch_execute("CREATE ROLE app").unwrap();
+    admin.batch_execute("CREATE DATABASE shop OWNER app").unwrap();
+    let config = format!("host=127.0.0.1 port={} user=shardline dbname=shop", cluster.sql_port(1));
+    let [client, holder] =
+        &mut [(); 2].map(|()| Client::connect(&config, postgres::NoTls).unwrap());
+    let schema = "
+        SET ROLE app;
+        CREATE TABLE orders (id int PRIMARY KEY, code text UNIQUE, at timestamptz, divisor int);
+        CREATE TABLE lines (id int PRIMARY KEY, parent int REFERENCES orders ON DELETE CASCADE);
+        CREATE INDEX ON lines (parent);
+        CREATE TABLE disputes (parent int PRIMARY KEY REFERENCES orders INITIALLY DEFERRED);
+        CREATE TABLE archive (id int, who text);
+        CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS
+            $$BEGIN INSERT INTO archive VALUES (OLD.id, session_user); RETURN NULL; END$$;
+        CREATE TRIGGER keep AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION keep();
+        INSERT INTO orders SELECT n, 'c' || n, now() - interval '2 days', 1 FROM generate_series(1, 300) n;
+        INSERT INTO lines SELECT id + 1000, id FROM orders;
+        UPDATE orders SET at = NULL WHERE id = 1;
+        UPDATE orders SET at = now() WHERE id = 2;
+        UPDATE orders SET divisor = 0 WHERE id = 3;
+        INSERT INTO disputes VALUES (4);
+        RESET ROLE";
+    client.batch_execute(schema).unwrap();
+    let (expression, left) =
+        ("at + interval '1 day' / divisor", "SELECT array_agg(id ORDER BY id) FROM orders");
+    let swept = "SELECT sum(deleted) || ' ' || sum(failed) FROM shardline_expiry";
+    assert_eq!(ask(holder, "BEGIN; SELECT id FROM lines WHERE id = 1005 FOR UPDATE"), "1005");
+    expire(client, "orders", expression);
+    comes_to(client, swept, "295 3");
+    assert_eq!(ask(client, left), "{1,2,3,4,5}");
+
+    assert_eq!(ask(holder, "COMMIT; DELETE FROM disputes"), "");
+    expire(client, "orders", expression);
+    comes_to(client, left, "{1,2,3}");
+    let checks = [
+        ("SELECT count(*) FROM lines", "3"),
+        ("SELECT count(*) || ' ' || count(DISTINCT id) FROM archive WHERE who = 'app'", "297 297"),
+        (
+            "SELECT max(error) FILTER (WHERE error LIKE 'div%') FROM shardline_expiry",
+            "division by zero",
+        ),
+        ("INSERT INTO orders VALUES (1000, 'c77')", ""),
+    ];
+    for (sql, expected) in checks {
+        assert_eq!(ask(client, sql), expected, "{sql}");
+    }
+}
+
+/// Clients renew rows while those are being swept. Each renewal that found its row must last.
+#[test]
+fn no_renewed_row_is_deleted_while_a_node_fails() {
+    const ROWS: usize = 30_000;
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    cluster.wait();
+    Payments::create_tables(&cluster);
+    let client = &mut cluster.connect(0);
+    let schema = format!(
+        "CREATE TABLE leases (id int PRIMARY KEY, token text UNIQUE, ends timestamptz);
+         CREATE TABLE renewals (id int PRIMARY KEY);
+         INSERT INTO leases SELECT n, 't' || n, '2000-01-01' FROM generate_series(1, {ROWS}) n"
+    );
+    client.batch_execute(&schema).unwrap();
+    let (payments, is_over) = (Payments::start(&cluster, &[0, 1]), &AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let _end = scopeguard::guard((), |()| is_over.store(true, Relaxed));
+        for first in 0..6 {
+            let mut client = cluster.connect(first as u16 % 3);
+            let renew = "WITH r AS (UPDATE leases SET ends = 'infinity' WHERE id = $1 RETURNING id)
+                         INSERT INTO renewals TABLE r";
+            scope.spawn(move || {
+                let ids = (first..ROWS as i32).step_by(12);
+                for id in ids.take_while(|_| !is_over.load(Relaxed)) {
+                    client.execute(renew, &[&id]).unwrap();
+                }
+            });
+        }
+        expire(client, "leases", "ends");
+        let count = |client: &mut Client| ask(client, "SELECT count(*) FROM leases").parse();
+        eventually("a sweep has begun", || count(client).is_ok_and(|it: usize| it < ROWS));
+        cluster.kill(3);
+        comes_to(client, "SELECT count(*) FROM leases WHERE ends < now()", "0");
+    });
+    payments.finish().check_none_failed(&cluster, 0);
+    let renewed = ask(client, "SELECT count(*) || ' ' || sum(id) FROM renewals");
+    assert_eq!(ask(client, "SELECT count(*) || ' ' || sum(id) FROM leases"), renewed);
+    let by_index = "SELECT count(*) || ' ' || sum(id) FROM leases WHERE token BETWEEN 't' AND 'u'";
+    assert_eq!(ask(client, by_index), renewed);
+    let reuse = format!(
+        "INSERT INTO leases SELECT -n, 't' || n FROM generate_series(1, {ROWS}) n
+         WHERE n NOT IN (TABLE renewals)"
+    );
+    assert_eq!(ask(client, &reuse), "");
+}

@@ -1,0 +1,84 @@
+//! The storage parameter `ttl_expiration_expression`, which is spelled as in CockroachDB.
+//!
+//! PostgreSQL rejects it, so `pg_dump` gets it as it does a table's distribution: in a comment.
+
+use pg_raw_parse::nodes::DefElem;
+use shardline_value::Result;
+
+use super::Editor;
+use super::maintenance::storage_option;
+use crate::catalog::{Expiry, Oid};
+use crate::parse::lexer::Lexer;
+use crate::parse::tree::{self, Tree};
+use crate::{bail, bind, error, refuse};
+
+const HINT: &str = "n_distinct_inherited=0 /* shardline: ttl_expiration_expression ";
+const HINT_END: &str = " */";
+
+/// Without slashes, the expression can neither end the comment nor begin another.
+pub fn expiry_hint(expression: &str) -> String {
+    format!("{HINT}{}{HINT_END}", expression.replace('%', "%25").replace('/', "%2F"))
+}
+
+fn hinted_expression(statement: &str) -> Option<String> {
+    let (expression, _) = statement.split_once(HINT)?.1.split_once(HINT_END)?;
+    Some(expression.replace("%2F", "/").replace("%25", "%"))
+}
+
+impl Editor<'_> {
+    /// Sets or resets the storage parameters of a relation that has all its columns.
+    pub(super) fn set_storage<'n>(
+        &mut self,
+        id: Oid,
+        options: impl Iterator<Item = &'n DefElem>,
+        resets: bool,
+    ) -> Result<()> {
+        for option in options {
+            match (tree::option_name(option), resets) {
+                (bind::EXPIRY, false) => {
+                    self.set_expiry(id, &tree::scalar_text(option.arg()).unwrap_or_default())?
+                }
+                (bind::EXPIRY | "ttl", true) => {
+                    self.schema.table(id)?;
+                    self.table(id).expiry = None;
+                }
+                _ => storage_option(option)?,
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn follow_expiry_hint(&mut self, id: Oid) -> Result<()> {
+        hinted_expression(self.text).map_or(Ok(()), |text| self.set_expiry(id, &text))
+    }
+
+    fn set_expiry(&mut self, id: Oid, text: &str) -> Result<()> {
+        let mut depth = 0;
+        let is_enclosed = Lexer::new(text).all(|token| {
+            depth += token.nesting();
+            depth >= 0
+        });
+        if !is_enclosed || Tree::parse(&format!("SELECT CAST({text}\n AS text)")).is_err() {
+            bail!(INVALID_PARAMETER_VALUE, "{} must be one expression", bind::EXPIRY);
+        }
+        let table = Some(self.schema.table(id)?);
+        let (expression, _) = self.define(text, table, bind::EXPIRY, bind::as_expiry)?;
+        self.table(id).expiry = Some(Expiry { id: self.schema.new_oid(), expression });
+        Ok(())
+    }
+
+    pub(super) fn check_expiring_tables(&self) -> Result<()> {
+        for table in self.schema.tables.values().filter(|table| table.expiry.is_some()) {
+            if table.is_reference() || self.schema.is_temporary(table.id) {
+                refuse!("expiry of the rows of a reference table or a temporary table");
+            } else if table.materialized.is_some() {
+                return self.schema.is_not("a table", table.id);
+            } else if table.partitioning.is_some() {
+                let name = &table.name;
+                return Err(error!(WRONG_OBJECT_TYPE, "\"{name}\" is a partitioned table")
+                    .with_hint(format!("Set {} on each of its partitions.", bind::EXPIRY)));
+            }
+        }
+        Ok(())
+    }
+}

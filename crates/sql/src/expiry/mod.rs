@@ -1,0 +1,145 @@
+//! Rows that expire.
+//!
+//! Each node sweeps the partitions that it leads (`sweeper`), with two kinds of small transaction.
+//! One reads some rows without locks and names those that have expired. The other locks the named
+//! rows, checks them again, and deletes them as any `DELETE` would. So constraints, cascades,
+//! triggers, failovers and moves need nothing special, and it is harmless if two nodes sweep at once.
+
+mod sweeper;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use shardline_transaction::Mode;
+use shardline_value::{Result, SqlError, Value};
+pub(crate) use sweeper::Progress;
+pub use sweeper::{ExpiryMetrics, Sweeps, sweep_for_ever};
+
+use crate::catalog::{Oid, Relation};
+use crate::execute::{Flow, Frame, Run, breathe};
+use crate::plan::Expr;
+use crate::{Outcome, Reply, bail, bind, job};
+
+/// The most rows that one transaction reads, and that one deletes.
+const SCANNED_ROWS: usize = 16_384;
+const DELETED_ROWS: usize = 256;
+const DELETED_BYTES: usize = 256 << 10;
+
+/// Work on one table's rows in its coordinator's partition.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct ExpiryStep {
+    table: Oid,
+    work: Work,
+}
+
+#[derive(Clone, Deserialize, Serialize)]
+enum Work {
+    /// From this key on. Answered by [`Found`].
+    Find(ByteBuf),
+    /// Answered by how many rows it has deleted.
+    Delete(Vec<ByteBuf>),
+}
+
+#[derive(Default, Deserialize, Serialize)]
+struct Found {
+    expired: Vec<ByteBuf>,
+    /// `None` at the end of the partition.
+    next: Option<ByteBuf>,
+    /// How many rows made the expression fail, and the first one's error.
+    failed: Option<(u64, SqlError)>,
+}
+
+/// Tells a table's expired rows from the rest.
+struct Test<'a> {
+    relation: &'a Relation,
+    expression: Expr,
+    is_wanted: Vec<bool>,
+    frame: Frame<'a>,
+    now: i64,
+    values: Vec<Value>,
+}
+
+impl Test<'_> {
+    fn has_expired(&mut self, key: &[u8], row: &[u8]) -> Result<bool> {
+        self.relation.decode(key, row, |column| self.is_wanted[column], &mut self.values);
+        let time = self.frame.eval(&self.expression, &self.values)?;
+        Ok(matches!(time, Value::TimestampTz(time) if time <= self.now))
+    }
+}
+
+impl ExpiryStep {
+    pub(crate) async fn run(self, run: &Run) -> Flow<Outcome> {
+        let database = run.database();
+        let relation = &*database.relation(self.table)?;
+        let table = &relation.table;
+        let is_owner = database.schema.owner_of(table.id) == run.current_role();
+        let Some(expiry) = table.expiry.as_ref().filter(|_| is_owner) else {
+            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the table has changed since its sweep began");
+        };
+        let expression = bind::expiry(&database, table, expiry)?;
+        let used = expression.columns();
+        let test = Test {
+            relation,
+            expression,
+            is_wanted: (0..relation.width()).map(|column| used.contains(&column)).collect(),
+            frame: run.frame(Vec::new()),
+            now: run.context().now,
+            values: vec![Value::Null; relation.width()],
+        };
+        let answer = match self.work {
+            Work::Find(from) => job::encode(&find(run, test, &from).await?),
+            Work::Delete(keys) => job::encode(&delete(run, test, &keys).await?),
+        };
+        let rows = vec![vec![Value::Bytes(answer.into())]];
+        Ok(Outcome { tag: "".into(), columns: None, rows, notices: Vec::new() })
+    }
+
+    fn answer_in<T: for<'a> Deserialize<'a>>(reply: &Reply) -> Result<T> {
+        let row = reply.outcomes.first().and_then(|it| it.rows.first());
+        match (&reply.error, row.map(Vec::as_slice)) {
+            (Some(error), _) => Err(error.clone()),
+            (None, Some([Value::Bytes(answer)])) => job::decode(answer),
+            (None, _) => Err(SqlError::unsupported("a trigger that needs a session, in expiry")),
+        }
+    }
+}
+
+async fn find(run: &Run, mut test: Test<'_>, from: &[u8]) -> Flow<Found> {
+    let tree = run.txn.scan_unlocked(test.relation.table.space, from, None).await?;
+    let (mut found, mut bytes) = (Found::default(), 0);
+    for (count, (key, row)) in tree.range(from, None).enumerate() {
+        if count == SCANNED_ROWS || found.expired.len() == DELETED_ROWS || bytes >= DELETED_BYTES {
+            found.next = Some(ByteBuf::from(key));
+            break;
+        }
+        match test.has_expired(key, row) {
+            Ok(true) => {
+                found.expired.push(ByteBuf::from(key));
+                bytes += key.len() + row.len();
+            }
+            Ok(false) => {}
+            Err(error) => found.failed.get_or_insert((0, error)).0 += 1,
+        }
+        breathe!(run);
+    }
+    Ok(found)
+}
+
+async fn delete(run: &Run, mut test: Test<'_>, keys: &[ByteBuf]) -> Flow<u64> {
+    let (relation, mut rows) = (test.relation, Vec::new());
+    let space = relation.table.space;
+    for key in keys {
+        // A row that is in use is left for the next sweep, so that nobody queues behind this one.
+        if !run.txn.is_locked(space, key, Mode::Exclusive)?
+            && let Some(row) = run.txn.get(space, key, Mode::Exclusive).await?
+            && test.has_expired(key, &row)?
+        {
+            rows.push(Value::Array(relation.decode_whole(key, &row).into()));
+        }
+        breathe!(run, 16);
+    }
+    if rows.is_empty() {
+        return Ok(0);
+    }
+    let plan = bind::delete_rows(&run.database(), &relation.table)?;
+    run.perform(&run.frame(vec![Value::Array(rows.into())]), &plan, true).await
+}

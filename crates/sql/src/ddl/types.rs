@@ -154,7 +154,10 @@ impl Editor<'_> {
         let doomed = self.schema.doomed_by(&[Object::Whole(id)]);
         // Only a routine that is kept as text is bound anew.
         let is_text = |it: &Routine| {
-            it.bound_body.is_none() && it.parameters.iter().all(|it| it.default.is_none())
+            let defaults = it.parameters.iter().flat_map(|it| &it.default);
+            let mut used = defaults.flat_map(|default| &default.dependencies);
+            it.bound_body.is_none()
+                && !used.any(|used| doomed.iter().any(|(it, _)| it.contains(*used)))
         };
         if let Some((user, _)) = doomed[1..]
             .iter()

@@ -114,8 +114,36 @@ Each bug was planted at e0fcf7d.
 | A passenger that fails is put down, but its writes stay in the shared commit | Caught in 35 s, by the entries and by the main load |
 | A passenger's reply is not saved, so it runs again after a failover | Missed in 35 s of mixed faults. In 60 s of kills, 4 refused transfers were saved; in 60 s of cuts and pauses, 7. |
 
+## Last agents, an unlocked catalog and the witness
+
+The transfers keep each entry beside its row, so they never test a value that travels. The [ledger](../crates/checker/src/ledger.rs) does.
+Its entries name the attempt and not only the request, so a pipeline's atomicity and each resend can be judged exactly.
+
+That an idle transaction holds up nobody else looks like a matter of timing, which a busy machine cannot judge. So the idle client waits for
+the bystander, and a wrong wait becomes an endless one. The blind spot is a move, which ends an idle transaction after 10 s and so hides the wait.
+
+| Planted bug | Run | Result |
+|---|---|---|
+| The agent uses the voted copy of a lent row, not its own later one | `ledger`, 20 s | The entries did not add up, by the 24th posting |
+| A lender applies an outcome that a later one has overtaken | the same | The same, by the 47th |
+| A participant commits its predicted writes, not the agent's | the same | The same, by the 14th |
+| A change of schema does not name the tables whose definitions differ | `migrations`, 20 s | Missed in 119 races. Validating a table names it too, so this was harmless for all rules but a new column. |
+| It names nothing at all | the same | 12 rows broke a new rule, and 2 were found in only one way |
+| No witness (ddbd910) | `two-disks` | 36 to 42 of 120 rows were old in a "whole" cluster, in all three pairs with an old disk |
+| One lock on the catalog (ddbd910) | `bystanders` | Caught at the first change of a reference row |
+
+No bug was planted in advisory locks. The unchanged runs of `make test` found two real ones in the new core:
+
+- **Deadlock probes swamped the cluster**, beside copies, counts and reports. It did 173 transactions a second before any fault, failed over
+  thousands of times for no reason, and was not whole after 90 s. No answer was wrong.
+- **A statement mixed an old schema with new rows.** One that was planned just before a revoke read the row that the revoking transaction wrote.
+  `--beside functions` was added for the sibling, an old function on new rows, and showed it in 165 of 2,776 reads.
+
 ## Mistakes of the checker's own
 
+- The first bystander failed the check only by a `statement_timeout`, and so passed the code with one lock on the catalog, where it hung
+  until its socket timed out. Now any bystander who is not served counts.
+- Under a light load a flipped bit was mostly harmless, presumably because it fell in padding. `two-disks` flips only bytes that are not zero.
 - Its first full run blamed the database for five false duplicate-key errors. All five followed the
   same transaction's own upsert of that row, so they were true. The rule was corrected, with a test
   that the same error after any other step still fails, and a second reader reviewed the change.
@@ -167,7 +195,7 @@ Six or seven servers and a client, about 2 ms apart. Every promise held in each.
 At first a node that was slow but not silent was never replaced; see [slow-machines.md](slow-machines.md). The waits at a
 return were sums over all partitions, while those were moving back; see [long-waits.md](long-waits.md).
 
-## The last check
+## The check of the design with shared commits
 
 Six servers, a seventh that joins, and a client: virtual machines of 4 cores each, 2 to 3 ms apart, with `--no-direct-io`. Kestrel ran
 beside each load, with audits. The binaries were built without a profile or link-time optimisation, so they are slower than that of
@@ -175,7 +203,7 @@ beside each load, with audits. The binaries were built without a profile or link
 
 | Run | Load | Faults |
 |---|---|---|
-| Single | the usual, with all the work beside but `bulk`, `schema`, `rights` and `reports`; Kestrel at 3,000 a second; 335 s | one at a time, as in [the table of waits](../docs/promises.md#the-last-check); jumps of a clock; a split into halves; a power cut of all |
+| Single | the usual, with all the work beside but `bulk`, `schema`, `rights` and `reports`; Kestrel at 3,000 a second; 335 s | one at a time, as in today's [table of waits](../docs/promises.md#the-last-check); jumps of a clock; a split into halves; a power cut of all |
 | Bulk | all the work beside, small checkpoints; Kestrel at 2,000; 305 s | growth from one node; a full disk; waking alone; power cuts of one machine during a join, a removal, a slow disk and a one-way cut; two of all, after which a first disk and an empty one returned first; a kill |
 | Hot | `--hot`, all but `bulk`, TLS and passwords; Kestrel at 2,000; 165 s | waking alone; a kill, a power cut, a cut, an old disk, a join; a power cut of all with an empty disk |
 

@@ -43,7 +43,7 @@ test: packages
 	$(CHECKER) local --dir target/tmp/checker --seconds 25 \
 	    --beside copy,cancel,constraints,rights,reports,sequences,transfers \
 	    --faults kill-unheard,wake-alone,old-disk,kill-all
-	$(CHECKER) local --dir target/tmp/checker --seconds 25 --rate 500 \
+	$(CHECKER) local --dir target/tmp/checker --seconds 25 --rate 500 --read-only \
 	    --beside ledger,bystanders,migrations,advisory-locks --faults kill,add,kill-unheard,wake-alone \
 	    --expect-events commit_by_last_agent,loan_shared
 	$(CHECKER) two-disks --dir target/tmp/checker --circumstances whole,after-failover
@@ -53,13 +53,13 @@ test-faults: build-checker
 	rm -rf target/tmp/checker
 	$(CHECKER) two-disks --dir target/tmp/checker --seed $(SEED)
 	$(CHECKER) two-disks --dir target/tmp/checker --seed $(SEED) --nodes 5
-	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 700 \
+	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 700 --read-only \
 	    --beside ledger,bystanders,migrations,advisory-locks,functions \
 	    --expect-events commit_by_last_agent,loan_shared,abort_by_divergence
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 2000 \
 	    --beside copy,cancel,constraints,rights,reports,sequences,transfers
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --founders 1 \
-	    --hot --beside beacons,bulk,schema,savepoints,ledger -- --checkpoint-bytes 256KiB
+	    --hot --read-only --beside beacons,bulk,schema,savepoints,ledger -- --checkpoint-bytes 256KiB
 
 # Frameworks, migration tools, ledgers and queues that were written for PostgreSQL, each on a cluster.
 test-applications: packages

@@ -42,6 +42,8 @@ pub enum Hold {
     Rights,
     /// Reads a snapshot of the bystander's table.
     Report,
+    /// The same, without `DEFERRABLE`.
+    ReadOnly,
     /// Writes a row, while a change of that table's schema waits behind it.
     RowBeforeSchema,
     /// Writes a row, while a report on that table waits behind it.
@@ -51,7 +53,8 @@ pub enum Hold {
 impl Hold {
     pub fn nth(number: i64) -> Hold {
         use Hold::*;
-        [Row, Tariff, Schema, Rights, Report, RowBeforeSchema, RowBeforeReport][number as usize % 7]
+        [Row, Tariff, Schema, Rights, Report, ReadOnly, RowBeforeSchema, RowBeforeReport]
+            [number as usize % 8]
     }
 
     fn sql(self) -> &'static str {
@@ -68,6 +71,7 @@ impl Hold {
             Hold::Rights => {
                 "REVOKE ALL ON seats FROM conductor; GRANT SELECT ON seats TO conductor"
             }
+            Hold::ReadOnly => "SET TRANSACTION READ ONLY; SELECT sum(paid) FROM seats",
             Hold::Report => "SET TRANSACTION READ ONLY DEFERRABLE; SELECT sum(paid) FROM seats",
         }
     }

@@ -42,11 +42,14 @@ pub(crate) fn run(
         Form::Pipeline => pipeline(open, &steps).map_err(at_commit),
         Form::Call(number) => call(open, number, &steps).map_err(at_commit),
         Form::Block(ending) => block(open, &steps, ending),
+        Form::ReadOnly(idle_ms) => read_only(open, &steps, Duration::from_millis(idle_ms)),
     };
     let end = now();
     match form {
         Form::Block(Ending::HangUp) => *connection = None,
-        Form::Block(_) if result.is_err() && open.is_open() => drop(open.query("ROLLBACK")),
+        Form::Block(_) | Form::ReadOnly(_) if result.is_err() && open.is_open() => {
+            drop(open.query("ROLLBACK"))
+        }
         _ => {}
     }
     let (answers, outcome) = match result {
@@ -147,6 +150,20 @@ fn block(
         Ending::Commit => commit(connection).map(|()| answers),
         Ending::Rollback | Ending::HangUp => Err(rolled_back()),
     }
+}
+
+fn read_only(
+    connection: &mut Connection,
+    steps: &[Step],
+    idle: Duration,
+) -> Result<Vec<Answer>, Outcome> {
+    prelude(connection, "BEGIN READ ONLY")?;
+    let mut answers = Vec::new();
+    for step in steps {
+        answers.extend(pipeline(connection, std::slice::from_ref(step)).map_err(before_commit)?);
+        sleep(idle);
+    }
+    commit(connection).map(|()| answers)
 }
 
 fn commit(connection: &mut Connection) -> Result<(), Outcome> {

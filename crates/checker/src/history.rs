@@ -43,6 +43,8 @@ pub enum Form {
     Call(usize),
     /// `BEGIN`, then a round trip for each step.
     Block(Ending),
+    /// `BEGIN READ ONLY`, then a round trip for each step, with this many milliseconds between them.
+    ReadOnly(u64),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

@@ -38,6 +38,16 @@ const COUNTER_VERBS: &[(Verb, u32)] = &[
     (Verb::Sweep, 3),
 ];
 
+const READ_VERBS: &[Verb] = &[
+    Verb::Read,
+    Verb::Read,
+    Verb::ReadShelf,
+    Verb::ReadByLabel,
+    Verb::ReadNotice,
+    Verb::Peek,
+    Verb::Sum,
+];
+
 /// A hot load. Most of it adds to a counter between writes of contended lists, so that it is prepared
 /// at the counter while it waits for a lock elsewhere. A counter that is read alone is not locked.
 const HOT_TRANSACTIONS: &[(&[Verb], u32)] = &[
@@ -65,6 +75,7 @@ pub struct Plan {
     rng: Rng,
     plain: bool,
     hot: bool,
+    read_only: bool,
     stock: Stock,
     /// The body of each function.
     functions: Vec<Vec<Verb>>,
@@ -76,7 +87,7 @@ pub struct Plan {
 
 impl Plan {
     /// A plan with rows enough for the whole load.
-    pub fn new(&Load { seed, seconds, rate, plain, hot, .. }: &Load) -> Plan {
+    pub fn new(&Load { seed, seconds, rate, plain, hot, read_only, .. }: &Load) -> Plan {
         let (mut rng, transactions) = (Rng::with_seed(seed), seconds as i64 * i64::from(rate));
         let functions = if hot {
             let copies = |&(verbs, weight): &(&[Verb], u32)| vec![verbs.to_vec(); weight as usize];
@@ -93,6 +104,7 @@ impl Plan {
             rng,
             plain,
             hot,
+            read_only,
             stock,
             functions,
             id: 0,
@@ -113,6 +125,7 @@ impl Plan {
     pub fn transaction(&mut self) -> Planned {
         loop {
             let (form, verbs) = match self.rng.u32(..100) {
+                75.. if self.read_only => self.read_only_transaction(),
                 3.. if self.hot => self.hot_transaction(),
                 _ if !self.plain && self.rng.u32(..TRANSACTIONS_A_NOTICE) == 0 => {
                     (self.form(), vec![Verb::Append, Verb::AppendNotice])
@@ -146,6 +159,13 @@ impl Plan {
     pub fn resend(&mut self, steps: Vec<Step>) -> Planned {
         self.id += 1;
         Planned { id: self.id, form: Form::Pipeline, steps }
+    }
+
+    fn read_only_transaction(&mut self) -> (Form, Vec<Verb>) {
+        let idle_ms = if self.rng.u32(..100) == 0 { self.rng.u64(..500) } else { 0 };
+        let length = self.rng.usize(1..=MAX_STEPS);
+        let verbs = (0..length).map(|_| READ_VERBS[self.rng.usize(..READ_VERBS.len())]);
+        (Form::ReadOnly(idle_ms), verbs.collect())
     }
 
     fn hot_transaction(&mut self) -> (Form, Vec<Verb>) {

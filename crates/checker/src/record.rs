@@ -51,6 +51,9 @@ pub struct Load {
     /// Do little but add to two hot counters from across shards, and read each of them alone.
     #[arg(long)]
     pub hot: bool,
+    /// Make a quarter of the transactions `READ ONLY` blocks, a few of which idle between their steps.
+    #[arg(long)]
+    pub read_only: bool,
     /// Other work, to run beside the main load.
     #[arg(long, value_delimiter = ',')]
     pub beside: Vec<Beside>,

@@ -66,7 +66,11 @@ const KINDS: [&str; 7] = ["main", "beside", "queued", "held", "report", "bulk", 
 impl Kind {
     fn of_transaction(transaction: &Transaction) -> Kind {
         let writes_reference = transaction.steps.iter().any(|step| step.0 == Verb::AppendNotice);
-        if writes_reference { Kind::Held } else { Kind::Main }
+        match transaction.form {
+            Form::ReadOnly(1..) => Kind::Report,
+            _ if writes_reference => Kind::Held,
+            _ => Kind::Main,
+        }
     }
 
     /// None for the closing reads of whole tables, and for those who wait by design.

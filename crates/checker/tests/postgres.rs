@@ -89,6 +89,7 @@ impl Postgres {
             counter_type: "bigint".into(),
             plain: false,
             hot: false,
+            read_only: false,
             beside: Vec::new(),
         };
         let recorder = Recorder::set_up(nodes, load, &path).unwrap();

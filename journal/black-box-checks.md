@@ -203,7 +203,7 @@ beside each load, with audits. The binaries were built without a profile or link
 
 | Run | Load | Faults |
 |---|---|---|
-| Single | the usual, with all the work beside but `bulk`, `schema`, `rights` and `reports`; Kestrel at 3,000 a second; 335 s | one at a time, as in today's [table of waits](../docs/promises.md#the-last-check); jumps of a clock; a split into halves; a power cut of all |
+| Single | the usual, with all the work beside but `bulk`, `schema`, `rights` and `reports`; Kestrel at 3,000 a second; 335 s | one at a time; jumps of a clock; a split into halves; a power cut of all |
 | Bulk | all the work beside, small checkpoints; Kestrel at 2,000; 305 s | growth from one node; a full disk; waking alone; power cuts of one machine during a join, a removal, a slow disk and a one-way cut; two of all, after which a first disk and an empty one returned first; a kill |
 | Hot | `--hot`, all but `bulk`, TLS and passwords; Kestrel at 2,000; 165 s | waking alone; a kill, a power cut, a cut, an old disk, a join; a power cut of all with an empty disk |
 

@@ -10,11 +10,16 @@ BINARY  := target/release/shardline
 CHECKER := target/release/shardline-checker
 SIMULATOR := cargo run --profile simulation --package shardline-scale-simulator --
 
-.PHONY: build demo stop test test-applications test-faults simulate simulate-scale simulate-faults fuzz build-checker lint packages
+.PHONY: build package demo stop test test-applications test-faults simulate simulate-scale simulate-faults fuzz build-checker lint packages
 
 # Makes a faster binary than `cargo build --release`, which works too.
 build: packages
 	scripts/build
+
+# A Debian package in dist/, which is then tried in a scratch root.
+package: build
+	@scripts/install-packages debian
+	package=$$(packaging/build $(BINARY) dist) && packaging/test "$$package"
 
 # Starts a fresh cluster, runs Kestrel's payments on it, and leaves it running to be explored.
 demo: build stop

@@ -17,6 +17,8 @@ use crate::plan::{Intent, KeyPart, Scan, few_between};
 pub const AFTER_ALL: u8 = 0xFF;
 /// How many combinations of listed values are looked up before a shorter prefix is used.
 const MOST_COMBINATIONS: usize = 10_000;
+/// Finding where more rows than this end would hold up the node, so the rest of the range is locked.
+const MOST_ROWS_LOCKED_APART: usize = 4096;
 
 #[derive(Clone)]
 pub(super) struct KeyRange {
@@ -156,7 +158,6 @@ impl Run {
         ranges: Vec<KeyRange>,
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let (table, scan) = (&reader.relation.table, reader.scan);
         for KeyRange { from, to, .. } in ranges.into_iter().filter(|range| self.may_hold(range)) {
             breathe!(self, 8);
             let Some(to) = to else {
@@ -165,25 +166,59 @@ impl Run {
                     false => return Ok(false),
                 }
             };
-            let tree = match table.is_reference() {
-                true => self
-                    .lock_references(table.space, &[], scan.mode)
-                    .await?
-                    .1
-                    .rows
-                    .tree(table.space)
-                    .clone(),
-                false => self.lock_range(table.space, &from, &to, scan.mode).await?,
-            };
-            let mut rows = tree.range(&from, Some(&to));
-            while let Some((key, row)) =
-                if scan.is_backward { rows.next_back() } else { rows.next() }
-            {
-                if !reader.read(key, row, sink)? {
-                    return Ok(false);
-                }
-                breathe!(self);
+            if !self.read_range(&mut reader, (from, to), sink).await? {
+                return Ok(false);
             }
+        }
+        Ok(true)
+    }
+
+    /// A scan under a `LIMIT` locks only as far as the rows that it expects to need, and then further.
+    async fn read_range(
+        &self,
+        reader: &mut Reader<'_>,
+        (mut from, mut to): (Vec<u8>, Vec<u8>),
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let (table, scan) = (&reader.relation.table, reader.scan);
+        if table.is_reference() {
+            let (_, catalog) = self.lock_references(table.space, &[], scan.mode).await?;
+            return self.read_tree(reader, catalog.rows.tree(table.space), &from, &to, sink).await;
+        }
+        let limit = scan.limit.as_ref().map(|it| reader.frame.eval(it, &[])).transpose()?;
+        let mut rows = limit.and_then(|it| usize::try_from(it.as_int()?).ok()).unwrap_or(0);
+        while (1..=MOST_ROWS_LOCKED_APART).contains(&rows)
+            && let Some(last) =
+                self.txn.nth_key(table.space, (&from, &to), rows - 1, scan.is_backward)?
+        {
+            let (start, end) = match scan.is_backward {
+                true => (last.clone(), std::mem::replace(&mut to, last)),
+                false => (std::mem::replace(&mut from, after_key(&last)), after_key(&last)),
+            };
+            let tree = self.lock_range(table.space, &start, &end, scan.mode).await?;
+            if !self.read_tree(reader, &tree, &start, &end, sink).await? {
+                return Ok(false);
+            }
+            rows *= 8;
+        }
+        let tree = self.lock_range(table.space, &from, &to, scan.mode).await?;
+        self.read_tree(reader, &tree, &from, &to, sink).await
+    }
+
+    async fn read_tree(
+        &self,
+        reader: &mut Reader<'_>,
+        tree: &Tree,
+        from: &[u8],
+        to: &[u8],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let (mut rows, is_backward) = (tree.range(from, Some(to)), reader.scan.is_backward);
+        while let Some((key, row)) = if is_backward { rows.next_back() } else { rows.next() } {
+            if !reader.read(key, row, sink)? {
+                return Ok(false);
+            }
+            breathe!(self);
         }
         Ok(true)
     }

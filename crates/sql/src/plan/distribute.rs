@@ -165,7 +165,8 @@ fn place_order(database: &Database, order: Order, mut input: Placed) -> Placed {
     let width = input.plan.width;
     let top = |order| Plan::leaf(Operator::Order(Box::new(order)), width);
     let mut nearby = order.clone();
-    if arrange_in_order(database, &mut input.plan, &order.keys) {
+    if let Some(scan) = arrange_in_order(database, &mut input.plan, &order.keys) {
+        scan.limit = order.can_be_shared_out().then(|| order.count.clone());
         nearby.keys.clear();
     }
     if input.keeps_together(|_| false) {
@@ -178,13 +179,19 @@ fn place_order(database: &Database, order: Order, mut input: Placed) -> Placed {
 }
 
 /// Makes each partition's rows come in this order without a sort, if the table's key allows.
-fn arrange_in_order(database: &Database, plan: &mut Plan, keys: &[SortKey]) -> bool {
+fn arrange_in_order<'a>(
+    database: &Database,
+    plan: &'a mut Plan,
+    keys: &[SortKey],
+) -> Option<&'a mut Scan> {
     match &mut plan.operator {
-        Operator::Scan(scan) => scan.try_order(&database.schema.tables[&scan.table], keys),
+        Operator::Scan(scan) => {
+            scan.try_order(&database.schema.tables[&scan.table], keys).then_some(scan)
+        }
         Operator::Filter(_) => arrange_in_order(database, &mut plan.inputs[0], keys),
         Operator::Project(exprs) => keys_below(exprs, keys)
-            .is_some_and(|keys| arrange_in_order(database, &mut plan.inputs[0], &keys)),
-        _ => false,
+            .and_then(|keys| arrange_in_order(database, &mut plan.inputs[0], &keys)),
+        _ => None,
     }
 }
 

@@ -387,7 +387,7 @@ macro_rules! list_exprs {
                 Operator::Scan(scan) => {
                     let parts = scan.prefix.$iter().map(|(KeyPart::Is(e) | KeyPart::In(e))| e);
                     let bounds = scan.low.$iter().chain(&$($mut)? scan.high).map(|(e, _)| e);
-                    parts.chain(bounds).chain(&$($mut)? scan.partition).chain(&$($mut)? scan.conditions).collect()
+                    parts.chain(bounds).chain(&$($mut)? scan.partition).chain(&$($mut)? scan.limit).chain(&$($mut)? scan.conditions).collect()
                 }
                 Operator::Join(join) => {
                     let keys = join.keys.$iter().flat_map(|(left, right)| [left, right]);

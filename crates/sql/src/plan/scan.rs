@@ -27,6 +27,8 @@ pub struct Scan {
     pub wait: Wait,
     pub intent: Intent,
     pub is_backward: bool,
+    /// How many rows it will probably be stopped after, so that it locks no further at first.
+    pub limit: Option<Expr>,
     /// The columns that anyone reads. The others are left NULL.
     pub wanted: Vec<bool>,
 }
@@ -75,6 +77,7 @@ impl Scan {
             wait: Wait::Block,
             intent: Intent::Read,
             is_backward: false,
+            limit: None,
             wanted: vec![true; width],
         };
         Plan::leaf(Operator::Scan(Box::new(scan)), width)

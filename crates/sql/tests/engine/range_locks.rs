@@ -38,7 +38,7 @@ fn a_range_locks_its_keys_and_its_gaps() {
 #[test]
 fn a_page_does_not_lock_the_rest_of_the_table() {
     let ids = [50, 95, 100, 103, 106, 150, 2000];
-    for width in [1, 10] {
+    for width in [1, 10, 5000] {
         let next = "SELECT * FROM t WHERE id > 100 ORDER BY id LIMIT 5";
         assert_eq!(locked(width, next, &ids), [103, 106]);
         let previous = "SELECT * FROM t WHERE id < 100 ORDER BY id DESC LIMIT 5 FOR UPDATE";
@@ -47,6 +47,14 @@ fn a_page_does_not_lock_the_rest_of_the_table() {
         let last = "SELECT * FROM t WHERE id > 998 ORDER BY id LIMIT 5";
         assert_eq!(locked(width, last, &ids), [2000]);
     }
+}
+
+#[test]
+fn a_limit_stops_the_lock_where_it_stops_the_scan() {
+    let first = "SELECT * FROM t WHERE id < 900 ORDER BY id LIMIT 2 FOR UPDATE";
+    assert_eq!(locked(5000, first, &[0, 2, 3, 500]), [0, 2]);
+    let filtered = "SELECT * FROM t WHERE id > 0 AND id % 7 = 0 ORDER BY id LIMIT 1";
+    assert_eq!(locked(5000, filtered, &[1, 7, 500]), [1, 7]);
 }
 
 #[test]

@@ -119,6 +119,26 @@ impl Txn {
         }
     }
 
+    /// The key that lies `skipped` committed rows from one end of a range, for a scan that would
+    /// rather not lock the rest. It is only a hint, and a snapshot, which locks nothing, gets none.
+    pub fn nth_key(
+        &self,
+        space: Space,
+        (from, to): (&[u8], &[u8]),
+        skipped: usize,
+        is_backward: bool,
+    ) -> Result<Option<Vec<u8>>, Abort> {
+        if self.pin(Mode::Shared)?.is_some() {
+            return Ok(None);
+        }
+        self.with_rows(|_, rows, _| {
+            let mut rows = rows.tree(space).range(from, Some(to));
+            let mut next = || if is_backward { rows.next_back() } else { rows.next() }.map(drop);
+            (0..skipped).try_for_each(|_| next())?;
+            if is_backward { rows.next_back() } else { rows.next() }.map(|(key, _)| key.to_vec())
+        })
+    }
+
     /// Writes a key that `get` or `scan` has locked exclusively.
     pub fn put(&self, space: Space, key: &[u8], row: &[u8]) {
         self.write(Key::new(space, key), Change::Put(Row::from_slice(row)));

@@ -10,7 +10,8 @@ the least mechanism that gives PostgreSQL's answers. Nothing below was measured.
 - *Bind the statement once for each partition.* No new operator, but volatile subqueries run many times, `RETURNING`
   loses its order, and a row cannot move.
 - *Real child tables; the parent's write hands each row to a child's* (`execute/partition.rs`). Chosen. `MERGE`, `COPY`, views
-  and triggers needed nothing more, and a read is an `Append`. There is no pruning yet.
+  and triggers needed nothing more, and a read is an `Append`. Pruning is a guard on each branch (`plan/partitions.rs`),
+  tested at run time, since literals are parameters and plans are shared.
 
 A partition's bound is one more check of its rows, so `ATTACH` validates as `ADD CHECK` does.
 

@@ -41,7 +41,8 @@ pub use context::Context;
 pub use error::{ErrorFields, Result, SqlError};
 pub use function::{
     EXTENSIONS, Extension, Function, Volatility, function_signatures, is_function,
-    quote_identifier, quote_literal, resolve_function, resolve_operator,
+    is_partition_hashable, partition_hash, quote_identifier, quote_literal, resolve_function,
+    resolve_operator,
 };
 pub use inet::Inet;
 pub use layout::{Label, Layout};

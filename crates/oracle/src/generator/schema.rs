@@ -81,7 +81,7 @@ pub fn names(columns: &[Column]) -> String {
     columns.iter().map(|column| &*column.name).collect::<Vec<_>>().join(", ")
 }
 
-/// What follows a table's definition, to partition a third of those that begin with an integer.
+/// What follows a table's definition, to partition half of those that begin with an integer.
 fn partitioning(table: &Table, choice: usize) -> String {
     let (name, Column { name: key, class, .. }) = (&table.name, &table.columns[0]);
     let (method, bounds) = match choice % 6 {
@@ -91,6 +91,14 @@ fn partitioning(table: &Table, choice: usize) -> String {
         1 => (
             "RANGE",
             ["FOR VALUES FROM (MINVALUE) TO (2)", "FOR VALUES FROM (2) TO (5)", "DEFAULT"],
+        ),
+        2 => (
+            "HASH",
+            [
+                "FOR VALUES WITH (MODULUS 2, REMAINDER 0)",
+                "FOR VALUES WITH (MODULUS 4, REMAINDER 1)",
+                "FOR VALUES WITH (MODULUS 4, REMAINDER 3)",
+            ],
         ),
         _ => return String::new(),
     };

@@ -85,6 +85,10 @@ CREATE VIEW named AS SELECT id, name, twice(1) FROM riders WHERE name <> 'x' WIT
 CREATE TABLE readings (place text, day date, level int CHECK (level > 0), PRIMARY KEY (place, day)) PARTITION BY LIST (place);
 CREATE TABLE readings_north PARTITION OF readings FOR VALUES IN ('north', 'pole') PARTITION BY RANGE (day);
 CREATE TABLE readings_early PARTITION OF readings_north FOR VALUES FROM (MINVALUE) TO ('2020-01-01');
+CREATE TABLE visits (id int, place text) PARTITION BY HASH (id, place);
+CREATE TABLE visits_even PARTITION OF visits FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+CREATE TABLE visits_odd PARTITION OF visits FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+INSERT INTO visits SELECT n, 'place ' || n FROM generate_series(1, 20) n;
 CREATE TABLE readings_rest PARTITION OF readings DEFAULT;
 CREATE INDEX ON readings (level);
 INSERT INTO readings VALUES ('north', '2019-01-01', 1), ('south', '2021-01-01', 2);

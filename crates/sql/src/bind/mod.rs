@@ -40,7 +40,7 @@ pub use definition::{
 };
 pub use expiry::{EXPIRY, as_expiry, delete_rows, expiry};
 pub use expression::column_name;
-pub use partition::{PARTITION_KEY, partition_condition, partition_key};
+pub use partition::{PARTITION_KEY, partition_condition, partition_key, partition_levels};
 use pg_raw_parse::Node;
 use scope::Level;
 pub use scope::{Precedence, Shape, Variable, shape_digest};

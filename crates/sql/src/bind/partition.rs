@@ -7,7 +7,7 @@ use shardline_value::{Result, Type};
 use super::expression::all_of;
 use super::target::Target;
 use super::{Binder, Typed};
-use crate::catalog::{Database, PartitionBound, Presence, RangeEnd, Table};
+use crate::catalog::{Database, PartitionBound, PartitionLevel, Presence, RangeEnd, Table};
 use crate::plan::{
     Action, Comparison, Expr, Leaf, Op, Operator, Plan, Scan, StatementTriggers, Write,
 };
@@ -23,30 +23,33 @@ pub fn partition_key(database: &Database, table: &Table) -> Result<Vec<Typed>> {
         .collect()
 }
 
-/// What a row must meet to belong in a partition, over the row of one of its relatives. It is never
-/// NULL. `None` for a table that is no partition.
-pub fn partition_condition(
+/// The bounds of a partition and of its ancestors, with their keys over the row of one of its relatives.
+pub fn partition_levels(
     database: &Database,
     table: &Table,
     over: &Table,
-) -> Result<Option<Expr>> {
-    let (schema, mut conditions) = (&database.schema, Vec::new());
+) -> Result<Vec<PartitionLevel>> {
+    let (schema, mut levels) = (&database.schema, Vec::new());
     for of in schema.ancestry(table).filter_map(|it| it.partition_of.as_ref()) {
         let parent = &schema.tables[&of.parent];
         let columns = parent.columns_in(over);
         let key = partition_key(database, parent)?.into_iter();
-        let key: Vec<Expr> =
-            key.map(|part| part.expr.with_columns(|it| moved(&columns, it))).collect();
-        conditions.push(match within(&key, &of.bound) {
-            Some(condition) => condition,
-            None => {
-                let siblings =
-                    schema.partitions_of(parent.id).filter_map(|(_, it)| within(&key, it));
-                Expr::apply(Op::Or, siblings.collect()).negated()
-            }
+        let key = Vec::from_iter(key.map(|part| part.expr.with_columns(|it| moved(&columns, it))));
+        let parts = Vec::from_iter((0..key.len()).map(Expr::Column));
+        let admits = within(&parts, &of.bound).unwrap_or_else(|| {
+            let siblings = schema.partitions_of(parent.id).filter_map(|(_, it)| within(&parts, it));
+            Expr::apply(Op::Or, siblings.collect()).negated()
         });
+        levels.push(PartitionLevel { key, bound: of.bound.clone(), admits });
     }
-    Ok((!conditions.is_empty()).then(|| all_of(conditions)))
+    Ok(levels)
+}
+
+/// What a row must meet to belong in a partition. `None` for a table that is no partition.
+pub fn partition_condition(levels: &[PartitionLevel]) -> Option<Expr> {
+    let conditions =
+        levels.iter().map(|it| it.admits.clone().with_columns(|part| it.key[part].clone()));
+    (!levels.is_empty()).then(|| all_of(conditions.collect()))
 }
 
 fn moved(columns: &[(usize, usize)], column: usize) -> Expr {
@@ -67,6 +70,10 @@ fn within(key: &[Expr], bound: &PartitionBound) -> Option<Expr> {
             };
             Expr::apply(Op::Or, values.iter().map(|value| is(value).negated()).collect())
         }
+        &PartitionBound::Hash { modulus, remainder } => Expr::equal(
+            Expr::apply(Op::PartitionHash(modulus), key.to_vec()),
+            Expr::constant(i64::from(remainder)),
+        ),
         PartitionBound::Range(from, to) => {
             let are_known = key.iter().map(|part| is_null(part).negated());
             all_of(are_known.chain([is_before(key, from).negated(), is_before(key, to)]).collect())
@@ -171,8 +178,8 @@ impl Binder<'_> {
                 ]),
                 _ => None,
             };
-            let condition =
-                partition_condition(database, leaf, table)?.unwrap_or(Expr::constant(true));
+            let condition = partition_condition(&partition_levels(database, leaf, table)?)
+                .unwrap_or(Expr::constant(true));
             let write = self.leaf_write(leaf, write, action, assignments)?;
             leaves.push(Leaf { condition, columns, write, moves });
         }

@@ -5,13 +5,29 @@ use serde::{Deserialize, Serialize};
 use shardline_value::{Context, Value, quote_literal};
 
 use super::{Definition, Oid, Schema, Table};
+use crate::plan::Expr;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Partitioning {
-    /// By `LIST`, or else by `RANGE`.
-    pub is_list: bool,
+    pub strategy: Strategy,
     /// Over the parent's row.
     pub key: Vec<Definition>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Strategy {
+    List,
+    Range,
+    Hash,
+}
+
+/// The bound of a partition, or of one of its ancestors, made ready for use.
+pub struct PartitionLevel {
+    /// The parent's key.
+    pub key: Vec<Expr>,
+    pub bound: PartitionBound,
+    /// Whether a key is within the bound, over a row of the key's parts. It is never NULL.
+    pub admits: Expr,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -25,6 +41,10 @@ pub enum PartitionBound {
     List(Vec<Value>),
     /// From the first, up to but without the second.
     Range(Vec<RangeEnd>, Vec<RangeEnd>),
+    Hash {
+        modulus: u32,
+        remainder: u32,
+    },
     /// All that its siblings do not take.
     Default,
 }
@@ -36,11 +56,21 @@ pub enum RangeEnd {
     Greatest,
 }
 
+impl Strategy {
+    pub fn name(self) -> &'static str {
+        match self {
+            Strategy::List => "LIST",
+            Strategy::Range => "RANGE",
+            Strategy::Hash => "HASH",
+        }
+    }
+}
+
 impl Partitioning {
     /// As it follows `PARTITION BY`.
     pub fn sql(&self, schema: &Schema) -> String {
         let key: Vec<_> = self.key.iter().map(|part| part.expression(schema)).collect();
-        format!("{} ({})", if self.is_list { "LIST" } else { "RANGE" }, key.join(", "))
+        format!("{} ({})", self.strategy.name(), key.join(", "))
     }
 }
 
@@ -50,6 +80,10 @@ impl PartitionBound {
         match (self, other) {
             (List(own), List(others)) => own.iter().any(|value| others.contains(value)),
             (Range(from, to), Range(other_from, other_to)) => from < other_to && other_from < to,
+            // One modulus is a factor of the other.
+            (Hash { modulus, remainder }, Hash { modulus: other, remainder: its }) => {
+                remainder % modulus.min(other) == its % modulus.min(other)
+            }
             _ => self == other,
         }
     }
@@ -80,6 +114,9 @@ impl PartitionBound {
             }
             PartitionBound::Range(from, to) => {
                 format!("FOR VALUES FROM ({}) TO ({})", ends(from), ends(to))
+            }
+            PartitionBound::Hash { modulus, remainder } => {
+                format!("FOR VALUES WITH (modulus {modulus}, remainder {remainder})")
             }
             PartitionBound::Default => "DEFAULT".into(),
         }

@@ -9,7 +9,7 @@ use std::cell::RefCell;
 
 use shardline_value::{Result, Type, Value, key, row};
 
-use super::{Check, Database, Definition, Index, Presence, Table};
+use super::{Check, Database, Definition, Index, PartitionLevel, Presence, Table};
 use crate::bind;
 use crate::execute::Frame;
 use crate::plan::{Expr, Scan, Write};
@@ -25,6 +25,7 @@ pub struct Relation {
     /// The generated columns and the hidden columns of indexes, each with what it must equal.
     pub derived: Vec<(usize, Expr)>,
     pub not_null: Vec<usize>,
+    pub partition_levels: Vec<PartitionLevel>,
     /// Whether any foreign key points at it.
     pub is_referenced: bool,
     /// The columns that this node has added to under escrow locks.
@@ -54,7 +55,8 @@ impl Relation {
             _ => 2,
         });
         let (mut checks, mut with_bound) = (checks.collect::<Result<Vec<_>>>()?, table.clone());
-        if let Some(bound) = bind::partition_condition(database, table, table)? {
+        let partition_levels = bind::partition_levels(database, table, table)?;
+        if let Some(bound) = bind::partition_condition(&partition_levels) {
             let (name, condition, columns) =
                 (String::new(), Definition::default(), bound.columns());
             with_bound.checks.push(Check {
@@ -72,6 +74,7 @@ impl Relation {
             .collect();
         Ok(Relation {
             calling_checks,
+            partition_levels,
             derived,
             table: with_bound,
             stored: positions.clone().filter(is_stored).collect(),

@@ -3,24 +3,24 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{PartitionBoundSpec, PartitionCmd, PartitionSpec};
 use pg_raw_parse::raw::PartitionStrategy;
-use shardline_value::{Result, Type, Value, quote_identifier};
+use shardline_value::{Result, Type, Value, is_partition_hashable, quote_identifier};
 
 use super::Editor;
 use super::constraint::{Consequence, column_named};
 use super::index::element_texts;
 use crate::bind::{self, Binder, PARTITION_KEY};
 use crate::catalog::{
-    Database, Oid, PartitionBound, PartitionOf, Partitioning, Presence, RangeEnd,
+    Database, Oid, PartitionBound, PartitionOf, Partitioning, Presence, RangeEnd, Strategy,
 };
 use crate::parse::tree;
 use crate::{bail, refuse};
 
 impl Editor<'_> {
     pub(super) fn partition_by(&mut self, id: Oid, spec: &PartitionSpec) -> Result<()> {
-        let is_list = match spec.strategy {
-            PartitionStrategy::PARTITION_STRATEGY_LIST => true,
-            PartitionStrategy::PARTITION_STRATEGY_RANGE => false,
-            _ => refuse!("PARTITION BY HASH"),
+        let strategy = match spec.strategy {
+            PartitionStrategy::PARTITION_STRATEGY_LIST => Strategy::List,
+            PartitionStrategy::PARTITION_STRATEGY_RANGE => Strategy::Range,
+            _ => Strategy::Hash,
         };
         let (table, mut key) = (&self.schema.tables[&id], Vec::new());
         let texts = element_texts(&self.text[spec.location as usize..]);
@@ -41,13 +41,20 @@ impl Editor<'_> {
             }
             key.push(part);
         }
-        if is_list && key.len() > 1 {
+        if strategy == Strategy::List && key.len() > 1 {
             bail!(
                 INVALID_OBJECT_DEFINITION,
                 "cannot use \"list\" partition strategy with more than one column"
             );
         }
-        self.table(id).partitioning = Some(Partitioning { is_list, key });
+        self.table(id).partitioning = Some(Partitioning { strategy, key });
+        if strategy == Strategy::Hash {
+            let key =
+                bind::partition_key(&Database::draft(&self.schema), &self.schema.tables[&id])?;
+            if let Some(part) = key.iter().find(|part| !is_partition_hashable(part.ty)) {
+                refuse!("PARTITION BY HASH of type {}", self.schema.type_name(part.ty));
+            }
+        }
         Ok(())
     }
 
@@ -169,10 +176,36 @@ impl Editor<'_> {
                         }
                     }
                 }
-                PartitionBound::Default => {}
+                PartitionBound::Hash { .. } | PartitionBound::Default => {}
             }
         }
         Ok(())
+    }
+
+    fn hash_bound(&self, parent: Oid, modulus: i32, remainder: i32) -> Result<PartitionBound> {
+        let Ok(modulus @ 1..) = u32::try_from(modulus) else {
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "modulus for hash partition must be an integer value greater than zero"
+            )
+        };
+        let Some(remainder) = u32::try_from(remainder).ok().filter(|&it| it < modulus) else {
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "remainder for hash partition must be less than modulus"
+            )
+        };
+        for (_, sibling) in self.schema.partitions_of(parent) {
+            if let &PartitionBound::Hash { modulus: other, .. } = sibling
+                && !modulus.max(other).is_multiple_of(modulus.min(other))
+            {
+                bail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "every hash partition modulus must be a factor of the next larger modulus"
+                );
+            }
+        }
+        Ok(PartitionBound::Hash { modulus, remainder })
     }
 
     fn bound(&self, parent: Oid, spec: &PartitionBoundSpec) -> Result<PartitionBound> {
@@ -218,12 +251,17 @@ impl Editor<'_> {
             }
             Ok(ends)
         };
-        Ok(match (spec.strategy as u8, partitioning.is_list) {
+        Ok(match (spec.strategy as u8, partitioning.strategy) {
+            (_, Strategy::Hash) if spec.is_default => bail!(
+                INVALID_TABLE_DEFINITION,
+                "a hash-partitioned table may not have a default partition"
+            ),
             _ if spec.is_default => PartitionBound::Default,
-            (b'l', true) => PartitionBound::List(
+            (b'h', Strategy::Hash) => self.hash_bound(parent, spec.modulus, spec.remainder)?,
+            (b'l', Strategy::List) => PartitionBound::List(
                 spec.listdatums().iter().map(|it| value(it, types[0])).collect::<Result<_>>()?,
             ),
-            (b'r', false) => {
+            (b'r', Strategy::Range) => {
                 let (from, to) = (
                     ends(spec.lowerdatums().iter().collect())?,
                     ends(spec.upperdatums().iter().collect())?,

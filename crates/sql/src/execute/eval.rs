@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use super::ShortRow;
 use super::lazy::CommonTables;
 use shardline_fiber::step;
-use shardline_value::{Context, Record, Result, SqlError, Value, array};
+use shardline_value::{Context, Record, Result, SqlError, Value, array, partition_hash};
 
 use crate::plan::{Expr, Op, Slot};
 use crate::{bail, refuse};
@@ -230,6 +230,9 @@ impl<'a> Frame<'a> {
                 None => Value::Null,
             },
             (Op::Bucket(width), [value]) => width.bucket(value).unwrap_or_else(|| value.clone()),
+            (Op::PartitionHash(modulus), key) => {
+                Value::Int((partition_hash(key) % u64::from(*modulus)) as i64)
+            }
             (Op::Template(template) | Op::Inlined(template), _) => self.eval(template, values)?,
             (Op::InSorted, [value, array]) => {
                 array.as_array().and_then(|set| is_in(value, set)).into()

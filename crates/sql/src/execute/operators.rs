@@ -49,6 +49,9 @@ impl Run {
             Operator::Distinct(columns) => {
                 Box::pin(self.distinct(frame, &inputs[0], columns, sink))
             }
+            Operator::Guard(conditions) => Box::pin(async move {
+                Ok(!frame.holds(conditions, &[])? || self.stream(frame, &inputs[0], sink).await?)
+            }),
             Operator::Append => Box::pin(async move {
                 Ok(self.stream(frame, &inputs[0], sink).await?
                     && self.stream(frame, &inputs[1], sink).await?)

@@ -121,6 +121,7 @@ fn place(database: &Database, mut top: Plan) -> Result<Placed> {
         | Operator::With(_)
         | Operator::CommonTable(_)
         | Operator::Append
+        | Operator::Guard(_)
         | Operator::Measure(_)
         | Operator::Report { .. }
         | Operator::Intersect { .. }

@@ -139,6 +139,7 @@ impl Explainer<'_> {
             Operator::CommonTable(_) => "CTE Scan",
             Operator::Expand(..) => "Generate",
             Operator::Filter(_) => "Filter",
+            Operator::Guard(_) => "Prune Partition",
             Operator::Project(_) => "Project",
             Operator::Distinct(_) => "Distinct",
             Operator::Append => "Append",

@@ -80,6 +80,8 @@ pub enum Op {
     InSorted,
     /// What is hashed for a value of a distribution column.
     Bucket(BucketWidth),
+    /// The hash of a partition key, modulo this.
+    PartitionHash(u32),
     /// An expression whose row is the arguments, so that it can use each of them several times.
     Template(Box<Expr>),
     /// The same for the body of a function, which is taken at its word that it is immutable.

@@ -19,6 +19,7 @@ mod footprint;
 mod gather;
 mod join_order;
 mod locking;
+mod partitions;
 mod prune;
 mod pushdown;
 mod range;
@@ -66,6 +67,8 @@ pub enum Operator {
     /// Each input row, followed by each row that is generated from it.
     Expand(Generator, Vec<Expr>),
     Filter(Vec<Expr>),
+    /// Runs its input only if these conditions, which need no row, hold.
+    Guard(Vec<Expr>),
     Project(Vec<Expr>),
     Join(Box<Join>),
     Aggregate(Aggregation),
@@ -381,7 +384,10 @@ macro_rules! list_exprs {
         pub fn $name(&$($mut)? self) -> Vec<&$($mut)? Expr> {
             match self {
                 Operator::Values(rows) => rows.$iter().flatten().collect(),
-                Operator::Expand(_, exprs) | Operator::Filter(exprs) | Operator::Project(exprs) => {
+                Operator::Expand(_, exprs)
+                | Operator::Filter(exprs)
+                | Operator::Guard(exprs)
+                | Operator::Project(exprs) => {
                     exprs.$iter().collect()
                 }
                 Operator::Scan(scan) => {
@@ -459,6 +465,7 @@ fn optimize_query(database: &Database, slots: &mut Slots, plan: Plan) -> Result<
     prune::prune(&mut plan, everything);
     let mut plan = distribute::distribute(database, plan)?;
     range::find_walks(&database.schema, slots, &mut plan);
+    partitions::guard_partitions(database, &mut plan)?;
     Ok(plan)
 }
 

@@ -52,6 +52,7 @@ pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
             return prune(&mut plan.inputs[1], wanted);
         }
         Operator::Append
+        | Operator::Guard(_)
         | Operator::Triggers(_)
         | Operator::Command
         | Operator::Let(_)

@@ -146,17 +146,18 @@ impl Scan {
         let mut scan = Scan { index, prefix: vec![], low: None, high: None, ..self.clone() };
         scan.conditions = conditions;
         for &column in scan.key_columns(table) {
-            let equality = find_comparison(&scan.conditions, column, Comparison::Equal);
+            let equality =
+                find_comparison(&scan.conditions, &Expr::Column(column), Comparison::Equal);
             if let Some((position, value)) = equality {
                 // After a list the scan may stop short, if the combinations would be too many.
                 if scan.has_one_prefix() {
                     scan.conditions.remove(position);
                 }
                 scan.prefix.push(KeyPart::Is(value));
-            } else if let Some(array) = find_list(&scan.conditions, column) {
+            } else if let Some(array) = find_list(&scan.conditions, &Expr::Column(column)) {
                 scan.prefix.push(KeyPart::In(array));
             } else {
-                (scan.low, scan.high) = find_bounds(&scan.conditions, column);
+                (scan.low, scan.high) = find_bounds(&scan.conditions, &Expr::Column(column));
                 break;
             }
         }
@@ -182,10 +183,13 @@ impl Scan {
     /// The partitions that may hold rows with the values that the conditions give to `column`.
     pub fn route_by(&self, table: &Table, column: usize) -> Route {
         let (conditions, width) = (self.all_conditions(table), table.bucket_width(column));
-        if let Some((_, value)) = find_comparison(&conditions, column, Comparison::Equal) {
+        if let Some(value) = find_equal(&conditions, &Expr::Column(column)) {
             return Route::One(value.bucket(width));
         }
-        match (find_list(&conditions, column), find_bounds(&conditions, column)) {
+        match (
+            find_list(&conditions, &Expr::Column(column)),
+            find_bounds(&conditions, &Expr::Column(column)),
+        ) {
             (Some(list), _) => Route::Several(list, width),
             (None, (Some(low), Some(high))) if table.is_countable(column) => {
                 Route::Range(Box::new(ValueRange { low, high, width }))
@@ -212,7 +216,7 @@ impl Scan {
         for condition in &mut self.conditions {
             // The choices of an OR may ask more of a row than to be in the list.
             let is_choice = matches!(condition, Expr::Apply(Op::Or, _));
-            if !is_choice && list_for(condition, column).as_ref() == Some(list) {
+            if !is_choice && list_for(condition, &Expr::Column(column)).as_ref() == Some(list) {
                 *condition = Expr::Apply(Op::InSorted, vec![Expr::Column(column), other.clone()]);
             }
         }
@@ -245,32 +249,36 @@ impl Scan {
 
 fn find_comparison(
     conditions: &[Expr],
-    column: usize,
+    subject: &Expr,
     wanted: Comparison,
 ) -> Option<(usize, Expr)> {
     conditions.iter().enumerate().find_map(|(position, condition)| {
-        let (.., value) = condition.readings().find(|&(subject, comparison, value)| {
-            subject.as_column() == Some(column) && comparison == wanted && value.is_steady()
+        let (.., value) = condition.readings().find(|&(side, comparison, value)| {
+            side == subject && comparison == wanted && value.is_steady()
         })?;
         Some((position, value.clone()))
     })
 }
 
-fn find_bounds(conditions: &[Expr], column: usize) -> (Option<Bound>, Option<Bound>) {
+pub(super) fn find_equal(conditions: &[Expr], subject: &Expr) -> Option<Expr> {
+    find_comparison(conditions, subject, Comparison::Equal).map(|(_, value)| value)
+}
+
+pub(super) fn find_bounds(conditions: &[Expr], subject: &Expr) -> (Option<Bound>, Option<Bound>) {
     use Comparison::*;
     let bound = |wanted, inclusive| {
-        find_comparison(conditions, column, wanted).map(|(_, value)| (value, inclusive))
+        find_comparison(conditions, subject, wanted).map(|(_, value)| (value, inclusive))
     };
     let low = bound(Greater, false).or_else(|| bound(GreaterOrEqual, true));
     (low, bound(Less, false).or_else(|| bound(LessOrEqual, true)))
 }
 
-fn find_list(conditions: &[Expr], column: usize) -> Option<Expr> {
-    conditions.iter().find_map(|condition| list_for(condition, column))
+pub(super) fn find_list(conditions: &[Expr], subject: &Expr) -> Option<Expr> {
+    conditions.iter().find_map(|condition| list_for(condition, subject))
 }
 
-/// An array with every value of `column` for which the condition can hold.
-fn list_for(condition: &Expr, column: usize) -> Option<Expr> {
+/// An array with every value of `subject` for which the condition can hold.
+fn list_for(condition: &Expr, subject: &Expr) -> Option<Expr> {
     let Expr::Apply(op, arguments) = condition else { return None };
     let is_membership = match op {
         Op::InSorted => true,
@@ -278,12 +286,12 @@ fn list_for(condition: &Expr, column: usize) -> Option<Expr> {
         Op::Or => {
             let values = arguments.iter().map(|choice| {
                 let conditions = choice.clone().into_conjuncts();
-                find_comparison(&conditions, column, Comparison::Equal).map(|(_, value)| value)
+                find_equal(&conditions, subject)
             });
             return Some(Expr::apply(Op::Array, values.collect::<Option<_>>()?));
         }
         _ => false,
     };
-    let applies = is_membership && arguments[0].as_column() == Some(column);
+    let applies = is_membership && arguments[0] == *subject;
     (applies && arguments[1].is_steady()).then(|| arguments[1].clone())
 }

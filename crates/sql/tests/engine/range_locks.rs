@@ -78,3 +78,35 @@ fn a_lone_read_takes_a_snapshot_only_if_it_needs_every_partition() {
     };
     assert_eq!(expected.map(|(rest, _)| (rest, snapshots(rest))), expected);
 }
+
+#[test]
+fn a_partition_that_is_ruled_out_is_not_read() {
+    let node = TestNode::start(8);
+    let setup = "CREATE TABLE t (id int, k int, city text) PARTITION BY RANGE (k);
+                 CREATE TABLE low PARTITION OF t FOR VALUES FROM (MINVALUE) TO (10);
+                 CREATE TABLE high PARTITION OF t FOR VALUES FROM (10) TO (20) PARTITION BY LIST (city);
+                 CREATE TABLE high_ur PARTITION OF high FOR VALUES IN ('Ur');
+                 CREATE TABLE high_rest PARTITION OF high DEFAULT";
+    assert_eq!(node.run(setup).error, None);
+    let mut writer = node.node.client().begin(None);
+    assert_eq!(node.wait(node.step(&mut writer, "INSERT INTO t VALUES (1, 15, 'Ur')")).error, None);
+    let expected = [
+        ("k = 9", false),
+        ("k = 10", true),
+        ("k < 10", false),
+        ("k <= 10", true),
+        ("k >= 20", false),
+        ("k IN (1, 25)", false),
+        ("k IN (1, 12)", true),
+        ("k = 15 AND city = 'Kish'", false),
+        ("city > 'Ur'", false),
+        ("city >= 'Ur'", true),
+        ("k IN (SELECT n FROM generate_series(1, 3) n)", false),
+    ];
+    let waits = |condition: &str| {
+        let (mut other, delete) =
+            (node.node.client().begin(None), format!("DELETE FROM t WHERE {condition}"));
+        node.wait_at_most(A_WHILE, node.step(&mut other, &delete)).is_none()
+    };
+    assert_eq!(expected.map(|(condition, _)| (condition, waits(condition))), expected);
+}

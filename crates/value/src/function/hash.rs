@@ -1,9 +1,12 @@
-//! The hash functions by which applications make the keys of advisory locks. They give what
+//! The hash functions by which applications make the keys of advisory locks, and that of `PARTITION BY HASH`.
+//! They give what
 //! PostgreSQL gives on a little-endian machine: Bob Jenkins's `lookup3`, with its own start.
 
 use shardline_fiber::step;
 
 use super::define::Table;
+use crate::value::unpadded;
+use crate::{Type, Value};
 
 pub(super) fn define(table: &mut Table) {
     functions! {
@@ -15,6 +18,34 @@ pub(super) fn define(table: &mut Table) {
         "hashint4extended"(n: int4, seed: int8) -> int8 = hash(&folded(n), seed);
         "hashint8extended"(n: int8, seed: int8) -> int8 = hash(&folded(n), seed);
     }
+}
+
+pub fn is_partition_hashable(ty: Type) -> bool {
+    let others =
+        [Type::BOOL, Type::BYTEA, Type::UUID, Type::DATE, Type::TIMESTAMP, Type::TIMESTAMPTZ];
+    let strings = [Type::TEXT, Type::VARCHAR, Type::BPCHAR];
+    ty.is_integer() || strings.contains(&ty.base()) || others.contains(&ty.base())
+}
+
+/// It must be PostgreSQL's, since a dump loads rows straight into their partitions.
+pub fn partition_hash(key: &[Value]) -> u64 {
+    const SEED: i64 = 0x7A5B_2236_7996_DCFD;
+    let parts = key.iter().filter_map(|value| match value {
+        Value::Int(n) | Value::Timestamp(n) | Value::TimestampTz(n) => {
+            Some(hash(&folded(*n), SEED))
+        }
+        Value::Date(days) => Some(hash(&folded((*days).into()), SEED)),
+        Value::Bool(truth) => Some(hash(&folded((*truth).into()), SEED)),
+        Value::Text(text) => Some(hash(text.as_bytes(), SEED)),
+        Value::Char(text) => Some(hash(unpadded(text).as_bytes(), SEED)),
+        Value::Bytes(bytes) => Some(hash(bytes, SEED)),
+        Value::Uuid(bytes) => Some(hash(bytes, SEED)),
+        _ => None,
+    });
+    parts.fold(0, |all, part| {
+        let mixed = (all << 54).wrapping_add(all >> 7).wrapping_add(0x49A0_F4DD_15E5_A8E3);
+        all ^ mixed.wrapping_add(part as u64)
+    })
 }
 
 /// Equal integers hash alike, whatever their width.

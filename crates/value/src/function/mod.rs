@@ -35,6 +35,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use self::define::{Definition, Table};
 pub use self::extension::{EXTENSIONS, Extension};
+pub use self::hash::{is_partition_hashable, partition_hash};
 pub use self::quoting::{quote_identifier, quote_literal};
 pub(crate) use self::string::{LONGEST_STRING, check_length};
 use crate::overload::{Parameter, choose, shared_element};

@@ -52,7 +52,7 @@ pub fn partitioned_tables(schema: &Schema) -> Vec<Record> {
         let default =
             schema.partitions_of(table.id).find(|(_, it)| **it == PartitionBound::Default);
         Some(record! {
-            partrelid: table.id, partstrat: if partitioning.is_list { "l" } else { "r" },
+            partrelid: table.id, partstrat: partitioning.strategy.name()[..1].to_lowercase(),
             partnatts: partitioning.key.len(), partattrs: Vec::from_iter(numbers),
             partdefid: default.map_or(Oid(0), |(table, _)| table.id),
         })

@@ -81,7 +81,7 @@ impl Generator {
             }
             _ => String::new(),
         };
-        let (count, offset) = (self.rng.u8(..6), self.pick(&[0, 0, 1, 3]));
+        let (count, offset) = (self.pick(&[0, 1, 2, 3, 5, 10]), self.pick(&[0, 0, 1, 3]));
         let direction = if is_descending { " DESC" } else { "" };
         let page = format!(
             "SELECT {first} AS o0 FROM {} x{join} WHERE {start}{end} ORDER BY 1{direction} LIMIT {count} OFFSET {offset}",

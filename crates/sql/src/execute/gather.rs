@@ -101,6 +101,22 @@ impl Run {
         partitions: &[PartitionId],
         sink: Sink<'_>,
     ) -> Flow<bool> {
+        match &gather.top {
+            Some(top) => {
+                Box::pin(self.gather_top(frame, (gather, top), input, partitions, sink)).await
+            }
+            None => self.gather_each(frame, gather, input, partitions, sink).await,
+        }
+    }
+
+    pub(super) async fn gather_each(
+        &self,
+        frame: &Frame<'_>,
+        gather: &Gather,
+        input: &Plan,
+        partitions: &[PartitionId],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
         let job = self.piece_job(frame, gather, input, false)?;
         if let [partition] = *partitions
             && Some(partition) != self.here
@@ -109,13 +125,17 @@ impl Run {
             let call = self.send_write(partition, &job, &gather.finality)?;
             return self.receive(call, input.width, sink).await;
         }
+        let calls = self.send_to_each(partitions, &job)?;
+        self.gather_replies(frame, input, calls.len() < partitions.len(), calls, sink).await
+    }
+
+    /// Leaves out this partition.
+    pub(super) fn send_to_each(&self, partitions: &[PartitionId], job: &Job) -> Result<Vec<Call>> {
         if partitions.len() > 1 {
-            check_scatter(job::encode(&job).len(), partitions.len())?;
+            check_scatter(job::encode(job).len(), partitions.len())?;
         }
         let remote = partitions.iter().filter(|&&partition| Some(partition) != self.here);
-        let calls =
-            remote.map(|&partition| self.send(partition, &job)).collect::<Result<Vec<_>>>()?;
-        self.gather_replies(frame, input, calls.len() < partitions.len(), calls, sink).await
+        remote.map(|&partition| self.send(partition, job)).collect()
     }
 
     async fn gather_listed(
@@ -168,7 +188,7 @@ impl Run {
         Ok(wants_more)
     }
 
-    async fn unpack(&self, reply: &[u8], width: usize, sink: Sink<'_>) -> Flow<bool> {
+    pub(super) async fn unpack(&self, reply: &[u8], width: usize, sink: Sink<'_>) -> Flow<bool> {
         let (mut reader, mut values) = (row::Reader::new(reply), ShortRow::new());
         // A row of no columns is sent as one NULL.
         while !reader.rest().is_empty() {
@@ -324,7 +344,7 @@ impl Run {
         Ok(job::decode(result)?)
     }
 
-    fn piece_job<'a>(
+    pub(super) fn piece_job<'a>(
         &self,
         frame: &Frame,
         gather: &'a Gather,

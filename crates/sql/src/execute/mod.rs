@@ -25,6 +25,7 @@ mod measure;
 mod memory;
 mod operators;
 mod order;
+mod page;
 mod partition;
 mod rights;
 mod scan;
@@ -39,7 +40,6 @@ mod update;
 mod upgrades;
 mod upsert;
 mod wait;
-mod walk;
 mod window;
 mod write;
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Expr, Op, Operator, Plan, Slot, ValueRange, Walk};
+use super::{Expr, Op, Operator, Plan, Slot, Top, ValueRange, Walk};
 use crate::access::Need;
 use crate::catalog::{BucketWidth, Schema};
 use crate::job;
@@ -14,6 +14,7 @@ use crate::job;
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Gather {
     pub route: Route,
+    pub top: Option<Box<Top>>,
     /// Those of its whole statement.
     #[serde(skip)]
     needs: Rc<[Need]>,
@@ -64,6 +65,7 @@ impl Gather {
     pub fn new(route: Route) -> Gather {
         Gather {
             route,
+            top: None,
             needs: Rc::default(),
             parcel: OnceCell::new(),
             credit: Credit::default(),

@@ -19,6 +19,7 @@ mod footprint;
 mod gather;
 mod join_order;
 mod locking;
+mod page;
 mod partitions;
 mod prune;
 mod pushdown;
@@ -37,7 +38,8 @@ pub use expr::*;
 pub use footprint::{Footprint, Reach, Stake};
 pub use gather::{Credit, Gather, Piece, Route};
 pub use locking::fit_locks;
-pub use range::{Bound, Span, ValueRange, Walk, few_between};
+pub use page::{Top, Walk};
+pub use range::{Bound, Span, ValueRange, few_between};
 pub use scan::{Intent, KeyPart, Scan, Wait};
 use serde::{Deserialize, Serialize};
 use shardline_value::{Function, Result, Value};
@@ -403,16 +405,21 @@ macro_rules! list_exprs {
                 Operator::Order(order) => vec![&$($mut)? order.count, &$($mut)? order.offset],
                 Operator::LockRows(lock) => vec![&$($mut)? lock.order.count, &$($mut)? lock.order.offset],
                 Operator::Let(variables) => variables.$iter().map(|(_, expr)| expr).collect(),
-                Operator::Gather(gather) => match &$($mut)? gather.route {
-                    Route::One(expr) | Route::Several(expr, _) | Route::Numbered(expr) => vec![expr],
-                    Route::Range(range) => vec![&$($mut)? range.low.0, &$($mut)? range.high.0],
-                    Route::Walk(walk) => {
-                        let limit = [&$($mut)? walk.limit.count, &$($mut)? walk.limit.offset];
-                        let end = walk.end.$iter().map(|(e, _)| e);
-                        end.chain([&$($mut)? walk.start.0]).chain(limit).collect()
+                Operator::Gather(gather) => {
+                    let Gather { route, top, .. } = &$($mut)? **gather;
+                    let mut exprs = match route {
+                        Route::One(expr) | Route::Several(expr, _) | Route::Numbered(expr) => vec![expr],
+                        Route::Range(range) => vec![&$($mut)? range.low.0, &$($mut)? range.high.0],
+                        Route::Walk(walk) => {
+                            walk.end.$iter().chain([&$($mut)? walk.start]).map(|(e, _)| e).collect()
+                        }
+                        Route::All => vec![],
+                    };
+                    if let Some(top) = top {
+                        exprs.extend([&$($mut)? top.order.count, &$($mut)? top.order.offset]);
                     }
-                    Route::All => vec![],
-                },
+                    exprs
+                }
                 Operator::Write(write) => {
                     let assigned = write.assignments.$iter().map(|(_, expr)| expr);
                     assigned.chain(&$($mut)? write.conditions).collect()
@@ -464,7 +471,7 @@ fn optimize_query(database: &Database, slots: &mut Slots, plan: Plan) -> Result<
     let everything = vec![true; plan.width];
     prune::prune(&mut plan, everything);
     let mut plan = distribute::distribute(database, plan)?;
-    range::find_walks(&database.schema, slots, &mut plan);
+    page::find_pages(&database.schema, slots, &mut plan);
     partitions::guard_partitions(database, &mut plan)?;
     Ok(plan)
 }

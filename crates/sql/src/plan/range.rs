@@ -6,8 +6,8 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, Value};
 
-use super::{Expr, JoinKind, Operator, Order, Plan, Route, Scan, Slot, Slots};
-use crate::catalog::{BucketWidth, Schema, ordinal, with_ordinal};
+use super::Expr;
+use crate::catalog::{BucketWidth, ordinal, with_ordinal};
 use crate::execute::Frame;
 
 /// Listing more buckets than this reaches most partitions anyway.
@@ -21,19 +21,6 @@ pub struct ValueRange {
     pub low: Bound,
     pub high: Bound,
     pub width: BucketWidth,
-}
-
-/// Reads a range in the order of its values, a window at a time, until it has enough rows.
-#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
-pub struct Walk {
-    pub start: Bound,
-    pub end: Option<Bound>,
-    pub is_descending: bool,
-    pub width: BucketWidth,
-    /// Says how many rows are enough.
-    pub limit: Order,
-    /// The variables that the scan takes its inclusive bounds from.
-    pub window: [Slot; 2],
 }
 
 /// Consecutive values of one type, by their ordinals.
@@ -111,46 +98,4 @@ pub fn few_between(low: &(Value, bool), high: &(Value, bool)) -> Option<RangeInc
     let first = low.0.as_int()?.checked_add(i64::from(!low.1))?;
     let last = high.0.as_int()?.checked_sub(i64::from(!high.1))?;
     (i128::from(last) - i128::from(first) < MOST_LISTED).then_some(first..=last)
-}
-
-/// Makes a [`Walk`] of each `key > x ORDER BY key LIMIT n` in a distributed plan.
-pub fn find_walks(schema: &Schema, slots: &mut Slots, plan: &mut Plan) {
-    plan.inputs.iter_mut().for_each(|input| find_walks(schema, slots, input));
-    if let (Operator::Order(order), [below]) = (&plan.operator, &mut plan.inputs[..])
-        && let (Operator::Gather(gather), [piece]) = (&mut below.operator, &mut below.inputs[..])
-        && matches!(gather.route, Route::All | Route::Range(_))
-        && matches!(&piece.operator, Operator::Order(own) if own.is_partial)
-        && order.can_be_shared_out()
-        && let Some(key) = order.keys.first()
-        && let Some((scan, column)) = source(&mut piece.inputs[0], key.column)
-        && let table = &schema.tables[&scan.table]
-        && table.distribution_column() == Some(column)
-        && scan.key_columns(table).get(scan.prefix.len()) == Some(&column)
-        && scan.has_one_prefix()
-        && table.is_countable(column)
-    {
-        let (start, end) =
-            if key.is_descending { (&scan.high, &scan.low) } else { (&scan.low, &scan.high) };
-        let (Some(start), end) = (start.clone(), end.clone()) else { return };
-        let window = [slots.take(), slots.take()];
-        [scan.low, scan.high] = window.map(|slot| Some((Expr::Variable(slot), true)));
-        let (is_descending, width) = (key.is_descending, table.bucket_width(column));
-        let limit = Order { keys: Vec::new(), ..(**order).clone() };
-        gather.route =
-            Route::Walk(Box::new(Walk { start, end, is_descending, width, limit, window }));
-    }
-}
-
-/// The scan and its column that a column is copied from, if each row comes of one row of that scan.
-fn source(plan: &mut Plan, column: usize) -> Option<(&mut Scan, usize)> {
-    let column = match &mut plan.operator {
-        Operator::Scan(scan) => return Some((scan, column)),
-        Operator::Filter(_) => column,
-        Operator::Project(exprs) => exprs[column].as_column()?,
-        Operator::Join(join) if join.kind != JoinKind::Full && column < plan.inputs[0].width => {
-            column
-        }
-        _ => return None,
-    };
-    source(&mut plan.inputs[0], column)
 }

@@ -12,6 +12,7 @@ use shardline_transaction::CommandId;
 use shardline_value::{Context, Result, SqlError, Value};
 use smallvec::SmallVec;
 
+use crate::catalog::FunctionId;
 use crate::catalog::Oid;
 use crate::execute::Access;
 use crate::expiry::ExpiryStep;
@@ -59,7 +60,7 @@ pub enum Job<'a> {
         must_find_one: bool,
     },
     /// A call of a function that stays within the partition. Answered by its result.
-    Call { function: Oid, arguments: Vec<Value> },
+    Call { function: FunctionId, arguments: Vec<Value> },
     /// Reads and writes by key. Answered one for one, unless the sender has assumed that all succeed.
     Accesses {
         #[serde(with = "shardline_value::one_by_one")]

@@ -170,6 +170,8 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
         | Kind::Bit
         | Kind::VarBit
         | Kind::Void
+        | Kind::AnyElement
+        | Kind::AnyCompatible
         | Kind::Unknown => decode_text(key).into(),
         Kind::Json => Value::Json(decode_text(key).into()),
         Kind::Time => Value::Time(decode_int(key)),

@@ -60,9 +60,9 @@ macro_rules! scalars {
             $(pub const $constant: Self =
                 Self { scalar: Kind::$kind, is_array: false, modifier: NO_MODIFIER, domain: None };)*
 
-            /// Every built-in type but the arrays.
+            /// Every built-in type that a value can have, but the arrays.
             pub fn scalars() -> impl Iterator<Item = Self> {
-                [$(Self::$constant),*].into_iter().filter(|scalar| scalar.user_oid().is_none())
+                [$(Self::$constant),*].into_iter().filter(|it| it.user_oid().is_none() && !it.is_polymorphic())
             }
 
             fn facts(self) -> &'static Facts {
@@ -123,6 +123,8 @@ scalars! {
     RegOperator  REGOPERATOR  "regoperator"  "regoperator"                 2204 2209 (4)  Number
     RegRole      REGROLE      "regrole"      "regrole"                     4096 4097 (4)  Number
     RefCursor    REFCURSOR    "refcursor"    "refcursor"                   1790 2201 (-1) Other
+    AnyElement   ANYELEMENT   "anyelement"   "anyelement"                  2283 2277 (4)  Other
+    AnyCompatible ANYCOMPATIBLE "anycompatible" "anycompatible"            5077 5078 (4)  Other
 }
 
 const NO_MODIFIER: i32 = -1;
@@ -304,6 +306,20 @@ impl Type {
         self.category() == Category::BitString
     }
 
+    /// Whether it stands for another type in the declaration of a routine.
+    pub fn is_polymorphic(self) -> bool {
+        matches!(self.scalar, Kind::AnyElement | Kind::AnyCompatible)
+    }
+
+    pub fn polymorphic() -> [Self; 4] {
+        [
+            Self::ANYELEMENT,
+            Self::ANYELEMENT.array(),
+            Self::ANYCOMPATIBLE,
+            Self::ANYCOMPATIBLE.array(),
+        ]
+    }
+
     pub fn is_row(self) -> bool {
         self.category() == Category::Row
     }
@@ -430,6 +446,8 @@ impl fmt::Display for Type {
         let name = self.facts().sql_name;
         if let Some(domain) = self.domain {
             return write!(f, "type#{domain}");
+        } else if self.is_array && self.is_polymorphic() {
+            return write!(f, "{}array", name.trim_end_matches("element"));
         } else if let Some(oid) = self.user_oid() {
             write!(f, "type#{oid}")?;
         } else if let Some((precision, scale)) = self.numeric_limits() {

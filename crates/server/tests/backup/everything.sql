@@ -158,3 +158,7 @@ ALTER MATERIALIZED VIEW unfilled OWNER TO tenant;
 CREATE CAST (varchar AS "Stage") WITH INOUT AS ASSIGNMENT;
 CREATE TABLE visits (id int PRIMARY KEY, at timestamptz) WITH (ttl_expiration_expression = $$at + '1 day'$$);
 ALTER TABLE visits RENAME at TO "When";
+CREATE FUNCTION earlier(anyelement, anyelement) RETURNS anyelement STRICT LANGUAGE sql AS 'SELECT $1';
+CREATE AGGREGATE earliest(anyelement) (SFUNC = earlier, STYPE = anyelement);
+CREATE AGGREGATE merged(jsonb) (SFUNC = jsonb_concat, STYPE = jsonb, INITCOND = '[0]', FINALFUNC = jsonb_pretty);
+CREATE FUNCTION summary() RETURNS text BEGIN ATOMIC SELECT merged(to_jsonb(n) ORDER BY n) || earliest(n ORDER BY n) FROM guarded; END;

@@ -52,3 +52,4 @@ SELECT *, (SELECT relrowsecurity FROM pg_class WHERE relname = 'guarded') FROM o
 /* fails */ INSERT INTO guarded VALUES (-1)
 /* fails */ TABLE unfilled
 UPDATE typed SET stage = stage::varchar WHERE n = 5 RETURNING n
+SELECT summary()

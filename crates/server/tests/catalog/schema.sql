@@ -97,3 +97,7 @@ CREATE UNIQUE INDEX ON levels (level);
 CREATE TYPE tide AS ENUM ('ebb', 'flood');
 CREATE CAST (varchar AS tide) WITH INOUT AS IMPLICIT;
 ALTER TABLE sealed ENABLE ROW LEVEL SECURITY;
+CREATE FUNCTION app.earlier(anyelement, anyelement) RETURNS anyelement STRICT LANGUAGE sql AS 'SELECT $1';
+CREATE AGGREGATE app.earliest(anyelement) (SFUNC = app.earlier, STYPE = anyelement);
+CREATE AGGREGATE app.merged(jsonb) (SFUNC = jsonb_concat, STYPE = jsonb, INITCOND = '[0]', FINALFUNC = jsonb_pretty);
+CREATE FUNCTION app.highest() RETURNS int BEGIN ATOMIC SELECT max(level) FROM readings; END;

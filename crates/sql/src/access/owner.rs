@@ -138,7 +138,7 @@ impl Schema {
         match self.kind_and_name(object).0 {
             "table" | "view" | "materialized view" => GrantKind::Table,
             "sequence" => GrantKind::Sequence,
-            "function" | "procedure" => GrantKind::Routine,
+            "function" | "procedure" | "aggregate" => GrantKind::Routine,
             "schema" => GrantKind::Namespace,
             "database" => GrantKind::Database,
             _ => GrantKind::Type,

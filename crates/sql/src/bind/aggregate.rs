@@ -48,7 +48,9 @@ impl Binder<'_> {
             false => call.args().iter().collect(),
         };
         let values = nodes.into_iter().map(|node| self.in_clause(INSIDE, node));
-        let values = values.collect::<Result<Vec<_>>>()?;
+        let mut values = values.collect::<Result<Vec<_>>>()?;
+        let users = self.user_aggregate(call, &mut values)?;
+        let name = if users.is_some() { "array_agg" } else { name };
         if call.agg_within_group && values[0].ty.element().is_some() {
             refuse!("an ordered-set aggregate of arrays");
         }
@@ -71,7 +73,11 @@ impl Binder<'_> {
         let is_distinct = call.agg_distinct;
         let call =
             AggregateCall { aggregate: resolved.routine, arguments, filter, is_distinct, order };
-        Ok(Typed::new(Expr::Apply(Op::Aggregate(Box::new(call)), inputs), resolved.result))
+        let value = Expr::Apply(Op::Aggregate(Box::new(call)), inputs);
+        match users {
+            Some(routine) => self.fold(&routine, value),
+            None => Ok(Typed::new(value, resolved.result)),
+        }
     }
 
     /// `mode` or a percentile, which is a function of the array of its values in their order.

@@ -104,7 +104,7 @@ impl Binder<'_> {
             Callee::Set(_) | Callee::Scalar(_) => None,
         };
         let returned = match (call, call.and_then(|call| self.table_returned_by(call))) {
-            (Some(Expr::Apply(Op::Routine(routine), _)), Some(table)) => Some([*routine, table]),
+            (Some(Expr::Apply(Op::Routine(routine), _)), Some(table)) => Some([routine.id, table]),
             _ => None,
         };
         let has_values = match &callee {
@@ -116,11 +116,11 @@ impl Binder<'_> {
         let mut rows = match callee {
             Callee::Scalar(value) => {
                 let routine = match &value.expr {
-                    Expr::Apply(Op::Routine(id), _) => self.database.schema.routines.get(id),
+                    Expr::Apply(Op::Routine(id), _) => self.database.schema.routine(*id),
                     _ => None,
                 };
                 let plain = || vec![Column { name: name.clone(), ty: value.ty }];
-                let columns = routine.map_or_else(plain, Routine::columns);
+                let columns = routine.as_deref().map_or_else(plain, Routine::columns);
                 Rows { plan: Plan::row(vec![value.expr]), columns }
             }
             Callee::Row(row, columns) => unpack_row(row, columns),
@@ -138,7 +138,7 @@ impl Binder<'_> {
 
     pub(super) fn table_returned_by(&self, call: &Expr) -> Option<Oid> {
         let Expr::Apply(Op::Routine(id), _) = call else { return None };
-        self.database.schema.routines.get(id)?.returns_rows_of
+        self.database.schema.routines.get(&id.id)?.returns_rows_of
     }
 
     pub(super) fn arguments<'n>(&mut self, call: &'n FuncCall) -> Result<Arguments<'n>> {
@@ -179,7 +179,7 @@ impl Binder<'_> {
         if let Some(over) = call.over() {
             return self.window_call(name, call, over).map(Callee::Scalar);
         }
-        if may_be_built_in && is_aggregate(name) {
+        if may_be_built_in && is_aggregate(name) || self.names_aggregate(call)? {
             return self.aggregate(name, call).map(Callee::Scalar);
         }
         let is_filtered = !tree::is_absent(call.agg_filter());
@@ -194,14 +194,14 @@ impl Binder<'_> {
         let mut arguments = self.arguments(call)?;
         let types = arguments.types();
         if let Some((routine, positions)) = self.choose_routine(call, &arguments)?
-            && !(may_be_built_in && self.prefers_built_in(routine, &positions, &arguments)?)
+            && !(may_be_built_in && self.prefers_built_in(&routine, &positions, &arguments)?)
         {
             self.record(call.location, Binding::Routine(routine.id));
             if routine.is_procedure {
                 return Err(error!(WRONG_OBJECT_TYPE, "{} is a procedure", routine.describe())
                     .with_hint("To call a procedure, use CALL."));
             }
-            return self.routine_call(routine, &positions, &arguments);
+            return self.routine_call(&routine, &positions, &arguments);
         }
         if types.len() == 1
             && !system::is_built_in(name)

@@ -366,7 +366,7 @@ pub fn derive(binder: &mut Binder, value: Typed, presence: Presence) -> Result<T
     let (routines, mut rest) = (&binder.database.schema.routines, value.expr.clone());
     rest.visit_mut(&mut |part| {
         if let Expr::Apply(op, _) = part
-            && matches!(&*op, Op::Routine(id) if routines[id].is_immutable)
+            && matches!(&*op, Op::Routine(id) if routines[&id.id].is_immutable)
         {
             *op = Op::Array;
         }

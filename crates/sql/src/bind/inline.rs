@@ -7,7 +7,7 @@ use pg_raw_parse::Node;
 use shardline_value::Result;
 
 use super::{Binder, Precedence, Shape, Typed, Variable};
-use crate::catalog::{Database, Definition, Language, Oid, Returns, Routine};
+use crate::catalog::{Database, Definition, FunctionId, Language, Oid, Returns, Routine};
 use crate::parse::tree::Tree;
 use crate::plan::{Expr, Op, Slot};
 
@@ -17,7 +17,9 @@ impl Binder<'_> {
         let Expr::Apply(op, arguments) = expr else { return Ok(expr) };
         let arguments = arguments.into_iter().map(|it| self.inline(it)).collect::<Result<_>>()?;
         let body = match op {
-            Op::Routine(id) => self.nested(|binder| binder.body_of(id))?,
+            Op::Routine(FunctionId { id, element: None }) => {
+                self.nested(|binder| binder.body_of(id))?
+            }
             _ => None,
         };
         Ok(Expr::Apply(body.map_or(op, |body| Op::Inlined(Box::new(body))), arguments))

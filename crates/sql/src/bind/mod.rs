@@ -30,6 +30,7 @@ mod system;
 mod target;
 mod trigger;
 mod types;
+mod user_aggregate;
 mod window;
 mod with;
 mod write;

@@ -1,8 +1,12 @@
 //! Calls of users' functions and procedures.
 
+use std::borrow::Cow;
+
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::FuncCall;
-use shardline_value::{Coercion, NoOverload, Result, Type, choose_overload, resolve_function};
+use shardline_value::{
+    Coercion, NoOverload, Result, Type, choose_overload, common_type, resolve_function,
+};
 
 use super::call::{Arguments, Callee, Set};
 use super::row::unpack_row;
@@ -21,6 +25,33 @@ impl Arguments<'_> {
     /// The type that a value must have to be given for a parameter.
     fn type_for(&self, parameter: &Parameter) -> Type {
         parameter.ty.element().filter(|_| self.are_elements_of(parameter)).unwrap_or(parameter.ty)
+    }
+
+    /// The type that the values agree on for a routine's polymorphic parameters.
+    fn element_for(&self, routine: &Routine, positions: &[usize]) -> Option<Type> {
+        let declared = Vec::from_iter(routine.arguments().map(|it| self.type_for(it)));
+        let (mut types, mut must_be_equal) = (Vec::new(), false);
+        for (value, declared) in self.values.iter().zip(positions.iter().map(|&at| declared[at])) {
+            must_be_equal |= declared.element().unwrap_or(declared) == Type::ANYELEMENT;
+            if declared.is_polymorphic() && value.ty != Type::UNKNOWN {
+                let element =
+                    if declared.element().is_some() { value.ty.element()? } else { value.ty };
+                types.push(element.base());
+            }
+        }
+        let element = match types.first() {
+            _ if !must_be_equal => common_type("argument", &types).ok()?,
+            Some(first) => types.iter().all(|ty| ty == first).then_some(*first)?,
+            None => Type::UNKNOWN,
+        };
+        // There is no array of an array type.
+        let mut declared = routine
+            .parameters
+            .iter()
+            .map(|it| it.ty)
+            .chain(routine.columns().into_iter().map(|it| it.ty));
+        let has_array = declared.any(|ty| ty.is_polymorphic() && ty.element().is_some());
+        (!has_array || element.element().is_none()).then_some(element)
     }
 
     /// Which of the routine's arguments each value is for, if that leaves only ones with defaults.
@@ -64,7 +95,7 @@ impl<'a> Binder<'a> {
                 }
             });
             let outputs = outputs.collect();
-            let rows = match binder.routine_call(routine, &positions, &arguments)? {
+            let rows = match binder.routine_call(&routine, &positions, &arguments)? {
                 Callee::Row(row, columns) => unpack_row(row, columns),
                 Callee::Scalar(value) => {
                     Rows { plan: Plan::row(vec![value.expr]), columns: vec![] }
@@ -104,32 +135,20 @@ impl<'a> Binder<'a> {
         &self,
         call: &FuncCall,
         arguments: &Arguments,
-    ) -> Result<Option<(&'a Routine, Vec<usize>)>> {
+    ) -> Result<Option<Chosen<'a>>> {
+        choose(self.routines_for(call)?, tree::qualified(call.funcname())?.name, arguments)
+    }
+
+    pub(super) fn routines_for(&self, call: &FuncCall) -> Result<Vec<&'a Routine>> {
         let (schema, written) = (&self.database.schema, tree::qualified(call.funcname())?);
-        let name = written.name;
-        let routines = match self.recall(call.location) {
+        Ok(match self.recall(call.location) {
             Some(Some(Binding::Routine(id))) => schema.routines.get(id).into_iter().collect(),
             Some(_) => Vec::new(),
             None => {
                 schema.check_namespace(written)?;
                 schema.routines_named(written)
             }
-        };
-        let routines = routines.into_iter();
-        let mut candidates: Vec<_> = routines
-            .filter_map(|routine| Some((routine, arguments.positions_in(routine)?)))
-            .collect();
-        let signatures = candidates.iter().map(|(routine, positions)| {
-            let types: Vec<Type> = routine.arguments().map(|it| arguments.type_for(it)).collect();
-            positions.iter().map(|&position| types[position]).collect::<Vec<_>>()
-        });
-        let signatures: Vec<_> = signatures.collect();
-        let signatures: Vec<_> = signatures.iter().map(Vec::as_slice).collect();
-        match choose_overload(&signatures, &arguments.types()) {
-            Ok(chosen) => Ok(Some(candidates.swap_remove(chosen))),
-            Err(NoOverload::Missing) => Ok(None),
-            Err(problem) => Err(problem.for_function(name, &arguments.types())),
-        }
+        })
     }
 
     pub(super) fn routine_call(
@@ -157,8 +176,11 @@ impl<'a> Binder<'a> {
             arguments.push(if parameter.is_input { value } else { Expr::NULL });
         }
         self.needs.push((routine.id, crate::access::Privilege::Execute));
-        let call = Expr::Apply(Op::Routine(routine.id), arguments);
+        let call = Expr::Apply(Op::Routine(routine.function_id()), arguments);
         Ok(match &routine.returns {
+            _ if routine.aggregate.is_some() => {
+                bail!(WRONG_OBJECT_TYPE, "{} is an aggregate function", routine.describe())
+            }
             _ if routine.returns_set => {
                 let (arguments, columns) = (vec![call], routine.columns());
                 Callee::Set(Set { generator: Generator::Rows, arguments, columns })
@@ -170,5 +192,47 @@ impl<'a> Binder<'a> {
             Returns::Scalar(ty) => Callee::Scalar(Typed::new(call, *ty)),
             Returns::Row(columns) => Callee::Row(call, columns.clone()),
         })
+    }
+}
+
+/// A routine or an instance of one, and which of its arguments each value is for.
+pub type Chosen<'a> = (Cow<'a, Routine>, Vec<usize>);
+
+pub(super) fn choose<'a>(
+    routines: Vec<&'a Routine>,
+    name: &str,
+    arguments: &Arguments,
+) -> Result<Option<Chosen<'a>>> {
+    let mut candidates: Vec<Chosen> = Vec::new();
+    for routine in routines {
+        let Some(positions) = arguments.positions_in(routine) else { continue };
+        if !routine.is_polymorphic() {
+            candidates.push((Cow::Borrowed(routine), positions));
+        } else if let Some(element) = arguments.element_for(routine, &positions) {
+            candidates.push((Cow::Owned(routine.instance(element)), positions));
+        }
+    }
+    let best = |candidates: &[Chosen]| {
+        let signatures = candidates.iter().map(|(routine, positions)| {
+            let types: Vec<Type> = routine.arguments().map(|it| arguments.type_for(it)).collect();
+            positions.iter().map(|&position| types[position]).collect::<Vec<_>>()
+        });
+        let signatures: Vec<_> = signatures.collect();
+        choose_overload(&Vec::from_iter(signatures.iter().map(Vec::as_slice)), &arguments.types())
+    };
+    // A routine that is declared with the very types wins a tie with an instance.
+    if best(&candidates) == Err(NoOverload::Ambiguous)
+        && candidates.iter().any(|it| it.0.element.is_none())
+    {
+        candidates.retain(|(routine, _)| routine.element.is_none());
+    }
+    match best(&candidates).map(|chosen| candidates.swap_remove(chosen)) {
+        Ok((routine, _)) if routine.element == Some(Type::UNKNOWN) => bail!(
+            DATATYPE_MISMATCH,
+            "could not determine polymorphic type because input has type unknown"
+        ),
+        Ok(chosen) => Ok(Some(chosen)),
+        Err(NoOverload::Missing) => Ok(None),
+        Err(problem) => Err(problem.for_function(name, &arguments.types())),
     }
 }

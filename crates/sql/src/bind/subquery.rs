@@ -124,7 +124,9 @@ impl Binder<'_> {
     pub(super) fn hoist_if_stable(&mut self, call: Expr) -> Expr {
         let Expr::Apply(op, arguments) = &call else { return call };
         let is_stable = match op {
-            Op::Routine(id) => self.database.schema.routines.get(id).is_some_and(|r| r.is_stable),
+            Op::Routine(id) => {
+                self.database.schema.routines.get(&id.id).is_some_and(|r| r.is_stable)
+            }
             Op::Builtin(builtin) => *builtin == Builtin::CurrentSetting,
             _ => false,
         };

@@ -190,7 +190,7 @@ impl<'a> Binder<'a> {
             let variables =
                 variables.variables(operation, [Value::Null, Value::Null]).map(Expr::Constant);
             let call = Expr::Apply(
-                Op::Routine(trigger),
+                Op::Routine(trigger.into()),
                 [new, old.clone()].into_iter().chain(variables).collect(),
             );
             let is_skipped = Expr::Apply(Op::IsNull, vec![Expr::Column(others)]);

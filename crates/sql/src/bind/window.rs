@@ -76,7 +76,9 @@ impl Binder<'_> {
         }
         let Definition { partition, order, frame } =
             self.definition(over, over.name().or(over.refname()))?;
-        let values = self.expressions(call.args())?;
+        let mut values = self.expressions(call.args())?;
+        let users = self.user_aggregate(call, &mut values)?;
+        let name = if users.is_some() { "array_agg" } else { name };
         let (function, mut inputs, ty) = self.window_function(name, values)?;
         let arguments = 0..inputs.len();
         let filter = self.filter_inputs(call, &mut inputs)?;
@@ -96,7 +98,11 @@ impl Binder<'_> {
         }
         let order = columns.end..inputs.len();
         let window = Window { function, arguments, filter, partition: columns, order, frame };
-        Ok(Typed::new(Expr::Apply(Op::Window(Box::new((window, keys))), inputs), ty))
+        let value = Expr::Apply(Op::Window(Box::new((window, keys))), inputs);
+        match users {
+            Some(routine) => self.fold(&routine, value),
+            None => Ok(Typed::new(value, ty)),
+        }
     }
 
     fn window_function(

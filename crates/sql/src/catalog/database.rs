@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use shardline_fiber::{self as fiber, FiberId};
 use shardline_value::{Result, SqlError, Type};
 
-use super::{Oid, Relation, Schema, Scope, Stamp};
+use super::{FunctionId, Oid, Relation, Schema, Scope, Stamp};
 use crate::access::Rights;
 use crate::bind::{self, Planned};
 use crate::cache::Cache;
@@ -23,7 +23,7 @@ use crate::{Settings, bail, job, parse};
 /// are compiled when they are called.
 const DEEPEST_COMPILATION: usize = 100;
 
-type Compilation = (Option<FiberId>, Oid);
+type Compilation = (Option<FiberId>, FunctionId);
 
 /// Each has a copy of the schema, so there may not be one for every tenant of an application.
 const MOST_SCOPES: usize = 256;
@@ -36,7 +36,7 @@ pub struct Database {
     other_scopes: RefCell<FxHashMap<Scope, Rc<Database>>>,
     /// Shared by all scopes, as is `compiling`.
     relations: Rc<RefCell<FxHashMap<Oid, Rc<Relation>>>>,
-    functions: RefCell<FxHashMap<Oid, Rc<Function>>>,
+    functions: RefCell<FxHashMap<FunctionId, Rc<Function>>>,
     /// Who is compiling what. One that has been set aside is nothing to the others.
     compiling: Rc<RefCell<Vec<Compilation>>>,
     statements: Cache<Rc<Planned>>,
@@ -159,13 +159,14 @@ impl Database {
 
     /// A routine, or the function of a trigger.
     /// Fails if it is asked for while it is being compiled, which is how recursion shows.
-    pub fn function(&self, routine: Oid) -> Result<Rc<Function>> {
+    pub fn function(&self, routine: impl Into<FunctionId>) -> Result<Rc<Function>> {
+        let routine = routine.into();
         if let Some(function) = self.functions.borrow().get(&routine) {
             return Ok(function.clone());
         }
-        let trigger = self.schema.triggers.get(&routine);
-        let definition = self.schema.routines.get(&trigger.map_or(routine, |it| it.routine));
-        let definition = definition.ok_or_else(|| unknown(routine))?;
+        let trigger = self.schema.triggers.get(&routine.id);
+        let definition = self.schema.routine(trigger.map_or(routine, |it| it.routine.into()));
+        let definition = &*definition.ok_or_else(|| unknown(routine.id))?;
         // Its body sees what its own `SET search_path` and `SECURITY DEFINER` make it see.
         let mut scope = self.scope.clone();
         if let Some((_, path)) = definition.settings.iter().find(|(name, _)| name == "search_path")

@@ -166,6 +166,10 @@ impl Schema {
             edges.uses(object, Whole(routine.namespace));
             routine.returns_rows_of.iter().for_each(|&table| edges.uses(object, Whole(table)));
             routine.parameters.iter().for_each(|it| edges.has_type(object, it.ty));
+            if let Some(aggregate) = &routine.aggregate {
+                edges.has_type(object, aggregate.state);
+                aggregate.routines().for_each(|id| edges.uses(object, Whole(id)));
+            }
             if let Returns::Scalar(ty) = routine.returns {
                 edges.has_type(object, ty);
             }
@@ -261,6 +265,7 @@ impl Schema {
         let database = self.access.databases.iter().find(|(_, own)| **own == id);
         match (self.routines.get(&id), database) {
             (Some(routine), _) if routine.is_procedure => ("procedure", &routine.name),
+            (Some(routine), _) if routine.aggregate.is_some() => ("aggregate", &routine.name),
             (Some(routine), _) => ("function", &routine.name),
             (_, Some((name, _))) => ("database", name),
             _ if let Some((_, name, _)) = self.all_extensions().find(|it| it.0 == id) => {

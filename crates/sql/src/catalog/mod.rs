@@ -32,7 +32,7 @@ pub use extension::{Installed, PLPGSQL};
 pub use namespace::*;
 pub use partition::*;
 pub use relation::Relation;
-pub use routine::{Language, Parameter, Returns, Routine};
+pub use routine::{FunctionId, Language, Parameter, Returns, Routine, Support, UserAggregate};
 pub use scope::{DEFAULT_SEARCH_PATH, Scope, Temporary, names_in};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;

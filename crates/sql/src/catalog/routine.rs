@@ -1,9 +1,11 @@
 //! The definition of a function or a procedure.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 use shardline_value::Type;
 
-use super::{Definition, Oid};
+use super::{Definition, Oid, Schema};
 use crate::Column;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -33,6 +35,58 @@ pub struct Routine {
     /// A body that was written as `RETURN expression`, and so bound when it was defined. One in
     /// quotes is bound when it runs, as in PostgreSQL.
     pub bound_body: Option<Definition>,
+    /// That body was written in `BEGIN ATOMIC`, as a query.
+    pub is_atomic: bool,
+    /// An aggregate has this in place of a body.
+    pub aggregate: Option<UserAggregate>,
+    /// In an instance of a polymorphic routine, the type that has been put in for `anyelement`.
+    #[serde(skip)]
+    pub element: Option<Type>,
+}
+
+/// What a plan calls: a routine, an instance of a polymorphic one, or a trigger's function.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
+pub struct FunctionId {
+    pub id: Oid,
+    pub element: Option<Type>,
+}
+
+impl From<Oid> for FunctionId {
+    fn from(id: Oid) -> FunctionId {
+        FunctionId { id, element: None }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct UserAggregate {
+    pub state: Type,
+    /// The text of the first state.
+    pub initial: Option<String>,
+    /// Makes the next state from the last and a row's arguments.
+    pub step: Support,
+    pub finish: Option<Support>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Support {
+    BuiltIn(String),
+    Routine(Oid),
+}
+
+impl UserAggregate {
+    pub fn routines(&self) -> impl Iterator<Item = Oid> {
+        self.finish.iter().chain([&self.step]).filter_map(|support| match support {
+            Support::Routine(id) => Some(*id),
+            Support::BuiltIn(_) => None,
+        })
+    }
+}
+
+impl Schema {
+    pub fn routine(&self, function: FunctionId) -> Option<Cow<'_, Routine>> {
+        let routine = self.routines.get(&function.id)?;
+        Some(function.element.map_or(Cow::Borrowed(routine), |it| Cow::Owned(routine.instance(it))))
+    }
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -77,6 +131,30 @@ impl Parameter {
 }
 
 impl Routine {
+    pub fn function_id(&self) -> FunctionId {
+        FunctionId { id: self.id, element: self.element }
+    }
+
+    pub fn is_polymorphic(&self) -> bool {
+        self.parameters.iter().any(|parameter| parameter.ty.is_polymorphic())
+    }
+
+    /// The routine with a type put in for its polymorphic ones. It is compiled for each.
+    pub fn instance(&self, element: Type) -> Routine {
+        let mut instance = Routine { element: Some(element), ..self.clone() };
+        let results = match &mut instance.returns {
+            Returns::Scalar(ty) => vec![ty],
+            Returns::Row(columns) => columns.iter_mut().map(|column| &mut column.ty).collect(),
+            Returns::Nothing | Returns::Trigger => Vec::new(),
+        };
+        let parameters = instance.parameters.iter_mut().map(|parameter| &mut parameter.ty);
+        let state = instance.aggregate.as_mut().map(|aggregate| &mut aggregate.state);
+        for ty in parameters.chain(results).chain(state).filter(|ty| ty.is_polymorphic()) {
+            *ty = if ty.element().is_some() { element.array() } else { element };
+        }
+        instance
+    }
+
     /// The parameters that a caller supplies. For a procedure that includes the outputs.
     pub fn arguments(&self) -> impl Iterator<Item = &Parameter> {
         self.parameters.iter().filter(|parameter| parameter.is_input || self.is_procedure)

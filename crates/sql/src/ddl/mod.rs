@@ -5,6 +5,7 @@
 //! of it commits or rolls back with the transaction. The commit waits for those who use the tables
 //! that it has altered, and for nobody else. Some statements can leave the rows for later; see `online`.
 
+mod aggregate;
 mod alter;
 mod cast;
 mod comment;
@@ -126,6 +127,9 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             Node::IndexStmt(create) => editor.create_index(create).map(|()| "CREATE INDEX")?,
             Node::CreateExtensionStmt(it) => {
                 editor.create_extension(it).map(|()| "CREATE EXTENSION")?
+            }
+            Node::DefineStmt(create) if create.kind == ObjectType::OBJECT_AGGREGATE => {
+                editor.create_aggregate(create).map(|()| "CREATE AGGREGATE")?
             }
             Node::CreateCastStmt(create) => editor.create_cast(create).map(|()| "CREATE CAST")?,
             Node::CreateEnumStmt(create) => editor.create_enum(create).map(|()| "CREATE TYPE")?,

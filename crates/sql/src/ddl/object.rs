@@ -34,6 +34,7 @@ static KINDS: &[ObjectKind] = kinds! {
     OBJECT_SEQUENCE "sequence" "SEQUENCE",
     OBJECT_FUNCTION "function" "FUNCTION",
     OBJECT_PROCEDURE "procedure" "PROCEDURE",
+    OBJECT_AGGREGATE "aggregate" "AGGREGATE",
     OBJECT_ROUTINE "routine" "ROUTINE",
     OBJECT_EXTENSION "extension" "EXTENSION",
     OBJECT_TYPE "type" "TYPE",

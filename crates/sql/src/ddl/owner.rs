@@ -24,6 +24,7 @@ pub fn checks_own_rights(statement: Node) -> bool {
             | CreateTrigStmt(_)
             | CreateSeqStmt(_)
             | CreateFunctionStmt(_)
+            | DefineStmt(_)
             | CreateCastStmt(_)
             | CreateEnumStmt(_)
             | CreateExtensionStmt(_)

@@ -30,7 +30,7 @@ pub async fn run_block(run: &Run, block: &DoStmt) -> Flow<Tag> {
     Ok("DO".into())
 }
 
-fn blank(id: Oid, name: &str) -> Routine {
+pub(super) fn blank(id: Oid, name: &str) -> Routine {
     Routine {
         id,
         name: name.into(),
@@ -49,6 +49,9 @@ fn blank(id: Oid, name: &str) -> Routine {
         language: Language::PlPgSql,
         body: String::new(),
         bound_body: None,
+        is_atomic: false,
+        aggregate: None,
+        element: None,
     }
 }
 
@@ -88,7 +91,8 @@ impl Editor<'_> {
             routine.body = format!("SELECT {}", tree::text_after(self.text, "return"));
             routine.language = Language::Sql;
         } else if !tree::is_absent(create.sql_body()) {
-            refuse!("BEGIN ATOMIC");
+            (routine.body, routine.is_atomic) = (atomic_query(self.text)?, true);
+            routine.language = Language::Sql;
         } else if !create.options().iter().any(|option| tree::option_name(option) == "language") {
             bail!(INVALID_FUNCTION_DEFINITION, "no language specified");
         } else if !create.options().iter().any(|option| tree::option_name(option) == "as") {
@@ -108,7 +112,14 @@ impl Editor<'_> {
         routine.returns_rows_of =
             self.relation_as_type(create.return_type()).filter(|_| !has_outputs);
         routine.returns = self.returns(&routine, create.return_type())?;
-        if let Node::ReturnStmt(_) = create.sql_body() {
+        check_polymorphism(&routine)?;
+        if !tree::is_absent(create.sql_body()) {
+            if routine.is_polymorphic() {
+                bail!(
+                    INVALID_FUNCTION_DEFINITION,
+                    "SQL function with unquoted function body cannot have polymorphic arguments"
+                );
+            }
             routine.bound_body = Some(self.define_body(&routine)?);
         }
 
@@ -121,7 +132,7 @@ impl Editor<'_> {
                     "function \"{name}\" already exists with same argument types"
                 )
             }
-            Some(old) if old.is_procedure != routine.is_procedure => {
+            Some(old) if old.is_procedure != routine.is_procedure || old.aggregate.is_some() => {
                 bail!(WRONG_OBJECT_TYPE, "cannot change routine kind")
             }
             Some(old)
@@ -141,6 +152,9 @@ impl Editor<'_> {
             return Ok(tag);
         } else if routine.returns == Returns::Trigger {
             return plpgsql::check_trigger_syntax(&routine).map(|()| tag);
+        }
+        if routine.is_polymorphic() {
+            return plpgsql::check_syntax(&routine).map(|()| tag);
         }
         // PL/pgSQL may name tables that are yet to come. But what is not supported never will be,
         // so it is refused now and not in the middle of a payment.
@@ -208,7 +222,7 @@ impl Editor<'_> {
         Ok(())
     }
 
-    fn parameter(&self, parameter: &FunctionParameter) -> Result<Parameter> {
+    pub(super) fn parameter(&self, parameter: &FunctionParameter) -> Result<Parameter> {
         let ty = self.scalar_type(parameter.arg_type())?;
         let is_variadic = parameter.mode == FUNC_PARAM_VARIADIC;
         if is_variadic && ty.element().is_none() {
@@ -221,6 +235,7 @@ impl Editor<'_> {
             tokens.find(|token| token.is_any(&["default", "="]));
             let text = tree::expression_text(self.text, tokens, usize::MAX);
             self.define(text, None, "DEFAULT expressions", |binder, value| {
+                let ty = if ty.is_polymorphic() { value.ty } else { ty };
                 binder.cast(value, ty, Coercion::Assignment)
             })
         });
@@ -239,7 +254,12 @@ impl Editor<'_> {
     }
 
     /// As in PostgreSQL, a function's types lose their modifiers.
-    fn scalar_type(&self, name: Option<&TypeName>) -> Result<Type> {
+    pub(super) fn scalar_type(&self, name: Option<&TypeName>) -> Result<Type> {
+        let last = name.and_then(|name| tree::type_name_parts(name).pop());
+        if let Some(ty) = Type::polymorphic().into_iter().find(|ty| Some(&*ty.to_string()) == last)
+        {
+            return Ok(ty);
+        }
         match name.filter(|name| name.pct_type).map(tree::type_name_parts).as_deref() {
             Some([table @ .., column]) => {
                 let table = self.schema.table_named(QualifiedName::new(table)?)?;
@@ -317,7 +337,11 @@ impl Editor<'_> {
                 let types: Vec<String> = types.iter().map(Type::to_string).collect();
                 bail!(UNDEFINED_FUNCTION, "{kind} {name}({}) does not exist", types.join(", "))
             }
-            [only] if kind == "routine" || only.is_procedure == (kind == "procedure") => {
+            [only]
+                if kind == "routine"
+                    || only.is_procedure == (kind == "procedure")
+                        && (kind != "aggregate" || only.aggregate.is_some()) =>
+            {
                 Ok(only.id)
             }
             [only] => bail!(WRONG_OBJECT_TYPE, "{} is not a {kind}", only.describe()),
@@ -343,4 +367,38 @@ fn check_replaceable(old: &Routine, new: &Routine) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Every polymorphic type of a routine stands for one type, which its inputs must tell.
+pub(super) fn check_polymorphism(routine: &Routine) -> Result<()> {
+    let inputs = routine.signature().into_iter().filter(|ty| ty.is_polymorphic());
+    let families = Vec::from_iter(inputs.map(|ty| ty.element().unwrap_or(ty)));
+    let state = routine.aggregate.as_ref().map(|aggregate| aggregate.state);
+    let results = routine.columns().into_iter().map(|column| column.ty).chain(state);
+    if results
+        .filter(|ty| ty.is_polymorphic())
+        .any(|ty| !families.contains(&ty.element().unwrap_or(ty)))
+    {
+        bail!(INVALID_FUNCTION_DEFINITION, "cannot determine result data type");
+    } else if families.iter().any(|family| *family != families[0]) {
+        refuse!("a routine with both anyelement and anycompatible");
+    }
+    Ok(())
+}
+
+/// The one statement between `BEGIN ATOMIC` and `END`.
+fn atomic_query(text: &str) -> Result<String> {
+    let body = tree::text_after(text, "atomic");
+    let body = &body[..Lexer::new(body).last().map_or(0, |end| end.start)];
+    match Vec::from_iter(crate::parse::split(body))[..] {
+        [only] if Lexer::new(only).next().is_some_and(|first| first.is("return")) => {
+            Ok(format!("SELECT {}", tree::text_after(only, "return")))
+        }
+        [only] if is_plain_query(tree::Tree::parse(only)?.root()) => Ok(only.into()),
+        _ => refuse!("BEGIN ATOMIC with anything but one query"),
+    }
+}
+
+fn is_plain_query(node: Node) -> bool {
+    matches!(node, Node::SelectStmt(_)) && !super::view::writes_in_with(node)
 }

@@ -92,7 +92,7 @@ impl Editor<'_> {
     }
 }
 
-fn writes_in_with(query: Node) -> bool {
+pub(super) fn writes_in_with(query: Node) -> bool {
     let Node::SelectStmt(select) = query else { return false };
     let mut tables = select.with_clause().into_iter().flat_map(|clause| clause.ctes());
     tables.any(|table| !matches!(table.ctequery(), Node::SelectStmt(_)))

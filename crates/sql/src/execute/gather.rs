@@ -15,7 +15,7 @@ use shardline_value::{Result, SqlError, Value, row};
 use super::memory::ITEM_STEPS;
 use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe};
 use crate::access::Privilege;
-use crate::catalog::{BucketWidth, Oid};
+use crate::catalog::{BucketWidth, FunctionId};
 use crate::job::{self, Header, Job};
 use crate::plan::{Credit, Expr, Gather, Op, Operator, Plan, Reach, Route};
 use crate::{bail, plpgsql};
@@ -289,7 +289,7 @@ impl Run {
     /// Calls a function: on another partition, if that holds all the rows that it needs.
     pub async fn call(
         &self,
-        routine: Oid,
+        routine: FunctionId,
         arguments: Vec<Value>,
         is_result_needed: bool,
     ) -> Flow<Value> {
@@ -297,7 +297,7 @@ impl Run {
         // The right to a trigger's function is checked when the trigger is made.
         let _in_trigger = function.firing.as_ref().map(|_| self.enter_trigger());
         if function.firing.is_none() {
-            self.require(&[(routine, Privilege::Execute)])?;
+            self.require(&[(routine.id, Privilege::Execute)])?;
         }
         let owner = || self.database.borrow().schema.access.owner_of(function.routine.id);
         let _acting = function.routine.is_definer.then(|| self.act_as(owner()));

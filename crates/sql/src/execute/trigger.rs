@@ -58,7 +58,7 @@ impl Run {
     ) -> Flow<Value> {
         let rows = firing.records(change.new, change.old)?;
         let arguments = rows.into_iter().chain(firing.variables(operation, tables)).collect();
-        Box::pin(self.call(firing.trigger.id, arguments, is_result_needed)).await
+        Box::pin(self.call(firing.trigger.id.into(), arguments, is_result_needed)).await
     }
 
     /// Lets the `BEFORE` triggers change a new row. Says whether the change is to be made at all.

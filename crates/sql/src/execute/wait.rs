@@ -3,7 +3,7 @@
 use shardline_value::{Result, SqlError, Value};
 
 use super::eval::Lazy;
-use super::{Boxed, Buffer, Flow, Frame, Row, Run};
+use super::{Boxed, Buffer, Flow, Frame, Row, Run, breathe};
 use crate::bail;
 use crate::plan::{Expr, Op, SortKey, Subquery, SubqueryKind};
 
@@ -58,6 +58,25 @@ impl Run {
                 let arguments = self.evaluate_all(frame, arguments, row).await?;
                 self.await_demand().await;
                 self.call(*routine, arguments, true).await
+            }),
+            &Op::Fold { state, row: current, is_strict } => Box::pin(async move {
+                let mut value = self.evaluate(frame, &arguments[0], row).await?;
+                let rows = self.evaluate(frame, &arguments[1], row).await?;
+                let mut is_first = is_strict && value.is_null();
+                for next in rows.as_array().unwrap_or_default() {
+                    let Value::Record(record) = next else { continue };
+                    if is_strict && record.values.iter().any(Value::is_null) {
+                        continue;
+                    } else if std::mem::take(&mut is_first) {
+                        value = record.values.first().cloned().into();
+                        continue;
+                    }
+                    frame.set(state, value);
+                    frame.set(current, next.clone());
+                    value = self.evaluate(frame, &arguments[2], row).await?;
+                    breathe!(self);
+                }
+                Ok(value)
             }),
             Op::Once(slot) => Box::pin(async move {
                 if let Some([known]) = frame.get(*slot).as_array() {

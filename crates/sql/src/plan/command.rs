@@ -79,7 +79,7 @@ impl Effects {
     fn add_trigger(&mut self, database: &Database, trigger: Oid) {
         let is_pure = |it: Rc<Function>| it.footprint.tables.is_empty() && !it.footprint.writes;
         if !database.function(trigger).is_ok_and(is_pure) {
-            self.add_op(database, &Op::Routine(trigger));
+            self.add_op(database, &Op::Routine(trigger.into()));
         }
     }
 

@@ -6,7 +6,7 @@ use shardline_transaction::Mode;
 use super::{
     Action, Expr, Intent, Op, Operator, Plan, Reach, Route, Scan, Slot, Slots, Stage, Wait, Write,
 };
-use crate::catalog::{Database, Oid};
+use crate::catalog::{Database, FunctionId};
 use crate::system;
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -42,7 +42,7 @@ struct Explainer<'a> {
     database: &'a Database,
     lines: Vec<Line>,
     /// Each function's statements are shown only at its first call.
-    shown: Vec<Oid>,
+    shown: Vec<FunctionId>,
 }
 
 impl Explainer<'_> {
@@ -65,7 +65,9 @@ impl Explainer<'_> {
             _ => plan.inputs.iter().for_each(|input| self.plan(input, depth + 1)),
         }
         plan.operator.exprs().into_iter().for_each(|expr| self.expr(expr, depth + 1));
-        plan.operator.triggers().for_each(|trigger| self.function(trigger, depth + 1));
+        plan.operator
+            .triggers()
+            .for_each(|trigger| self.function(FunctionId::from(trigger), depth + 1));
     }
 
     fn expr(&mut self, expr: &Expr, depth: usize) {
@@ -79,7 +81,7 @@ impl Explainer<'_> {
         });
     }
 
-    fn function(&mut self, routine: Oid, depth: usize) {
+    fn function(&mut self, routine: FunctionId, depth: usize) {
         let Ok(function) = self.database.function(routine) else { return };
         let shards = match function.footprint.reach() {
             Reach::Nowhere => "none",

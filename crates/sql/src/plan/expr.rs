@@ -13,7 +13,7 @@ use shardline_value::{
 };
 
 use super::{Generator, Plan, SortKey, Window};
-use crate::catalog::{BucketWidth, Oid};
+use crate::catalog::{BucketWidth, FunctionId};
 use crate::execute::Frame;
 use crate::system::Builtin;
 
@@ -105,7 +105,15 @@ pub enum Op {
     Subquery(Box<Subquery>),
     /// Its argument, which is evaluated only if this variable does not hold its value yet.
     Once(Slot),
-    Routine(Oid),
+    Routine(FunctionId),
+    /// A user's aggregate. Its arguments are the first state, an array of rows or NULL, and the next
+    /// state, which is evaluated for each row with these variables set.
+    Fold {
+        state: Slot,
+        row: Slot,
+        /// Rows with a NULL are skipped, and the first of the rest is the state if there is none.
+        is_strict: bool,
+    },
     Builtin(Builtin),
 
     /// Exists only until its query is bound. Its positions are among its own arguments.
@@ -201,7 +209,10 @@ impl Comparison {
 
 impl Op {
     pub fn waits(&self) -> bool {
-        matches!(self, Op::Subquery(_) | Op::Once(_) | Op::Routine(_) | Op::Builtin(_))
+        matches!(
+            self,
+            Op::Subquery(_) | Op::Once(_) | Op::Routine(_) | Op::Fold { .. } | Op::Builtin(_)
+        )
     }
 
     pub fn is_lazy(&self) -> bool {
@@ -217,7 +228,7 @@ impl Op {
             Op::Template(template) if !template.is_immutable() => Volatility::Stable,
             Op::Quantified { test, .. } => test.volatility(),
             Op::Aggregate(_) | Op::Window(_) | Op::Set(_) => Volatility::Stable,
-            Op::Once(_) => Volatility::Stable,
+            Op::Once(_) | Op::Fold { .. } => Volatility::Stable,
             Op::Assign(_) | Op::CheckOption(_) => Volatility::Volatile,
             Op::Subquery(subquery) if subquery.plan.is_repeatable() => Volatility::Stable,
             Op::Builtin(builtin) if !builtin.writes() => Volatility::Stable,

@@ -20,3 +20,8 @@ mod trigger;
 pub use compile::Function;
 pub use interpreter::invoke;
 pub use trigger::{Firing, check_trigger_syntax};
+
+/// For a body that cannot be planned until it is called.
+pub fn check_syntax(routine: &crate::catalog::Routine) -> shardline_value::Result<()> {
+    parser::parse(routine).map(drop)
+}

@@ -23,8 +23,8 @@ use crate::access::{
 use crate::bind::EXPIRY;
 use crate::catalog::{
     Attribute, BucketWidth, Database, Dependency, Distribution, Identity, IndexKind, Language,
-    Object, Oid, Routine, Schema, SearchPath, Sequence, Table, TriggerState, TypeBody, UserType,
-    names_in,
+    Object, Oid, Routine, Schema, SearchPath, Sequence, Support, Table, TriggerState, TypeBody,
+    UserType, names_in,
 };
 use crate::execute::{Flow, Run};
 use crate::{bind, ddl};
@@ -519,6 +519,20 @@ fn sequence_options(sequence: &Sequence) -> String {
 fn routine(schema: &Schema, routine: &Routine, language: Language, body: &str) -> String {
     let parameters = definition::of_arguments(schema, routine, true);
     let mut sql = format!("{}({parameters})", schema.show(routine.id));
+    if let Some(aggregate) = &routine.aggregate {
+        let function = |support: &Support| match support {
+            Support::BuiltIn(own) => format!("pg_catalog.{}", name(own)),
+            Support::Routine(id) => schema.show(*id),
+        };
+        let (step, state) = (function(&aggregate.step), schema.type_name(aggregate.state));
+        sql = format!(
+            "CREATE AGGREGATE {} (SFUNC = {step}, STYPE = {state}",
+            sql.replace("()", "(*)")
+        );
+        sql.extend(aggregate.initial.iter().map(|it| format!(", INITCOND = {}", literal(it))));
+        sql.extend(aggregate.finish.iter().map(|it| format!(", FINALFUNC = {}", function(it))));
+        return sql + ")";
+    }
     sql = match definition::of_result(schema, routine) {
         None => format!("CREATE OR REPLACE PROCEDURE {sql}"),
         Some(result) => format!("CREATE OR REPLACE FUNCTION {sql} RETURNS {result}"),
@@ -531,8 +545,8 @@ fn routine(schema: &Schema, routine: &Routine, language: Language, body: &str) -
     ];
     sql.extend(options.into_iter().filter_map(|(is_on, words)| is_on.then_some(words)));
     sql.extend(set_clauses(&routine.settings));
-    if let Some(body) = &routine.bound_body {
-        return format!("{sql} RETURN {}", body.expression(schema));
+    if let Some(body) = definition::of_bound_body(schema, routine) {
+        return format!("{sql} {body}");
     }
     let language = if language == Language::Sql { "sql" } else { "plpgsql" };
     format!("{sql} LANGUAGE {language} AS {}", literal(body))

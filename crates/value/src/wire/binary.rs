@@ -59,6 +59,7 @@ impl Value {
             }
             Kind::Time => Self::Time(read_time(input)?),
             Kind::TimeTz => Self::TimeTz(read_time(input)?, read_zone(input)?),
+            Kind::AnyElement | Kind::AnyCompatible => return Err(SqlError::mistyped()),
             Kind::Record => return Err(super::record::anonymous()),
             // It takes a `Layout` to read a row.
             Kind::Bytea | Kind::Composite => return Ok(bytes.into()),

@@ -36,6 +36,7 @@ impl Value {
             }
             // It takes a `Layout` to go further.
             Kind::Enum | Kind::Composite => text.into(),
+            Kind::AnyElement | Kind::AnyCompatible => return Err(SqlError::mistyped()),
             Kind::Record => return Err(super::record::anonymous()),
             Kind::Bool => Self::Bool(parse_bool(text)?),
             Kind::Numeric => Self::Numeric(text.parse()?),

@@ -105,9 +105,11 @@ impl Call<'_> {
         }
     }
 
-    /// No value has the type `trigger`, but functions are declared to return it.
+    /// No value has the type `trigger` or `anyelement`, but functions are declared with them.
     pub(super) fn any_type_name(&self) -> Option<String> {
         let own = self.ty().map(|ty| self.type_name(ty));
+        let polymorphic = Type::polymorphic().into_iter().find(|ty| ty.oid() == self.oid().0);
+        let own = own.or(polymorphic.map(|ty| ty.to_string()));
         own.or_else(|| (self.oid() == TRIGGER_TYPE).then(|| "trigger".into()))
     }
 

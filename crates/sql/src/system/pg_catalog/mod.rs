@@ -47,6 +47,11 @@ const C_COLLATION: u32 = 950;
 pub fn tables() -> Vec<SystemTable> {
     let catalog = SystemTable::catalog;
     let mut tables = vec![
+        catalog(
+            "pg_aggregate",
+            "aggkind=n aggfinalmodify=r aggmfinalmodify=r",
+            routines::aggregates,
+        ),
         catalog("pg_am", "amtype=i", access_methods),
         catalog("pg_attrdef", "", relations::defaults),
         catalog("pg_attribute", relations::ATTRIBUTE_DEFAULTS, relations::attributes),

@@ -5,7 +5,7 @@ use shardline_value::{PostgresRoutine, Type};
 use super::roles::{acl, spell_settings};
 use super::{INTERNAL, PLPGSQL, SQL, TRIGGER_TYPE};
 use crate::access::GrantKind;
-use crate::catalog::{Language, Parameter, Returns, Routine, Schema};
+use crate::catalog::{Language, Parameter, Returns, Routine, Schema, Support};
 use crate::system::table::{Record, record};
 
 pub const DEFAULTS: &str = "pronamespace=11 proowner=10 procost=100 prorows=0 prokind=f \
@@ -42,8 +42,8 @@ fn routine(schema: &Schema, routine: &Routine) -> Record {
         proowner: schema.owner_of(routine.id), proacl: acl(schema, routine.id, GrantKind::Routine),
         prosrc: if routine.bound_body.is_some() { "" } else { &routine.body },
         prosqlbody: routine.bound_body.as_ref().map(|body| body.sql(schema)),
-        prolang: if routine.language == Language::Sql { SQL } else { PLPGSQL },
-        prokind: if routine.is_procedure { "p" } else { "f" },
+        prolang: if routine.aggregate.is_some() { INTERNAL } else if routine.language == Language::Sql { SQL } else { PLPGSQL },
+        prokind: if routine.is_procedure { "p" } else if routine.aggregate.is_some() { "a" } else { "f" },
         provolatile: if routine.is_immutable { "i" } else if routine.is_stable { "s" } else { "v" },
         prosecdef: routine.is_definer, proisstrict: routine.is_strict,
         proretset: routine.returns_set,
@@ -66,4 +66,19 @@ fn routine(schema: &Schema, routine: &Routine) -> Record {
         row.push(("prorows", 1000f32.into()));
     }
     row
+}
+
+pub fn aggregates(schema: &Schema) -> Vec<Record> {
+    let oid = |support: &Support| match support {
+        Support::BuiltIn(name) => PostgresRoutine::named(name).map_or(0, |it| it.oid),
+        Support::Routine(id) => id.0,
+    };
+    let rows = schema.routines.values().filter_map(|routine| {
+        let aggregate = routine.aggregate.as_ref()?;
+        Some(record! {
+            aggfnoid: routine.id, aggtransfn: oid(&aggregate.step), aggtranstype: aggregate.state,
+            aggfinalfn: aggregate.finish.as_ref().map_or(0, oid), agginitval: aggregate.initial,
+        })
+    });
+    rows.collect()
 }

@@ -11,6 +11,7 @@ use crate::workload::program::{Fact, Job, Report, Row, Seen, Slot, Step, Table, 
 #[derive(Clone, Copy, Eq, Hash, Ord, PartialEq, PartialOrd)]
 enum Key {
     Catalog,
+    Definition,
     Row(Table, PartitionId, Slot),
 }
 
@@ -110,6 +111,7 @@ impl Run<'_> {
                 let Row(_, truncated_by) = self.get(Key::Catalog).unwrap_or_default();
                 self.seen.push(Seen::Catalog(Row(0, truncated_by)));
             }
+            Step::UseDefinition => self.seen.push(Seen::Row(self.get(Key::Definition))),
             Step::WriteReference => {
                 self.step(here, &Step::ReadCatalog)?;
                 self.alter(false);
@@ -133,8 +135,17 @@ impl Run<'_> {
                 self.write(from.0, from.1, Write::Withdraw)?;
                 self.write(to.0, to.1, Write::Add(Report::withdrawn(&self.seen)))?;
             }
-            &Step::Alter { truncate } => self.alter(truncate),
-            Step::Pause | Step::Sleep(_) | Step::Freeze | Step::Reserve(_) => {}
+            &Step::Alter { truncate } => {
+                self.alter(truncate);
+                if !truncate {
+                    self.model.set(Key::Definition, Some(Row(self.id.0.into(), 0)));
+                }
+            }
+            Step::Pause
+            | Step::Sleep(_)
+            | Step::Freeze
+            | Step::ExpectReadOnly
+            | Step::Reserve(_) => {}
             Step::Sign(_) | Step::FileReceipt(_) | Step::CollectReceipts | Step::DropTables => {}
         }
         Ok(())
@@ -153,7 +164,7 @@ impl Run<'_> {
         let keys = Key::Row(table, here, slots.start)..Key::Row(table, here, slots.end);
         let slot = |(key, row): (&Key, &Row)| match key {
             Key::Row(.., slot) => Some((*slot, *row)),
-            Key::Catalog => None,
+            Key::Catalog | Key::Definition => None,
         };
         let rows: Vec<_> = self.model.rows.range(keys).filter_map(slot).collect();
         self.seen.push(Seen::Rows(rows.clone()));

@@ -44,7 +44,7 @@ const ROUNDS: u32 = 6;
 const OUTAGE: Duration = millis(900);
 
 #[derive(Clone, Copy, Debug, strum::VariantArray)]
-enum Blow {
+pub(super) enum Blow {
     Kill,
     /// What it sends to one host is lost, and it goes on with the others for a moment before it dies.
     /// If that host is its backup, the next primary lacks records that others have acted on.
@@ -109,7 +109,7 @@ impl Scenario {
         self.recover().await
     }
 
-    async fn strike(&self, victim: HostId, blow: Blow) {
+    pub(super) async fn strike(&self, victim: HostId, blow: Blow) {
         let (others, until) = (self.hosts_but(&[victim]), self.now() + OUTAGE);
         let one = [self.rng.pick(&others)];
         if self.rng.chance(0.5) {

@@ -5,6 +5,7 @@
 //! across an await.
 
 mod commit_steps;
+mod cut_steps;
 mod directed;
 mod ending;
 mod faults;
@@ -30,7 +31,7 @@ use futures::future::{join, join_all};
 pub use outage::crowd_at_a_stranded_primary;
 use plan::Theme;
 pub use plan::{
-    FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED,
+    FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED,
     FIRST_TWO_DISKS_SEED, Plan,
 };
 pub use reports::{report_orphaned, reports_during_moves};
@@ -126,6 +127,7 @@ impl Scenario {
                 }
             }
             Theme::Catalog => self.interrupt(commit_steps::CATALOG).await?,
+            Theme::Cuts => self.interrupt_cuts().await?,
             Theme::TwoDisks => return self.lose_two_disks().await,
             Theme::Storm | Theme::Churn => {
                 let saboteurs = join_all((0..plan.saboteurs).map(|_| self.sabotage(plan)));

@@ -18,6 +18,7 @@ pub const FIRST_CROWDED_SEED: u64 = 2_000_000_000;
 pub const FIRST_LAST_AGENT_SEED: u64 = 3_000_000_000;
 pub const FIRST_CATALOG_SEED: u64 = 4_000_000_000;
 pub const FIRST_TWO_DISKS_SEED: u64 = 5_000_000_000;
+pub const FIRST_CUT_SEED: u64 = 6_000_000_000;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Theme {
@@ -35,6 +36,8 @@ pub enum Theme {
     Catalog,
     /// Two of a partition's three nodes lose their disks at once.
     TwoDisks,
+    /// One fault or move at a time, each aimed at a step of making a cut or of reading at it.
+    Cuts,
 }
 
 #[derive(Debug)]
@@ -62,8 +65,10 @@ impl Plan {
     pub fn draw(seed: u64) -> (Plan, World) {
         let rng = Rng::new(seed);
         let is_hot = (FIRST_HOT_SEED..FIRST_CROWDED_SEED).contains(&seed);
-        let is_crowded = (FIRST_CROWDED_SEED..FIRST_TWO_DISKS_SEED).contains(&seed);
+        let is_crowded =
+            (FIRST_CROWDED_SEED..FIRST_TWO_DISKS_SEED).contains(&seed) || seed >= FIRST_CUT_SEED;
         let theme = match rng.below(10) {
+            _ if seed >= FIRST_CUT_SEED => Theme::Cuts,
             _ if seed >= FIRST_TWO_DISKS_SEED => Theme::TwoDisks,
             _ if seed >= FIRST_CATALOG_SEED => Theme::Catalog,
             _ if seed >= FIRST_LAST_AGENT_SEED => Theme::LastAgent,
@@ -76,7 +81,7 @@ impl Plan {
         let churning = theme == Theme::Churn;
         let count = match theme {
             Theme::OneFault | Theme::TwoDisks => rng.pick(&[3, 4, 4, 5, 6]),
-            Theme::LastAgent | Theme::Catalog => rng.pick(&[3, 4, 4, 5]),
+            Theme::LastAgent | Theme::Catalog | Theme::Cuts => rng.pick(&[3, 4, 4, 5]),
             Theme::Churn => rng.pick(&[3, 4, 4, 4, 5]),
             Theme::Calm | Theme::Storm => rng.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6]),
         };
@@ -102,7 +107,11 @@ impl Plan {
             })),
             membership_changes: match theme {
                 Theme::Calm => rng.within(2..=5),
-                Theme::OneFault | Theme::LastAgent | Theme::Catalog | Theme::TwoDisks => 0,
+                Theme::OneFault
+                | Theme::LastAgent
+                | Theme::Catalog
+                | Theme::TwoDisks
+                | Theme::Cuts => 0,
                 Theme::Storm | Theme::Churn => rng.pick(&[0, 0, 1, 2, 4]) + u32::from(count == 1),
             },
             machines,
@@ -145,6 +154,11 @@ impl Plan {
         if matches!(theme, Theme::LastAgent | Theme::Catalog) {
             repertoire = spread(repertoire, theme, &rng);
             (parameters.crowd, parameters.polls_per_turn) = (1, rng.pick(&[1, 3, 2048]));
+        }
+        if theme == Theme::Cuts {
+            repertoire = photograph(repertoire, &rng);
+            (parameters.crowd, parameters.polls_per_turn) =
+                (rng.pick(&[1, 1, 30]), rng.pick(&[3, 2048]));
         }
         let rest = millis(rng.pick(&[200, 600]) * u64::from(clients));
         let think = millis(rng.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));
@@ -192,6 +206,27 @@ fn spread(crowded: Repertoire, theme: Theme, rng: &Rng) -> Repertoire {
         length: rng.within(1..=2),
         payments: rng.pick(&[0.2, 0.6]),
         catalog_work: if theme == Theme::Catalog { 0.5 } else { 0.0 },
+        ..crowded
+    }
+}
+
+/// Writers of every kind, and so many snapshots that a cut is nearly always being made.
+fn photograph(crowded: Repertoire, rng: &Rng) -> Repertoire {
+    use Motif::*;
+    let catalog_work = rng.pick(&[0.0, 0.0, 0.0, 0.1]);
+    // `Alter` expects a gateway's catalog to be fresh, which holds only for changes of the schema.
+    let last = if catalog_work > 0.0 { Sweep } else { Alter };
+    let motifs = [Transfer, HotTransfer, EditLists, ReadThenWrite, Purge, ReadBalances, last];
+    Repertoire {
+        partitions: rng.within(3..=5),
+        slots: rng.pick(&[1, 2, 4]),
+        motifs: [rng.taste(&motifs), vec![Transfer, ReadThenWrite, ReadOneBalance]].concat(),
+        length: rng.within(1..=3),
+        frozen: rng.pick(&[0.3, 0.5]),
+        blocks: rng.pick(&[0.0, 0.2]),
+        impatient: rng.pick(&[0.0, 0.0, 0.1]),
+        payments: rng.pick(&[0.0, 0.0, 0.6]),
+        catalog_work,
         ..crowded
     }
 }

@@ -19,6 +19,7 @@ const RECEIPTS: Space = Space(FIRST_ENGINE_SPACE.0 + 1);
 /// Each truncation moves the lists to a new space above this one.
 const FIRST_LISTS: Space = Space(FIRST_ENGINE_SPACE.0 + 2);
 const SETTINGS: (Space, &[u8]) = (FIRST_ENGINE_SPACE, b"settings");
+const DEFINITION: (Space, &[u8]) = (FIRST_ENGINE_SPACE, b"definition");
 const SEQUENCE: u64 = 1;
 
 pub struct Interpreter(pub Rc<Workload>);
@@ -29,7 +30,8 @@ impl Engine for Interpreter {
         let workload = self.0.clone();
         Box::pin(async move {
             // Often untrue, which the node must notice.
-            if txn.here().is_some() && (steps.len() == 1 || id.0.is_multiple_of(8)) {
+            let is_short = matches!(steps[..], [_] | [Step::UseDefinition, _]);
+            if txn.here().is_some() && (is_short || id.0.is_multiple_of(8)) {
                 txn.expect_read_only();
             }
             let mut run = Run { txn, id, workload, report: Report::default(), tries: 0 };
@@ -117,6 +119,11 @@ impl Run {
             Step::ReadSchema => {
                 self.report.seen.push(Seen::Catalog(Row(0, settings(&self.txn.catalog()).1)));
             }
+            Step::UseDefinition => {
+                let row = self.txn.catalog().rows.get(DEFINITION.0, DEFINITION.1).map(decode);
+                self.report.seen.push(Seen::Row(row));
+            }
+            Step::ExpectReadOnly => self.txn.expect_read_only(),
             Step::WriteReference => {
                 let (space, key) = SETTINGS;
                 let catalog = self.txn.lock_reference_rows(space, &[key], Mode::Exclusive).await?;
@@ -309,6 +316,10 @@ impl Run {
         let altered = settings(&self.txn.catalog()).altered(self.id, truncate);
         let mut changes = Batch::new();
         changes.put(SETTINGS.0, SETTINGS.1, &encode(&altered));
+        if !truncate {
+            changes.put(DEFINITION.0, DEFINITION.1, &encode(&Row(self.id.0.into(), 0)));
+            self.txn.redefine_schema()?;
+        }
         self.txn.change_schema(changes, dropped, SchemaPriority::Normal).await
     }
 

@@ -101,6 +101,13 @@ pub enum Step {
     ReadSchema,
     /// As an `Alter` that does not truncate, but with no change of schema.
     WriteReference,
+
+    // The steps below are added by a session.
+    /// Reports the last `Alter` that did not truncate, and takes no lock. It stands for the use of a
+    /// function, a view or a grant, and begins every whole transaction.
+    UseDefinition,
+    /// Begins a block of one step, which may then be run on a snapshot like a whole transaction.
+    ExpectReadOnly,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]

@@ -41,7 +41,8 @@ impl Session {
             } else {
                 let home = draft.home.unwrap_or_else(|| self.client.nearby());
                 let patience = self.patience();
-                self.whole(home, draft.parts.concat(), patience).await;
+                let steps = [vec![Step::UseDefinition], draft.parts.concat()].concat();
+                self.whole(home, steps, patience).await;
             }
         }
     }
@@ -58,7 +59,7 @@ impl Session {
                 let home = self.client.nearby();
                 let glance =
                     Step::Visit(vec![(home, vec![self.workload.repertoire.glance(&self.rng)])]);
-                self.whole(home, vec![glance], Some(millis(100))).await;
+                self.whole(home, vec![Step::UseDefinition, glance], Some(millis(100))).await;
             }
         }
     }
@@ -106,13 +107,16 @@ impl Session {
         let mut done = Job { id: self.workload.new_id(), steps: Vec::new() };
         let whole = self.begin(Kind::Block, done.clone());
         let mut report = Report::default();
+        // One that is signed has two parts, so this one writes nothing that lasts.
+        let is_one_step = draft.parts.len() == 1;
         for part in draft.parts {
             // A part that the program would undo is undone by the client instead.
             let (steps, undo) = match &part[..] {
                 [Step::Try { steps, undo }] => (steps.clone(), *undo),
                 _ => (part, false),
             };
-            let job = encode(&Job { id: done.id, steps: steps.clone() });
+            let hint = Vec::from_iter(is_one_step.then_some(Step::ExpectReadOnly));
+            let job = encode(&Job { id: done.id, steps: [hint, steps.clone()].concat() });
             done.steps.push(Step::Try { steps, undo });
             // The block still holds its locks, so all that it has seen must be true now.
             let entry = self.begin(Kind::Step, done.clone());

@@ -12,7 +12,8 @@
 //!   those everywhere. An attempt that was planned earlier and comes to one afterwards is run again.
 //! - The rest of the schema, such as functions and grants, is read as of the start of each statement,
 //!   as in PostgreSQL. If some of that is redefined, a statement that was planned earlier is run again
-//!   at its next lock. So an old function or grant never meets new rows.
+//!   at its next lock, and so is a whole transaction at its end. So an old function or grant never
+//!   meets new rows.
 
 pub mod cache;
 pub mod change;
@@ -88,8 +89,11 @@ struct Altered {
 
 impl Pointer {
     pub fn stored_in(rows: &Rows) -> Pointer {
-        let decode = |row| postcard::from_bytes(row).expect("a pointer is as it was written");
-        rows.get(CATALOG_NAME, &[]).map(decode).unwrap_or_default()
+        rows.get(CATALOG_NAME, &[]).map(Pointer::decode).unwrap_or_default()
+    }
+
+    fn decode(row: &[u8]) -> Pointer {
+        postcard::from_bytes(row).expect("a pointer is as it was written")
     }
 
     pub fn has_altered(&self, space: Space, since: u64) -> bool {

@@ -5,11 +5,13 @@ use std::rc::Rc;
 use shardline_replication::{NodeId, PartitionId};
 use shardline_store::Space;
 
-use super::{Catalog, CatalogVersion, SCHEMA};
+use super::{Catalog, CatalogVersion, Pointer, SCHEMA};
 use crate::ids::Key;
 use crate::locks::Target;
 use crate::message::{Op, Versions};
 use crate::participant::branch::BranchState;
+use crate::participant::primary::Primary;
+use crate::participant::writes::Change;
 use crate::{Abort, Halt, Mode, Txn};
 
 /// More keys than this are locked by their whole space.
@@ -42,7 +44,24 @@ impl Txn {
                 attempt.catalog = super::change::Draft::of(self.catalog.clone())
             })?;
         }
+        self.with_attempt(|attempt, _| attempt.has_one_schema = true)?;
         self.with_branch(|branch| branch.catalog_sequence = self.catalog.version.sequence)
+    }
+
+    /// For a whole transaction that has all its locks and is about to end. It went by the old
+    /// definitions, so it must end before a redefinition is decided, or a snapshot could show that
+    /// without it. One that has not prepared here cannot have been.
+    pub(crate) fn check_definitions(&self) -> Result<(), Abort> {
+        let is_redefined = self.with_primary(|Primary { branches, locks, catalog, .. }, _| {
+            let writer = locks.writer_of(&Key::schema_commit()).filter(|&it| it != self.attempt);
+            let prepared = writer.map(|it| &branches[&it]).filter(|it| it.is_prepared());
+            let horizon = match prepared.and_then(|it| it.writes.get(&Key::catalog_name())) {
+                Some(Change::Put(row)) => Pointer::decode(row).horizon,
+                Some(_) | None => catalog.horizon,
+            };
+            horizon > branches[&self.attempt].catalog_sequence
+        })?;
+        if is_redefined { Err(Abort::StaleCatalog) } else { Ok(()) }
     }
 
     /// No lock keeps a version current, so it may be replaced and forgotten before it has come.

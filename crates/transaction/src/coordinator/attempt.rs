@@ -59,6 +59,8 @@ pub(crate) struct Attempt {
     pub catalog: Draft,
     /// Whether some partition has yet to say that the schema is the latest.
     pub must_check_schema: bool,
+    /// Whether it goes by one schema from start to end, as an interactive transaction does not.
+    pub has_one_schema: bool,
     /// The version that a partition has instead, and a node that knows it.
     pub stale_catalog: Option<(CatalogVersion, NodeId)>,
     /// Set once it has asked for the schema's lock.
@@ -154,6 +156,7 @@ impl Attempt {
             probed_by: Vec::new(),
             catalog: Draft::of(catalog),
             must_check_schema: false,
+            has_one_schema: false,
             stale_catalog: None,
             schema_priority: None,
             participants: BTreeMap::new(),

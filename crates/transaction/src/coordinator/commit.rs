@@ -106,10 +106,13 @@ impl Txn {
         }
         // One that prepared may turn out to have written nothing. Its locks last until the
         // coordinator has confirmed, and then an abort frees them as well as a commit would.
-        let others_wrote = self.with_attempt(|attempt, _| {
+        let (others_wrote, has_one_schema) = self.with_attempt(|attempt, _| {
             assert_eq!(attempt.unanswered, 0, "a decision needs every vote");
-            attempt.participants.values().any(|participant| participant.wrote)
+            (attempt.participants.values().any(|it| it.wrote), attempt.has_one_schema)
         })?;
+        if has_one_schema {
+            self.check_definitions()?;
+        }
         if self.with_branch(|branch| branch.writes.is_empty())? && !others_wrote {
             return self.release_coordinator();
         }
@@ -147,6 +150,9 @@ impl Txn {
     /// Ends without writing, having confirmed all that was read. An error needs this as much as
     /// rows do: "duplicate key" from a deposed primary would tell a client that it had been charged.
     async fn release(&self) -> Result<Decided, Abort> {
+        if self.with_attempt(|attempt, _| attempt.has_one_schema)? {
+            self.check_definitions()?;
+        }
         self.with_attempt(|attempt, node| attempt.send_to(node, Finish::Release, |_, _| true))?;
         self.all_answered().await?;
         self.release_coordinator()

@@ -160,11 +160,10 @@ impl State {
                 return;
             }
             Outcome::Commit(stamp) => {
-                primary
-                    .show_pins(id, stamp, &*self.engine, || primary.branches[&id].writes.effects());
+                primary.show_pins(id, stamp, || primary.branches[&id].writes.effects());
             }
             Outcome::Replace(stamp, last) => {
-                if primary.replace_writes(replication, &*self.engine, id, stamp, &last).is_none() {
+                if primary.replace_writes(replication, id, stamp, &last).is_none() {
                     return;
                 }
                 replication.count("last_agents_writes_applied");

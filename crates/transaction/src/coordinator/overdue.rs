@@ -53,9 +53,10 @@ impl Attempt {
                 continue;
             }
             let asks = participant.poller.should_ask(replication, partition);
+            let worker = participant.snapshot_at.unwrap_or(replication.route(partition).primary);
             let timeout = match self.tries.map(|tries| tries.saturating_add(1)) {
                 _ if self.coordinator.is_none() => WORK_INTERACTIVE,
-                _ if replication.is_primary_unreachable(partition) => WORK_UNREACHABLE,
+                _ if replication.is_unreachable(worker.node) => WORK_UNREACHABLE,
                 // It is moving. A wide attempt meets some move at every try, and must outlast one.
                 tries if participant.bounced.is_some() => {
                     tries.map_or(WORK, |tries| WORK.min(WORK_UNREACHABLE * tries))

@@ -27,7 +27,7 @@ use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, Writes};
 use crate::snapshot::Stamp;
 use crate::snapshot::pin::Effect;
-use crate::{Abort, Engine, Txn};
+use crate::{Abort, Txn};
 
 /// The lender's record of a loan. It is a row, so it survives a failover with the prepared branches.
 #[derive(Clone, Copy, Deserialize, Serialize)]
@@ -89,13 +89,12 @@ impl Primary {
     pub fn replace_writes(
         &mut self,
         replication: &mut Replication,
-        engine: &dyn Engine,
         attempt: AttemptId,
         stamp: Stamp,
         last: &FinalWrites,
     ) -> Option<()> {
         let mut writes: Writes = postcard::from_bytes(&last.writes.0).ok()?;
-        self.show_pins(attempt, stamp, engine, || {
+        self.show_pins(attempt, stamp, || {
             let lent = last.lent.iter().filter_map(|(key, version, row)| {
                 let loan = Loan { version: *version, ..Loan::of(self.rows(replication), key)? };
                 Some(Effect::Lent(

@@ -204,6 +204,7 @@ impl Txn {
         }
 
         self.until_may_decide(delegation).await;
+        self.check_definitions()?;
         self.with_primary(|primary, _| {
             if has_loans && primary.borrower() != delegation.registration.borrower {
                 return Err(Abort::Lost(rerun.agent).into());

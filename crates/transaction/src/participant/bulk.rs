@@ -24,7 +24,7 @@ use crate::snapshot::Stamp;
 use crate::snapshot::pin::Effect;
 use crate::state::Shared;
 use crate::timeouts::POLL;
-use crate::{Abort, Engine, Txn};
+use crate::{Abort, Txn};
 
 /// How many slices of no branch are deleted at a time.
 const SWEPT_AT_ONCE: usize = 16;
@@ -92,7 +92,7 @@ impl Shared {
                 }
                 is_mine = true;
                 branch.poll_at = state.replication.now() + POLL;
-                primary.apply_slice(&mut state.replication, &*state.engine, attempt, stamp)
+                primary.apply_slice(&mut state.replication, attempt, stamp)
             };
             let Some(barrier) = barrier else { return true };
             if self.passed(partition, barrier).await.is_err() {
@@ -116,14 +116,13 @@ impl Primary {
     fn apply_slice(
         &mut self,
         replication: &mut Replication,
-        engine: &dyn Engine,
         attempt: AttemptId,
         stamp: Stamp,
     ) -> Option<Barrier> {
         let end = slice_key(attempt, self.branches[&attempt].writes.slices);
         let slices = self.rows(replication).tree(SLICES);
         let (slice_key, slice) = slices.range(&attempt.key(), Some(&end)).next()?;
-        self.show_pins(attempt, stamp, engine, || [Effect::Batch(slice.to_vec())]);
+        self.show_pins(attempt, stamp, || [Effect::Batch(slice.to_vec())]);
         let (mut batch, mut keys) = (Batch::with_capacity(slice.len() + 64), Vec::new());
         for change in changes(slice) {
             let (space, key) = match change {

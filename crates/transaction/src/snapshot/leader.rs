@@ -100,6 +100,7 @@ impl State {
         let cut = CutId(self.replication.me().incarnation, self.next_number());
         let nodes = Vec::from_iter(self.replication.present_nodes());
         let holds_moves = self.cuts.leader.holds_moves;
+        self.replication.count("cut_begun");
         for &node in &nodes {
             // They allow for this node's wait, and for the way there and back.
             self.send_cut(

@@ -101,6 +101,7 @@ impl State {
             }
         }
         self.send_cut(leader, CutMessage::Paused { cut, stamp, leads, has_pins: !pins.is_empty() });
+        self.replication.count("paused_for_cut");
         self.cuts.member.count += 1;
         self.cuts.member.pauses.push(Pause { cut, scope, stamp, until, pins });
     }
@@ -125,7 +126,7 @@ impl State {
             let Some(primary) = primary.filter(|_| !pin.borrow().is_broken()) else { return false };
             let prepared = primary.branches.iter().filter(|(_, it)| it.is_prepared());
             let prepared = prepared.map(|(&attempt, _)| attempt).collect();
-            pin.borrow_mut().resume(members.clone(), prepared, &*self.engine);
+            pin.borrow_mut().resume(members.clone(), prepared);
             // This shows that it was still the primary at the cut, and that its rows are durable.
             primary.confirm(&mut self.replication, Then::Confirm(Rc::downgrade(pin)));
             true
@@ -133,6 +134,7 @@ impl State {
         let pinned = Some(pins.keys().copied().collect());
         self.send_cut(leader, CutMessage::Resumed { cut, pinned });
         if !pins.is_empty() {
+            self.replication.count("pins_kept");
             let (age, since) = (self.new_age(), self.now());
             self.cuts.member.held.insert(cut, Held { pins, readers, age, since, polled_at: since });
         }

@@ -22,7 +22,10 @@ pub(crate) type SharedPin = Rc<RefCell<Pin>>;
 
 pub(crate) struct Pin {
     pub cut: CutId,
-    pub rows: Rows,
+    rows: Rows,
+    /// Commits before the cut that wait for a reader, since only that shows the cut to be sound. A
+    /// spoilt one may have an addition without the write that made its row.
+    taken_in: Vec<Rc<Effect>>,
     phase: Phase,
     is_confirmed: bool,
     /// The latest write to each lent row that has been taken in.
@@ -52,35 +55,37 @@ pub(crate) enum Effect {
 
 impl Pin {
     pub fn of(cut: CutId, rows: Rows) -> SharedPin {
-        let (phase, loans, readers) = (Phase::Paused(Vec::new()), Default::default(), Vec::new());
-        Rc::new(RefCell::new(Pin { cut, rows, phase, is_confirmed: false, loans, readers }))
+        let (phase, is_confirmed) = (Phase::Paused(Vec::new()), false);
+        let (taken_in, loans, readers) = Default::default();
+        Rc::new(RefCell::new(Pin { cut, rows, taken_in, phase, is_confirmed, loans, readers }))
     }
 
-    pub fn resume(
-        &mut self,
-        members: Rc<[Stamp]>,
-        pending: FxHashSet<AttemptId>,
-        engine: &dyn Engine,
-    ) {
+    pub fn resume(&mut self, members: Rc<[Stamp]>, pending: FxHashSet<AttemptId>) {
         if let Phase::Paused(early) =
             std::mem::replace(&mut self.phase, Phase::Resumed { members, pending })
         {
-            early.into_iter().for_each(|(stamp, effect)| self.take_in(stamp, effect, engine));
+            early.into_iter().for_each(|(stamp, effect)| self.take_in(stamp, effect));
         }
     }
 
-    fn take_in(&mut self, stamp: Stamp, effect: Rc<Effect>, engine: &dyn Engine) {
+    fn take_in(&mut self, stamp: Stamp, effect: Rc<Effect>) {
         match &mut self.phase {
             Phase::Paused(early) => early.push((stamp, effect)),
             Phase::Resumed { members, .. } => {
                 match members.binary_search_by_key(&stamp.node, |member| member.node) {
-                    Ok(rank) if stamp <= members[rank] => self.apply(&effect, engine),
+                    Ok(rank) if stamp <= members[rank] => self.taken_in.push(effect),
                     Ok(_) => {}
                     Err(_) => self.give_up(),
                 }
             }
             Phase::Broken => {}
         }
+    }
+
+    /// They are as of the cut wherever no pending branch writes.
+    pub fn rows(&mut self, engine: &dyn Engine) -> &Rows {
+        std::mem::take(&mut self.taken_in).iter().for_each(|effect| self.apply(effect, engine));
+        &self.rows
     }
 
     fn apply(&mut self, effect: &Effect, engine: &dyn Engine) {
@@ -121,7 +126,7 @@ impl Pin {
     }
 
     fn give_up(&mut self) {
-        (self.phase, self.rows) = (Phase::Broken, Rows::default());
+        (self.phase, self.rows, self.taken_in) = (Phase::Broken, Rows::default(), Vec::new());
         self.wake();
     }
 
@@ -165,13 +170,12 @@ impl Primary {
         &self,
         attempt: AttemptId,
         stamp: Stamp,
-        engine: &dyn Engine,
         effects: impl FnOnce() -> Effects,
     ) {
         let pins = Vec::from_iter(self.live_pins().filter(|pin| pin.borrow().awaits(attempt)));
         if !pins.is_empty() {
             for effect in effects().into_iter().map(Rc::new) {
-                pins.iter().for_each(|pin| pin.borrow_mut().take_in(stamp, effect.clone(), engine));
+                pins.iter().for_each(|pin| pin.borrow_mut().take_in(stamp, effect.clone()));
             }
         }
     }
@@ -189,5 +193,26 @@ impl Primary {
     pub fn break_pins(&mut self) {
         self.forget_settled_pins();
         self.live_pins().for_each(|pin| pin.borrow_mut().give_up());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardline_replication::Incarnation;
+
+    use super::*;
+    use crate::FIRST_ENGINE_SPACE;
+
+    /// One node timed out and inserted a row. Another added to that, and paused only afterwards.
+    #[test]
+    fn a_spoilt_cut_may_have_an_addition_without_its_row() {
+        let stamp = |node, count| Stamp { node: Incarnation(node), count };
+        let effect = |change| Rc::new(Effect::Change(Key::new(FIRST_ENGINE_SPACE, b"k"), change));
+        let pin = Pin::of(CutId(Incarnation(1), 1), Rows::default());
+        let pin = &mut *pin.borrow_mut();
+        pin.take_in(stamp(1, 1), effect(Change::Put(Row::from_slice(&[0]))));
+        pin.take_in(stamp(2, 0), effect(Change::Add([(0, 1)].into())));
+        pin.resume([stamp(1, 0), stamp(2, 0)].into(), FxHashSet::default());
+        assert_eq!(pin.rows.get(FIRST_ENGINE_SPACE, b"k"), None);
     }
 }

@@ -189,7 +189,8 @@ impl Txn {
     pub(crate) async fn catalog_at_cut(&self) -> Result<CatalogVersion, Abort> {
         let pin = self.with_branch(|branch| branch.pin())?.ok_or(Abort::Canceled)?;
         self.read_pin(&pin, Target::Key(Key::catalog_name())).await?;
-        Ok(Pointer::stored_in(&pin.borrow().rows).version)
+        let engine = self.shared.state().engine.clone();
+        Ok(Pointer::stored_in(pin.borrow_mut().rows(&*engine)).version)
     }
 
     /// Returns a tree that is as of the cut within the target.
@@ -203,7 +204,7 @@ impl Txn {
                     state.replication.count("pin_broken");
                     return Some(Err(Abort::Lost(here)));
                 } else if is_clear && pin.is_confirmed() {
-                    return Some(Ok(pin.rows.tree(target.start().space()).clone()));
+                    return Some(Ok(pin.rows(&*state.engine).tree(target.start().space()).clone()));
                 }
                 pin.readers.push(waker.clone());
                 None

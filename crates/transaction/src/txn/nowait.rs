@@ -23,6 +23,8 @@ impl Txn {
     pub fn is_locked(&self, space: Space, key: &[u8], mode: Mode) -> Result<bool, Abort> {
         if self.is_shadow() {
             return Err(Abort::Diverged);
+        } else if self.with_branch(|branch| branch.pin().is_some())? {
+            return Err(Abort::Mispredicted);
         }
         let target = Target::Key(Key::new(space, key));
         self.with_primary(|primary, _| primary.would_queue(self.attempt, &target, mode))

@@ -111,6 +111,9 @@ impl Txn {
         if self.is_shadow() {
             return Err(Abort::Diverged);
         }
+        if let Some(pin) = self.pin(Mode::Shared)?.filter(|_| from < to) {
+            return Box::pin(self.read_pin(&pin, Target::range(from, to))).await;
+        }
         self.await_outcomes(space).await?;
         self.with_primary(|primary, _| primary.note_read(self.attempt, &from, true).map(drop))??;
         match from < to {

@@ -126,6 +126,7 @@ impl Connection<'_> {
         } else if is_late && wanted.deferrable.is_some() {
             return too_late("transaction deferrable mode");
         }
+        modes.may_write_later |= self.transaction.has_savepoints() && !modes.read_only;
         modes.read_only = wanted.read_only.unwrap_or(modes.read_only);
         modes.deferrable = wanted.deferrable.unwrap_or(modes.deferrable);
         self.transaction.modes = Some(modes);

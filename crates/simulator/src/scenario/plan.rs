@@ -217,12 +217,15 @@ fn photograph(crowded: Repertoire, rng: &Rng) -> Repertoire {
     // `Alter` expects a gateway's catalog to be fresh, which holds only for changes of the schema.
     let last = if catalog_work > 0.0 { Sweep } else { Alter };
     let motifs = [Transfer, HotTransfer, EditLists, ReadThenWrite, Purge, ReadBalances, last];
+    // With none that reads everything, cuts are narrow.
+    let frozen = rng.pick(&[0.0, 0.3, 0.5]);
+    let reads = vec![ReadBalances; if frozen == 0.0 { 6 } else { 0 }];
     Repertoire {
         partitions: rng.within(3..=5),
         slots: rng.pick(&[1, 2, 4]),
-        motifs: [rng.taste(&motifs), vec![Transfer, ReadThenWrite, ReadOneBalance]].concat(),
+        motifs: [rng.taste(&motifs), vec![Transfer, ReadThenWrite, ReadOneBalance], reads].concat(),
         length: rng.within(1..=3),
-        frozen: rng.pick(&[0.3, 0.5]),
+        frozen,
         blocks: rng.pick(&[0.0, 0.2]),
         impatient: rng.pick(&[0.0, 0.0, 0.1]),
         payments: rng.pick(&[0.0, 0.0, 0.6]),

@@ -44,7 +44,7 @@ pub use trigger::{Operation, Timing, Trigger, TriggerState};
 pub use types::{Domain, TypeBody, UserCast, UserType, named_by};
 
 use crate::access::Access;
-use crate::{Column, job};
+use crate::{Column, Role, job};
 
 const SCHEMA_SPACE: Space = FIRST_ENGINE_SPACE;
 const SCHEMA_KEY: &[u8] = b"schema";
@@ -224,21 +224,28 @@ impl Schema {
                 |&(id, it): &(&Oid, &T)| job::encode(&Some(it)) != job::encode(&new.get(id));
             old.iter().filter(differs).map(|(&id, _)| id)
         }
+        // Not a password or a setting, which any role may keep changing to starve long statements.
+        let rights = |it: &Role| {
+            (it.id, it.superuser, it.creates_databases, it.inherits, it.member_of.clone())
+        };
         let (access, later_access) = (&self.access, &later.access);
         let mut redefined = changed(&self.routines, &later.routines)
             .chain(changed(&self.views, &later.views))
             .chain(changed(&self.types, &later.types));
+        let newly_owned = later_access.owners.keys().filter(|id| !access.owners.contains_key(id));
         let mut disowned = changed(&access.owners, &later_access.owners)
+            .chain(newly_owned.copied().filter(|&id| self.contains(id)))
+            .chain(later_access.secured.difference(&access.secured).copied())
             .chain(access.grants.difference(&later_access.grants).map(|grant| grant.object));
         let is_dropped = |id| self.contains(id) && !later.contains(id);
         let has_moved = |(name, &id): (&String, &Oid)| {
             later.namespaces.0.get(name) != Some(&id) && !self.temporaries.contains_key(&id)
         };
         redefined.any(|id| !self.is_temporary(id))
-            || disowned.any(|id| !is_dropped(id))
+            || disowned.any(|id| !is_dropped(id) && !self.is_temporary(id))
             || self.namespaces.0.iter().any(has_moved)
             || access.roles.iter().any(|(name, role)| {
-                job::encode(&Some(role)) != job::encode(&later_access.roles.get(name))
+                later_access.roles.get(name).is_none_or(|later| rights(later) != rights(role))
             })
     }
 

@@ -71,6 +71,8 @@ impl Run {
         Box::pin(async move {
             if scan.mode != Mode::Shared {
                 self.check_writable("SELECT FOR UPDATE")?;
+            } else if scan.intent == Intent::Share {
+                self.check_writable("SELECT FOR SHARE")?;
             }
             let relation = self.relation(frame, scan.table)?;
             let (table, mut reader) = (&relation.table, Reader::new(frame, &relation, scan));

@@ -186,7 +186,7 @@ impl Run {
         let is_whole = self.here.is_some() || is_only_step;
         if is_whole {
             self.plan_reads(&steps)?;
-        } else if self.modes.read_only {
+        } else if self.modes.read_only && !self.modes.may_write_later {
             // It may be left open, and must hold up nobody.
             self.txn.require_snapshot()?;
         }

@@ -47,6 +47,8 @@ pub struct Session {
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct TransactionModes {
     pub read_only: bool,
+    /// Whether that lasts only as long as a savepoint, so that the transaction may yet write.
+    pub may_write_later: bool,
     pub deferrable: bool,
 }
 

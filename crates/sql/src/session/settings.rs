@@ -315,6 +315,7 @@ impl Settings {
             idle_session_timeout: timeout("idle_session_timeout"),
             default_modes: TransactionModes {
                 read_only: self.get("default_transaction_read_only") == "on",
+                may_write_later: false,
                 deferrable: self.get("default_transaction_deferrable") == "on",
             },
         }

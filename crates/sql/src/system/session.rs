@@ -13,7 +13,7 @@ use crate::catalog::Oid;
 use crate::ddl::BackfillKind;
 use crate::execute::{Flow, Run};
 use crate::session::{Activity, KeyKind, Lock, LockKey, LockMode, State, parameters};
-use crate::{Severity, bail, error};
+use crate::{Severity, bail, error, refuse};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Function {
@@ -117,6 +117,10 @@ impl Function {
                 if !may_wait {
                     return Ok(has_it.into());
                 }
+            }
+            // A snapshot could keep no writer out.
+            Function::LockTable { mode, .. } if mode >= LockMode::SHARE && run.modes.read_only => {
+                refuse!("LOCK TABLE in SHARE mode or stronger in a read-only transaction");
             }
             Function::LockTable { mode, may_wait } => {
                 let lock = Lock { key: LockKey { kind: KeyKind::Relation, ..key }, mode };

@@ -164,6 +164,51 @@ fn tables_that_come_and_go_do_not_starve_a_long_statement() {
 }
 
 #[test]
+fn what_any_role_may_change_does_not_starve_a_long_statement() {
+    let node = shop();
+    assert_eq!(node.run("CREATE USER gate").error, None);
+    let churn = |number| format!("ALTER ROLE gate SET application_name = 'gate {number}'");
+    let mut clients = Clients::new(&node, 1, &churn);
+    let long = submit(&node, "SELECT pg_sleep(0.1); UPDATE b SET n = 1 WHERE id = 1");
+    assert_eq!(reply(clients.until(3 * A_WHILE, long).expect("it starved")).error, None);
+    assert!(clients.commits > 5);
+}
+
+#[test]
+fn writers_of_a_reference_table_do_not_starve_a_report() {
+    let node = shop();
+    let shift = |number: u64| match number % 2 {
+        0 => "UPDATE rates SET rate = rate + CASE id WHEN 1 THEN 1 ELSE -1 END".to_string(),
+        _ => "UPDATE a SET n = n + 1 WHERE id = 1; UPDATE rates SET rate = rate + 1 WHERE id = 2"
+            .to_string(),
+    };
+    let mut clients = Clients::new(&node, 4, &shift);
+    // The long one outlasts many versions of the catalog.
+    for sleep in [0.0, 0.0, 0.0, 0.3] {
+        let report = format!(
+            "SELECT pg_sleep({sleep}); SELECT (SELECT sum(rate) FROM rates) - sum(n) FROM a"
+        );
+        let report =
+            clients.until(A_WHILE + Duration::from_secs_f64(sleep), submit(&node, &report));
+        assert_eq!(reply(report.expect("it starved")).outcomes[1].rows, [[30.into()]]);
+    }
+    assert!(clients.commits > 20 && clients.failures == 0);
+}
+
+#[test]
+fn a_report_does_not_show_a_new_function_without_the_work_of_the_old() {
+    let node = shop();
+    let mut old = submit(&node, "UPDATE a SET n = f() WHERE id = 1; SELECT pg_sleep(0.1)");
+    assert!(node.wait_at_most(A_WHILE / 6, &mut old).is_none());
+    let replace = "CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 2'";
+    assert!(goes_through(&node, replace));
+    let report = || node.run("SELECT f(), max(n) FROM a").outcomes.remove(0).rows;
+    assert_eq!(report(), [[2.into(), 0.into()]]);
+    assert_eq!(reply(node.wait(old)).error, None);
+    assert_eq!(report(), [[2.into(), 2.into()]]);
+}
+
+#[test]
 fn changes_that_follow_each_other_closely_do_not_starve_a_revocation() {
     let node = shop();
     assert_eq!(node.run("CREATE USER gate").error, None);

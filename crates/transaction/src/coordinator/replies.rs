@@ -190,3 +190,28 @@ impl Primary {
         forsaken.filter_map(cancel).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_merged_tombstone_still_covers_the_requests_of_those_that_it_replaces() {
+        let gateway = |id| Peer { node: NodeId(id), incarnation: Incarnation(id) };
+        let is_forgotten = |rows: &Rows, id, number, first_epoch| {
+            let request = RequestId { gateway: gateway(id), slot: 0, number };
+            matches!(request.saved_in(rows, EpochNumber(first_epoch)), Saved::Forgotten)
+        };
+        let mut rows = Rows::default();
+        for id in 1..=100 {
+            let (mut batch, epoch) = (Batch::new(), EpochNumber(id as _));
+            merge_tombstones(&rows, epoch, &mut batch);
+            let tombstone = encode(&Tombstone { epoch, number: 7 });
+            batch.put(FORGOTTEN_REPLIES, &gateway_key(gateway(id)), &tombstone);
+            rows.apply(batch.as_bytes());
+            assert!((1..=id).all(|old| is_forgotten(&rows, old, 7, old as _)));
+            assert!(!is_forgotten(&rows, id + 1, 1, epoch.0 - 1));
+        }
+        assert!(rows.tree(FORGOTTEN_REPLIES).range(&[], None).count() < 2 * TOMBSTONES_KEPT);
+    }
+}

@@ -153,6 +153,8 @@ fn lock_table_follows_postgresqls_modes() {
         &mut a,
         "CREATE TABLE t (k int); CREATE TABLE r (k int); SELECT create_reference_table('r')",
     );
+    assert_eq!(ask(&mut a, "BEGIN READ ONLY; LOCK t IN SHARE MODE"), "0A000");
+    ask(&mut a, "ROLLBACK");
     ask(&mut a, "BEGIN; LOCK t, r IN SHARE UPDATE EXCLUSIVE MODE");
     assert_eq!(ask(&mut b, "LOCK r IN ROW EXCLUSIVE MODE NOWAIT; INSERT INTO t VALUES (1)"), "");
     assert_eq!(ask(&mut b, "SELECT; LOCK r IN SHARE UPDATE EXCLUSIVE MODE NOWAIT"), "55P03");

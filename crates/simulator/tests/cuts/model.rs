@@ -212,7 +212,7 @@ impl Bounds {
                 let Writer { term, stamp, .. } = &mut state.writers[writer];
                 let term = &mut state.terms[term.filter(|_| stamp.is_none())?];
                 let member = state.members[term.node];
-                require(!term.is_closed && !(member == Member::Paused && self.keeps(Rule::Pause)))?;
+                require(!term.is_closed && (member != Member::Paused || !self.keeps(Rule::Pause)))?;
                 *stamp = Some((term.node, member != Member::Running));
                 term.log.applied |= bit(writer);
             }

@@ -260,7 +260,7 @@ fn a_costly_expression_stops_nobody_else_and_can_be_canceled() {
         let sum = [*cost; 4000].join(", ");
         wire.send(&encode(&format!("Query INSERT INTO t VALUES ({id}); SELECT greatest({sum})")));
         other.batch_execute("SET statement_timeout = 300").unwrap();
-        let read = format!("SELECT FROM t WHERE id = {id}");
+        let read = format!("SELECT FROM t WHERE id = {id} FOR SHARE");
         eventually("the statement holds its row", || other.batch_execute(&read).is_err());
         other.batch_execute("RESET statement_timeout; INSERT INTO t VALUES (-1)").unwrap();
 

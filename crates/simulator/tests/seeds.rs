@@ -84,6 +84,7 @@ const RARE_PATHS: &[&str] = &[
     "switchover_to_arbiter",
     "switchover_to_backup",
     "switchover_to_learner",
+    "vote_withdrawn",
     "waited_in_retry_queue",
     "writer_undecided_at_cut",
 ];

@@ -399,7 +399,7 @@ pub(crate) enum Op {
         /// If so, it is refused if the schema has changed since.
         has_planned: bool,
     },
-    /// Makes a new branch speculative, so that it can be the last agent, unless the partition is busy.
+    /// Makes a branch speculative, so that it can be the last agent, unless the partition is busy.
     Register,
     CloseCounter(u64),
     SetCatalog(Box<CatalogChange>),

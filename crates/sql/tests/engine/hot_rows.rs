@@ -186,3 +186,13 @@ fn a_hot_row_stays_fast_when_some_fail() {
     };
     assert!(Clients::new(&cluster(), 256, &elsewhere).commits_a_round_trip(SPAN) > 4.0);
 }
+
+#[test]
+fn a_group_of_hot_rows_that_are_used_in_pairs_settles_on_one_agent() {
+    let ring = "v := post(1 + me % 3, 2 * n, 5); v := post(1 + (me + 1) % 3, 2 * n + 1, -5)";
+    let any_pair = "v := post(1 + me % 5, 2 * n, 5); v := post(1 + (me / 5) % 5, 2 * n + 1, -5)";
+    for body in [ring, any_pair] {
+        let rate = commits_a_round_trip(body);
+        assert!(rate > 5.0, "{rate} for {body}");
+    }
+}

@@ -37,9 +37,8 @@ impl Txn {
         let best =
             registrations.iter().map(|it| it.best).max().expect("some branch is speculative");
         let is_best = |it: &&Registration| it.own.partition == best.partition;
-        if !registrations.iter().any(|it| is_best(&it))
-            && Box::pin(self.register_with(best.partition)).await?
-        {
+        if !registrations.iter().any(|it| is_best(&it)) {
+            Box::pin(self.register_with(best.partition)).await?;
             registrations = self.registrations()?;
         }
         let followed = registrations.iter().find(is_best).map(|&it| (best, it));
@@ -47,22 +46,22 @@ impl Txn {
         Ok(followed.or_else(hottest).expect("some branch is speculative"))
     }
 
-    async fn register_with(&self, partition: PartitionId) -> Result<bool, Abort> {
-        let is_new = self.with_attempt(|attempt, replication| {
-            !attempt.participants.contains_key(&partition)
-                && !replication.may_have_lost_messages(partition)
+    async fn register_with(&self, partition: PartitionId) -> Result<(), Abort> {
+        let (is_new, is_suspect) = self.with_attempt(|attempt, replication| {
+            let is_new =
+                partition != self.partition() && !attempt.participants.contains_key(&partition);
+            (is_new, replication.may_have_lost_messages(partition))
         })?;
-        if !is_new || partition == self.partition() {
-            return Ok(false);
+        if is_suspect {
+            return Ok(());
+        } else if let Err(Halt::Abort(abort)) = self.do_op(partition, Op::Register).await {
+            return Err(abort);
         }
-        _ = self.do_op(partition, Op::Register).await;
         self.with_attempt(|attempt, replication| {
-            let is_registered = attempt.participants[&partition].registration.is_some();
-            if !is_registered {
+            if is_new && attempt.participants[&partition].registration.is_none() {
                 attempt.participants.remove(&partition);
                 tell(replication, partition, ToPrimary::Abandon(self.attempt));
             }
-            is_registered
         })
     }
 
@@ -89,7 +88,7 @@ impl Txn {
         self.all_answered().await?;
         let (Candidate { partition: agent, heat }, registration) = self.choose_agent().await?;
         let borrower = registration.borrower;
-        if prepared.is_some_and(|(chosen, _)| chosen != agent) {
+        if agent != here && prepared.is_some_and(|(chosen, _)| chosen != agent) {
             self.shared.state().replication.count("last_agent_replaced");
             // The first choice is to prepare for the coordinator. If the coordinator's log still said
             // that it had prepared for that one, each would wait for the other after a failover.

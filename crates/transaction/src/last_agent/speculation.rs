@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{Lsn, Replication};
+use shardline_replication::{Barrier, Lsn, Replication};
 use shardline_store::Batch;
 
 use super::loans::Loan;
 use super::{MOST_BYTES, MOST_LOCKS};
-use crate::ids::{AttemptId, Key};
+use crate::ids::{AttemptId, Key, PREPARED};
 use crate::locks::{LockMode, Target};
 use crate::message::{Bytes, Candidate, HotRows, Registration, encode};
 use crate::participant::branch::BranchState;
@@ -131,11 +131,27 @@ impl Primary {
         Some(Registration { own, best, borrower: self.borrower(), nonce: it.nonce })
     }
 
-    pub fn register(&mut self, replication: &mut Replication, attempt: AttemptId) {
-        if self.branches.len() < BUSY && matches!(self.branch(attempt).state, BranchState::Active) {
+    /// Makes a branch able to be the last agent. If it has prepared, its coordinator has given up that
+    /// vote. This must be durable, or after a failover each would wait for the other's decision.
+    pub fn register(&mut self, replication: &mut Replication, attempt: AttemptId) -> Barrier {
+        let (is_busy, branch) = (self.branches.len() >= BUSY, &self.branches[&attempt]);
+        let barrier = match branch.state {
+            _ if is_busy || branch.writes.slices > 0 || !branch.lent.is_empty() => None,
+            BranchState::Active => Some(Barrier::default()),
+            BranchState::Prepared(_) => {
+                replication.count("vote_withdrawn");
+                self.settle_pins(attempt);
+                let mut batch = Batch::new();
+                batch.delete(PREPARED, &attempt.key());
+                Some(self.append(replication, batch, true))
+            }
+            _ => None,
+        };
+        if barrier.is_some() {
             replication.count("borrower_followed");
             self.branch(attempt).state = Speculation::begin(replication, self.tip);
         }
+        barrier.unwrap_or_default()
     }
 
     /// Makes a branch an ordinary one, which has yet to take the locks that are returned.

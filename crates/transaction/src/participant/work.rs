@@ -142,6 +142,7 @@ impl Txn {
     /// Returns the answer, and whether the branch will take no more work.
     async fn serve_step(&mut self, work: Work, sender: NodeId) -> (Done, bool) {
         let Work { step, catalog, ops, finish, policy, .. } = work;
+        let was_to_register = matches!(ops[..], [Op::Register]);
         let mut result = self.run_ops(ops, catalog, sender).await;
         let state =
             self.with_branch(|b| (!b.writes.is_empty(), b.is_prepared(), b.is_speculative()));
@@ -169,6 +170,10 @@ impl Txn {
             (_, Finish::Prepare { early: true, .. } | Finish::Lend { .. })
                 if policy.hot_rows != HotRows::Lock =>
             {
+                primary.read_set(replication, self.attempt).map_or(Report::Nothing, Report::ReadSet)
+            }
+            // It has declined, so its vote stands.
+            _ if was_to_register && is_prepared => {
                 primary.read_set(replication, self.attempt).map_or(Report::Nothing, Report::ReadSet)
             }
             _ => primary.registration(self.attempt).map_or(Report::Nothing, Report::Speculative),
@@ -251,7 +256,8 @@ impl Txn {
                 }
             }
             Op::Register => {
-                self.with_primary(|primary, node| primary.register(node, self.attempt))?
+                let barrier = self.with_primary(|it, node| it.register(node, self.attempt))?;
+                self.shared.passed(self.partition(), barrier).await?;
             }
             Op::CloseCounter(counter) => {
                 return Ok(Box::pin(self.close_counter_here(counter)).await?);

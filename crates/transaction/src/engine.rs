@@ -68,7 +68,7 @@ pub enum Abort {
     LockTimeout,
     /// It only reads, and is better run on a snapshot.
     NeedsSnapshot,
-    /// It needs a hot row whose queue is hopelessly long.
+    /// It needs a partition that has more work than it can do.
     Overloaded(PartitionId),
     Canceled,
 }

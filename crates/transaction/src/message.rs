@@ -168,6 +168,8 @@ pub(crate) struct Done {
     pub result: Result<Bytes, Halt>,
     pub wrote: bool,
     pub is_prepared: bool,
+    /// How long the work took, from when it was started.
+    pub micros: u32,
     pub report: Report,
 }
 

@@ -20,7 +20,7 @@ use crate::participant::work::serve;
 use crate::runtime::tasks::Tasks;
 use crate::snapshot::Stamp;
 use crate::state::{Shared, State};
-use crate::timeouts::{FAILOVER, GIVE_UP, TICK, TIDY};
+use crate::timeouts::{FAILOVER, GIVE_UP, TICK, TIDY, commit_time};
 use crate::{Abort, Activity, Client, Engine};
 
 /// With thousands of branches they are looked over less often, or no time would be left to answer them.
@@ -298,6 +298,7 @@ impl Node {
         if due(&self.polled_at, self.poll_every.get()) {
             let branches: usize = state.primaries.values().map(|p| p.branches.len()).sum();
             self.poll_every.set((TICK_A_BRANCH * branches as u32).clamp(TICK, TIDY));
+            state.flow_control.borrow_mut().expire(2 * commit_time(&state.replication), now);
             state.poll_requests(None);
             state.poll_attempts(None);
             state.primaries.values_mut().for_each(|p| p.poll_branches(&mut state.replication));

@@ -14,6 +14,7 @@ use shardline_replication::{Barrier, NodeId, PartitionId, Replication, Time};
 use crate::catalog::cache::Catalogs;
 use crate::coordinator::attempt::Attempt;
 use crate::coordinator::decision::Acks;
+use crate::coordinator::flow_control::FlowControl;
 use crate::coordinator::retry_queue::RetryQueue;
 use crate::gateway::requests::Gateway;
 use crate::gateway::rpc::Rpcs;
@@ -39,6 +40,7 @@ pub(crate) struct State {
     pub catalogs: Catalogs,
     pub acks: Acks,
     pub retry_queue: RetryQueue,
+    pub flow_control: Rc<RefCell<FlowControl>>,
     pub rpcs: Rpcs,
     /// Partitions that wait for their transactions to finish before they move.
     pub quiescing: Vec<PartitionId>,
@@ -69,6 +71,7 @@ impl State {
             catalogs: Catalogs::default(),
             acks: Acks::default(),
             retry_queue: RetryQueue::default(),
+            flow_control: Rc::default(),
             rpcs: Rpcs::default(),
             quiescing: Vec::new(),
             memory_is_short: false,

@@ -44,6 +44,11 @@ pub fn commit_time(replication: &Replication) -> Duration {
     3 * TICK + replication.retry_delay()
 }
 
+/// A message that takes longer than this there and back has queued at its node.
+pub fn queueing_threshold(replication: &Replication) -> Duration {
+    TICK + replication.retry_delay() / 2
+}
+
 /// How long the leader of a cut keeps commits paused for a node that does not reply.
 pub fn pause_limit(replication: &Replication, tries: u32) -> Duration {
     (commit_time(replication) * (1 << tries.min(4))).min(FAILOVER / 8)

@@ -2,12 +2,15 @@
 //! have answered, and what it has yet to tell them.
 
 use std::any::Any;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::task::Waker;
+use std::time::Duration;
 
 use shardline_replication::{NodeId, PartitionId, Peer, Replication, Time};
 
+use super::flow_control::FlowControl;
 use super::poller::Poller;
 use crate::catalog::change::Draft;
 use crate::catalog::{Catalog, CatalogVersion};
@@ -16,9 +19,10 @@ use crate::message::{
     Bytes, Done, Finish, Handoff, Message, Op, Outcome, Policy, Registration, Report,
     ToCoordinator, ToPrimary, Work,
 };
+use crate::participant::work::refusal;
 use crate::snapshot::reader::Cut;
 use crate::state::{State, tell};
-use crate::timeouts::{GIVE_UP, POLL, TIDY, fan_out};
+use crate::timeouts::{GIVE_UP, POLL, TIDY, fan_out, queueing_threshold};
 use crate::{Abort, Halt, SchemaPriority};
 
 /// A coordinator's state in two-phase commit. Once it has logged a decision the attempt is gone,
@@ -53,6 +57,8 @@ pub(crate) struct Attempt {
     /// How many attempts at this transaction came before. None if there can be no other.
     pub tries: Option<u32>,
     pub waker: Option<Waker>,
+    /// If it may be held back.
+    pub flow_control: Option<Rc<RefCell<FlowControl>>>,
     /// Whose deadlock probes it has lately passed on to many partitions, and when.
     pub probed_by: Vec<(AttemptId, Time)>,
 
@@ -113,6 +119,8 @@ pub(crate) struct Participant {
     /// Who has its pin, if the attempt reads a snapshot.
     pub(super) snapshot_at: Option<Peer>,
     pub(super) bounced: Option<Box<Work>>,
+    /// By flow control, so that it is sent nothing at all.
+    is_held_back: bool,
     pub heard_at: Time,
     pub(super) poll_at: Time,
     pub(super) poller: Poller,
@@ -153,6 +161,7 @@ impl Attempt {
             started_at,
             tries: None,
             waker: None,
+            flow_control: None,
             probed_by: Vec::new(),
             catalog: Draft::of(catalog),
             must_check_schema: false,
@@ -215,7 +224,7 @@ impl Attempt {
     pub fn abandon(&self, replication: &mut Replication) {
         let has_branch =
             |it: &Participant| if self.is_snapshot() { it.is_awaited() } else { it.steps > 0 };
-        for (&partition, participant) in self.participants.iter().filter(|(_, it)| has_branch(it)) {
+        for (&partition, participant) in self.participants.iter().filter(|(_, it)| has_branch(it) && !it.is_held_back) {
             let message = match self.coordinator {
                 Some(coordinator) => {
                     ToPrimary::Outcome { attempt: self.id, coordinator, outcome: Outcome::Abort }
@@ -259,7 +268,13 @@ impl Attempt {
         let (attempt, age, policy, breadth) = (self.id, self.age, self.policy, breadth as u32);
         let cut = self.cut.as_ref().map(|cut| cut.id);
         let work = Work { attempt, age, step, catalog, cut, policy, breadth, ops, finish };
-        participant.deliver(node, partition, work);
+        let flow_control = self.flow_control.as_ref().filter(|_| step == 0);
+        if flow_control.is_some_and(|it| !it.borrow_mut().admits(partition, age, node.now())) {
+            participant.is_held_back = true;
+            node.send(node.me().node, &refusal(attempt, partition, step, Abort::Overloaded(partition)));
+        } else if !participant.is_held_back {
+            participant.deliver(node, partition, work);
+        }
         step
     }
 
@@ -296,7 +311,7 @@ impl Attempt {
         done: Done,
         now: Time,
     ) -> Result<(), Abort> {
-        let Done { step, result, wrote, is_prepared, report } = done;
+        let Done { step, result, wrote, is_prepared, report, .. } = done;
         let participant = self.participants.get_mut(&partition);
         let Some(participant) = participant.filter(|it| step >= it.answered) else { return Ok(()) };
         participant.read_set = None;
@@ -394,7 +409,12 @@ impl State {
             (ToCoordinator::Working, Some(participant)) => participant.heard_at = now,
             (ToCoordinator::Bounced(work), Some(participant)) => participant.hold(work, now),
             (ToCoordinator::Declined(halt), _) => attempt.conclude(Verdict::Declined(halt)),
-            (ToCoordinator::Done(done), _) => {
+            (ToCoordinator::Done(done), Some(participant)) => {
+                if done.step == 0 && participant.steps == 1 && participant.sent_to == Some(from) {
+                    let queued = (now - participant.heard_at).saturating_sub(Duration::from_micros(done.micros.into()));
+                    let is_late = queued > queueing_threshold(&self.replication);
+                    self.flow_control.borrow_mut().on_reply(partition, attempt.age, is_late, now);
+                }
                 if let Err(why) = attempt.on_done(from, partition, done, now) {
                     self.abort(id, why);
                 }

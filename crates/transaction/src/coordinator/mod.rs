@@ -3,6 +3,7 @@
 pub mod attempt;
 pub mod commit;
 pub mod decision;
+pub mod flow_control;
 pub mod overdue;
 pub mod poller;
 pub mod replies;

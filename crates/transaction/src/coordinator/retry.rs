@@ -108,8 +108,12 @@ impl Shared {
         };
         retries.count += 1;
         match why {
-            Abort::Canceled | Abort::LockTimeout | Abort::Overloaded(_) => {
-                return Err(Failure::Aborted(why));
+            Abort::Canceled | Abort::LockTimeout => return Err(Failure::Aborted(why)),
+            Abort::Overloaded(partition) => {
+                if !self.wait_for_window(partition, retries.age).await {
+                    self.state().replication.count("refused_for_overload");
+                    return Err(Failure::Aborted(why));
+                }
             }
             // It keeps its age, and queues behind those that it was in a cycle with.
             Abort::Deadlock => {

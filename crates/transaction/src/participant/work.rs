@@ -15,8 +15,12 @@ use crate::timeouts::{POLL, TIDY};
 use crate::{Abort, Halt, Txn};
 
 fn lost(attempt: AttemptId, partition: PartitionId, step: u32) -> Message<'static> {
-    let (result, report) = (Err(Halt::Abort(Abort::Lost(partition))), Report::Nothing);
-    let done = Done { step, result, wrote: false, is_prepared: false, report };
+    refusal(attempt, partition, step, Abort::Lost(partition))
+}
+
+pub(crate) fn refusal(attempt: AttemptId, partition: PartitionId, step: u32, why: Abort) -> Message<'static> {
+    let (result, report) = (Err(Halt::Abort(why)), Report::Nothing);
+    let done = Done { step, result, wrote: false, is_prepared: false, micros: 0, report };
     Message::About(attempt, partition, ToCoordinator::Done(done))
 }
 
@@ -142,6 +146,7 @@ impl Txn {
     /// Returns the answer, and whether the branch will take no more work.
     async fn serve_step(&mut self, work: Work, sender: NodeId) -> (Done, bool) {
         let Work { step, catalog, ops, finish, policy, .. } = work;
+        let began = self.shared.state().now();
         let was_to_register = matches!(ops[..], [Op::Register]);
         let mut result = self.run_ops(ops, catalog, sender).await;
         let state =
@@ -185,6 +190,7 @@ impl Txn {
             wrote,
             is_prepared: is_prepared
                 || matches!(finish, Finish::Prepare { .. } | Finish::Lend { .. }),
+            micros: (self.shared.state().now() - began).as_micros().try_into().unwrap_or(u32::MAX),
             report: report.unwrap_or_default(),
         };
         (done, is_over)

@@ -1,0 +1,127 @@
+//! Keeps a node from being sent more new work than it can do, as a hot row's node can be.
+//!
+//! The excess would queue in its sockets, ahead of the work that finishes transactions and of every
+//! other row's. Attempts would time out and be sent again, until nothing committed. So when a
+//! partition's replies show a standing queue, as in CoDel, each node keeps a *window* of new work in
+//! flight to it, and shrinks that until the queue is gone.
+//!
+//! A transaction that finds the window full gives up its locks and waits here, oldest first. If too
+//! many have waited too long, newcomers are refused. Retries are never held back.
+
+use std::collections::BTreeMap;
+use std::task::Waker;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shardline_replication::{PartitionId, Time};
+
+use crate::ids::Age;
+use crate::state::Shared;
+use crate::timeouts::{FAILOVER, POLL, TIDY};
+
+/// One stall of a machine delays a burst of replies. A standing queue delays this many, over time.
+const LATE_REPLIES: u32 = 8;
+const FIRST_WINDOW: usize = 16;
+const LONG_QUEUE: usize = 128;
+
+#[derive(Default)]
+pub(crate) struct FlowControl(FxHashMap<PartitionId, Flow>);
+
+#[derive(Default)]
+struct Flow {
+    /// Since when every reply has been late, and how many those are.
+    streak: Option<(Time, u32)>,
+    late_at: Time,
+    window: Option<usize>,
+    resized_at: Time,
+    needed_at: Time,
+    in_flight: Vec<(Age, Time)>,
+    waiting: BTreeMap<Age, (Time, Waker)>,
+}
+
+impl Flow {
+    fn admit_waiters(&mut self, now: Time) {
+        while self.window.is_none_or(|window| self.in_flight.len() < window)
+            && let Some((age, (_, waker))) = self.waiting.pop_first()
+        {
+            self.in_flight.push((age, now));
+            waker.wake();
+        }
+    }
+
+    /// Not if the partition is merely away, which the queue is there to ride out.
+    fn is_hopeless(&self, now: Time) -> bool {
+        let oldest = self.waiting.first_key_value().map_or(now, |(_, &(since, _))| since);
+        self.waiting.len() >= LONG_QUEUE && now - oldest > TIDY && now - self.late_at < TIDY
+    }
+}
+
+impl FlowControl {
+    /// Whether a transaction's first attempt may send a partition its first work.
+    pub fn admits(&mut self, partition: PartitionId, age: Age, now: Time) -> bool {
+        let Some(flow) = self.0.get_mut(&partition) else { return true };
+        let Some(window) = flow.window else { return true };
+        let has_room = flow.waiting.is_empty() && flow.in_flight.len() < window;
+        match has_room {
+            true => flow.in_flight.push((age, now)),
+            false => flow.needed_at = now,
+        }
+        has_room
+    }
+
+    pub fn on_reply(&mut self, partition: PartitionId, age: Age, is_late: bool, now: Time) {
+        let flow = match is_late {
+            true => Some(self.0.entry(partition).or_default()),
+            false => self.0.get_mut(&partition),
+        };
+        let Some(flow) = flow else { return };
+        let (since, count) = flow.streak.unwrap_or((now, 0));
+        flow.streak = is_late.then_some((since, count + 1));
+        flow.late_at = if is_late { now } else { flow.late_at };
+        if is_late && count >= LATE_REPLIES && now - since >= POLL {
+            flow.window = Some(flow.window.map_or(FIRST_WINDOW, |it| (it * 2 / 3).max(1)));
+            (flow.streak, flow.resized_at, flow.needed_at) = (None, now, now);
+        } else if !is_late && !flow.waiting.is_empty() && now - flow.resized_at >= POLL {
+            (flow.window, flow.resized_at) = (flow.window.map(|it| it + 1 + it / 4), now);
+        }
+        flow.in_flight.retain(|&(of, _)| of != age);
+        flow.admit_waiters(now);
+    }
+
+    /// Work that has gone unanswered for long is waiting for something else than its node.
+    pub fn expire(&mut self, limit: Duration, now: Time) {
+        self.0.retain(|_, flow| {
+            flow.in_flight.retain(|&(_, since)| now - since < limit);
+            flow.admit_waiters(now);
+            !flow.waiting.is_empty()
+                || now - flow.late_at < TIDY
+                || flow.window.is_some() && now - flow.needed_at < FAILOVER
+        });
+    }
+}
+
+impl Shared {
+    /// Waits for room in a partition's window. Returns false if the transaction is refused.
+    pub async fn wait_for_window(&self, partition: PartitionId, age: Age) -> bool {
+        let mut is_queued = false;
+        // Only for a while, since a cancellation is noticed between attempts.
+        let admitted = self.within(FAILOVER, |state, waker| {
+            let (now, flows) = (state.now(), &mut state.flow_control.borrow_mut().0);
+            let Some(flow) = flows.get_mut(&partition) else { return Some(true) };
+            if !std::mem::replace(&mut is_queued, true) {
+                if flow.is_hopeless(now) {
+                    return Some(false);
+                }
+                flow.waiting.insert(age, (now, waker.clone()));
+                flow.admit_waiters(now);
+            }
+            (!flow.waiting.contains_key(&age)).then_some(true)
+        });
+        admitted.await.unwrap_or_else(|| {
+            let state = self.state();
+            let flows = &mut state.flow_control.borrow_mut().0;
+            flows.entry(partition).and_modify(|flow| _ = flow.waiting.remove(&age));
+            true
+        })
+    }
+}

@@ -47,12 +47,13 @@ fn aborted(abort: Abort) -> SqlError {
         Abort::Mispredicted | Abort::Diverged | Abort::NeedsSnapshot => {
             retry("could not serialize access due to a concurrent transaction")
         }
-        Abort::Overloaded(partition) => {
-            retry("could not run the transaction because a row is overloaded").with_detail(format!(
-                "A hot row in partition {} has more work than it can do.",
-                partition.0
-            ))
-        }
+        Abort::Overloaded(partition) => retry(
+            "could not run the transaction because a partition is overloaded",
+        )
+        .with_detail(format!(
+            "Partition {} has more work than it can do, perhaps for a hot row.",
+            partition.0
+        )),
         Abort::Lost(partition) => retry(
             "could not continue because the transaction's locks were lost",
         )

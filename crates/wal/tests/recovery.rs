@@ -263,10 +263,10 @@ fn a_log_is_opened_once_at_a_time() {
 #[test]
 fn another_format_is_refused_as_such() {
     let directory = directory();
-    let mut manifest = b"Shardline log\n\x03\0\0\0anything".to_vec();
+    let mut manifest = b"Shardline log\n\x63\0\0\0anything".to_vec();
     manifest.extend(crc_fast::crc32_iscsi(&manifest).to_le_bytes());
     fs::write(directory.path().join("manifest"), manifest).unwrap();
-    assert!(matches!(open(directory.path()), Err(Error::Version { found: 3, supported: 2, .. })));
+    assert!(matches!(open(directory.path()), Err(Error::Version { found: 99, supported: 3, .. })));
 }
 
 #[test]

@@ -224,7 +224,9 @@ impl Attempt {
     pub fn abandon(&self, replication: &mut Replication) {
         let has_branch =
             |it: &Participant| if self.is_snapshot() { it.is_awaited() } else { it.steps > 0 };
-        for (&partition, participant) in self.participants.iter().filter(|(_, it)| has_branch(it) && !it.is_held_back) {
+        for (&partition, participant) in
+            self.participants.iter().filter(|(_, it)| has_branch(it) && !it.is_held_back)
+        {
             let message = match self.coordinator {
                 Some(coordinator) => {
                     ToPrimary::Outcome { attempt: self.id, coordinator, outcome: Outcome::Abort }
@@ -271,7 +273,10 @@ impl Attempt {
         let flow_control = self.flow_control.as_ref().filter(|_| step == 0);
         if flow_control.is_some_and(|it| !it.borrow_mut().admits(partition, age, node.now())) {
             participant.is_held_back = true;
-            node.send(node.me().node, &refusal(attempt, partition, step, Abort::Overloaded(partition)));
+            node.send(
+                node.me().node,
+                &refusal(attempt, partition, step, Abort::Overloaded(partition)),
+            );
         } else if !participant.is_held_back {
             participant.deliver(node, partition, work);
         }
@@ -365,6 +370,7 @@ impl State {
                 attempt.phase = Phase::Aborted(why);
                 attempt.wake();
                 attempt.abandon(&mut self.replication);
+                attempt.cut = None;
                 if let Some(primary) =
                     attempt.coordinator.and_then(|it| self.primaries.get_mut(&it))
                 {
@@ -411,7 +417,8 @@ impl State {
             (ToCoordinator::Declined(halt), _) => attempt.conclude(Verdict::Declined(halt)),
             (ToCoordinator::Done(done), Some(participant)) => {
                 if done.step == 0 && participant.steps == 1 && participant.sent_to == Some(from) {
-                    let queued = (now - participant.heard_at).saturating_sub(Duration::from_micros(done.micros.into()));
+                    let queued = (now - participant.heard_at)
+                        .saturating_sub(Duration::from_micros(done.micros.into()));
                     let is_late = queued > queueing_threshold(&self.replication);
                     self.flow_control.borrow_mut().on_reply(partition, attempt.age, is_late, now);
                 }

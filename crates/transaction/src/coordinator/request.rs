@@ -232,7 +232,8 @@ impl RequestContext {
         (attempt.tries, attempt.policy, attempt.may_defer) =
             (Some(retries.count), policy, retries.may_defer);
         attempt.may_snapshot = retries.may_snapshot;
-        attempt.flow_control = (retries.count == 0).then(|| self.shared.state().flow_control.clone());
+        attempt.flow_control =
+            (retries.count == 0).then(|| self.shared.state().flow_control.clone());
         self.shared.state().attempts.insert(id, attempt);
 
         let result = match job {

@@ -18,7 +18,12 @@ fn lost(attempt: AttemptId, partition: PartitionId, step: u32) -> Message<'stati
     refusal(attempt, partition, step, Abort::Lost(partition))
 }
 
-pub(crate) fn refusal(attempt: AttemptId, partition: PartitionId, step: u32, why: Abort) -> Message<'static> {
+pub(crate) fn refusal(
+    attempt: AttemptId,
+    partition: PartitionId,
+    step: u32,
+    why: Abort,
+) -> Message<'static> {
     let (result, report) = (Err(Halt::Abort(why)), Report::Nothing);
     let done = Done { step, result, wrote: false, is_prepared: false, micros: 0, report };
     Message::About(attempt, partition, ToCoordinator::Done(done))

@@ -110,8 +110,15 @@ fn overloads(name: &str, operation: Operation) -> Vec<(Vec<Parameter>, Parameter
         Operation::Average => each(&[&INTEGERS, &FRACTIONS, &[Type::INTERVAL]], mean),
         Operation::Spread { .. } => each(&[&INTEGERS, &FRACTIONS], mean),
         Operation::Min | Operation::Max if matches!(name, "min" | "max") => {
-            let others =
-                [Type::TEXT, Type::BPCHAR, Type::OID, Type::TIME, Type::TIMETZ, Type::INET];
+            let others = [
+                Type::TEXT,
+                Type::BPCHAR,
+                Type::OID,
+                Type::TIME,
+                Type::TIMETZ,
+                Type::INET,
+                Type::CITEXT,
+            ];
             let mut overloads = each(&[&INTEGERS, &FRACTIONS, &TIMES, &others], |of| of);
             overloads.extend([Parameter::Array, Parameter::Enum].map(|of| (vec![of], of)));
             overloads

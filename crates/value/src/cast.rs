@@ -68,6 +68,7 @@ impl Cast {
     /// A cast is only stable if it may consult the time zone, or read a word such as `today`.
     pub fn volatility(self) -> Volatility {
         let [from, to] = [self.from, self.to].map(|t| t.element().unwrap_or(t).base());
+        let [from, to] = [from, to].map(|t| t.subtype().unwrap_or(t));
         let zoned = [from, to].contains(&Type::TIMESTAMPTZ) || to == Type::TIMETZ || from.is_row();
         let parsed = to.category() == Category::DateTime && from.category() != Category::DateTime;
         let styled = from == Type::INTERVAL && to.is_string();
@@ -132,7 +133,7 @@ impl Cast {
             (Value::Char(text), _) if to.is_string() => {
                 Value::from_text(unpadded(&text), to.base(), context)?
             }
-            (Value::Text(text) | Value::Char(text), _) => {
+            (Value::Text(text) | Value::Char(text) | Value::Citext(text), _) => {
                 Value::from_text(&text, to.base(), context)?
             }
             (Value::Bool(bool), Kind::Int4) => Value::Int(bool.into()),
@@ -225,6 +226,7 @@ pub(crate) fn required_coercion(from: Type, to: Type) -> Option<Coercion> {
         (Json, Jsonb) | (Jsonb, Json) | (Inet, Cidr) => Assignment,
         (Jsonb, _) if to.kind() == Bool || width(to).is_some() => Explicit,
         (Text | Varchar | Bpchar, Text | Varchar | Bpchar | Name) | (Name | Char, Text) => Implicit,
+        (Citext, Text | Varchar) => Implicit,
         (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) => Implicit,
         (Int2 | Int4 | Int8 | Oid, _) if to.is_oid() => Implicit,
         (Text | Varchar, RegClass) => Implicit,

@@ -14,7 +14,8 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::numeric::{Digits, Rounding};
-use crate::value::{float_order, unpadded};
+use crate::range::any_range;
+use crate::value::{float_order, folded, unpadded};
 use crate::{Inet, Interval, Kind, Label, Numeric, Type, Value, array, json, time};
 
 /// The whole encoding of NULL. Every other value's first byte is lower.
@@ -86,6 +87,12 @@ pub fn encode(value: &Value, key: &mut Vec<u8>) {
             encode_int(label.rank.into(), key);
             key.extend(label.name.bytes().chain([END]));
         }
+        Value::Citext(text) => key.extend(folded(text).chain([END])),
+        Value::Range(range) => {
+            let mut parts = Vec::new();
+            range.parts().iter().for_each(|part| encode(part, &mut parts));
+            encode_bytes(&parts, key);
+        }
         Value::Record(record) => {
             let mut fields = Vec::new();
             record.values.iter().for_each(|field| encode(field, &mut fields));
@@ -136,12 +143,12 @@ fn encode_numeric(number: &Numeric, key: &mut Vec<u8>) {
 /// Whether [`decode`] gives back exactly what was encoded, and not merely an equal value. What is
 /// lost is the scale of an unconstrained numeric, the padding of an unconstrained `bpchar`, the sign
 /// of a floating-point zero, and how an interval is split between months, days and time.
-/// Of a `jsonb` or a row, only bytes that encode and hash as it does come back.
+/// Of a `jsonb`, a range or a row, only bytes that encode and hash as it does come back.
 pub fn is_lossless(of: Type) -> bool {
     match of.element().unwrap_or(of).kind() {
         Kind::Numeric | Kind::Bpchar => of.modifier() >= 0,
         Kind::Float4 | Kind::Float8 | Kind::Interval => false,
-        Kind::Jsonb | Kind::Record | Kind::Composite => false,
+        Kind::Jsonb | Kind::Record | Kind::Composite | Kind::Citext | any_range!() => false,
         _ => true,
     }
 }
@@ -170,6 +177,7 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
         | Kind::Bit
         | Kind::VarBit
         | Kind::Void
+        | Kind::JsonPath
         | Kind::AnyElement
         | Kind::AnyCompatible
         | Kind::Unknown => decode_text(key).into(),
@@ -198,7 +206,8 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
             let scale = of.numeric_limits().map(|(_, scale)| scale);
             Value::Numeric(decode_numeric(key, scale).expect("a stored numeric is in range"))
         }
-        Kind::Bytea | Kind::Jsonb | Kind::Record | Kind::Composite => {
+        Kind::Citext => Value::Citext(decode_text(key).into()),
+        Kind::Bytea | Kind::Jsonb | Kind::Record | Kind::Composite | any_range!() => {
             let mut escaped = take_until(key, END)[1..].iter().copied();
             let mut unescape = || match escaped.next()? {
                 1 => escaped.next().map(|byte| byte - 1),

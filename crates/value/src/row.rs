@@ -17,7 +17,7 @@
 //! Rows come only from this module, and are checksummed on disk and between nodes. A malformed one
 //! is therefore a bug of ours, and panics.
 
-use crate::{Inet, Interval, Label, Numeric, Record, Value};
+use crate::{Inet, Interval, Label, Numeric, Range, Record, Value};
 
 const SHORT_TEXT: u8 = 128;
 const INT: u8 = 192;
@@ -48,6 +48,8 @@ const INET: u8 = 247;
 const ENUM: u8 = 248;
 /// Its type, then its fields.
 const RECORD: u8 = 249;
+const RANGE: u8 = 250;
+const CITEXT: u8 = 251;
 
 /// How many bytes follow each tag below `TEXT`.
 const LENGTHS: [u8; TEXT as usize] = {
@@ -118,6 +120,8 @@ pub fn push(value: &Value, row: &mut Vec<u8>) {
         Value::Enum(label) => {
             push_sized(ENUM, &[&label.rank.to_le_bytes(), label.name.as_bytes()].concat(), row)
         }
+        Value::Range(range) => push_sized(RANGE, &encode(&range.parts()), row),
+        Value::Citext(text) => push_sized(CITEXT, text.as_bytes(), row),
         Value::Record(record) => {
             let mut body = postcard::to_stdvec(&record.of).expect("a type can be encoded");
             record.values.iter().for_each(|field| push(field, &mut body));
@@ -249,6 +253,8 @@ fn decode_rarer(tag: u8, body: &[u8]) -> Value {
             Label { rank: u32::from_le_bytes(array(&body[..4])), name: text(&body[4..]).into() }
                 .into()
         }
+        RANGE => Range::from_parts(&Vec::from_iter(Reader(body))).into(),
+        CITEXT => Value::Citext(text(body).into()),
         RECORD => {
             let (of, fields) = postcard::take_from_bytes(body).expect("a stored type is whole");
             Record::new(of, Reader(fields).collect())

@@ -30,6 +30,7 @@ pub(crate) enum Category {
     DateTime,
     Enum,
     Network,
+    Range,
     Row,
     Number,
     String,
@@ -62,7 +63,7 @@ macro_rules! scalars {
 
             /// Every built-in type that a value can have, but the arrays.
             pub fn scalars() -> impl Iterator<Item = Self> {
-                [$(Self::$constant),*].into_iter().filter(|it| it.user_oid().is_none() && !it.is_polymorphic())
+                [$(Self::$constant),*].into_iter().filter(|it| it.user_oid().is_none() && !it.is_polymorphic() && it.extension().is_none())
             }
 
             fn facts(self) -> &'static Facts {
@@ -125,6 +126,14 @@ scalars! {
     RefCursor    REFCURSOR    "refcursor"    "refcursor"                   1790 2201 (-1) Other
     AnyElement   ANYELEMENT   "anyelement"   "anyelement"                  2283 2277 (4)  Other
     AnyCompatible ANYCOMPATIBLE "anycompatible" "anycompatible"            5077 5078 (4)  Other
+    Int4Range    INT4RANGE    "int4range"    "int4range"                   3904 3905 (-1) Range
+    Int8Range    INT8RANGE    "int8range"    "int8range"                   3926 3927 (-1) Range
+    NumRange     NUMRANGE     "numrange"     "numrange"                    3906 3907 (-1) Range
+    DateRange    DATERANGE    "daterange"    "daterange"                   3912 3913 (-1) Range
+    TsRange      TSRANGE      "tsrange"      "tsrange"                     3908 3909 (-1) Range
+    TstzRange    TSTZRANGE    "tstzrange"    "tstzrange"                   3910 3911 (-1) Range
+    Citext       CITEXT       "citext"       "citext"                      13100 13101 (-1) String
+    JsonPath     JSONPATH     "jsonpath"     "jsonpath"                    4072 4073 (-1) Other
 }
 
 const NO_MODIFIER: i32 = -1;
@@ -174,6 +183,7 @@ impl Type {
             (Category::Timespan, _) => "T",
             (Category::Enum, _) => "E",
             (Category::Network, _) => "I",
+            (Category::Range, _) => "R",
             (_, Kind::Composite) => "C",
             (_, Kind::Void | Kind::Record) => "P",
             (_, Kind::Unknown) => "X",
@@ -246,7 +256,8 @@ impl Type {
     }
 
     pub fn from_oid(oid: u32) -> Option<Self> {
-        let mut all = Self::scalars().flat_map(|scalar| [scalar, scalar.array()]);
+        let mut all =
+            Self::scalars().chain([Self::CITEXT]).flat_map(|scalar| [scalar, scalar.array()]);
         all.find(|candidate| oid != 0 && candidate.oid() == oid)
     }
 
@@ -304,6 +315,11 @@ impl Type {
 
     pub(crate) fn is_bit_string(self) -> bool {
         self.category() == Category::BitString
+    }
+
+    /// The extension that must be created for it to exist.
+    pub fn extension(self) -> Option<&'static str> {
+        (self.scalar == Kind::Citext).then_some("citext")
     }
 
     /// Whether it stands for another type in the declaration of a routine.

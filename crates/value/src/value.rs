@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use shardline_fiber::step;
 
 use crate::work::{VALUE_STEPS, weight};
-use crate::{Inet, Interval, Label, Numeric, Record, Result, Type, array, json, time};
+use crate::{Inet, Interval, Label, Numeric, Range, Record, Result, Type, array, json, time};
 
 /// A string that holds up to 15 bytes inline and shares longer ones. It never contains NUL.
 pub type Text = ecow::EcoString;
@@ -55,6 +55,9 @@ pub enum Value {
     Inet(Inet),
     Enum(Arc<Label>),
     Record(Arc<Record>),
+    Range(Arc<Range>),
+    /// Text whose case is kept, and is ignored by comparisons.
+    Citext(#[serde(deserialize_with = "read_text")] Text),
 }
 
 const _: () = assert!(size_of::<Result<Value>>() == 24);
@@ -79,6 +82,7 @@ impl Value {
                 first => first.zip(ty.element()).is_none_or(|(first, ty)| first.is_of(ty)),
             },
             (Self::Int(_), _) => ty.is_integer() || ty.is_oid(),
+            (Self::Range(_), _) => ty.subtype().is_some(),
             (Self::Null, _)
             | (Self::Bool(_), Bool)
             | (Self::Real(_), Float4)
@@ -86,9 +90,10 @@ impl Value {
             | (Self::Numeric(_), Numeric)
             | (
                 Self::Text(_),
-                Text | Varchar | Name | Char | RefCursor | Bit | VarBit | Void | Unknown,
+                Text | Varchar | Name | Char | RefCursor | Bit | VarBit | Void | Unknown | JsonPath,
             )
             | (Self::Char(_), Bpchar)
+            | (Self::Citext(_), Citext)
             | (Self::Bytes(_), Bytea)
             | (Self::Uuid(_), Uuid)
             | (Self::Date(_), Date)
@@ -123,7 +128,11 @@ impl Value {
 
     #[inline]
     pub fn as_str(&self) -> Option<&str> {
-        if let Self::Text(text) | Self::Char(text) = self { Some(text) } else { None }
+        if let Self::Text(text) | Self::Char(text) | Self::Citext(text) = self {
+            Some(text)
+        } else {
+            None
+        }
     }
 
     pub fn as_array(&self) -> Option<&[Value]> {
@@ -141,6 +150,10 @@ impl Value {
             (Self::Real(a), Self::Real(b)) => a.to_bits() == b.to_bits(),
             (Self::Float(a), Self::Float(b)) => a.to_bits() == b.to_bits(),
             (Self::Char(a), Self::Char(b)) | (Self::Jsonb(a), Self::Jsonb(b)) => a == b,
+            (Self::Citext(a), Self::Citext(b)) => a == b,
+            (Self::Range(a), Self::Range(b)) => {
+                Self::from(a.parts()).is_identical(&b.parts().into())
+            }
             (Self::Enum(a), Self::Enum(b)) => a == b,
             (Self::Inet(a), Self::Inet(b)) => a == b,
             (Self::Record(a), Self::Record(b)) => {
@@ -158,7 +171,10 @@ impl Value {
     pub fn heap_size(&self) -> usize {
         match self {
             Self::Text(text) | Self::Char(text) if text.len() > Text::INLINE_LIMIT => text.len(),
-            Self::Json(text) | Self::Jsonb(text) => text.len(),
+            Self::Json(text) | Self::Jsonb(text) | Self::Citext(text) => text.len(),
+            Self::Range(range) => {
+                size_of::<Range>() + range.bounds().iter().map(Self::heap_size).sum::<usize>()
+            }
             Self::Record(record) => record.size(),
             Self::Bytes(bytes) => bytes.len(),
             Self::Numeric(number) => number.heap_size(),
@@ -193,7 +209,9 @@ impl Value {
             Self::Inet(_) => 18,
             Self::Enum(..) => 19,
             Self::Record(_) => 20,
-            Self::Null => 21,
+            Self::Range(_) => 21,
+            Self::Citext(_) => 22,
+            Self::Null => 23,
         }
     }
 }
@@ -212,6 +230,11 @@ pub(crate) fn float_order(float: f64) -> u64 {
 /// The part of a `char(n)` that counts.
 pub(crate) fn unpadded(text: &str) -> &str {
     text.trim_end_matches(' ')
+}
+
+/// The bytes of a `citext` that count.
+pub(crate) fn folded(text: &str) -> impl Iterator<Item = u8> {
+    read(text.as_bytes()).iter().map(u8::to_ascii_lowercase)
 }
 
 fn read_text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Text, D::Error> {
@@ -263,6 +286,8 @@ impl Value {
             (Inet(a), Inet(b)) => a.sort_key().cmp(&b.sort_key()),
             (Enum(a), Enum(b)) => a.rank.cmp(&b.rank),
             (Record(a), Record(b)) => read(&a.values).cmp(&b.values),
+            (Range(a), Range(b)) => a.cmp(b),
+            (Citext(a), Citext(b)) => folded(a).cmp(folded(b)),
             _ => self.rank().cmp(&other.rank()),
         }
     }
@@ -308,6 +333,8 @@ impl Hash for Value {
             Self::Inet(inet) => inet.sort_key().hash(state),
             Self::Enum(label) => label.rank.hash(state),
             Self::Record(record) => record.values.hash(state),
+            Self::Range(range) => range.hash(state),
+            Self::Citext(text) => Vec::from_iter(folded(text)).hash(state),
         }
     }
 }
@@ -326,7 +353,8 @@ macro_rules! conversions {
 conversions! {
     bool => Bool, i32 => Int, u32 => Int, i64 => Int, f32 => Real, f64 => Float,
     Numeric => Numeric, &str => Text, String => Text, Text => Text, &[u8] => Bytes,
-    Vec<u8> => Bytes, Interval => Interval, Vec<Value> => Array, Inet => Inet, Label => Enum, Record => Record
+    Vec<u8> => Bytes, Interval => Interval, Vec<Value> => Array, Inet => Inet, Label => Enum, Record => Record,
+    Range => Range
 }
 
 impl<T: Into<Value>> From<Option<T>> for Value {

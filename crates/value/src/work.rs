@@ -67,7 +67,8 @@ pub(crate) fn weight(value: &Value) -> usize {
         Value::Bytes(bytes) => CALL_STEPS + bytes.len(),
         Value::Numeric(number) => CALL_STEPS + NUMERIC_STEPS_PER_BYTE * number.heap_size(),
         Value::Array(elements) => array_weight(elements),
-        Value::Json(text) | Value::Jsonb(text) => CALL_STEPS + text.len(),
+        Value::Range(range) => range.bounds().iter().map(weight).sum(),
+        Value::Json(text) | Value::Jsonb(text) | Value::Citext(text) => CALL_STEPS + text.len(),
         Value::Record(record) => record.size(),
         _ => 0,
     }

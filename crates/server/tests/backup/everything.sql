@@ -162,3 +162,7 @@ CREATE FUNCTION earlier(anyelement, anyelement) RETURNS anyelement STRICT LANGUA
 CREATE AGGREGATE earliest(anyelement) (SFUNC = earlier, STYPE = anyelement);
 CREATE AGGREGATE merged(jsonb) (SFUNC = jsonb_concat, STYPE = jsonb, INITCOND = '[0]', FINALFUNC = jsonb_pretty);
 CREATE FUNCTION summary() RETURNS text BEGIN ATOMIC SELECT merged(to_jsonb(n) ORDER BY n) || earliest(n ORDER BY n) FROM guarded; END;
+CREATE EXTENSION citext;
+CREATE TABLE stays (guest citext PRIMARY KEY, room int, during tstzrange, path jsonpath DEFAULT '$.a',
+    EXCLUDE USING gist (room WITH =, during WITH &&) WHERE (room > 0));
+INSERT INTO stays VALUES ('Ann', 1, '[2024-01-01,)');

@@ -53,3 +53,5 @@ SELECT *, (SELECT relrowsecurity FROM pg_class WHERE relname = 'guarded') FROM o
 /* fails */ TABLE unfilled
 UPDATE typed SET stage = stage::varchar WHERE n = 5 RETURNING n
 SELECT summary()
+SELECT s::text FROM stays s WHERE guest = 'ANN'
+/* fails */ INSERT INTO stays VALUES ('Bob', 1, '(,)')

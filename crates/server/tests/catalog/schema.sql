@@ -101,3 +101,8 @@ CREATE FUNCTION app.earlier(anyelement, anyelement) RETURNS anyelement STRICT LA
 CREATE AGGREGATE app.earliest(anyelement) (SFUNC = app.earlier, STYPE = anyelement);
 CREATE AGGREGATE app.merged(jsonb) (SFUNC = jsonb_concat, STYPE = jsonb, INITCOND = '[0]', FINALFUNC = jsonb_pretty);
 CREATE FUNCTION app.highest() RETURNS int BEGIN ATOMIC SELECT max(level) FROM readings; END;
+CREATE EXTENSION btree_gist SCHEMA crypto;
+CREATE EXTENSION citext SCHEMA crypto;
+CREATE TABLE app.stays (guest crypto.citext PRIMARY KEY, room int, during daterange,
+    EXCLUDE USING gist (room WITH =, during WITH &&) WHERE (room > 0));
+INSERT INTO app.stays VALUES ('Ann', 1, '[2024-01-01,)');

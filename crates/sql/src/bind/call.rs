@@ -18,6 +18,10 @@ use crate::plan::{Expr, Generator, Op, Plan};
 use crate::system::{self, Builtin};
 use crate::{Column, bail, error, refuse};
 
+/// In PostgreSQL these ignore the case of a `citext`. Ours would not.
+const SEARCHES: &str = "regexp_match regexp_matches regexp_replace regexp_split_to_array \
+    regexp_split_to_table replace split_part strpos translate";
+
 pub(super) struct Arguments<'n> {
     pub values: Vec<Typed>,
     /// One for each value, if it was given as `name => value`.
@@ -221,7 +225,10 @@ impl Binder<'_> {
                 refuse!("function {name}");
             }
         }
-        if name == "make_interval" {
+        if types.first() == Some(&Type::CITEXT) && SEARCHES.split(' ').any(|search| search == name)
+        {
+            refuse!("{name} of a citext");
+        } else if name == "make_interval" {
             arguments = interval_arguments(arguments);
         }
         // These two are often given their last argument by name.

@@ -3,14 +3,15 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{InferClause, OnConflictClause};
 use pg_raw_parse::raw::OnConflictAction;
-use shardline_value::Result;
+use shardline_transaction::Mode;
+use shardline_value::{Result, Value};
 
-use super::Binder;
 use super::scope::Name;
 use super::target::Target;
+use super::{Binder, Typed};
 use crate::bail;
-use crate::catalog::{Index, IndexKind};
-use crate::plan::{Action, Expr, Write};
+use crate::catalog::{Index, IndexKind, Relation};
+use crate::plan::{Action, Expr, Plan, Scan, Write};
 
 impl Binder<'_> {
     pub(super) fn on_conflict(
@@ -20,6 +21,11 @@ impl Binder<'_> {
     ) -> Result<Write> {
         if table.is_view {
             crate::refuse!("ON CONFLICT on a view with INSTEAD OF triggers");
+        }
+        let is_meant =
+            |index: &Index| clause.infer().is_none_or(|it| it.conname() == Some(&index.name));
+        if table.indexes.iter().any(|index| index.excludes() && is_meant(index)) {
+            crate::refuse!("ON CONFLICT for an exclusion constraint");
         }
         let mut arbiters: Vec<usize> = (0..table.indexes.len())
             .filter(|&index| table.indexes[index].kind != IndexKind::Plain)
@@ -45,6 +51,23 @@ impl Binder<'_> {
             let conditions = binder.conditions("WHERE", clause.where_clause())?;
             Ok(Write { conditions, ..Write::new(table.id, Action::Upsert(arbiter), assignments) })
         })
+    }
+
+    /// The rows that an exclusion constraint does not allow beside `row`, which is among them.
+    pub fn conflicting_rows(
+        &mut self,
+        relation: &Relation,
+        index: &Index,
+        row: &[Value],
+    ) -> Result<Plan> {
+        let (table, (elements, condition)) = (&relation.table, relation.table.index_parts(index));
+        let mut conditions = condition.map(|column| relation.predicate(column)).unwrap_or_default();
+        for (&column, operator) in elements.iter().zip(&index.exclusion) {
+            let [other, own] = [relation.value_of(column), Expr::Constant(row[column].clone())]
+                .map(|side| Typed::new(side, table.columns[column].ty));
+            conditions.push(self.binary(operator, other, own)?.expr);
+        }
+        self.optimize(Scan::whole(table, Mode::Shared).filter(conditions))
     }
 
     fn keep_meant(

@@ -39,10 +39,9 @@ impl Object {
     }
 }
 
-#[derive(Default)]
-struct Edges(Vec<Dependency>);
+struct Edges<'a>(Vec<Dependency>, &'a Schema);
 
-impl Edges {
+impl Edges<'_> {
     fn uses(&mut self, dependent: Object, on: Object) {
         self.0.push(Dependency { dependent, on, is_automatic: false });
     }
@@ -52,7 +51,10 @@ impl Edges {
     }
 
     fn has_type(&mut self, dependent: Object, ty: Type) {
-        named_by(ty).into_iter().for_each(|id| self.uses(dependent, Object::Whole(id)));
+        named_by(ty)
+            .or(self.1.extension_of(ty))
+            .into_iter()
+            .for_each(|id| self.uses(dependent, Object::Whole(id)));
     }
 
     fn add_type(&mut self, ty: &UserType) {
@@ -132,7 +134,7 @@ impl Schema {
     /// Every edge. Each kind of object lists its own here.
     pub fn dependencies(&self) -> Vec<Dependency> {
         use Object::{Column, Whole};
-        let mut edges = Edges::default();
+        let mut edges = Edges(Vec::new(), self);
         self.extensions.iter().for_each(|(&id, it)| edges.uses(Whole(id), Whole(it.namespace)));
         for table in self.tables.values() {
             edges.add_table(table);

@@ -120,6 +120,8 @@ pub struct Index {
     pub included: Vec<usize>,
     /// The access method, as in `USING btree`.
     pub method: String,
+    /// For an exclusion constraint, the operator of each element: no two rows may satisfy them all.
+    pub exclusion: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
@@ -250,7 +252,11 @@ impl Index {
     }
 
     pub fn is_constraint(&self) -> bool {
-        matches!(self.kind, IndexKind::PrimaryKey | IndexKind::UniqueConstraint)
+        matches!(self.kind, IndexKind::PrimaryKey | IndexKind::UniqueConstraint) || self.excludes()
+    }
+
+    pub fn excludes(&self) -> bool {
+        !self.exclusion.is_empty()
     }
 
     /// Whether it has just these columns, in any order.

@@ -101,6 +101,9 @@ impl Schema {
         let Some(written) = written else { bail!(SYNTAX_ERROR, "a type is missing") };
         let name = QualifiedName::new(&tree::type_name_parts(written))?;
         self.check_namespace(name)?;
+        if let Some(ty) = self.extension_type(name) {
+            return Ok(if written.array_bounds().is_empty() { ty } else { ty.array() });
+        }
         let built_in = match name.namespace {
             None | Some(PG_CATALOG) => tree::built_in_type(written),
             _ => Err(error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")),
@@ -119,6 +122,17 @@ impl Schema {
         }
     }
 
+    /// The extension that a built-in type comes with, if that has been created.
+    pub fn extension_of(&self, ty: Type) -> Option<Oid> {
+        self.find_extension(ty.extension()?)
+    }
+
+    fn extension_type(&self, name: QualifiedName) -> Option<Type> {
+        let ty = [Type::CITEXT].into_iter().find(|ty| ty.name() == name.name)?;
+        // Definitions do not record where a built-in type was found, so it is visible on any path.
+        self.extension_of(ty).map(|_| ty)
+    }
+
     /// The type that is written as the name of `id`, with perhaps `[]` after it.
     pub fn written_type(&self, id: Oid, written: &TypeName) -> Result<Type> {
         let ty = self.type_with_oid(id.0).ok_or_else(|| dropped(id))?;
@@ -134,6 +148,13 @@ impl Schema {
         match ty.element().unwrap_or(ty) {
             Type::BPCHAR => ty.to_string().replace("character", "bpchar"),
             Type::BIT => ty.to_string().replace("bit", "\"bit\""),
+            element
+                if let Some(namespace) =
+                    self.extension_of(element).and_then(|it| self.namespace_of(it))
+                    && !self.searched("".into()).contains(&namespace) =>
+            {
+                format!("{}.{ty}", quote_identifier(self.namespace_name(namespace)))
+            }
             _ => self.name_types(&ty.to_string()),
         }
     }

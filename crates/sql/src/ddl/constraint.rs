@@ -22,6 +22,8 @@ pub enum Consequence {
     Fill(Oid),
     CheckRows,
     CheckParents(Oid),
+    /// Of all the table's exclusion constraints.
+    CheckExclusions,
     Nothing,
 }
 
@@ -73,7 +75,7 @@ impl Editor<'_> {
                 let key = self.add_foreign_key(id, constraint, columns, deferral)?;
                 Ok(self.set_validity(id, key, is_valid))
             }
-            CONSTR_EXCLUSION => refuse!("an exclusion constraint"),
+            CONSTR_EXCLUSION => self.add_exclusion(id, constraint, deferral, included),
             CONSTR_GENERATED => {
                 self.generate(id, columns[0], constraint).map(|()| Consequence::Rewrite)
             }
@@ -210,6 +212,7 @@ impl Editor<'_> {
             method,
             is_valid: true,
             clashing_nulls: 0,
+            exclusion: Vec::new(),
         });
         Ok(id)
     }

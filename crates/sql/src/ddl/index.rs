@@ -68,11 +68,7 @@ impl Editor<'_> {
             let text = tree::text_after(self.text, "where");
             columns.push(self.derive(id, "predicate", text, Presence::Condition)?);
         }
-        let (database, mut calls_function) = (Database::draft(&self.schema), false);
-        for column in width..database.schema.tables[&id].columns.len() {
-            let derived = bind::derived(&database, &database.schema.tables[&id], column)?;
-            calls_function |= derived.is_some_and(|it| it.expr.waits());
-        }
+        let calls_function = self.calls_function(id, width)?;
         if calls_function && create.unique {
             refuse!("a unique index that calls a function which is not one expression in SQL");
         }
@@ -98,6 +94,18 @@ impl Editor<'_> {
         }
         self.require(id, if has_grown { Consequence::Rewrite } else { Consequence::Fill(index) });
         Ok(())
+    }
+
+    /// Whether any of a table's hidden columns from `first` on cannot be worked out without waiting.
+    pub(super) fn calls_function(&self, id: Oid, first: usize) -> Result<bool> {
+        let table = &self.schema.tables[&id];
+        for column in first..table.columns.len() {
+            let derived = bind::derived(&Database::draft(&self.schema), table, column)?;
+            if derived.is_some_and(|it| it.expr.waits()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(super) fn derive(

@@ -15,6 +15,7 @@ mod deferral;
 mod distribution;
 mod domain;
 mod drop;
+mod exclusion;
 mod expiry;
 mod extension;
 mod generated;

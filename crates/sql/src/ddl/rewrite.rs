@@ -74,12 +74,15 @@ impl Editor<'_> {
             suspended.extend(needless.map(|check| (id, check)));
         }
         // Foreign keys come last, since their parents may have to be rewritten first.
-        let is_key =
-            |consequence: &Consequence| matches!(consequence, Consequence::CheckParents(_));
+        let is_key = |it: &Consequence| {
+            matches!(it, Consequence::CheckParents(_) | Consequence::CheckExclusions)
+        };
         for (&id, work) in &mut pending {
             if work.consequences.contains(&Consequence::Rewrite) {
                 self.rewrite(id, work).await.map_err(about_old_rows)?;
-                work.consequences.retain(is_key);
+                work.consequences.retain(|it| matches!(it, Consequence::CheckParents(_)));
+                let excludes = self.table(id).indexes.iter().any(|index| index.excludes());
+                work.consequences.extend(excludes.then_some(Consequence::CheckExclusions));
             }
         }
         self.install().await?;
@@ -115,6 +118,13 @@ impl Editor<'_> {
                 Consequence::CheckParents(id) => {
                     for key in table.foreign_keys.iter().filter(|key| key.id == id) {
                         run.check_parents(&relation, key, &rows).await?;
+                    }
+                }
+                Consequence::CheckExclusions => {
+                    for index in table.indexes.iter().filter(|index| index.excludes()) {
+                        for row in rows.iter() {
+                            run.check_exclusion(index.id, row).await?;
+                        }
                     }
                 }
                 Consequence::Nothing | Consequence::Rewrite => {}

@@ -79,7 +79,13 @@ impl Editor<'_> {
             // As in PostgreSQL, a key without a name is left out if it only repeats another.
             let indexes = &mut self.table(id).indexes;
             let outline = |it: &Index| {
-                (it.columns.clone(), it.included.clone(), it.deferral, it.clashing_nulls)
+                (
+                    it.columns.clone(),
+                    it.included.clone(),
+                    it.deferral,
+                    it.clashing_nulls,
+                    it.exclusion.clone(),
+                )
             };
             if let (earlier, [added]) = indexes.split_at(known)
                 && placed.0.conname().is_none()

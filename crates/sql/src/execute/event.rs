@@ -28,6 +28,8 @@ pub enum Cause {
     LostParent { foreign_key: Oid, key: Row, new: Option<Row> },
     /// A deferrable unique index has had this row's values twice.
     Duplicate { index: Oid, row: Row },
+    /// A row has new values in the elements of an exclusion constraint.
+    Exclusion { index: Oid, row: Row },
     /// An `AFTER` trigger is due. One for a statement has no rows.
     Trigger {
         trigger: Oid,
@@ -50,7 +52,7 @@ impl Cause {
             Cause::MissingParent { foreign_key: id, .. } | Cause::Duplicate { index: id, .. } => {
                 *id
             }
-            Cause::Trigger { trigger, .. } => *trigger,
+            Cause::Trigger { trigger: id, .. } | Cause::Exclusion { index: id, .. } => *id,
             Cause::Transition { .. } | Cause::Closed { .. } | Cause::Fired { .. } => return None,
             Cause::LostParent { foreign_key, new, .. } => {
                 let (_, key) = schema.foreign_key(*foreign_key)?;
@@ -144,6 +146,7 @@ impl Run {
                 self.lose_parent(*foreign_key, key, new.as_deref()).await
             }
             Cause::Duplicate { index, row } => self.check_unique(*index, row).await,
+            Cause::Exclusion { index, row } => Box::pin(self.check_exclusion(*index, row)).await,
             Cause::Trigger { .. } => self.fire_queued(&event, position, tables).await,
             Cause::Transition { .. } | Cause::Closed { .. } | Cause::Fired { .. } => Ok(()),
         }

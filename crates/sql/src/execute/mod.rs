@@ -17,6 +17,7 @@ mod deferred;
 mod escrow;
 mod eval;
 mod event;
+mod exclusion;
 mod foreign_key;
 mod gather;
 mod join;

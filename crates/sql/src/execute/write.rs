@@ -198,6 +198,7 @@ impl Run {
             batch.iter().map(|[old, new]| Change { old: old.as_deref(), new: new.as_deref() });
         let changes = Vec::from_iter(changes);
         self.make_changes(frame, relation, &changes, &write.credit).await?;
+        self.queue_exclusions(relation, &changes);
         if write.triggers.queue_events() {
             self.after_rows(write, relation, &changes).await?;
         }
@@ -232,6 +233,7 @@ impl Run {
         if !is_plain || partition.is_none() || partition != self.here {
             Box::pin(self.make_changes(frame, &relation, &[Change::insert(&row)], &write.credit))
                 .await?;
+            self.queue_exclusions(&relation, &[Change::insert(&row)]);
             return Ok(sink(&row)?);
         }
         self.check_row(frame, &relation, &row)?;
@@ -362,7 +364,10 @@ impl Run {
     ) {
         let spot = Spot::of_entry(self, relation, index, row);
         edits.push(spot, verb(relation.key(row)), row, Guard::Unique(index));
-        if index.is_deferrable() && !index.columns.iter().any(|&column| row[column].is_null()) {
+        if index.is_deferrable()
+            && !index.excludes()
+            && !index.columns.iter().any(|&column| row[column].is_null())
+        {
             edits.push(
                 self.entries_like(relation, index, row),
                 Verb::Alone,

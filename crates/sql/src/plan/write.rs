@@ -128,7 +128,9 @@ impl Write {
             || schema.references_to(self.table).any(|(_, key)| self.removes(&key.parent_columns))
             || table.foreign_keys.iter().any(|key| may_wait(key.deferral, &key.columns))
             || table.indexes.iter().any(|index| {
-                may_wait(index.deferral, &index.columns) || may_wait(index.deferral, &table.key)
+                index.excludes() && (self.adds(&index.columns) || self.adds(&table.key))
+                    || may_wait(index.deferral, &index.columns)
+                    || may_wait(index.deferral, &table.key)
             })
     }
 
@@ -153,7 +155,10 @@ impl Write {
         let is_near = |key| is_parent_near(schema, table, distribution, key);
         self.leaves.is_none()
             && !self.assigns_any(&[distribution])
-            && table.indexes.iter().all(|i| table.is_beside_rows(i) || !moves_entry(&i.columns))
+            && table
+                .indexes
+                .iter()
+                .all(|i| table.is_beside_rows(i) && !i.excludes() || !moves_entry(&i.columns))
             && table.foreign_keys.iter().all(|key| !checks_parent(key) || is_near(key))
             && schema.references_to(table.id).all(|(_, key)| !removes(&key.parent_columns))
     }

@@ -77,6 +77,18 @@ pub fn of_constraint(
         Constraint::Key(key) if key.kind == IndexKind::PrimaryKey => {
             format!("PRIMARY KEY {columns}{included}")
         }
+        Constraint::Key(index) if index.excludes() => {
+            let (elements, condition) = table.index_parts(index);
+            let sql = |column: usize| of_element(schema, &table.columns[column]);
+            let elements = elements.iter().zip(&index.exclusion);
+            let elements = Vec::from_iter(
+                elements.map(|(&at, operator)| format!("{} WITH {operator}", sql(at))),
+            );
+            let condition =
+                condition.map(|at| format!(" WHERE ({})", of_condition(&sql(at), is_pretty)));
+            let (method, condition) = (&index.method, condition.unwrap_or_default());
+            format!("EXCLUDE USING {method} ({}){included}{condition}", elements.join(", "))
+        }
         Constraint::Key(key) => format!("UNIQUE{} {columns}{included}", of_nulls(key)),
         Constraint::Check(check) => of_check(schema, check, is_pretty),
         Constraint::Foreign(key) => {

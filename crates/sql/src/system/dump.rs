@@ -488,10 +488,8 @@ fn finish_table(schema: &Schema, table: &Table, sql: &mut Vec<String>) {
     for index in table.all_indexes().filter(|index| index.is_valid) {
         sql.push(match index.kind {
             IndexKind::PrimaryKey => continue,
-            IndexKind::UniqueConstraint => add_constraint(schema, table, Constraint::Key(index)),
-            IndexKind::Unique | IndexKind::Plain => {
-                definition::of_index(schema, table, index, false)
-            }
+            _ if index.is_constraint() => add_constraint(schema, table, Constraint::Key(index)),
+            _ => definition::of_index(schema, table, index, false),
         });
     }
 }

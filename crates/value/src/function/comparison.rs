@@ -5,7 +5,7 @@ use crate::overload::Parameter;
 use crate::{Type, Value};
 
 /// Any two types of a family can be compared. The wider come later.
-const FAMILIES: [&[Type]; 18] = [
+const FAMILIES: [&[Type]; 19] = [
     &[Type::INT2, Type::INT4, Type::INT8],
     &[Type::FLOAT4, Type::FLOAT8],
     &[Type::NAME, Type::TEXT],
@@ -24,6 +24,7 @@ const FAMILIES: [&[Type]; 18] = [
     &[Type::INET],
     &[Type::BIT],
     &[Type::VARBIT],
+    &[Type::CITEXT],
 ];
 
 const COMPARISONS: [(&str, Body); 6] = [
@@ -40,7 +41,8 @@ pub(super) fn define(table: &mut Table) {
         for (operands, wider) in FAMILIES.into_iter().flat_map(pairs) {
             table.add(Definition::widening(name, operands, wider, Type::BOOL, body));
         }
-        for side in [Parameter::Array, Parameter::Enum, Parameter::Row] {
+        let polymorphic = [Parameter::Array, Parameter::Enum, Parameter::Row];
+        for side in polymorphic.into_iter().chain(Type::RANGES.map(Parameter::Of)) {
             table.add(Definition::new(name, &[side; 2], Parameter::Of(Type::BOOL), body));
         }
     }

@@ -72,7 +72,7 @@ pub(super) mod sql {
     use super::SqlType;
     use crate::json::Json;
     use crate::overload::Parameter::{self, Of};
-    use crate::{Inet, Interval, Numeric, Record, Type, Value};
+    use crate::{Inet, Interval, Numeric, Range, Record, Type, Value};
 
     macro_rules! sql_types {
         ($($name:ident = $parameter:expr, $pattern:pat => $unwrapped:expr, $rust:ty;)*) => {$(
@@ -103,6 +103,14 @@ pub(super) mod sql {
         float4 = Of(Type::FLOAT4), Value::Real(x) => *x, f32;
         float8 = Of(Type::FLOAT8), Value::Float(x) => *x, f64;
         text = Of(Type::TEXT), Value::Text(x) => x, &'a str;
+        jsonpath = Of(Type::JSONPATH), Value::Text(x) => x, &'a str;
+        citext = Of(Type::CITEXT), Value::Citext(x) => x, &'a str;
+        int4range = Of(Type::INT4RANGE), Value::Range(x) => x, &'a Range;
+        int8range = Of(Type::INT8RANGE), Value::Range(x) => x, &'a Range;
+        numrange = Of(Type::NUMRANGE), Value::Range(x) => x, &'a Range;
+        daterange = Of(Type::DATERANGE), Value::Range(x) => x, &'a Range;
+        tsrange = Of(Type::TSRANGE), Value::Range(x) => x, &'a Range;
+        tstzrange = Of(Type::TSTZRANGE), Value::Range(x) => x, &'a Range;
         json = Of(Type::JSON), Value::Json(x) => Json(x), Json<'a>;
         jsonb = Of(Type::JSONB), Value::Jsonb(x) => Json(x), Json<'a>;
         inet = Of(Type::INET), Value::Inet(x) => *x, Inet;

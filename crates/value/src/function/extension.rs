@@ -24,8 +24,9 @@ pub struct Extension {
     functions: &'static str,
 }
 
-pub const EXTENSIONS: [Extension; 6] = [
+pub const EXTENSIONS: [Extension; 7] = [
     Extension { name: "plpgsql", version: "1.0", functions: "" },
+    Extension { name: "citext", version: "1.6", functions: "" },
     // These are for GIN and GiST indexes, which are accepted and never used.
     Extension { name: "btree_gin", version: "1.3", functions: "" },
     Extension { name: "btree_gist", version: "1.7", functions: "" },

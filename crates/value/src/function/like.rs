@@ -10,6 +10,8 @@ pub(super) fn define(table: &mut Table) {
     define_like::<sql::bpchar>(table);
     functions! {
         table, _, _;
+        "~~"(s: citext, pattern: text) -> boolean = like(s, pattern, u8::eq_ignore_ascii_case)?;
+        "!~~"(s: citext, pattern: text) -> boolean = !like(s, pattern, u8::eq_ignore_ascii_case)?;
         "like_escape"(pattern: text, escape: text) -> text = with_backslashes(pattern, escape)?;
     }
 }

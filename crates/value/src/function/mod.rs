@@ -16,6 +16,7 @@ mod extension;
 mod hash;
 pub(crate) mod json;
 mod jsonb;
+mod jsonpath;
 mod like;
 mod matcher;
 mod network;
@@ -23,6 +24,7 @@ mod number;
 mod number_template;
 mod percentile;
 mod quoting;
+mod range;
 mod regex;
 mod string;
 mod time_of_day;
@@ -108,11 +110,13 @@ static TABLE: LazyLock<Table> = LazyLock::new(|| {
     like::define(&mut table);
     json::define(&mut table);
     jsonb::define(&mut table);
+    jsonpath::define(&mut table);
     network::define(&mut table);
     time_of_day::define(&mut table);
     number::define(&mut table);
     number_template::define(&mut table);
     quoting::define(&mut table);
+    range::define(&mut table);
     regex::define(&mut table);
     string::define(&mut table);
     table
@@ -161,7 +165,22 @@ pub fn resolve_operator(name: &str, left: Option<Type>, right: Type) -> Result<R
     {
         arguments = vec![known; 2];
     }
-    resolve(name, &arguments).map_err(|problem| problem.for_operator(name, left, right))
+    // A range and one of its values are polymorphic in PostgreSQL, so neither is cast to suit the other.
+    let is_exact = |resolved: Resolved<Function>| match resolved.arguments[..] {
+        [a, b] if a.subtype() == Some(b) || b.subtype() == Some(a) => {
+            let fits = arguments.iter().zip([a, b]).all(|(&given, wanted)| given == wanted);
+            let is_vague = arguments.contains(&Type::UNKNOWN);
+            fits.then_some(resolved).ok_or(if is_vague {
+                NoOverload::Ambiguous
+            } else {
+                NoOverload::Missing
+            })
+        }
+        _ => Ok(resolved),
+    };
+    resolve(name, &arguments)
+        .and_then(is_exact)
+        .map_err(|problem| problem.for_operator(name, left, right))
 }
 
 fn resolve(name: &str, arguments: &[Type]) -> Result<Resolved<Function>, NoOverload> {

@@ -26,6 +26,8 @@ pub(super) fn define(table: &mut Table) {
     define_operators::<sql::bpchar>(table);
     functions! {
         table, _, _;
+        "~"(s: citext, re: text) -> boolean = compile(re, "i")?.matcher.is_match(s)?;
+        "!~"(s: citext, re: text) -> boolean = !compile(re, "i")?.matcher.is_match(s)?;
         "regexp_like"(s: text, re: text) -> boolean = compile(re, "")?.matcher.is_match(s)?;
         "regexp_like"(s: text, re: text, flags: text) -> boolean =
             compile(re, once(flags, "regexp_like")?)?.matcher.is_match(s)?;

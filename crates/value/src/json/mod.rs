@@ -3,6 +3,7 @@
 //! A part of such a text is such a text, so reading a member is a scan that builds nothing, and is
 //! the same for both types. Only changing or comparing a `jsonb` needs a [`Tree`].
 
+pub(crate) mod path;
 mod tree;
 mod write;
 

@@ -75,6 +75,17 @@ impl Tree {
         }))
     }
 
+    pub fn kind(&self) -> JsonKind {
+        match self {
+            Self::Null => JsonKind::Null,
+            Self::String(_) => JsonKind::String,
+            Self::Number(_) => JsonKind::Number,
+            Self::Boolean(_) => JsonKind::Boolean,
+            Self::Array(_) => JsonKind::Array,
+            Self::Object(_) => JsonKind::Object,
+        }
+    }
+
     pub fn is_scalar(&self) -> bool {
         !matches!(self, Self::Array(_) | Self::Object(_))
     }

@@ -5,10 +5,11 @@ use shardline_fiber::step;
 use super::utf8;
 use crate::cast::enforce;
 use crate::numeric::{Digits, Rounding};
+use crate::range::any_range;
 use crate::work::{VALUE_STEPS, weight};
 use crate::{
-    Column, Context, Inet, Interval, Kind, Numeric, Record, Result, SqlError, SqlState, Type,
-    Value, array, bits, time,
+    Column, Context, Inet, Interval, Kind, Numeric, Range, Record, Result, SqlError, SqlState,
+    Type, Value, array, bits, time,
 };
 
 /// The sign word of a numeric.
@@ -19,6 +20,11 @@ const INFINITY: u16 = 0xD000;
 const NEGATIVE_INFINITY: u16 = 0xF000;
 
 const JSONB_VERSION: u8 = 1;
+
+/// The flags of a range. Those of its upper bound are those of its lower, doubled.
+const EMPTY: u8 = 1;
+const INCLUSIVE: u8 = 2;
+const INFINITE: u8 = 8;
 
 impl Value {
     /// Reads a value, and holds it to the type's modifier as an assignment would.
@@ -41,10 +47,10 @@ impl Value {
             Kind::Text | Kind::Varchar | Kind::Bpchar | Kind::Name | Kind::RefCursor => {
                 return Self::from_text(utf8(input)?, of, context);
             }
-            Kind::Void | Kind::Unknown | Kind::Json | Kind::Enum => {
+            Kind::Void | Kind::Unknown | Kind::Json | Kind::Enum | Kind::Citext => {
                 return Self::from_text(utf8(input)?, of, context);
             }
-            Kind::Jsonb => match take(input)? {
+            Kind::Jsonb | Kind::JsonPath => match take(input)? {
                 [JSONB_VERSION] => return Self::from_text(utf8(input)?, of, context),
                 _ => return Err(invalid("unsupported jsonb version number")),
             },
@@ -57,6 +63,7 @@ impl Value {
                 let read = bits::read_binary(std::mem::take(input));
                 read.ok_or_else(|| invalid("invalid length in external bit string"))?.into()
             }
+            any_range!() => read_range(input, of.subtype().unwrap_or(of), context)?.into(),
             Kind::Time => Self::Time(read_time(input)?),
             Kind::TimeTz => Self::TimeTz(read_time(input)?, read_zone(input)?),
             Kind::AnyElement | Kind::AnyCompatible => return Err(SqlError::mistyped()),
@@ -93,8 +100,14 @@ impl Value {
                 out.extend_from_slice(&int.to_be_bytes()[8 - width..]);
             }
             Self::Text(text) if of.is_bit_string() => bits::write_binary(text, out),
+            Self::Text(text) if of == Type::JSONPATH => {
+                out.extend([JSONB_VERSION].iter().chain(text.as_bytes()))
+            }
             Self::Text(text) if of == Type::CHAR => out.push(super::parse_single_byte(text)),
-            Self::Text(text) | Self::Char(text) => out.extend_from_slice(text.as_bytes()),
+            Self::Range(range) => write_range(range, of.subtype().unwrap_or(of), out),
+            Self::Text(text) | Self::Char(text) | Self::Citext(text) => {
+                out.extend_from_slice(text.as_bytes())
+            }
             Self::Bool(bool) => out.push((*bool).into()),
             Self::Real(real) => out.extend(real.to_be_bytes()),
             Self::Float(float) => out.extend(float.to_be_bytes()),
@@ -233,6 +246,28 @@ fn write_sized(value: &Value, of: Type, out: &mut Vec<u8>) {
         let size = (out.len() - start) as u32;
         out[start - 4..start].copy_from_slice(&size.to_be_bytes());
     }
+}
+
+fn read_range(input: &mut &[u8], of: Type, context: &Context) -> Result<Range> {
+    let [flags] = take(input)?;
+    if flags & EMPTY != 0 {
+        return Ok(Range(None));
+    }
+    let mut bound = |side: u8| match flags & INFINITE << side {
+        0 => read_sized(input, of, context),
+        _ => Ok(Value::Null),
+    };
+    Range::new([bound(0)?, bound(1)?], [0, 1].map(|side| flags & INCLUSIVE << side != 0), of)
+}
+
+fn write_range(range: &Range, of: Type, out: &mut Vec<u8>) {
+    let (bounds, is_inclusive) = (range.bounds(), range.is_inclusive());
+    let flags = |side: usize| {
+        (INCLUSIVE * u8::from(is_inclusive[side]) + INFINITE * u8::from(bounds[side].is_null()))
+            << side
+    };
+    out.push(if range.0.is_none() { EMPTY } else { flags(0) | flags(1) });
+    bounds.iter().filter(|bound| !bound.is_null()).for_each(|bound| write_sized(bound, of, out));
 }
 
 fn read_array(input: &mut &[u8], element: Type, context: &Context) -> Result<Value> {

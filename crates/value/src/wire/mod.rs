@@ -8,7 +8,7 @@ mod text;
 
 pub(crate) use self::binary::read_row;
 pub(crate) use self::float::parse_float;
-pub(crate) use self::record::parse_row;
+pub(crate) use self::record::{parse_row, take_field, write_field};
 pub(crate) use self::text::{parse_escaped_bytes, parse_hex, parse_single_byte, single_byte};
 use crate::{Result, SqlError, SqlState};
 
@@ -31,7 +31,7 @@ pub fn utf8(bytes: &[u8]) -> Result<&str> {
 }
 
 /// C's `isspace`.
-fn is_space(c: char) -> bool {
+pub(crate) fn is_space(c: char) -> bool {
     matches!(c, ' ' | '\t'..='\r')
 }
 

@@ -20,20 +20,23 @@ pub(crate) fn parse_row(input: &str, fields: &[Column], context: &Context) -> Re
         }
         values.push(match rest.starts_with([',', ')']) {
             true => Value::Null,
-            false => {
-                Value::from_text(&take_field(&mut rest).ok_or_else(malformed)?, field.ty, context)?
-            }
+            false => Value::from_text(
+                &take_field(&mut rest, &[',', ')']).ok_or_else(malformed)?,
+                field.ty,
+                context,
+            )?,
         });
     }
     if rest == ")" { Ok(values) } else { Err(malformed()) }
 }
 
-fn take_field(rest: &mut &str) -> Option<String> {
+/// Takes what comes before the first of the `ends` that is not quoted.
+pub(crate) fn take_field(rest: &mut &str, ends: &[char]) -> Option<String> {
     let (mut chars, mut field, mut is_quoted) = (rest.chars(), String::new(), false);
     loop {
         *rest = chars.as_str();
         match chars.next()? {
-            ',' | ')' if !is_quoted => return Some(field),
+            end if !is_quoted && ends.contains(&end) => return Some(field),
             '\\' => field.push(chars.next()?),
             '"' if is_quoted && chars.as_str().starts_with('"') => field.extend(chars.next()),
             '"' => is_quoted = !is_quoted,
@@ -46,13 +49,22 @@ pub(super) fn write(record: &Record, context: &Context, out: &mut Vec<u8>) {
     out.push(b'(');
     for (index, field) in record.values.iter().enumerate() {
         out.extend((index > 0).then_some(b','));
-        let text = field.to_text(context);
         let is_special = |c| is_space(c) || matches!(c, '"' | '\\' | '(' | ')' | ',');
-        if !field.is_null() && (text.is_empty() || text.contains(is_special)) {
-            write_quoted(&text, |byte| byte, out);
-        } else {
-            out.extend_from_slice(text.as_bytes());
-        }
+        write_field(field, is_special, context, out);
     }
     out.push(b')');
+}
+
+pub(crate) fn write_field(
+    field: &Value,
+    is_special: fn(char) -> bool,
+    context: &Context,
+    out: &mut Vec<u8>,
+) {
+    let text = field.to_text(context);
+    if !field.is_null() && (text.is_empty() || text.contains(is_special)) {
+        write_quoted(&text, |byte| byte, out);
+    } else {
+        out.extend_from_slice(text.as_bytes());
+    }
 }

@@ -8,8 +8,11 @@ use shardline_fiber::{extend_in_parts, step};
 use super::float::{parse_float, write_float};
 use super::{array, trim_space};
 use crate::cast::{enforce, narrow};
+use crate::range::any_range;
 use crate::work::{VALUE_STEPS, weight};
-use crate::{Context, Inet, Interval, Kind, Result, SqlError, SqlState, Type, Value, json, time};
+use crate::{
+    Context, Inet, Interval, Kind, Range, Result, SqlError, SqlState, Type, Value, json, time,
+};
 
 /// The most bytes in a `name`.
 const NAME_LENGTH: usize = 63;
@@ -21,6 +24,9 @@ impl Value {
         let value = match of.kind() {
             Kind::Int2 | Kind::Int4 | Kind::Int8 => return parse_int(text, of),
             Kind::Text | Kind::Varchar | Kind::RefCursor | Kind::Unknown => text.into(),
+            Kind::JsonPath => json::path::Path::parse(text)?.to_string().into(),
+            Kind::Citext => Self::Citext(text.into()),
+            any_range!() => Range::parse(text, of.subtype().unwrap_or(of), context)?.into(),
             Kind::Bpchar => Self::Char(text.into()),
             Kind::Name => text[..text.floor_char_boundary(NAME_LENGTH)].into(),
             Kind::Char => single_byte(parse_single_byte(text)),
@@ -72,7 +78,10 @@ impl Value {
         match self {
             Self::Null => {}
             Self::Int(int) => out.extend_from_slice(itoa::Buffer::new().format(*int).as_bytes()),
-            Self::Text(text) | Self::Char(text) => extend_in_parts(out, text.as_bytes()),
+            Self::Range(range) => range.write(context, out),
+            Self::Text(text) | Self::Char(text) | Self::Citext(text) => {
+                extend_in_parts(out, text.as_bytes())
+            }
             Self::Bool(bool) => out.push(if *bool { b't' } else { b'f' }),
             Self::Real(real) => write_float(*real, out),
             Self::Float(float) => write_float(*float, out),

@@ -133,6 +133,7 @@ impl Judge {
     fn signatures(&mut self, query: &str) -> Vec<(String, Vec<Type>)> {
         let parameter = |oid: &str| match oid {
             "2277" | "5078" => Some(Type::INT4.array()),
+            "3831" => Some(Type::INT4RANGE),
             "2276" | "2283" | "2776" | "5077" => Some(Type::INT4),
             _ => Type::from_oid(oid.parse().unwrap()).filter(|of| TYPES.contains(of)),
         };

@@ -4,12 +4,13 @@ use fastrand::Rng;
 use shardline_value::{Context, Kind, Result, Type, Value};
 
 #[rustfmt::skip]
-pub const TYPES: [Type; 29] = [
+pub const TYPES: [Type; 34] = [
     Type::BOOL, Type::INT2, Type::INT4, Type::INT8, Type::NUMERIC, Type::FLOAT4, Type::FLOAT8,
     Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME, Type::BYTEA, Type::UUID, Type::DATE,
     Type::TIMESTAMP, Type::TIMESTAMPTZ, Type::INTERVAL, Type::OID, Type::INT4.array(),
     Type::TEXT.array(), Type::JSON, Type::JSONB, Type::TIME, Type::TIMETZ, Type::INET, Type::CIDR,
-    Type::BIT, Type::VARBIT, Type::UNKNOWN,
+    Type::BIT, Type::VARBIT, Type::UNKNOWN, Type::INT4RANGE, Type::NUMRANGE, Type::DATERANGE,
+    Type::TSTZRANGE, Type::JSONPATH,
 ];
 
 pub fn limited_types() -> impl Iterator<Item = Type> {
@@ -91,6 +92,17 @@ fn valid(of: Type) -> &'static str {
         Kind::TimeTz => "00:00+00;24:00-15:59;12:34:56.789+05:30;07:04:56.789Z;01:30-04",
         Kind::Inet => {
             "10.0.0.1;10.0.0.1/8;10.1.2.0/24;255.255.255.255;0.0.0.0/0;::1;::ffff:1.2.3.4;2001:db8::5/64"
+        }
+        Kind::JsonPath => {
+            r#"$;$.a;strict $.a;$.*;$[*];strict $[0];$[last];$[1 to 5, 0];$.**;strict $.**.a;$.a.b[0];-$;$ + 1;$.type();$.size();strict $.size();$[*].floor();$.double();$.* ? (@ > 1 && @ != null);$x;1 / 0;$ ? (@ like_regex "^A" flag "i");$[*] ? (!(@ starts with "a") || (@ < 2) is unknown);$.a == 1;exists($.a);strict $[*] > 0;(1 + 2) * -3 % 4"#
+        }
+        Kind::Int4Range => "empty;[1,5);(1,5];[5,7);(,3];[3,);(,);[2,2];(2,3);[1,2147483647)",
+        Kind::NumRange => "empty;[1,5);(1.0,5];[5,7.50);(5,6);(,3];[3,);(,);[2,2];[0,NaN]",
+        Kind::DateRange => {
+            "empty;[2024-01-01,2024-02-29];(2024-02-29,infinity];(-infinity,2024-01-01)"
+        }
+        Kind::TstzRange => {
+            "empty;[2024-01-01,2024-07-01 12:00Z];(,2024-01-01);[2024-03-01,infinity)"
         }
         Kind::Cidr => "10.0.0.0/8;10.1.2.0/24;10.0.0.1/32;0.0.0.0/0;2001:db8::/32;::/0",
         Kind::Array => {

@@ -30,6 +30,7 @@ assert.equal((await db("books").columnInfo()).title.type, "text");
 await db("books").insert({ title: "A", state: "draft" });
 await db("books").insert({ title: "A", facts: { pages: 9 } }).onConflict("title").merge();
 assert.equal((await db("books").whereJsonSupersetOf("facts", { pages: 9 })).length, 1);
+assert.equal((await db("books").whereJsonPath("facts", "$.pages", ">", 5)).length, 1);
 await db.migrate.rollback();
 assert.equal(await db.schema.hasTable("books"), false);
 await db.destroy();

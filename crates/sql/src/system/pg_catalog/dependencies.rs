@@ -3,6 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shardline_value::Type;
+
 use super::relations::{column_at, column_number, default_oid};
 use crate::catalog::{Dependency, Object, Oid, Schema};
 use crate::system::definition::{constraints, domain_checks};
@@ -108,6 +110,11 @@ pub fn dependencies(schema: &Schema) -> Vec<Record> {
     }
     for view in schema.all_views() {
         edges.insert(((PG_REWRITE, view.id, 0), (PG_CLASS, view.id, 0), "i"));
+    }
+    if let Some(extension) = schema.extension_of(Type::CITEXT) {
+        for ty in [Type::CITEXT, Type::CITEXT.array()] {
+            edges.insert(((PG_TYPE, Oid(ty.oid()), 0), (PG_EXTENSION, extension, 0), "e"));
+        }
     }
     for trigger in schema.triggers.values().filter(|trigger| trigger.deferral.is_some()) {
         edges.insert(((PG_CONSTRAINT, trigger.id, 0), (PG_TRIGGER, trigger.id, 0), "i"));

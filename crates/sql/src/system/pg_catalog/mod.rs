@@ -81,6 +81,7 @@ pub fn tables() -> Vec<SystemTable> {
         ),
         catalog("pg_partitioned_table", "", partitions::partitioned_tables),
         catalog("pg_proc", routines::DEFAULTS, routines::routines),
+        catalog("pg_range", "", types::ranges),
         catalog("pg_rewrite", "ev_type=1 ev_enabled=O is_instead=t", relations::view_rules),
         catalog("pg_roles", roles::ROLE_DEFAULTS, roles::roles),
         catalog("pg_sequence", "", relations::sequences),

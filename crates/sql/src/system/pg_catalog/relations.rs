@@ -221,7 +221,7 @@ fn index_row(schema: &Schema, table: &Table, index: &Index) -> Record {
     record! {
         indexrelid: index.id, indrelid: table.id, indnatts: keys.len() + index.included.len(),
         indnkeyatts: keys.len(), indisunique: index.kind != IndexKind::Plain, indimmediate: !index.is_deferrable(),
-        indnullsnotdistinct: index.clashing_nulls > 0,
+        indisexclusion: index.excludes(), indnullsnotdistinct: index.clashing_nulls > 0,
         indisvalid: index.is_valid && partitions::is_complete(schema, table, index.id),
         indisprimary: index.kind == IndexKind::PrimaryKey, indkey: Vec::from_iter(numbers),
         indcollation: collations, indclass: classes, indoption: flags,
@@ -269,7 +269,13 @@ fn constraint(schema: &Schema, table: &Table, constraint: Constraint) -> Record 
     }
     row.extend(match constraint {
         Constraint::Key(index) => {
-            let kind = if index.kind == IndexKind::PrimaryKey { "p" } else { "u" };
+            let kind = if index.kind == IndexKind::PrimaryKey {
+                "p"
+            } else if index.excludes() {
+                "x"
+            } else {
+                "u"
+            };
             record! { contype: kind, conindid: index.id }
         }
         Constraint::Check(check) => {

@@ -80,9 +80,19 @@ fn type_row(ty: Type) -> Record {
         }
         None => {
             let is_pseudo = ["P", "X"].contains(&ty.category_letter());
-            let kind = if is_pseudo { "p" } else { "b" };
+            let kind = if is_pseudo {
+                "p"
+            } else if ty.subtype().is_some() {
+                "r"
+            } else {
+                "b"
+            };
             row.extend(record! { typname: ty.name(), typarray: ty.array(), typtype: kind });
-            row.extend(converters(if ty == Type::REFCURSOR { "text" } else { ty.name() }));
+            row.extend(converters(match ty {
+                Type::REFCURSOR | Type::CITEXT => "text",
+                _ if ty.subtype().is_some() => "range",
+                _ => ty.name(),
+            }));
         }
     }
     row
@@ -120,7 +130,15 @@ pub fn types(schema: &Schema) -> Vec<Record> {
     let own =
         own.chain(schema.relations()).flat_map(|(id, at, name)| user_type(schema, id, at, name));
     let trigger = record! { oid: TRIGGER_TYPE, typname: "trigger", typtype: "p", typcategory: "P" };
-    built_in.map(type_row).chain([trigger]).chain(own).collect()
+    let added = [Type::CITEXT, Type::CITEXT.array()].into_iter().filter_map(|ty| {
+        let namespace = schema.namespace_of(schema.extension_of(ty)?);
+        Some([type_row(ty), record! { typnamespace: namespace }].concat())
+    });
+    built_in.map(type_row).chain([trigger]).chain(added).chain(own).collect()
+}
+
+pub fn ranges(_: &Schema) -> Vec<Record> {
+    Type::RANGES.map(|ty| record! { rngtypid: ty, rngsubtype: ty.subtype() }).into()
 }
 
 pub fn labels(schema: &Schema) -> Vec<Record> {
@@ -145,7 +163,7 @@ pub(super) fn operator_class_of(ty: Type, name: Option<&str>) -> u32 {
 }
 
 fn all_classes() -> impl Iterator<Item = (u32, String, Type)> {
-    let types = Type::scalars().filter(|ty| ty.array().oid() != 0);
+    let types = Type::scalars().chain([Type::CITEXT]).filter(|ty| ty.array().oid() != 0);
     let defaults = types.map(|ty| (operator_class_of(ty, None), format!("{}_ops", ty.name()), ty));
     defaults.chain(OTHER_CLASSES.map(|(oid, name, ty)| (oid, name.into(), ty)))
 }

@@ -21,6 +21,7 @@ pub const LAST_AGENT: &[&str] = &[
     "prepared_for_last_agent",
     "last_agent_replaced",
     "borrower_followed",
+    "vote_withdrawn",
     "loan_begun",
     "loan_shared",
     "decision_delegated",

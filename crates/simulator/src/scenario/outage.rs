@@ -13,7 +13,7 @@ const NODES: usize = 12;
 const CLIENTS: usize = 100;
 
 /// A primary loses both its partners, and so still echoes but answers nothing. Half of the clients
-/// have their home there, and the others come to it from elsewhere.
+/// have their home there, and the others come to it from elsewhere. Two read a snapshot.
 pub fn crowd_at_a_stranded_primary(seed: u64) -> Result<(), Violation> {
     let scenario = Scenario::of_large_cluster(NODES, seed);
     scenario.play(async {
@@ -31,7 +31,10 @@ pub fn crowd_at_a_stranded_primary(seed: u64) -> Result<(), Violation> {
         let read = vec![Step::Visit(vec![(stranded, vec![Step::Read(Table::Accounts, 0)])])];
         let homes = [stranded, PartitionId(well as u32)].into_iter().cycle().take(CLIENTS);
         let sent = homes.map(|home| scenario.transact(gateway, home, read.clone(), seconds(20)));
-        let left = join_all(sent).await.iter().filter(|ended| ended.is_none()).count();
+        let frozen = [vec![Step::Freeze], read.clone()].concat();
+        let reports = [stranded, PartitionId(well as u32)]
+            .map(|home| scenario.transact(gateway, home, frozen.clone(), seconds(20)));
+        let left = join_all(sent.chain(reports)).await.iter().filter(|it| it.is_none()).count();
         if left > 0 {
             return Err(Stuck(format!("{left} clients have heard nothing")));
         }

@@ -98,8 +98,13 @@ impl State {
             branch.poll_at = now + TIDY;
             let barrier = self.replication.read_index(partition, Lsn::default());
             primary.after(barrier, Then::Send(from, Box::new(working)));
-        } else if self.snapshots.get(&(partition, id)).is_some_and(|it| it.task.is_some()) {
-            self.send(from, &working);
+        } else if let Some(branch) =
+            self.snapshots.get(&(partition, id)).filter(|it| it.task.is_some())
+        {
+            // For the same reason.
+            if branch.pin().is_some_and(|pin| pin.borrow().is_confirmed()) {
+                self.send(from, &working);
+            }
         } else {
             self.send(from, &lost(id, partition, step));
         }

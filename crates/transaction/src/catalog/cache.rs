@@ -10,6 +10,7 @@ use shardline_store::{Image, is_valid};
 
 use super::{Catalog, CatalogVersion, Pointer};
 use crate::Abort;
+use crate::ids::CATALOG_NAME;
 use crate::message::{Bytes, Message};
 use crate::state::{Shared, State};
 use crate::timeouts::POLL;
@@ -84,8 +85,9 @@ impl State {
     pub fn find_catalog(&mut self, version: CatalogVersion) -> Option<Rc<Catalog>> {
         self.catalogs.get(version).or_else(|| {
             let system = self.replication.rows(PartitionId::SYSTEM)?;
-            (Pointer::stored_in(system).version == version)
-                .then(|| self.catalogs.keep(Catalog::stored_in(system)))
+            // A backup has this row on its primary's word alone.
+            let pointer: Pointer = postcard::from_bytes(system.get(CATALOG_NAME, &[])?).ok()?;
+            (pointer.version == version).then(|| self.catalogs.keep(Catalog::stored_in(system)))
         })
     }
 

@@ -94,6 +94,8 @@ impl Primary {
         last: &FinalWrites,
     ) -> Option<()> {
         let mut writes: Writes = postcard::from_bytes(&last.writes.0).ok()?;
+        let has_row = |key: &Key| self.rows(replication).get(key.space(), key.bytes()).is_some();
+        writes.added_to().all(has_row).then_some(())?;
         self.show_pins(attempt, stamp, || {
             let lent = last.lent.iter().filter_map(|(key, version, row)| {
                 let loan = Loan { version: *version, ..Loan::of(self.rows(replication), key)? };

@@ -123,6 +123,10 @@ impl Writes {
         self.latest().map(|written| &written.key)
     }
 
+    pub fn added_to(&self) -> impl Iterator<Item = &Key> {
+        self.latest().filter(|it| matches!(it.change, Change::Add(_))).map(|it| &it.key)
+    }
+
     pub fn set(&mut self, key: Key, change: Change) {
         self.set_by(CommandId::default(), key, change);
     }

@@ -143,7 +143,7 @@ SELECT constraint_catalog, constraint_schema, constraint_name, table_catalog, ta
     array_position(indkey, confkey[place]) + 1 AS position_in_unique_constraint
 FROM information_schema._constraints JOIN pg_index ON indexrelid = conindid,
     LATERAL (SELECT unnest(conkey), generate_subscripts(conkey, 1)) key (number, place), pg_attribute
-WHERE (attrelid, attnum) = (conrelid, number);
+WHERE (attrelid, attnum) = (conrelid, number) AND contype <> 'x';
 
 CREATE VIEW information_schema.referential_constraints AS
 SELECT constraint_catalog, constraint_schema, constraint_name,
@@ -170,7 +170,8 @@ SELECT r.table_catalog, r.table_schema, r.table_name, attname AS column_name,
     constraint_catalog, constraint_schema, constraint_name
 FROM information_schema._constraints JOIN information_schema._relations r
         ON r.relid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END
-    JOIN pg_attribute ON attrelid = r.relid AND attnum = ANY (coalesce(confkey, conkey));
+    JOIN pg_attribute ON attrelid = r.relid AND attnum = ANY (coalesce(confkey, conkey))
+WHERE contype <> 'x';
 
 CREATE VIEW information_schema.sequences AS
 SELECT current_database() AS sequence_catalog, nspname AS sequence_schema, relname AS sequence_name,

@@ -39,6 +39,10 @@ impl Call<'_> {
     }
 
     pub(super) fn is_visible(&self) -> Option<bool> {
+        let extension = Type::from_oid(self.oid().0).and_then(|ty| self.schema().extension_of(ty));
+        if let Some(namespace) = extension.and_then(|id| self.schema().namespace_of(id)) {
+            return self.schema().searched("".into()).contains(&namespace).into();
+        }
         let (schema, id) = (self.schema(), self.oid());
         if let Some(table) = table_with_oid(id) {
             let is_on_path = schema.path.0.iter().any(|name| name == table.schema);

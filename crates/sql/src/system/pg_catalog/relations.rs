@@ -201,15 +201,20 @@ pub fn indexes(schema: &Schema) -> Vec<Record> {
     schema.indexes().map(|(table, index)| index_row(schema, table, index)).collect()
 }
 
+/// An expression has the number 0.
+fn element_numbers(schema: &Schema, table: &Table, elements: &[usize]) -> Vec<usize> {
+    let number = |&at: &usize| match table.columns[at].is_derived() {
+        true => 0,
+        false => column_number(schema, table.id, at),
+    };
+    elements.iter().map(number).collect()
+}
+
 fn index_row(schema: &Schema, table: &Table, index: &Index) -> Record {
     let (keys, condition) = table.index_parts(index);
     let expression =
         |&at: &usize| table.columns[at].index_expression().map(|it| it.expression(schema));
-    let numbers =
-        keys.iter().chain(&index.included).map(|&at| match table.columns[at].is_derived() {
-            true => 0,
-            false => column_number(schema, table.id, at),
-        });
+    let numbers = element_numbers(schema, table, &[keys, &index.included].concat());
     let (mut flags, mut classes, mut collations) = (Vec::new(), Vec::new(), Vec::new());
     for (element, &at) in keys.iter().enumerate() {
         let (options, ty) =
@@ -223,7 +228,7 @@ fn index_row(schema: &Schema, table: &Table, index: &Index) -> Record {
         indnkeyatts: keys.len(), indisunique: index.kind != IndexKind::Plain, indimmediate: !index.is_deferrable(),
         indisexclusion: index.excludes(), indnullsnotdistinct: index.clashing_nulls > 0,
         indisvalid: index.is_valid && partitions::is_complete(schema, table, index.id),
-        indisprimary: index.kind == IndexKind::PrimaryKey, indkey: Vec::from_iter(numbers),
+        indisprimary: index.kind == IndexKind::PrimaryKey, indkey: numbers,
         indcollation: collations, indclass: classes, indoption: flags,
         indexprs: keys.iter().filter_map(expression).reduce(|a, b| format!("{a}, {b}")),
         indpred: condition.as_ref().and_then(expression).map(|it| definition::of_condition(&it, false)),
@@ -276,7 +281,7 @@ fn constraint(schema: &Schema, table: &Table, constraint: Constraint) -> Record 
             } else {
                 "u"
             };
-            record! { contype: kind, conindid: index.id }
+            record! { contype: kind, conindid: index.id, conkey: element_numbers(schema, table, table.index_parts(index).0) }
         }
         Constraint::Check(check) => {
             let condition = definition::of_condition(&check.condition.expression(schema), false);

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
 use shardline_fiber::{self as fiber, Interrupt, guard, guard_future};
-use shardline_store::Space;
+use shardline_store::{Space, Tree};
 use shardline_transaction::{Catalog, CatalogVersion, Engine, Halt, PartitionId, Task, Txn};
 use shardline_value::{Context, Result, SqlError, Type, Value, row};
 
@@ -20,8 +20,9 @@ use crate::{
     parse,
 };
 
-/// How many schemas keep their plans. Several are in use only around a change.
-const SCHEMAS_KEPT: usize = 4;
+/// How many schemas keep their plans. Each open change of the schema has its own.
+const SCHEMAS_KEPT: usize = 8;
+const STAMPS_KEPT: usize = 64;
 
 /// Cheap to clone. Jobs run on fibers. Call the rest on one too, or long text holds up the thread.
 /// Whatever parses, plans or runs does so under a guard, so a panic in it is only an error.
@@ -34,6 +35,9 @@ struct Caches {
     databases: RefCell<Vec<Rc<Database>>>,
     /// The last catalog seen and its stamp, which spares each job a lookup.
     latest: Cell<Option<(CatalogVersion, Stamp)>>,
+    /// The stored schemas that were last seen, the latest first.
+    stamps: RefCell<Vec<(Tree, Stamp)>>,
+    stamps_made: Cell<u64>,
     sequence_blocks: SequenceBlocks,
     upgrades: Upgrades,
     sweeps: Sweeps,
@@ -223,7 +227,7 @@ impl SqlEngine {
     pub(crate) fn database(&self, catalog: &Catalog, id: Oid) -> Result<Rc<Database>> {
         let stamp = match self.0.latest.get() {
             Some((version, stamp)) if version == catalog.version => stamp,
-            _ => Schema::stamp_in(catalog),
+            _ => self.stamp_of(Schema::stored_in(catalog)),
         };
         self.0.latest.set(Some((catalog.version, stamp)));
         if let Some(database) = self.known_database(stamp, id) {
@@ -243,13 +247,25 @@ impl SqlEngine {
         Ok(database)
     }
 
+    fn stamp_of(&self, stored: &Tree) -> Stamp {
+        let mut stamps = self.0.stamps.borrow_mut();
+        let stamp = match stamps.iter().position(|(known, _)| known == stored) {
+            Some(position) => stamps.remove(position).1,
+            None => Stamp(self.0.stamps_made.replace(self.0.stamps_made.get() + 1) + 1),
+        };
+        stamps.truncate(STAMPS_KEPT - 1);
+        stamps.insert(0, (stored.clone(), stamp));
+        stamp
+    }
+
+    /// Moves it to the front, so that drafts do not push out the schema that everyone uses.
     fn known_database(&self, stamp: Stamp, id: Oid) -> Option<Rc<Database>> {
-        self.0
-            .databases
-            .borrow()
-            .iter()
-            .find(|database| database.stamp == stamp && database.schema.database == id)
-            .cloned()
+        let mut databases = self.0.databases.borrow_mut();
+        let at = databases.iter().position(|it| it.stamp == stamp && it.schema.database == id)?;
+        if at > 0 {
+            databases[..=at].rotate_right(1);
+        }
+        Some(databases[0].clone())
     }
 
     pub(crate) fn settings(&self, bytes: &[u8]) -> Result<Rc<Settings>> {

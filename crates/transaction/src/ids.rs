@@ -97,9 +97,9 @@ impl Key {
         Key::new(CATALOG_NAME, &[])
     }
 
-    /// Locked in the system partition by whoever is changing the schema.
-    pub fn schema() -> Key {
-        Key::new(CATALOG_NAME, b"schema")
+    /// Locked in the system partition by whoever changes this part of the schema, or relies on it.
+    pub fn schema(part: &[u8]) -> Key {
+        Key::new(CATALOG_NAME, &[b"schema", part].concat())
     }
 
     /// Locked in every partition while a change of the schema commits.

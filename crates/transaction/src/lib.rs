@@ -29,7 +29,7 @@ mod state;
 mod timeouts;
 mod txn;
 
-pub use catalog::change::SchemaPriority;
+pub use catalog::locks::{SchemaLocks, SchemaPriority};
 pub use catalog::{Catalog, CatalogVersion};
 pub use engine::*;
 pub use gateway::client::Client;

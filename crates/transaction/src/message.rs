@@ -14,10 +14,11 @@ use shardline_replication::{EpochNumber, Incarnation, PartitionId, Peer};
 use shardline_store::Space;
 
 use crate::catalog::CatalogVersion;
+use crate::catalog::locks::LockRequest;
 use crate::ids::{Age, AttemptId, Key};
 use crate::locks::{Borrower, Owner, Target};
 use crate::snapshot::{CutId, CutMessage, Question, Stamp};
-use crate::{Abort, Failure, Halt, Mode, SchemaPriority};
+use crate::{Abort, Failure, Halt, Mode};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) enum Message<'a> {
@@ -391,16 +392,14 @@ pub(crate) enum Op {
     RollBack(u32),
     /// Takes all these locks within a timeout, and replies with the version of the partition's catalog.
     Lock(Vec<Target>, Mode, Option<Duration>),
-    /// Undoes that.
+    /// Locks exclusively without reading, and so whatever the catalog has become.
+    Exclude(Vec<Target>),
+    /// Undoes either.
     Unlock,
     /// Replies with the version of the catalog in the attempt's snapshot.
     CatalogAtCut,
-    LockSchema {
-        priority: SchemaPriority,
-        timeout: Option<Duration>,
-        /// If so, it is refused if the schema has changed since.
-        has_planned: bool,
-    },
+    /// Replies with which lock it chose, and with the version of the catalog.
+    LockSchema(Box<LockRequest>),
     /// Makes a branch speculative, so that it can be the last agent, unless the partition is busy.
     Register,
     CloseCounter(u64),

@@ -7,8 +7,8 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use shardline_store::{Batch, Space};
 use shardline_transaction::{
-    Abort, Catalog, Claim, Engine, FIRST_ENGINE_SPACE, Halt, Mode, PartitionId, SchemaPriority,
-    Task, Txn,
+    Abort, Catalog, Claim, Engine, FIRST_ENGINE_SPACE, Halt, Mode, PartitionId, SchemaLocks,
+    SchemaPriority, Task, Txn,
 };
 
 use super::Workload;
@@ -313,14 +313,20 @@ impl Run {
     }
 
     async fn alter(&self, truncate: bool, dropped: &[Space]) -> Result<(), Abort> {
-        let altered = settings(&self.txn.catalog()).altered(self.id, truncate);
+        let parts = vec![(SETTINGS.1.to_vec(), Mode::Exclusive)];
+        let locks = SchemaLocks { parts, priority: SchemaPriority::Normal };
+        let (latest, planned) = (self.txn.lock_schema(locks.clone()).await?, self.txn.catalog());
+        if latest.rows.get(SETTINGS.0, SETTINGS.1) != planned.rows.get(SETTINGS.0, SETTINGS.1) {
+            return Err(self.txn.plan_again(locks));
+        }
+        let altered = settings(&planned).altered(self.id, truncate);
         let mut changes = Batch::new();
         changes.put(SETTINGS.0, SETTINGS.1, &encode(&altered));
         if !truncate {
             changes.put(DEFINITION.0, DEFINITION.1, &encode(&Row(self.id.0.into(), 0)));
             self.txn.redefine_schema()?;
         }
-        self.txn.change_schema(changes, dropped, SchemaPriority::Normal).await
+        self.txn.change_schema(changes, dropped)
     }
 
     async fn file_receipt(&self, seen: &[Seen]) -> Result<(), Abort> {

@@ -98,8 +98,10 @@ impl Default for Access {
         let superuser = Role { superuser: true, can_login: true, ..Role::new(SUPERUSER_ID) };
         let grants = [
             (DATABASE_ID, Privilege::Connect),
+            (DATABASE_ID, Privilege::Temporary),
             (FIRST_PUBLIC, Privilege::Usage),
             (MAINTENANCE_DATABASE_ID, Privilege::Connect),
+            (MAINTENANCE_DATABASE_ID, Privilege::Temporary),
             (MAINTENANCE_PUBLIC, Privilege::Usage),
         ];
         Access {

@@ -45,12 +45,11 @@ impl GrantKind {
         }
     }
 
-    /// What every role may do with a new object. Making a temporary table changes the schema, so
-    /// unlike in PostgreSQL that is not among them.
+    /// What every role may do with a new object.
     pub fn public_privileges(self) -> &'static [Privilege] {
         match self {
             GrantKind::Routine | GrantKind::Type => self.privileges(),
-            GrantKind::Database => &[Connect],
+            GrantKind::Database => &[Temporary, Connect],
             GrantKind::Table | GrantKind::Sequence | GrantKind::Namespace => &[],
         }
     }

@@ -1,17 +1,16 @@
 //! A cluster's databases. They share its roles and its OIDs, and see nothing else of each other.
 //!
-//! A [`Schema`] is one database, and carries the others as bytes. So no code that works on a schema
-//! need know of them, and a change to any is still one value that replaces another.
+//! A [`Schema`] is one database, and carries the others as rows. So no code that works on a schema
+//! need know of them.
 
-use std::mem::swap;
 use std::rc::Rc;
 
-use serde_bytes::ByteBuf;
 use shardline_value::Result;
 
-use super::{Namespaces, Oid, Schema};
+use super::rows::Part;
+use super::{Oid, Schema};
 use crate::access::{DATABASE_ID, MAINTENANCE_DATABASE_ID, MAINTENANCE_PUBLIC};
-use crate::{bail, job};
+use crate::job;
 
 impl Schema {
     /// What a new cluster has.
@@ -26,32 +25,17 @@ impl Schema {
     }
 
     pub fn add_database(&mut self, database: Oid, public: Oid) {
-        let namespaces = Namespaces([("public".into(), public)].into());
-        self.pack(&Schema { database, namespaces, ..Schema::default() });
+        let key = job::encode(&(database, Part::Namespace, "public"));
+        Rc::make_mut(&mut self.others).insert(key, job::encode(&public));
     }
 
     pub fn remove_database(&mut self, database: Oid) {
-        self.others.remove(&database);
+        let prefix = job::encode(&database);
+        Rc::make_mut(&mut self.others).retain(|key, _| !key.starts_with(&prefix));
     }
 
     /// The same cluster, from within another of its databases.
-    pub fn in_database(mut self, database: Oid) -> Result<Schema> {
-        if database == self.database {
-            return Ok(self);
-        }
-        let Some(bytes) = self.others.remove(&database) else {
-            bail!(INVALID_CATALOG_NAME, "the database of this session has been dropped")
-        };
-        let mut other: Schema = job::decode(&bytes)?;
-        swap(&mut other.access, &mut self.access);
-        swap(&mut other.others, &mut self.others);
-        swap(&mut other.oids_used, &mut self.oids_used);
-        swap(&mut other.spaces_used, &mut self.spaces_used);
-        other.pack(&self);
-        Ok(other)
-    }
-
-    fn pack(&mut self, other: &Schema) {
-        self.others.insert(other.database, Rc::new(ByteBuf::from(job::encode(other))));
+    pub fn in_database(&self, database: Oid) -> Result<Schema> {
+        Schema::from_rows(self.to_rows(), database)
     }
 }

@@ -1,8 +1,6 @@
-//! The schema: every table, view, sequence and function, as one value in the cluster's catalog.
+//! The schema: every table, view, sequence and function, as the cluster's catalog holds them.
 //!
 //! Objects refer to each other by OID and to columns by position, so names are free to change.
-//! Beside the schema lies its stamp, a hash of its content. Plans are cached by that, because the
-//! catalog's own version also changes with every write to a reference table.
 
 mod bucket;
 mod cluster;
@@ -11,17 +9,19 @@ mod definition;
 mod deparse;
 mod dependency;
 mod extension;
+mod ids;
+mod locks;
 mod namespace;
 mod partition;
 mod relation;
 mod routine;
+mod rows;
 mod scope;
 mod table;
 mod trigger;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{DefaultHasher, Hasher};
 use std::rc::Rc;
 
 pub use bucket::{BucketWidth, Unit, ordinal, with_ordinal};
@@ -29,15 +29,15 @@ pub use database::Database;
 pub use definition::*;
 pub use dependency::{Dependency, Object};
 pub use extension::{Installed, PLPGSQL};
+pub use ids::IdRange;
+pub use locks::Locks;
 pub use namespace::*;
 pub use partition::*;
 pub use relation::Relation;
 pub use routine::{FunctionId, Language, Parameter, Returns, Routine, Support, UserAggregate};
 pub use scope::{DEFAULT_SEARCH_PATH, Scope, Temporary, names_in};
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
-use shardline_store::{Batch, Space};
-use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
+use shardline_store::Space;
 use shardline_value::{Context, Result, Type, key};
 pub use table::*;
 pub use trigger::{Operation, Timing, Trigger, TriggerState};
@@ -45,10 +45,6 @@ pub use types::{Domain, TypeBody, UserCast, UserType, named_by};
 
 use crate::access::Access;
 use crate::{Column, Role, job};
-
-const SCHEMA_SPACE: Space = FIRST_ENGINE_SPACE;
-const SCHEMA_KEY: &[u8] = b"schema";
-const STAMP_KEY: &[u8] = b"stamp";
 
 /// As in PostgreSQL, lower numbers are for what is built in.
 const FIRST_OID: u32 = 16384;
@@ -59,16 +55,16 @@ const FIRST_OID: u32 = 16384;
 )]
 pub struct Oid(pub u32);
 
+/// A node's own number for one content of the schema. Plans are cached by it, because the catalog's
+/// version also changes with every write to a reference table.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
-pub struct Stamp(u64);
+pub struct Stamp(pub u64);
 
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Schema {
     /// How names are looked up. It is the session's, and is not saved.
-    #[serde(skip)]
     pub path: SearchPath,
     /// The namespaces that the session's role may not look into.
-    #[serde(skip)]
     barred: Vec<Oid>,
     /// Which of the cluster's databases this is.
     pub database: Oid,
@@ -76,7 +72,6 @@ pub struct Schema {
     /// The namespaces for temporary objects, each with the pid of its session.
     pub temporaries: BTreeMap<Oid, u32>,
     /// The one that is this session's.
-    #[serde(skip)]
     pub temporary: Option<Oid>,
     pub tables: BTreeMap<Oid, Table>,
     pub views: BTreeMap<Oid, View>,
@@ -93,11 +88,13 @@ pub struct Schema {
     pub inherited: BTreeMap<Oid, Oid>,
     pub access: Access,
     /// The tables whose rows are being copied to a new layout, and so are not all there.
-    pub being_rewritten: Vec<Oid>,
+    pub being_rewritten: BTreeSet<Oid>,
     /// The other databases.
-    others: BTreeMap<Oid, Rc<ByteBuf>>,
-    oids_used: u32,
-    spaces_used: u32,
+    others: Rc<rows::Rows>,
+    /// By range of ids.
+    used: BTreeMap<u32, ids::Used>,
+    /// Where a schema that is being edited gets new ids.
+    pub locked_range: Option<IdRange>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -154,30 +151,6 @@ impl Oid {
 }
 
 impl Schema {
-    pub fn stamp_in(catalog: &Catalog) -> Stamp {
-        let bytes =
-            catalog.rows.get(SCHEMA_SPACE, STAMP_KEY).and_then(|bytes| bytes.try_into().ok());
-        Stamp(bytes.map_or(0, u64::from_le_bytes))
-    }
-
-    pub fn load(catalog: &Catalog, database: Oid) -> Result<Schema> {
-        let bytes = catalog.rows.get(SCHEMA_SPACE, SCHEMA_KEY);
-        let schema = bytes.map_or_else(|| Ok(Schema::initial()), job::decode)?;
-        Ok(schema.in_database(database)?.in_scope(&Scope::default()))
-    }
-
-    pub fn save(&self, changes: &mut Batch) {
-        let bytes = job::encode(self);
-        let mut hasher = DefaultHasher::new();
-        hasher.write(&bytes);
-        changes.put(SCHEMA_SPACE, SCHEMA_KEY, &bytes);
-        changes.put(SCHEMA_SPACE, STAMP_KEY, &hasher.finish().to_le_bytes());
-    }
-
-    pub fn is_same_as(&self, other: &Schema) -> bool {
-        job::encode(self) == job::encode(other)
-    }
-
     /// The spaces of the tables that are written differently under a later schema. Whoever is using
     /// one must finish before that commits.
     pub fn spaces_altered_by(&self, later: &Schema) -> Vec<Space> {
@@ -260,24 +233,8 @@ impl Schema {
     /// The spaces that a later schema has no use for, of those that this one uses or has yet to give.
     pub fn spaces_retired_by(&self, later: &Schema) -> Vec<Space> {
         let kept: BTreeSet<Space> = later.tables.values().flat_map(Table::spaces).collect();
-        let new = (self.spaces_used..later.spaces_used).map(|it| Space(SCHEMA_SPACE.0 + it + 1));
-        let all = self.tables.values().flat_map(Table::spaces).chain(new);
+        let all = self.tables.values().flat_map(Table::spaces).chain(self.spaces_drawn_by(later));
         all.filter(|space| !kept.contains(space)).collect()
-    }
-
-    pub fn new_oid(&mut self) -> Oid {
-        self.oids_used += 1;
-        Oid(FIRST_OID + self.oids_used)
-    }
-
-    /// Whether an object was made after this version of the schema.
-    pub fn is_newer(&self, object: Oid) -> bool {
-        object.0 > FIRST_OID + self.oids_used
-    }
-
-    pub fn new_space(&mut self) -> Space {
-        self.spaces_used += 1;
-        Space(SCHEMA_SPACE.0 + self.spaces_used)
     }
 
     /// The columns of a table or a view.

@@ -88,7 +88,7 @@ impl Editor<'_> {
         };
         self.check_disposable(id, "drop")?;
         self.await_departures(id, !drop.options().is_empty()).await?;
-        let doomed = self.schema.clone().in_database(id)?;
+        let doomed = self.schema.in_database(id)?;
         self.dropped.extend(doomed.tables.values().flat_map(Table::spaces));
         self.schema.remove_database(id);
         let access = &mut self.schema.access;

@@ -211,6 +211,7 @@ impl Editor<'_> {
             }
             // A trigger may have changed the schema.
             let mut editor = Editor::new(run, self.text);
+            editor.lock_ids().await?;
             editor.empty_all(&tables, statement)?;
             editor.finish().await?;
             for triggers in &triggers {

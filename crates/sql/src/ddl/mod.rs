@@ -107,6 +107,9 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             run.require_superuser("change the schema")?;
         }
         let mut editor = Editor { caller, priority, ..Editor::new(run, text) };
+        if may_make_objects(tree.root()) {
+            editor.lock_ids().await?;
+        }
         if temporary::is_wanted(tree.root())? {
             editor.open_temporary().await?;
         }
@@ -199,6 +202,14 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
     Box::pin(async move { statement.await.map_err(with_names) })
 }
 
+fn may_make_objects(statement: Node) -> bool {
+    use Node::*;
+    !matches!(statement, VacuumStmt(_) | ReindexStmt(_) | ClusterStmt(_) | CheckPointStmt(_))
+        && !matches!(statement, AlterRoleStmt(_) | AlterRoleSetStmt(_) | DropRoleStmt(_))
+        && !matches!(statement, GrantStmt(_) | GrantRoleStmt(_) | CommentStmt(_))
+        && !matches!(statement, DropStmt(_) | DiscardStmt(_))
+}
+
 /// The few changes to roles that need no superuser.
 fn is_open_to_caller(run: &Run, statement: Node) -> bool {
     match statement {
@@ -244,7 +255,8 @@ impl<'a> Editor<'a> {
     }
 
     async fn install(&mut self) -> Flow<()> {
-        if self.dropped.is_empty() && self.schema.is_same_as(&self.run.database().schema) {
+        if self.dropped.is_empty() && self.run.database().schema.changes_to(&self.schema).is_empty()
+        {
             return Ok(());
         }
         self.check_expiring_tables()?;
@@ -252,13 +264,31 @@ impl<'a> Editor<'a> {
         self.check_materialized()?;
         self.follow_row_types()?;
 
+        let dropped = std::mem::take(&mut self.dropped);
+        self.run.change_schema(&self.schema, &dropped, self.priority()).await
+    }
+
+    fn priority(&self) -> SchemaPriority {
         let mut owned =
             self.schema.access.owners.iter().filter(|(_, owner)| **owner == self.caller);
         let has_stake = self.run.require_superuser("").is_ok()
             || owned.any(|(&id, _)| !self.schema.is_temporary(id));
-        let priority =
-            if has_stake { self.priority } else { self.priority.min(SchemaPriority::Low) };
-        self.run.change_schema(&self.schema, &std::mem::take(&mut self.dropped), priority).await
+        if has_stake { self.priority } else { self.priority.min(SchemaPriority::Low) }
+    }
+
+    /// Must come before any new OID or space.
+    async fn lock_ids(&mut self) -> Flow<()> {
+        if self.schema.locked_range.is_none() {
+            self.schema.locked_range = Some(self.run.lock_id_range(self.priority()).await?);
+        }
+        Ok(())
+    }
+
+    /// Takes up what users' code may have done to the schema since it was installed.
+    fn reload(&mut self) {
+        let locked_range = self.schema.locked_range;
+        self.schema = self.run.database().schema.clone();
+        self.schema.locked_range = locked_range;
     }
 
     /// A routine that returns a table's rows returns them as they are now.

@@ -124,7 +124,7 @@ impl Editor<'_> {
         }
         // As in PostgreSQL, `public` is whoever's the database is.
         if schema.grant_kind(id) == GrantKind::Database
-            && let Some(public) = schema.clone().in_database(id)?.find_namespace("public")
+            && let Some(public) = schema.in_database(id)?.find_namespace("public")
             && schema.owner_of(public) == schema.owner_of(id)
         {
             self.schema.access.transfer(public, GrantKind::Namespace, owner);

@@ -92,7 +92,7 @@ impl Editor<'_> {
             tag = Tag::Select(
                 self.run.perform(&self.run.frame(values.collect()), &plan, true).await?,
             );
-            self.schema = self.run.database().schema.clone();
+            self.reload();
         }
         self.table(id).name = name.name.into();
         self.set_storage(id, tree::options(into.options()), false)?;

@@ -96,7 +96,7 @@ impl Editor<'_> {
         if suspended.is_empty() {
             return Ok(());
         }
-        self.schema = self.run.database().schema.clone();
+        self.reload();
         for (id, check) in suspended {
             let checks = &mut self.table(id).checks;
             checks.insert(checks.partition_point(|other| other.name < check.name), check);
@@ -181,6 +181,7 @@ impl Editor<'_> {
 
     /// Copies a table's rows from its old definition to its edited one.
     async fn rewrite(&mut self, id: Oid, work: &Pending) -> Flow<()> {
+        self.lock_ids().await?;
         let mut old = work.old.clone();
         let old_spaces: Vec<_> = old.spaces().collect();
         old.columns
@@ -194,7 +195,7 @@ impl Editor<'_> {
         self.lay_out(id);
         // The rows that a row refers to may not have been copied yet.
         let foreign_keys = std::mem::take(&mut self.table(id).foreign_keys);
-        self.schema.being_rewritten.push(id);
+        self.schema.being_rewritten.insert(id);
         self.install().await?;
 
         let (run, database) = (self.run, self.run.database());
@@ -226,8 +227,8 @@ impl Editor<'_> {
             run.make_changes(&frame, &relation, &changes, &Credit::none()).await?;
         }
         // A function may have changed the schema.
-        self.schema = run.database().schema.clone();
-        self.schema.being_rewritten.pop();
+        self.reload();
+        self.schema.being_rewritten.remove(&id);
         self.schema.tables.remove(&old.id);
         self.dropped.extend(old_spaces);
         self.table(id).foreign_keys = foreign_keys;

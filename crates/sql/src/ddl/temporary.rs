@@ -11,7 +11,7 @@ use crate::access::{Grant, PUBLIC, Privilege};
 use crate::catalog::{Object, Oid, OnCommit, PG_TEMP, Schema, Temporary};
 use crate::execute::{Flow, Run};
 use crate::parse::tree;
-use crate::{Assignment, bail};
+use crate::{Assignment, Session, Settings, bail};
 
 /// Whether a statement makes something temporary.
 pub fn is_wanted(statement: Node) -> Result<bool> {
@@ -48,6 +48,7 @@ pub async fn before_commit(run: &Run) -> Flow<()> {
                 let _owner = run.act_as(editor.schema.owner_of(table.id));
                 let planned = run.database().plan_text(&sql, &[])?;
                 if !run.execute(&planned, Vec::new()).await?.rows.is_empty() {
+                    editor.lock_ids().await?;
                     editor.empty(table.id);
                 }
             }
@@ -70,8 +71,14 @@ impl Editor<'_> {
         {
             let is_over =
                 |owner: u32| owner == pid || sessions.iter().all(|(_, it)| it.pid != owner);
-            let orphans = self.schema.temporaries.iter().filter(|(_, owner)| is_over(**owner));
-            self.drop_quietly(orphans.map(|(&namespace, _)| namespace).collect());
+            // In transactions of their own, or this one would hold up others that find them too.
+            for (&namespace, &pid) in self.schema.temporaries.iter().filter(|it| is_over(*it.1)) {
+                let mut settings = Settings::default();
+                settings.enter(self.schema.database);
+                settings.temporary = Some(Temporary { namespace, pid });
+                let session = Session { settings: settings.into(), ..Session::default() };
+                self.run.sessions()?.discard_temporary(session);
+            }
         }
         let namespace = self.schema.new_oid();
         self.schema.namespaces.0.insert(format!("{PG_TEMP}_{}", namespace.0), namespace);

@@ -30,6 +30,7 @@ mod page;
 mod partition;
 mod rights;
 mod scan;
+mod schema;
 mod sequence;
 mod serve;
 mod session;
@@ -56,14 +57,13 @@ pub use memory::{Buffer, Bulk, ITEM_STEPS};
 pub use scan::AFTER_ALL;
 pub use sequence::SequenceBlocks;
 pub use serve::run_job;
-use shardline_store::{Batch, Space};
-use shardline_transaction::{Abort, PartitionId, Savepoint, SchemaPriority, Txn};
+use shardline_transaction::{Abort, PartitionId, Savepoint, Txn};
 use shardline_value::{Context, Result, SqlError, Value, key};
 pub use size::Extent;
 pub use upgrades::Upgrades;
 pub use write::Change;
 
-use crate::catalog::{BucketWidth, Database, Oid, Relation, Schema};
+use crate::catalog::{BucketWidth, Database, Oid, Relation};
 use crate::plan::{Credit, Operator, Plan};
 use crate::{
     Assigned, Backend, Backfill, Cursors, Notice, Sequences, Severity, SqlEngine, TransactionModes,
@@ -252,40 +252,6 @@ impl Run {
     fn relation(&self, frame: &Frame, table: Oid) -> Result<Rc<Relation>> {
         self.check_current(frame, table)?;
         self.database.borrow().relation(table)
-    }
-
-    /// Replaces the schema for the rest of the transaction, and for everyone once that commits.
-    pub async fn change_schema(
-        &self,
-        schema: &Schema,
-        dropped: &[Space],
-        priority: SchemaPriority,
-    ) -> Flow<()> {
-        let old = &self.database().schema;
-        self.save_schema(schema, dropped, priority).await?;
-        self.txn.alter_spaces(old.spaces_altered_by(schema))?;
-        if old.is_redefined_by(schema) {
-            self.txn.redefine_schema()?;
-        }
-        Ok(self.txn.retire_spaces(old.spaces_retired_by(schema))?)
-    }
-
-    /// The same, for a change under which the plans that are in use stay right.
-    pub async fn save_schema(
-        &self,
-        schema: &Schema,
-        dropped: &[Space],
-        priority: SchemaPriority,
-    ) -> Flow<()> {
-        self.check_writable("a change of schema")?;
-        self.check_no_events(schema)?;
-        self.check_commit_can_time_out()?;
-        let mut changes = Batch::new();
-        schema.save(&mut changes);
-        // The space may have been a reference table's.
-        dropped.iter().for_each(|&space| changes.clear_space(space));
-        self.txn.change_schema(changes, dropped, priority).await?;
-        Ok(self.reload_schema()?)
     }
 
     /// A change of the catalog waits as it commits, and only a gateway can limit that wait.

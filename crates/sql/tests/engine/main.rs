@@ -7,6 +7,7 @@
 
 mod catalog_changes;
 mod clients;
+mod concurrent_ddl;
 mod escrow;
 mod hot_rows;
 mod limits;

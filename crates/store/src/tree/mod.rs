@@ -193,9 +193,14 @@ fn free_elsewhere(root: Node) {
     _ = BIN.send(root);
 }
 
+/// Quick for two copies of a big tree that neither has changed.
 impl PartialEq for Tree {
     fn eq(&self, other: &Tree) -> bool {
-        self.len == other.len && self.range(&[], None).eq(other.range(&[], None))
+        match (&self.root, &other.root) {
+            _ if (self.len, self.payload) != (other.len, other.payload) => false,
+            (Some(Node::Branch(own)), Some(Node::Branch(its))) if Arc::ptr_eq(own, its) => true,
+            _ => self.range(&[], None).eq(other.range(&[], None)),
+        }
     }
 }
 

@@ -1,9 +1,7 @@
 //! Changing the catalog. Changes are a private draft until the commit, and hold up no reader.
 
 use std::rc::Rc;
-use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shardline_replication::PartitionId;
 use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 
@@ -14,25 +12,10 @@ use crate::ids::{CATALOG, Key, Row};
 use crate::locks::Target;
 use crate::message::{Bytes, CatalogChange, HotRows, Op, Versions, encode};
 use crate::participant::writes::{Change, Writes};
-use crate::timeouts::PREEMPT;
-use crate::{Abort, Halt, Mode, Txn};
+use crate::{Abort, Mode, Txn};
 
 /// A delta of up to this size goes to every partition, so that no node need fetch it.
 const SMALL_DELTA: usize = 1024;
-
-/// One transaction at a time changes the schema. It is aborted if it keeps one of a higher priority
-/// waiting, so that no role can hold up its own revocation.
-#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
-pub enum SchemaPriority {
-    /// What any role may do.
-    #[default]
-    Least,
-    /// What a role may do that has been granted something, but owns nothing.
-    Low,
-    Normal,
-    /// Taking rights away.
-    High,
-}
 
 /// An attempt's view of the catalog.
 #[derive(Clone, Default)]
@@ -115,35 +98,13 @@ impl Txn {
         self.with_attempt(|attempt, _| attempt.catalog.current = draft)
     }
 
-    /// Changes the schema, which is the rest of the catalog. The commit empties the `dropped` spaces,
-    /// which must not be used again.
-    pub async fn change_schema(
-        &self,
-        changes: Batch,
-        dropped: &[Space],
-        priority: SchemaPriority,
-    ) -> Result<(), Abort> {
-        self.stop_speculating()?;
-        self.take_schema_lock(priority, true).await?;
+    /// Changes parts of the schema that [`Txn::lock_schema`] has locked. The commit empties the
+    /// `dropped` spaces, which must not be used again.
+    pub fn change_schema(&self, changes: Batch, dropped: &[Space]) -> Result<(), Abort> {
         self.change_reference_rows(changes)?;
         self.with_attempt(|attempt, _| attempt.catalog.dropped.extend(dropped))?;
         self.retire_spaces(dropped.iter().copied())?;
         self.alter_spaces(dropped.iter().copied().chain([SCHEMA]))
-    }
-
-    /// Whoever waits for this lock finds the schema changed, and has to plan again. So the next
-    /// attempt takes it before it plans, or changes that follow each other closely would starve it.
-    pub(crate) async fn take_schema_lock(
-        &self,
-        priority: SchemaPriority,
-        has_planned: bool,
-    ) -> Result<(), Abort> {
-        self.with_attempt(|it, _| it.schema_priority = it.schema_priority.max(Some(priority)))?;
-        let op = Op::LockSchema { priority, timeout: self.lock_timeout.get(), has_planned };
-        match self.do_op(PartitionId::SYSTEM, op).await {
-            Err(Halt::Abort(abort)) => Err(abort),
-            Ok(_) | Err(Halt::Error(_)) => Ok(()),
-        }
     }
 
     /// Says that this transaction's change of the schema concerns the rows in these spaces. Its
@@ -171,7 +132,7 @@ impl Txn {
         self.with_attempt(|attempt, _| attempt.catalog.retired.extend(spaces))
     }
 
-    fn stop_speculating(&self) -> Result<(), Abort> {
+    pub(super) fn stop_speculating(&self) -> Result<(), Abort> {
         if self.rerun.is_some() || self.here().is_some() && self.is_speculative()? {
             return Err(Abort::Diverged);
         }
@@ -204,7 +165,7 @@ impl Txn {
     pub(crate) async fn lock_catalog_changes(&self) -> Result<(), Abort> {
         let targets = self.with_attempt(|attempt, _| attempt.catalog.targets())?;
         self.shared.state().replication.count("catalog_commit_begun");
-        self.lock_everywhere(Op::Lock(targets, Mode::Exclusive, None)).await
+        self.lock_everywhere(Op::Exclude(targets)).await
     }
 
     /// After that: makes the draft the next version, and queues it for every partition.
@@ -229,36 +190,6 @@ impl Txn {
                 change.delta.take_if(|delta| delta.0.len() > SMALL_DELTA);
             }
         })
-    }
-
-    /// In the system partition.
-    pub(crate) async fn lock_schema(
-        &self,
-        priority: SchemaPriority,
-        mut timeout: Option<Duration>,
-    ) -> Result<(), Abort> {
-        self.with_branch(|branch| branch.schema_priority = branch.schema_priority.max(priority))?;
-        let lock = |timeout: Option<Duration>| {
-            let span = timeout.map_or(PREEMPT, |left| left.min(PREEMPT));
-            self.lock(Target::Key(Key::schema()), Mode::Exclusive, Some(span))
-        };
-        while let Err(abort) = lock(timeout).await {
-            timeout = timeout.map(|left| left.saturating_sub(PREEMPT));
-            if abort != Abort::LockTimeout || timeout == Some(Duration::ZERO) {
-                return Err(abort);
-            }
-            self.with_primary(|primary, replication| {
-                // And those behind it, or they could take turns.
-                while let Some(holder) = primary.locks.writer_of(&Key::schema())
-                    && !primary.branch(holder).is_prepared()
-                    && primary.branch(holder).schema_priority < priority
-                {
-                    replication.count("schema_lock_preempted");
-                    primary.abort(replication, holder);
-                }
-            })?;
-        }
-        Ok(())
     }
 
     /// In each partition.

@@ -8,7 +8,9 @@
 //!
 //! - A reference row is locked like any other, shared in the reader's partition. A writer locks it
 //!   in the system partition, and only to commit in all the others.
-//! - A change of the schema names the spaces whose rows it gives another meaning. To commit, it locks
+//! - A change of the schema locks the parts that it changes or relies on against other changes
+//!   ([`locks`]), so its draft can be moved onto any later version.
+//! - It also names the spaces whose rows it gives another meaning. To commit, it locks
 //!   those everywhere. An attempt that was planned earlier and comes to one afterwards is run again.
 //! - The rest of the schema, such as functions and grants, is read as of the start of each statement,
 //!   as in PostgreSQL. If some of that is redefined, a statement that was planned earlier is run again
@@ -17,6 +19,7 @@
 
 pub mod cache;
 pub mod change;
+pub mod locks;
 pub mod read;
 pub mod repair;
 

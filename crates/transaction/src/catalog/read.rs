@@ -189,7 +189,7 @@ impl Txn {
         }
     }
 
-    async fn catalog_as_of(
+    pub(super) async fn catalog_as_of(
         &self,
         version: CatalogVersion,
         source: Option<PartitionId>,

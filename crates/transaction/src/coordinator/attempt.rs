@@ -23,7 +23,7 @@ use crate::participant::work::refusal;
 use crate::snapshot::reader::Cut;
 use crate::state::{State, tell};
 use crate::timeouts::{GIVE_UP, POLL, TIDY, fan_out, queueing_threshold};
-use crate::{Abort, Halt, SchemaPriority};
+use crate::{Abort, Halt, SchemaLocks};
 
 /// A coordinator's state in two-phase commit. Once it has logged a decision the attempt is gone,
 /// and `decision` does the rest.
@@ -69,8 +69,8 @@ pub(crate) struct Attempt {
     pub has_one_schema: bool,
     /// The version that a partition has instead, and a node that knows it.
     pub stale_catalog: Option<(CatalogVersion, NodeId)>,
-    /// Set once it has asked for the schema's lock.
-    pub schema_priority: Option<SchemaPriority>,
+    /// The parts of the schema that others have changed while it, or an earlier try, was planned.
+    pub schema_locks: Option<Box<SchemaLocks>>,
 
     pub participants: BTreeMap<PartitionId, Participant>,
     pub unanswered: usize,
@@ -167,7 +167,7 @@ impl Attempt {
             must_check_schema: false,
             has_one_schema: false,
             stale_catalog: None,
-            schema_priority: None,
+            schema_locks: None,
             participants: BTreeMap::new(),
             unanswered: 0,
             answered_at: Time::default(),

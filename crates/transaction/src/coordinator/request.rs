@@ -238,8 +238,8 @@ impl RequestContext {
 
         let result = match job {
             Some(job) => {
-                if let Some(priority) = retries.schema_priority {
-                    Box::pin(txn.take_schema_lock(priority, false)).await?;
+                if let Some(locks) = &retries.schema_locks {
+                    Box::pin(txn.lock_before_planning(locks)).await?;
                 }
                 match &retries.snapshot {
                     Some(scope) => Box::pin(txn.begin_snapshot(scope)).await?,

@@ -7,7 +7,7 @@ use crate::message::{Body, HotRows, Policy};
 use crate::snapshot::Scope;
 use crate::state::Shared;
 use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK};
-use crate::{Abort, Failure, SchemaPriority};
+use crate::{Abort, Failure, SchemaLocks};
 
 /// A catalog that proves stale this often is not just changing: the partitions disagree.
 pub(crate) const REPAIR_AFTER: u32 = 10;
@@ -40,8 +40,8 @@ pub(crate) struct Retries {
     /// What the next attempt is to read without locks.
     pub snapshot: Option<Scope>,
     pub may_snapshot: bool,
-    /// Set if the next attempt is to begin by locking the schema.
-    pub schema_priority: Option<SchemaPriority>,
+    /// Set if the next attempt is to begin by locking parts of the schema.
+    pub schema_locks: Option<Box<SchemaLocks>>,
     deadlocks: u32,
     stale: u32,
     age: Age,
@@ -57,7 +57,7 @@ impl Retries {
             count: 0,
             may_defer: true,
             hot_rows: HotRows::Speculate,
-            schema_priority: None,
+            schema_locks: None,
             snapshot: None,
             may_snapshot: true,
             deadlocks: 0,
@@ -127,7 +127,7 @@ impl Shared {
                 let narrow = attempt.filter(|it| !it.reads_everywhere && it.coordinator.is_some());
                 let visited =
                     narrow.map(|it| Scope::of(it.participants.into_keys().chain(it.coordinator)));
-                (retries.snapshot, retries.schema_priority) =
+                (retries.snapshot, retries.schema_locks) =
                     (Some(visited.unwrap_or(Scope::All)), None);
             }
             Abort::Lost(partition)
@@ -159,7 +159,7 @@ impl Shared {
             }
             Abort::StaleCatalog => {
                 retries.stale += 1;
-                retries.schema_priority = attempt.as_ref().and_then(|it| it.schema_priority);
+                retries.schema_locks = attempt.as_ref().and_then(|it| it.schema_locks.clone());
                 if let Some((version, node)) = attempt.and_then(|it| it.stale_catalog)
                     && let Ok(catalog) =
                         self.catalog_within(2 + retries.stale, version, Some(node)).await

@@ -161,6 +161,10 @@ impl Txn {
                 Err(abort) => return Err(abort),
             }
         }
+        Ok(())
+    }
+
+    pub(crate) fn note_reads(&self, targets: &[Target]) -> Result<(), Abort> {
         self.with_primary(|primary, _| {
             let mut rows = targets.iter().filter(|it| it.start().space() >= FIRST_ENGINE_SPACE);
             rows.try_for_each(|it| primary.note_read(self.attempt, it.start(), false).map(drop))

@@ -6,13 +6,13 @@ use shardline_store::Batch;
 
 use super::branch::{Branch, BranchState};
 use super::primary::Then;
-use crate::ids::{AttemptId, Key};
+use crate::ids::AttemptId;
 use crate::message::{
     Bytes, Done, Finish, HotRows, Message, Op, Report, ToCoordinator, Versions, Work, encode,
 };
 use crate::state::{Shared, State};
 use crate::timeouts::{POLL, TIDY};
-use crate::{Abort, Halt, Txn};
+use crate::{Abort, Halt, Mode, Txn};
 
 fn lost(attempt: AttemptId, partition: PartitionId, step: u32) -> Message<'static> {
     refusal(attempt, partition, step, Abort::Lost(partition))
@@ -237,7 +237,11 @@ impl Txn {
     /// Does one op in this partition.
     pub(crate) async fn apply(&self, op: Op) -> Result<Vec<u8>, Halt> {
         match op {
-            Op::Lock(..) | Op::LockSchema { .. } | Op::CloseCounter(_) | Op::SetCatalog(_)
+            Op::Lock(..)
+            | Op::Exclude(_)
+            | Op::LockSchema(_)
+            | Op::CloseCounter(_)
+            | Op::SetCatalog(_)
                 if self.with_branch(|branch| branch.pin().is_some())? =>
             {
                 return Err(Abort::Mispredicted.into());
@@ -254,23 +258,18 @@ impl Txn {
                 }
             })?,
             Op::Lock(targets, mode, timeout) => {
-                Box::pin(self.lock_all(targets, mode, timeout)).await?;
+                Box::pin(self.lock_all(targets.clone(), mode, timeout)).await?;
+                self.note_reads(&targets)?;
                 return Ok(self.with_primary(|primary, _| encode(&primary.catalog.version))?);
             }
+            Op::Exclude(targets) => Box::pin(self.lock_all(targets, Mode::Exclusive, None)).await?,
             Op::Unlock => self.with_primary(|primary, _| {
                 if let Some(mark) = primary.branch(self.attempt).lock_mark.take() {
                     primary.unlock_after(self.attempt, mark);
                 }
             })?,
             Op::CatalogAtCut => return Ok(encode(&Box::pin(self.catalog_at_cut()).await?)),
-            Op::LockSchema { priority, timeout, has_planned } => {
-                Box::pin(self.lock_schema(priority, timeout)).await?;
-                if has_planned {
-                    self.with_primary(|it, _| {
-                        it.note_read(self.attempt, &Key::schema(), false).map(drop)
-                    })??;
-                }
-            }
+            Op::LockSchema(request) => return Ok(Box::pin(self.lock_schema_here(*request)).await?),
             Op::Register => {
                 let barrier = self.with_primary(|it, node| it.register(node, self.attempt))?;
                 self.shared.passed(self.partition(), barrier).await?;

@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use shardline_store::{Batch, Space};
 use shardline_transaction::{
-    Claim, Client, Engine, FIRST_ENGINE_SPACE, Halt, Mode, PartitionId, Task, Txn,
+    Claim, Client, Engine, FIRST_ENGINE_SPACE, Halt, Mode, PartitionId, SchemaLocks, Task, Txn,
 };
 
 const SPACE: Space = FIRST_ENGINE_SPACE;
@@ -42,7 +42,9 @@ async fn lead(txn: &Txn, job: &[u8]) -> Result<(), Halt> {
             3 => {
                 let mut changes = Batch::new();
                 changes.put(SPACE, &[key], &[verb]);
-                txn.change_schema(changes, &[], Default::default()).await?;
+                let parts = vec![(vec![key], Mode::Exclusive)];
+                txn.lock_schema(SchemaLocks { parts, ..SchemaLocks::default() }).await?;
+                txn.change_schema(changes, &[])?;
             }
             4..7 => _ = txn.reserve(key.into(), 1).await?,
             7..10 => txn.roll_back(&Default::default()),

@@ -1,0 +1,216 @@
+//! How the schema is stored: one row of the catalog for each entry of each of its maps. So the
+//! changes of two transactions combine by themselves, if their locks keep them apart (`locks`).
+//!
+//! Only the differences from a new cluster's schema are stored. An entry of that one which has been
+//! removed is an empty row.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardline_store::{Batch, Space, Tree};
+use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
+use shardline_value::{Result, SqlError};
+
+use super::{Oid, Schema, Scope};
+use crate::access::Access;
+use crate::{bail, job};
+
+pub(super) const SCHEMA_SPACE: Space = FIRST_ENGINE_SPACE;
+/// Stands for the database in the keys of what all databases share.
+pub(super) const CLUSTER: Oid = Oid(0);
+
+/// Each key is a database, a [`Part`], and the entry's own key.
+pub(super) type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+
+#[derive(Clone, Copy, Deserialize, Eq, PartialEq, Serialize)]
+pub(super) enum Part {
+    Namespace,
+    Temporary,
+    Table,
+    View,
+    Sequence,
+    Routine,
+    Trigger,
+    Type,
+    Cast,
+    Extension,
+    Comment,
+    Inherited,
+    Rewritten,
+    Role,
+    Database,
+    DatabaseSettings,
+    Grant,
+    Owner,
+    DefaultGrant,
+    Secured,
+    Used,
+}
+
+/// A row that differs between two schemas.
+pub struct RowChange {
+    pub(super) key: Vec<u8>,
+    pub(super) old: Option<Vec<u8>>,
+    pub(super) new: Option<Vec<u8>>,
+}
+
+/// Every map of a schema, with the database and the part that it is stored as.
+macro_rules! parts {
+    ($schema:expr, $entries:ty) => {{
+        #[rustfmt::skip]
+        let Schema {
+            path: _, barred: _, temporary: _, locked_range: _, others: _,
+            database, namespaces, temporaries, tables, views, sequences, routines, triggers, types,
+            casts, extensions, comments, inherited, being_rewritten, access, used,
+        } = $schema;
+        let Access { roles, databases, database_settings, grants, owners, default_grants, secured } = access;
+        let (own, super::Namespaces(namespaces)) = (*database, namespaces);
+        [
+            (own, Part::Namespace, namespaces as $entries),
+            (own, Part::Temporary, temporaries),
+            (own, Part::Table, tables),
+            (own, Part::View, views),
+            (own, Part::Sequence, sequences),
+            (own, Part::Routine, routines),
+            (own, Part::Trigger, triggers),
+            (own, Part::Type, types),
+            (own, Part::Cast, casts),
+            (own, Part::Extension, extensions),
+            (own, Part::Comment, comments),
+            (own, Part::Inherited, inherited),
+            (own, Part::Rewritten, being_rewritten),
+            (CLUSTER, Part::Role, roles),
+            (CLUSTER, Part::Database, databases),
+            (CLUSTER, Part::DatabaseSettings, database_settings),
+            (CLUSTER, Part::Grant, grants),
+            (CLUSTER, Part::Owner, owners),
+            (CLUSTER, Part::DefaultGrant, default_grants),
+            (CLUSTER, Part::Secured, secured),
+            (CLUSTER, Part::Used, used),
+        ]
+    }};
+}
+
+trait Entries {
+    fn save(&self, prefix: (Oid, Part), rows: &mut Rows);
+    fn load(&mut self, key: &[u8], row: &[u8]) -> Result<()>;
+    fn clear(&mut self);
+}
+
+impl<K: Ord + Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Entries
+    for BTreeMap<K, V>
+{
+    fn save(&self, prefix: (Oid, Part), rows: &mut Rows) {
+        rows.extend(self.iter().map(|(key, it)| (job::encode(&(prefix, key)), job::encode(it))));
+    }
+
+    fn load(&mut self, key: &[u8], row: &[u8]) -> Result<()> {
+        self.insert(job::decode(key)?, job::decode(row)?);
+        Ok(())
+    }
+
+    fn clear(&mut self) {
+        BTreeMap::clear(self);
+    }
+}
+
+impl<K: Ord + Serialize + DeserializeOwned> Entries for BTreeSet<K> {
+    fn save(&self, prefix: (Oid, Part), rows: &mut Rows) {
+        rows.extend(self.iter().map(|key| (job::encode(&(prefix, key)), vec![1])));
+    }
+
+    fn load(&mut self, key: &[u8], _: &[u8]) -> Result<()> {
+        self.insert(job::decode(key)?);
+        Ok(())
+    }
+
+    fn clear(&mut self) {
+        BTreeSet::clear(self);
+    }
+}
+
+pub(super) fn split_key(key: &[u8]) -> Result<((Oid, Part), &[u8])> {
+    postcard::take_from_bytes(key).map_err(|_| SqlError::internal("malformed key in the catalog"))
+}
+
+impl Schema {
+    /// The stored form of the whole cluster's schema.
+    pub fn stored_in(catalog: &Catalog) -> &Tree {
+        catalog.rows.tree(SCHEMA_SPACE)
+    }
+
+    pub fn load(catalog: &Catalog, database: Oid) -> Result<Schema> {
+        let mut rows = Schema::initial().to_rows();
+        for (key, row) in Schema::stored_in(catalog).range(&[], None) {
+            match row {
+                [] => rows.remove(key),
+                _ => rows.insert(key.to_vec(), row.to_vec()),
+            };
+        }
+        Ok(Schema::from_rows(rows, database)?.in_scope(&Scope::default()))
+    }
+
+    pub(super) fn from_rows(rows: Rows, database: Oid) -> Result<Schema> {
+        let (mut schema, mut others) = (Schema { database, ..Schema::default() }, Rows::new());
+        let mut parts = parts!(&mut schema, &mut dyn Entries);
+        parts.iter_mut().for_each(|(.., entries)| entries.clear());
+        for (key, row) in rows {
+            let (prefix, own) = split_key(&key)?;
+            match parts.iter_mut().find(|(database, part, _)| (*database, *part) == prefix) {
+                Some((.., entries)) => entries.load(own, &row)?,
+                None => _ = others.insert(key, row),
+            }
+        }
+        if !schema.access.databases.values().any(|&id| id == database) {
+            bail!(INVALID_CATALOG_NAME, "the database of this session has been dropped")
+        }
+        Ok(Schema { others: Rc::new(others), ..schema })
+    }
+
+    pub(super) fn to_rows(&self) -> Rows {
+        let mut rows = self.own_rows();
+        rows.extend(Rows::clone(&self.others));
+        rows
+    }
+
+    fn own_rows(&self) -> Rows {
+        let mut rows = Rows::new();
+        for (database, part, entries) in parts!(self, &dyn Entries) {
+            entries.save((database, part), &mut rows);
+        }
+        rows
+    }
+
+    pub fn changes_to(&self, later: &Schema) -> Vec<RowChange> {
+        let [mut old, new] = match self.others == later.others {
+            true => [self, later].map(Schema::own_rows),
+            false => [self, later].map(Schema::to_rows),
+        };
+        let mut changes = Vec::new();
+        for (key, new) in new {
+            let old = old.remove(&key);
+            if old.as_ref() != Some(&new) {
+                changes.push(RowChange { key, old, new: Some(new) });
+            }
+        }
+        changes.extend(old.into_iter().map(|(key, old)| RowChange {
+            key,
+            old: Some(old),
+            new: None,
+        }));
+        changes
+    }
+
+    pub fn save(changes: &[RowChange], batch: &mut Batch) {
+        let initial = Schema::initial().to_rows();
+        for RowChange { key, new, .. } in changes {
+            match new {
+                Some(row) => batch.put(SCHEMA_SPACE, key, row),
+                None if initial.contains_key(key) => batch.put(SCHEMA_SPACE, key, &[]),
+                None => batch.delete(SCHEMA_SPACE, key),
+            }
+        }
+    }
+}

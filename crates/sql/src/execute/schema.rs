@@ -1,0 +1,71 @@
+//! Changing the schema from a job. See `catalog::locks` for what keeps two changes apart.
+
+use shardline_store::{Batch, Space};
+use shardline_transaction::SchemaPriority;
+
+use super::{Flow, Run};
+use crate::bail;
+use crate::catalog::{IdRange, Locks, Schema};
+
+impl Run {
+    /// For a statement that may make objects.
+    pub async fn lock_id_range(&self, priority: SchemaPriority) -> Flow<IdRange> {
+        let ranges = self.database().schema.id_ranges();
+        if self.modes.read_only {
+            // Whatever it makes will be refused.
+            return Ok(IdRange::default());
+        } else if ranges.is_empty() {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "the cluster has run out of object identifiers");
+        }
+        let choices = Locks::of_id_ranges(&ranges).with_priority(priority);
+        let (chosen, latest) = self.txn.lock_any_of(choices).await?;
+        let latest = self.engine.database(&latest, self.settings().database)?;
+        Ok(latest.schema.id_range(ranges[chosen]))
+    }
+
+    /// Replaces the schema for the rest of the transaction, and for everyone once that commits.
+    pub async fn change_schema(
+        &self,
+        schema: &Schema,
+        dropped: &[Space],
+        priority: SchemaPriority,
+    ) -> Flow<()> {
+        let old = &self.database().schema;
+        self.save_schema(schema, dropped, priority).await?;
+        self.txn.alter_spaces(old.spaces_altered_by(schema))?;
+        if old.is_redefined_by(schema) {
+            self.txn.redefine_schema()?;
+        }
+        Ok(self.txn.retire_spaces(old.spaces_retired_by(schema))?)
+    }
+
+    /// The same, for a change under which the plans that are in use stay right.
+    pub async fn save_schema(
+        &self,
+        schema: &Schema,
+        dropped: &[Space],
+        priority: SchemaPriority,
+    ) -> Flow<()> {
+        self.check_writable("a change of schema")?;
+        self.check_no_events(schema)?;
+        self.check_commit_can_time_out()?;
+        let planned = self.database();
+        let (old, rows) = (&planned.schema, planned.schema.changes_to(schema));
+        let locks = Locks::of_change(old, schema, &rows)?;
+        let latest = self.txn.lock_schema(locks.with_priority(priority)).await?;
+        let latest = self.engine.database(&latest, old.database)?;
+        if latest.stamp != planned.stamp {
+            let others = Locks::of_change(old, &latest.schema, &old.changes_to(&latest.schema))?;
+            let contended = locks.conflicting_with(&others);
+            if !contended.is_empty() {
+                return Err(self.txn.plan_again(contended.with_priority(priority)).into());
+            }
+        }
+        let mut changes = Batch::new();
+        Schema::save(&rows, &mut changes);
+        // The space may have been a reference table's.
+        dropped.iter().for_each(|&space| changes.clear_space(space));
+        self.txn.change_schema(changes, dropped)?;
+        Ok(self.reload_schema()?)
+    }
+}

@@ -1,0 +1,179 @@
+//! Locks on parts of the schema, which the engine names. Only changes of the schema take them, and
+//! only in the system partition.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::{PartitionId, Replication};
+
+use super::{Catalog, CatalogVersion};
+use crate::ids::{AttemptId, Key};
+use crate::locks::{LockMode, Target};
+use crate::message::{Op, encode};
+use crate::participant::primary::Primary;
+use crate::timeouts::PREEMPT;
+use crate::{Abort, Halt, Mode, Txn};
+
+/// How often the latest version may be replaced and forgotten before it has been fetched.
+const MOST_MISSES: usize = 10;
+
+/// A transaction is aborted if it keeps one of a higher priority waiting for a part of the schema,
+/// so that no role can hold up its own revocation.
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub enum SchemaPriority {
+    /// What any role may do.
+    #[default]
+    Least,
+    /// What a role may do that has been granted something, but owns nothing.
+    Low,
+    Normal,
+    /// Taking rights away.
+    High,
+}
+
+/// Locks that are each `Shared` or `Exclusive`, and are taken in this order.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct SchemaLocks {
+    pub parts: Vec<(Vec<u8>, Mode)>,
+    pub priority: SchemaPriority,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub(crate) struct LockRequest {
+    locks: SchemaLocks,
+    /// One of them will do.
+    is_choice: bool,
+    timeout: Option<Duration>,
+}
+
+impl Txn {
+    /// Returns a catalog that has the changes of all who held these locks before, and this
+    /// transaction's own. If that is not as the caller planned, it should [`Txn::plan_again`].
+    pub async fn lock_schema(&self, locks: SchemaLocks) -> Result<Rc<Catalog>, Abort> {
+        self.lock_and_fetch(locks, false).await.map(|(_, latest)| latest)
+    }
+
+    /// The same for just one of them, which it names by position: one that the transaction has
+    /// already, or else the first that is free.
+    pub async fn lock_any_of(&self, locks: SchemaLocks) -> Result<(usize, Rc<Catalog>), Abort> {
+        self.lock_and_fetch(locks, true).await
+    }
+
+    /// The next attempt takes these locks before it plans, or a stream of changes to the same parts
+    /// would starve it.
+    pub fn plan_again(&self, contended: SchemaLocks) -> Abort {
+        let noted = self.with_attempt(|attempt, _| {
+            let locks = attempt.schema_locks.get_or_insert_default();
+            locks.priority = locks.priority.max(contended.priority);
+            locks.parts.extend(contended.parts);
+        });
+        noted.err().unwrap_or(Abort::StaleCatalog)
+    }
+
+    pub(crate) async fn lock_before_planning(&self, locks: &SchemaLocks) -> Result<(), Abort> {
+        self.with_attempt(|attempt, _| attempt.schema_locks = Some(Box::new(locks.clone())))?;
+        self.ask_for_schema_locks(locks.clone(), false).await.map(drop)
+    }
+
+    async fn lock_and_fetch(
+        &self,
+        locks: SchemaLocks,
+        is_choice: bool,
+    ) -> Result<(usize, Rc<Catalog>), Abort> {
+        self.stop_speculating()?;
+        let (chosen, mut version) = self.ask_for_schema_locks(locks, is_choice).await?;
+        for _ in 0..MOST_MISSES {
+            let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
+            if let Ok(_kept) = self.shared.catalog_within(2, version, Some(system)).await {
+                return Ok((chosen, self.catalog_as_of(version, None).await?));
+            }
+            // With the locks held, any later version will do.
+            version = self.ask_for_schema_locks(SchemaLocks::default(), false).await?.1;
+        }
+        Err(Abort::Lost(PartitionId::SYSTEM))
+    }
+
+    async fn ask_for_schema_locks(
+        &self,
+        locks: SchemaLocks,
+        is_choice: bool,
+    ) -> Result<(usize, CatalogVersion), Abort> {
+        let request = LockRequest { locks, is_choice, timeout: self.lock_timeout.get() };
+        let reply = self.do_op(PartitionId::SYSTEM, Op::LockSchema(Box::new(request))).await;
+        match reply.map(|reply| postcard::from_bytes(&reply)) {
+            Ok(Ok(reply)) => Ok(reply),
+            Err(Halt::Abort(abort)) => Err(abort),
+            Ok(Err(_)) | Err(Halt::Error(_)) => Err(Abort::Lost(PartitionId::SYSTEM)),
+        }
+    }
+
+    /// In the system partition.
+    pub(crate) async fn lock_schema_here(&self, request: LockRequest) -> Result<Vec<u8>, Abort> {
+        let LockRequest { locks: SchemaLocks { parts, priority }, is_choice, timeout } = request;
+        self.with_branch(|branch| branch.schema_priority = branch.schema_priority.max(priority))?;
+        let parts = Vec::from_iter(parts.iter().map(|(part, mode)| (Key::schema(part), *mode)));
+        let mut chosen = 0;
+        for choices in parts.chunks(if is_choice { parts.len().max(1) } else { 1 }) {
+            chosen = self.lock_one_of(choices, priority, timeout).await?;
+        }
+        // A transaction that has prepared may have given up its shared locks, but not this one.
+        self.wait_for_writer(Key::schema_commit()).await?;
+        self.with_primary(|primary, _| {
+            primary.branch(self.attempt).seen = primary.tip;
+            encode(&(chosen, primary.catalog.version))
+        })
+    }
+
+    async fn lock_one_of(
+        &self,
+        choices: &[(Key, Mode)],
+        priority: SchemaPriority,
+        mut timeout: Option<Duration>,
+    ) -> Result<usize, Abort> {
+        loop {
+            let chosen = self.with_primary(|Primary { locks, .. }, replication| {
+                let held =
+                    choices.iter().position(|(key, _)| locks.is_exclusive(self.attempt, key));
+                let free = || choices.iter().position(|(key, _)| !locks.is_in_use(key));
+                held.or_else(free).unwrap_or_else(|| match choices.len() {
+                    1 => 0,
+                    count => replication.random() as usize % count,
+                })
+            })?;
+            let (key, mode) = &choices[chosen];
+            let span = timeout.map_or(PREEMPT, |left| left.min(PREEMPT));
+            timeout = timeout.map(|left| left - span);
+            match self.lock(Target::Key(key.clone()), *mode, Some(span)).await {
+                Err(Abort::LockTimeout) if timeout != Some(Duration::ZERO) => {
+                    self.with_primary(|primary, node| {
+                        primary.preempt(node, self.attempt, (key, *mode), priority)
+                    })?
+                }
+                result => return result.map(|()| chosen),
+            }
+        }
+    }
+}
+
+impl Primary {
+    /// Aborts the holders of a lower priority, and those behind them, or they could take turns.
+    fn preempt(
+        &mut self,
+        replication: &mut Replication,
+        waiter: AttemptId,
+        (key, mode): (&Key, Mode),
+        priority: SchemaPriority,
+    ) {
+        loop {
+            let sharers = self.locks.holders(key, LockMode::Shared).filter(|_| !mode.is_read());
+            let victim = sharers.chain(self.locks.writer_of(key)).find(|&holder| {
+                let branch = &self.branches[&holder];
+                holder != waiter && !branch.is_prepared() && branch.schema_priority < priority
+            });
+            let Some(victim) = victim else { return };
+            replication.count("schema_lock_preempted");
+            self.abort(replication, victim);
+        }
+    }
+}

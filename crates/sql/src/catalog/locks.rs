@@ -2,7 +2,7 @@
 //! statement has locking of its own to get wrong.
 //!
 //! - Exclusively: the objects that it changes, and the names that it takes or gives up.
-//! - Shared: whatever it comes to rely on, however indirectly, such as a new column's type.
+//! - Shared: the objects that it names, and whatever it comes to rely on, however indirectly.
 //!
 //! A statement is worked out before it is locked. If the schema has changed meanwhile, the locks that
 //! this other change needed say whether the statement still stands: it does if the two do not conflict.
@@ -50,9 +50,15 @@ impl Locks {
         Locks(ranges.iter().map(|&number| (Lock::IdRange(number), Mode::Exclusive)).collect())
     }
 
-    pub fn of_change(old: &Schema, new: &Schema, rows: &[RowChange]) -> Result<Locks> {
-        let mut locker = Locker { old, new, wholes: BTreeMap::new(), locks: Locks::default() };
-        locker.wholes.extend(old.wholes().chain(new.wholes()));
+    /// `subjects` are the objects that the statement names.
+    pub fn of_change(
+        old: &Schema,
+        new: &Schema,
+        rows: &[RowChange],
+        subjects: &[Oid],
+    ) -> Result<Locks> {
+        let wholes = old.wholes().chain(new.wholes()).collect();
+        let mut locker = Locker { old, new, wholes, locks: Locks::default() };
         rows.iter().try_for_each(|row| locker.add_row(row))?;
         // Partitions and the two ends of a foreign key are changed together.
         old.tables_altered_by(new).into_iter().for_each(|id| locker.object(id, Mode::Exclusive));
@@ -61,7 +67,7 @@ impl Locks {
                 locker.locks.0.insert(Lock::Name(*within, *kind, name.clone()), Mode::Exclusive);
             }
         }
-        locker.add_dependencies();
+        locker.add_dependencies(subjects);
         Ok(locker.locks)
     }
 
@@ -166,7 +172,7 @@ impl Locker<'_> {
         Ok(())
     }
 
-    fn add_dependencies(&mut self) {
+    fn add_dependencies(&mut self, subjects: &[Oid]) {
         let edges = |schema: &Schema| {
             BTreeSet::from_iter(schema.dependencies().iter().map(|it| (it.dependent, it.on)))
         };
@@ -177,6 +183,7 @@ impl Locker<'_> {
             needs.entry(dependent.oid()).or_default().push(on.oid());
         }
         let mut unseen = Vec::from_iter(new.difference(&old).map(|(_, on)| on.oid()));
+        unseen.extend(subjects);
         while let Some(id) = unseen.pop() {
             self.object(id, Mode::Shared);
             unseen.extend(needs.remove(&id).into_iter().flatten());

@@ -44,6 +44,7 @@ mod trigger;
 mod types;
 mod view;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 pub use distribution::{distribute, distribution_hint};
@@ -59,7 +60,7 @@ use shardline_value::{Result, SqlError, SqlState};
 pub use temporary::{before_commit, without_temporaries};
 
 use crate::bind::{Binder, Environment, Typed};
-use crate::catalog::{Database, Definition, Oid, Presence, Returns, Schema, Table};
+use crate::catalog::{Database, Definition, Locks, Oid, Presence, Returns, Schema, Table};
 use crate::execute::{Boxed, Flow, Frame, Run, Stop};
 use crate::parse::tree::{self, Tree};
 use crate::{Severity, Tag, error, refuse};
@@ -230,6 +231,8 @@ struct Editor<'a> {
     /// The statement says `ONLY`, so partitions are left as they are.
     is_only: bool,
     schema: Schema,
+    /// What the statement is about. These are locked even if it leaves them as they are.
+    subjects: RefCell<Vec<Oid>>,
     /// The spaces that have gone out of use since the schema was last installed.
     dropped: Vec<Space>,
     /// What the rows of each table must still be put through.
@@ -248,6 +251,7 @@ impl<'a> Editor<'a> {
             priority: SchemaPriority::Normal,
             is_only: false,
             schema: run.database().schema.clone(),
+            subjects: RefCell::default(),
             dropped,
             pending,
             retyped_keys,
@@ -255,9 +259,11 @@ impl<'a> Editor<'a> {
     }
 
     async fn install(&mut self) -> Flow<()> {
+        let subjects = self.subjects.take();
         if self.dropped.is_empty() && self.run.database().schema.changes_to(&self.schema).is_empty()
         {
-            return Ok(());
+            let locks = Locks::of_change(&self.schema, &self.schema, &[], &subjects)?;
+            return self.run.lock_schema(locks, self.priority()).await;
         }
         self.check_expiring_tables()?;
         self.check_lifetimes()?;
@@ -265,7 +271,7 @@ impl<'a> Editor<'a> {
         self.follow_row_types()?;
 
         let dropped = std::mem::take(&mut self.dropped);
-        self.run.change_schema(&self.schema, &dropped, self.priority()).await
+        self.run.change_schema(&self.schema, &subjects, &dropped, self.priority()).await
     }
 
     fn priority(&self) -> SchemaPriority {

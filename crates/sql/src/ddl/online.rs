@@ -92,7 +92,7 @@ impl Backfill {
                 let mut editor = Editor::new(run, "");
                 self.table_in(&editor.schema)?;
                 editor.set_validity(self.table, self.object, true);
-                run.save_schema(&editor.schema, &[], SchemaPriority::Normal).await?;
+                run.save_schema(&editor.schema, &[], &[], SchemaPriority::Normal).await?;
             }
             BackfillStep::Undo if run.database().schema.index(self.object).is_some() => {
                 let name = run.database().schema.show(self.object);

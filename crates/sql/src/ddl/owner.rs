@@ -63,6 +63,7 @@ impl Editor<'_> {
             let (kind, name) = self.schema.kind_and_name(id);
             bail!(INSUFFICIENT_PRIVILEGE, "must be owner of {kind} {name}");
         }
+        self.subjects.borrow_mut().push(id);
         Ok(id)
     }
 

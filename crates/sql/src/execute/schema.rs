@@ -5,7 +5,7 @@ use shardline_transaction::SchemaPriority;
 
 use super::{Flow, Run};
 use crate::bail;
-use crate::catalog::{IdRange, Locks, Schema};
+use crate::catalog::{IdRange, Locks, Oid, Schema};
 
 impl Run {
     /// For a statement that may make objects.
@@ -23,15 +23,35 @@ impl Run {
         Ok(latest.schema.id_range(ranges[chosen]))
     }
 
+    /// Has the statement run again if what it has seen of these parts is out of date.
+    pub async fn lock_schema(&self, locks: Locks, priority: SchemaPriority) -> Flow<()> {
+        if locks.is_empty() || self.modes.read_only {
+            return Ok(());
+        }
+        let planned = self.database();
+        let latest = self.txn.lock_schema(locks.with_priority(priority)).await?;
+        let latest = self.engine.database(&latest, planned.schema.database)?;
+        if latest.stamp != planned.stamp {
+            let (old, new) = (&planned.schema, &latest.schema);
+            let contended =
+                locks.conflicting_with(&Locks::of_change(old, new, &old.changes_to(new), &[])?);
+            if !contended.is_empty() {
+                return Err(self.txn.plan_again(contended.with_priority(priority)).into());
+            }
+        }
+        Ok(())
+    }
+
     /// Replaces the schema for the rest of the transaction, and for everyone once that commits.
     pub async fn change_schema(
         &self,
         schema: &Schema,
+        subjects: &[Oid],
         dropped: &[Space],
         priority: SchemaPriority,
     ) -> Flow<()> {
         let old = &self.database().schema;
-        self.save_schema(schema, dropped, priority).await?;
+        self.save_schema(schema, subjects, dropped, priority).await?;
         self.txn.alter_spaces(old.spaces_altered_by(schema))?;
         if old.is_redefined_by(schema) {
             self.txn.redefine_schema()?;
@@ -43,24 +63,16 @@ impl Run {
     pub async fn save_schema(
         &self,
         schema: &Schema,
+        subjects: &[Oid],
         dropped: &[Space],
         priority: SchemaPriority,
     ) -> Flow<()> {
         self.check_writable("a change of schema")?;
         self.check_no_events(schema)?;
         self.check_commit_can_time_out()?;
-        let planned = self.database();
-        let (old, rows) = (&planned.schema, planned.schema.changes_to(schema));
-        let locks = Locks::of_change(old, schema, &rows)?;
-        let latest = self.txn.lock_schema(locks.with_priority(priority)).await?;
-        let latest = self.engine.database(&latest, old.database)?;
-        if latest.stamp != planned.stamp {
-            let others = Locks::of_change(old, &latest.schema, &old.changes_to(&latest.schema))?;
-            let contended = locks.conflicting_with(&others);
-            if !contended.is_empty() {
-                return Err(self.txn.plan_again(contended.with_priority(priority)).into());
-            }
-        }
+        let old = &self.database().schema;
+        let rows = old.changes_to(schema);
+        self.lock_schema(Locks::of_change(old, schema, &rows, subjects)?, priority).await?;
         let mut changes = Batch::new();
         Schema::save(&rows, &mut changes);
         // The space may have been a reference table's.

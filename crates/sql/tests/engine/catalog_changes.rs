@@ -114,11 +114,23 @@ fn a_writer_that_was_planned_earlier_obeys_a_new_index() {
 fn taking_rights_away_does_not_wait_for_an_open_change() {
     let node = shop();
     assert_eq!(node.run("CREATE USER gate").error, None);
-    let change = open(&node, "CREATE TABLE c (id int PRIMARY KEY)");
-    let revocation =
-        node.wait_at_most(Duration::from_secs(1), submit(&node, "ALTER ROLE gate NOLOGIN"));
-    assert_eq!(reply(revocation.unwrap()).error, None);
-    assert!(matches!(node.wait(change.commit()), Err(Failure::Aborted(_))));
+    assert_eq!(node.run("GRANT SELECT ON a TO gate").error, None);
+    let cases = [
+        ("CREATE TABLE c (id int PRIMARY KEY)", "ALTER ROLE gate NOLOGIN", false),
+        ("ALTER ROLE gate SET work_mem = '1MB'", "ALTER ROLE gate LOGIN", true),
+        ("ALTER TABLE a ADD note text", "REVOKE SELECT ON a FROM gate", true),
+        ("CREATE DATABASE d OWNER gate", "DROP ROLE gate", true),
+    ];
+    for (text, revocation, is_aborted) in cases {
+        let change = open(&node, text);
+        let revocation = node.wait_at_most(Duration::from_secs(1), submit(&node, revocation));
+        assert_eq!(reply(revocation.unwrap()).error, None);
+        assert_eq!(
+            matches!(node.wait(change.commit()), Err(Failure::Aborted(_))),
+            is_aborted,
+            "{text}"
+        );
+    }
 }
 
 #[test]

@@ -18,7 +18,8 @@ const A_WHILE: Duration = Duration::from_millis(80);
 fn shop() -> TestNode {
     let node = TestNode::with_peers(4, 2);
     let setup = "
-        CREATE ROLE r;  CREATE SCHEMA s;  CREATE DOMAIN d AS int;  CREATE TYPE pair AS (x d, y int);
+        CREATE ROLE r;  CREATE SCHEMA s;  CREATE DOMAIN d AS int;  CREATE TYPE e AS ENUM ('x');
+        CREATE TYPE pair AS (x e, y int);
         CREATE TABLE a (id int PRIMARY KEY, n int);  INSERT INTO a VALUES (1, 0);
         CREATE TABLE b (id int PRIMARY KEY, n int);  CREATE INDEX b_n ON b (n);
         CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'";
@@ -41,7 +42,7 @@ fn unrelated_changes_are_open_together_and_all_commit() {
     let node = shop();
     let changes = [
         "CREATE TABLE c (id serial PRIMARY KEY, n d); INSERT INTO c (n) VALUES (3)",
-        "CREATE TABLE e (id serial PRIMARY KEY, n d); INSERT INTO e (n) VALUES (40)",
+        "CREATE TABLE g (id serial PRIMARY KEY, n d); INSERT INTO g (n) VALUES (40)",
         "ALTER TABLE a ALTER n TYPE numeric; UPDATE a SET n = 500",
         "DROP TABLE b",
         "CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 6000'",
@@ -52,7 +53,7 @@ fn unrelated_changes_are_open_together_and_all_commit() {
     ];
     let transactions = changes.map(|text| open(&node, text));
     transactions.into_iter().rev().for_each(|it| node.wait(it.commit()).unwrap());
-    let sum = node.run("SELECT (c.n + e.n + a.n + f() + v.n)::int FROM c, e, a, t.v");
+    let sum = node.run("SELECT (c.n + g.n + a.n + f() + v.n)::int FROM c, g, a, t.v");
     assert_eq!(sum.outcomes[0].rows[0][0].as_int(), Some(76_543));
 }
 
@@ -64,11 +65,16 @@ fn a_change_waits_for_one_that_concerns_it_and_then_sees_it() {
         ("DROP TABLE a", "CREATE VIEW v AS TABLE a", "42P01"),
         ("CREATE TABLE s.c ()", "DROP SCHEMA s", "2BP01"),
         ("GRANT SELECT ON a TO r", "DROP ROLE r", "2BP01"),
-        ("DROP INDEX b_n", "COMMENT ON INDEX b_n IS 'gone'", "42P01"),
+        ("DROP INDEX b_n", "COMMENT ON INDEX b_n IS 'gone'", "42704"),
         ("ALTER TABLE a ADD m int", "ALTER TABLE a ADD m int", "42701"),
         ("CREATE TABLE c (n int REFERENCES a)", "TRUNCATE a", "0A000"),
         ("CREATE TABLE c AS SELECT 0::d", "ALTER DOMAIN d ADD CHECK (VALUE > 0)", "23514"),
-        ("CREATE TABLE c (p pair)", "ALTER DOMAIN d SET DEFAULT 1", ""),
+        ("CREATE TABLE c (p pair)", "ALTER TYPE e ADD VALUE 'y'", ""),
+        (
+            "CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+            "DROP FUNCTION f",
+            "",
+        ),
     ];
     for (first, second, expected) in cases {
         for is_whole in [true, false] {

@@ -230,6 +230,16 @@ impl SqlEngine {
             _ => self.stamp_of(Schema::stored_in(catalog)),
         };
         self.0.latest.set(Some((catalog.version, stamp)));
+        self.stamped_database(catalog, stamp, id)
+    }
+
+    /// For a catalog that a lock has returned, which has a draft's version but later rows.
+    pub(crate) fn merged_database(&self, catalog: &Catalog, id: Oid) -> Result<Rc<Database>> {
+        self.stamped_database(catalog, self.stamp_of(Schema::stored_in(catalog)), id)
+    }
+
+    #[inline]
+    fn stamped_database(&self, catalog: &Catalog, stamp: Stamp, id: Oid) -> Result<Rc<Database>> {
         if let Some(database) = self.known_database(stamp, id) {
             return Ok(database);
         }

@@ -231,7 +231,7 @@ struct Editor<'a> {
     /// The statement says `ONLY`, so partitions are left as they are.
     is_only: bool,
     schema: Schema,
-    /// What the statement is about. These are locked even if it leaves them as they are.
+    /// The objects that decide what the statement does. They are locked even if it leaves them alone.
     subjects: RefCell<Vec<Oid>>,
     /// The spaces that have gone out of use since the schema was last installed.
     dropped: Vec<Space>,
@@ -363,9 +363,11 @@ impl<'a> Editor<'a> {
             _ => joined_name(&table.name, &parts, &format!("{suffix}{attempt}")),
         });
         let is_unused = |name: &String| {
-            let mut neighbours = self.schema.tables.values();
-            self.schema.relation_in(table.namespace, name).is_none()
-                && !neighbours.any(|it| it.namespace == table.namespace && it.has_constraint(name))
+            let has_it = |it: &&Table| it.namespace == table.namespace && it.has_constraint(name);
+            let neighbour = || Some(self.schema.tables.values().find(has_it)?.id);
+            let user = self.schema.relation_in(table.namespace, name).or_else(neighbour);
+            self.subjects.borrow_mut().extend(user);
+            user.is_none()
         };
         names.find(is_unused).unwrap_or_default()
     }

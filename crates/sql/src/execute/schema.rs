@@ -19,7 +19,7 @@ impl Run {
         }
         let choices = Locks::of_id_ranges(&ranges).with_priority(priority);
         let (chosen, latest) = self.txn.lock_any_of(choices).await?;
-        let latest = self.engine.database(&latest, self.settings().database)?;
+        let latest = self.engine.merged_database(&latest, self.settings().database)?;
         Ok(latest.schema.id_range(ranges[chosen]))
     }
 
@@ -30,7 +30,7 @@ impl Run {
         }
         let planned = self.database();
         let latest = self.txn.lock_schema(locks.with_priority(priority)).await?;
-        let latest = self.engine.database(&latest, planned.schema.database)?;
+        let latest = self.engine.merged_database(&latest, planned.schema.database)?;
         if latest.stamp != planned.stamp {
             let (old, new) = (&planned.schema, &latest.schema);
             let contended =

@@ -68,7 +68,11 @@ fn a_change_waits_for_one_that_concerns_it_and_then_sees_it() {
         ("DROP INDEX b_n", "COMMENT ON INDEX b_n IS 'gone'", "42704"),
         ("ALTER TABLE a ADD m int", "ALTER TABLE a ADD m int", "42701"),
         ("CREATE TABLE c (n int REFERENCES a)", "TRUNCATE a", "0A000"),
-        ("CREATE TABLE c AS SELECT 0::d", "ALTER DOMAIN d ADD CHECK (VALUE > 0)", "23514"),
+        (
+            "CREATE TABLE c (n d); INSERT INTO c VALUES (0)",
+            "ALTER DOMAIN d ADD CHECK (VALUE > 0)",
+            "23514",
+        ),
         ("CREATE TABLE c (p pair)", "ALTER TYPE e ADD VALUE 'y'", ""),
         (
             "CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'",
@@ -77,7 +81,8 @@ fn a_change_waits_for_one_that_concerns_it_and_then_sees_it() {
         ),
     ];
     for (first, second, expected) in cases {
-        for is_whole in [true, false] {
+        let after_another = &format!("CREATE TABLE unrelated (); {second}")[..];
+        for (is_whole, second) in [(true, second), (true, after_another), (false, after_another)] {
             let node = shop();
             let (holder, mut block) = (open(&node, first), open(&node, "SELECT"));
             let mut waiter = pin!(async {
@@ -124,7 +129,7 @@ const STATEMENTS: &[&str] = &[
     "ALTER SCHEMA s# RENAME TO s#",
     "COMMENT ON INDEX i# IS '@'",
     "COMMENT ON COLUMN t#.n IS '@'",
-    "GRANT SELECT ON t# TO r@@",
+    "GRANT SELECT ON t# TO r#",
     "DROP TABLE t#",
     "DROP TABLE t# CASCADE",
     "DROP INDEX i#",
@@ -135,17 +140,26 @@ const STATEMENTS: &[&str] = &[
     "DROP ROLE r#",
 ];
 
+fn statement(rng: &mut Rng) -> String {
+    String::from_iter(rng.choice(STATEMENTS).unwrap().chars().map(|it| match it {
+        '#' => rng.u8(0..3).to_string(),
+        '@' => rng.u32(..1 << 30).to_string(),
+        other => other.to_string(),
+    }))
+}
+
 /// Commits some random transactions, and adds their statements to the history.
 async fn session(node: &TestNode, mut rng: Rng, history: &RefCell<Vec<String>>) {
-    'transactions: for _ in 0..40 {
+    'transactions: for _ in 0..80 {
+        let texts = Vec::from_iter((0..rng.usize(1..4)).map(|_| statement(&mut rng)));
+        if rng.bool() {
+            if submit(node, &texts.join(";")).await.is_ok() {
+                history.borrow_mut().extend(texts);
+            }
+            continue;
+        }
         let (mut transaction, mut done) = (node.node.client().begin(None), Vec::new());
-        for _ in 0..rng.usize(1..4) {
-            let pattern = rng.choice(STATEMENTS).unwrap().replace("@@", "#");
-            let text = String::from_iter(pattern.chars().map(|it| match it {
-                '#' => rng.u8(0..3).to_string(),
-                '@' => rng.u32(..1 << 30).to_string(),
-                other => other.to_string(),
-            }));
+        for text in texts {
             let savepoint = transaction.savepoint();
             match transaction.step(node.script(&text).unwrap().encode()).await {
                 Ok(_) => done.push(text),

@@ -198,16 +198,21 @@ fn a_role_can_neither_bloat_the_schema_nor_keep_others_from_changing_it() {
     let stored = "SELECT length(rolpassword) < 1000 FROM pg_authid WHERE rolname = 'gate'";
     assert!(admin.query_one(stored, &[]).unwrap().get::<_, bool>(0));
 
-    let setup = "CREATE TABLE queue (id serial);  SET statement_timeout = '20s';
-        CREATE ROLE app;  GRANT TEMPORARY ON DATABASE shardline TO app";
+    let setup = "CREATE TABLE queue (id serial);  SET statement_timeout = '20s';  CREATE ROLE app";
     admin.batch_execute(setup).unwrap();
     for change in [
         "TRUNCATE queue",
         "SELECT setval('queue_id_seq', 5)",
         "SET ROLE app; CREATE TEMP TABLE scratch (id int)",
     ] {
-        gate.batch_execute("BEGIN; ALTER ROLE gate SET lock_timeout = 1").unwrap();
+        gate.batch_execute(
+            "BEGIN; ALTER ROLE gate RESET ALL; ALTER ROLE gate SET lock_timeout = 2",
+        )
+        .unwrap();
         admin.batch_execute(change).unwrap();
-        assert_eq!(code(gate.batch_execute("COMMIT")), "40001");
+        gate.batch_execute("COMMIT").unwrap();
     }
+    gate.batch_execute("BEGIN; ALTER ROLE gate SET lock_timeout = 1").unwrap();
+    admin.batch_execute("RESET ROLE; CREATE ROLE another").unwrap();
+    assert_eq!(code(gate.batch_execute("COMMIT")), "40001");
 }

@@ -57,12 +57,14 @@ impl Generator {
         (sql + self.pick(&["", "", "", "", " FOR UPDATE"]), ordered)
     }
 
-    /// The rows that follow some value of the first column, perhaps with those of another table.
+    /// The rows that follow some value of a key, perhaps with those of another table.
     fn page_query(&mut self) -> String {
         let table = self.any_table();
         let scope = table.operands("x");
+        let keyed = scope.iter().filter(|it| it.keyed).chain(&scope[..1]);
+        let keyed: Vec<_> = keyed.cloned().collect();
         let (Operand { sql: first, class, .. }, is_descending) =
-            (scope[0].clone(), self.rng.bool());
+            (self.pick(&keyed), self.rng.bool());
         let [start, end] = if is_descending { ["<", ">"] } else { [">", "<"] };
         let bound = |g: &mut Self, operator| {
             format!("{first} {operator}{} {}", g.pick(&["", "="]), g.literal(class))

@@ -11,6 +11,7 @@ use shardline_store::{Batch, Space, Tree, changes};
 use shardline_transaction::{CommandId, Mode, PartitionId};
 use shardline_value::{Result, SqlError, Value};
 
+use super::index_merge::FirstEntries;
 use super::memory::ITEM_STEPS;
 use super::scan::after_prefix;
 use super::{Flow, Run, breathe};
@@ -77,7 +78,14 @@ pub enum Verb {
         #[serde(with = "serde_bytes")]
         to: Vec<u8>,
     },
-    /// The same without a lock, and only so many from one end.
+    /// The same, but only so many from one end.
+    First {
+        #[serde(with = "serde_bytes")]
+        to: Vec<u8>,
+        count: usize,
+        is_backward: bool,
+    },
+    /// The same without a lock.
     Peek {
         #[serde(with = "serde_bytes")]
         to: Vec<u8>,
@@ -112,6 +120,7 @@ pub enum Answer {
     Done,
     Failed,
     Rows(Vec<ByteBuf>),
+    First(Box<FirstEntries>),
     ChangedBy(CommandId),
     Size(usize),
 }
@@ -129,7 +138,11 @@ impl Answer {
     pub fn into_rows(self) -> impl Iterator<Item = Vec<u8>> {
         let rows = match self {
             Answer::Rows(rows) => rows,
-            Answer::Done | Answer::Failed | Answer::ChangedBy(_) | Answer::Size(_) => Vec::new(),
+            Answer::Done
+            | Answer::Failed
+            | Answer::First(_)
+            | Answer::ChangedBy(_)
+            | Answer::Size(_) => Vec::new(),
         };
         rows.into_iter().map(ByteBuf::into_vec)
     }
@@ -276,6 +289,11 @@ impl Run {
                 Verb::Range { to } => {
                     let tree = self.lock_range(space, &key, to, Mode::Shared).await?;
                     answers.push(self.copy_rows(tree.range(&key, Some(to))).await?);
+                    continue;
+                }
+                Verb::First { to, count, is_backward } => {
+                    let first = self.first_entries(space, (&key, to), *count, *is_backward);
+                    answers.push(Answer::First(Box::new(Box::pin(first).await?)));
                     continue;
                 }
                 Verb::Peek { to, limit, is_backward } => {

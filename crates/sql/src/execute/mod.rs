@@ -20,6 +20,7 @@ mod event;
 mod exclusion;
 mod foreign_key;
 mod gather;
+mod index_merge;
 mod join;
 mod lazy;
 mod measure;

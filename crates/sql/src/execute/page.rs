@@ -9,6 +9,12 @@ use crate::plan::{Gather, Plan, Span, Top, Walk};
 /// Each window is this many times as long as should hold the missing rows. The rest comes after them.
 const MARGINS: [i128; 3] = [1, 2, 16];
 
+/// As many of `rows` as one of some partitions is at all likely to have: the mean and four deviations.
+pub(super) fn share_of(rows: usize, partitions: usize) -> usize {
+    let mean = rows / partitions.max(1);
+    mean.saturating_add(4 * (mean + 1).isqrt())
+}
+
 impl Run {
     /// Asks the partitions of the next keys, and all the others only if the keys turn out to be sparse.
     /// Yields, in no order, rows among which are the first n.
@@ -62,8 +68,7 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let wanted = self.window(frame, &top.order).await?.1.min(i64::MAX as usize);
-        let mean = wanted / self.partition_count as usize;
-        let share = mean.saturating_add(4 * (mean + 1).isqrt());
+        let share = share_of(wanted, self.partition_count as usize);
         let mut again = Vec::from(partitions);
         if partitions.len() == self.partition_count as usize && share <= wanted / 2 {
             frame.set(top.count, Value::Int(share as i64));

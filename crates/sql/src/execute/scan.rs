@@ -7,6 +7,7 @@ use shardline_transaction::{Mode, PartitionId};
 use shardline_value::{Result, SqlState, Value, key};
 
 use super::access::{Access, Place, Spot, Verb};
+use super::index_merge::IndexMerge;
 use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe, nulls};
 use crate::access::Privilege;
 use crate::catalog::{BucketWidth, Index, Relation, Table};
@@ -18,7 +19,7 @@ pub const AFTER_ALL: u8 = 0xFF;
 /// How many combinations of listed values are looked up before a shorter prefix is used.
 const MOST_COMBINATIONS: usize = 10_000;
 /// Finding where more rows than this end would hold up the node, so the rest of the range is locked.
-const MOST_ROWS_LOCKED_APART: usize = 4096;
+pub(super) const MOST_ROWS_LOCKED_APART: usize = 4096;
 
 #[derive(Clone)]
 pub(super) struct KeyRange {
@@ -40,6 +41,12 @@ struct Reader<'a> {
 impl<'a> Reader<'a> {
     fn new(frame: &'a Frame, relation: &'a Relation, scan: &'a Scan) -> Reader<'a> {
         Reader { frame, relation, scan, values: nulls(relation.width()) }
+    }
+
+    /// How many rows the scan will probably be stopped after.
+    fn limit(&self) -> Result<usize> {
+        let limit = self.scan.limit.as_ref().map(|it| self.frame.eval(it, &[])).transpose()?;
+        Ok(limit.and_then(|it| usize::try_from(it.as_int()?).ok()).unwrap_or(usize::MAX))
     }
 
     #[inline]
@@ -187,8 +194,7 @@ impl Run {
             let (_, catalog) = self.lock_references(table.space, &[], scan.mode).await?;
             return self.read_tree(reader, catalog.rows.tree(table.space), &from, &to, sink).await;
         }
-        let limit = scan.limit.as_ref().map(|it| reader.frame.eval(it, &[])).transpose()?;
-        let mut rows = limit.and_then(|it| usize::try_from(it.as_int()?).ok()).unwrap_or(0);
+        let mut rows = reader.limit()?;
         while (1..=MOST_ROWS_LOCKED_APART).contains(&rows)
             && let Some(last) =
                 self.txn.nth_key(table.space, (&from, &to), rows - 1, scan.is_backward)?
@@ -255,12 +261,42 @@ impl Run {
         ranges: Vec<KeyRange>,
         sink: Sink<'_>,
     ) -> Flow<bool> {
+        let (table, scan) = (&reader.relation.table, reader.scan);
+        let can_stop = scan.limit.is_some() && !table.is_reference();
+        let is_point = matches!(ranges[..], [KeyRange { to: None, .. }]);
+        let Some(space) = index.space.filter(|_| can_stop && !is_point) else {
+            // The entries are only read, whatever becomes of their rows.
+            let verb = |_: &[u8], to: Option<_>| {
+                to.map_or(Verb::Read(Mode::Shared), |to| Verb::Range { to })
+            };
+            let keys = self.read_entries(table, index, ranges, verb).await?;
+            return self.fetch_rows(&mut reader, keys, sink).await;
+        };
+        let mut sources = Vec::new();
+        for range in ranges {
+            let to = range.to.clone().unwrap_or_else(|| after_key(&range.from));
+            let places = self.places_of_entries(table, index, &range)?.into_iter();
+            sources.extend(places.map(|place| (place, range.from.clone(), to.clone())));
+        }
+        let mut merge = IndexMerge::new(space, sources, scan.is_backward, reader.limit()?);
+        loop {
+            let keys = merge.next(self).await?;
+            if keys.is_empty() {
+                return Ok(true);
+            } else if !self.fetch_rows(&mut reader, keys, sink).await? {
+                return Ok(false);
+            }
+        }
+    }
+
+    async fn fetch_rows(
+        &self,
+        reader: &mut Reader<'_>,
+        keys: Vec<Vec<u8>>,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
         let (relation, mode) =
             (reader.relation, self.row_lock(reader.relation, reader.scan, false));
-        // The entries are only read, whatever becomes of their rows.
-        let verb =
-            |_: &[u8], to: Option<_>| to.map_or(Verb::Read(Mode::Shared), |to| Verb::Range { to });
-        let keys = self.read_entries(&relation.table, index, ranges, verb).await?;
         // The lock on an entry keeps its row in being, so a row's key can be had without the row.
         let is_key_enough = mode.is_read()
             && reader.scan.intent == Intent::Read
@@ -295,23 +331,32 @@ impl Run {
     ) -> Flow<Vec<Vec<u8>>> {
         let mut lookups = Vec::new();
         for range in ranges {
-            let places: Vec<Place> = match range.partition {
-                _ if table.is_reference() => vec![Place::Catalog],
-                _ if table.is_beside_rows(index) => self
-                    .here
-                    .into_iter()
-                    .filter(|_| self.may_hold(&range))
-                    .map(Place::Partition)
-                    .collect(),
-                Some(partition) => vec![Place::Partition(partition)],
-                None => self.all_partitions()?.into_iter().map(Place::Partition).collect(),
-            };
+            let places = self.places_of_entries(table, index, &range)?;
             let verb = verb(&range.from, range.to);
             let access =
                 Access { space: index.space.unwrap_or(table.space), key: range.from, verb };
             lookups.extend(places.into_iter().map(|place| (place, access.clone())));
         }
         Ok(self.exchange(lookups).await?.into_iter().flat_map(|a| a.into_rows()).collect())
+    }
+
+    fn places_of_entries(
+        &self,
+        table: &Table,
+        index: &Index,
+        range: &KeyRange,
+    ) -> Flow<Vec<Place>> {
+        Ok(match range.partition {
+            _ if table.is_reference() => vec![Place::Catalog],
+            _ if table.is_beside_rows(index) => self
+                .here
+                .into_iter()
+                .filter(|_| self.may_hold(range))
+                .map(Place::Partition)
+                .collect(),
+            Some(partition) => vec![Place::Partition(partition)],
+            None => self.all_partitions()?.into_iter().map(Place::Partition).collect(),
+        })
     }
 
     /// The ranges of keys that a scan covers, in order and without overlap.

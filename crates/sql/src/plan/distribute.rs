@@ -166,8 +166,8 @@ fn place_order(database: &Database, order: Order, mut input: Placed) -> Placed {
     let width = input.plan.width;
     let top = |order| Plan::leaf(Operator::Order(Box::new(order)), width);
     let mut nearby = order.clone();
-    if let Some(scan) = arrange_in_order(database, &mut input.plan, &order.keys) {
-        scan.limit = order.can_be_shared_out().then(|| order.count.clone());
+    let limit = order.can_be_shared_out().then_some(&order.count);
+    if arrange_in_order(database, &mut input.plan, &order.keys, limit) {
         nearby.keys.clear();
     }
     if input.keeps_together(|_| false) {
@@ -179,24 +179,28 @@ fn place_order(database: &Database, order: Order, mut input: Placed) -> Placed {
     at_coordinator(top(order), vec![input])
 }
 
-/// Makes each partition's rows come in this order without a sort, if the table's key allows.
-fn arrange_in_order<'a>(
+/// Makes each partition's rows come in an order without a sort, if the scan's key allows.
+fn arrange_in_order(
     database: &Database,
-    plan: &'a mut Plan,
+    plan: &mut Plan,
     keys: &[SortKey],
-) -> Option<&'a mut Scan> {
+    limit: Option<&Expr>,
+) -> bool {
     match &mut plan.operator {
         Operator::Scan(scan) => {
-            scan.try_order(&database.schema.tables[&scan.table], keys).then_some(scan)
+            let is_ordered =
+                scan.try_order(&database.schema.tables[&scan.table], keys, limit.is_some());
+            scan.limit = limit.filter(|_| is_ordered).cloned();
+            is_ordered
         }
-        Operator::Filter(_) => arrange_in_order(database, &mut plan.inputs[0], keys),
+        Operator::Filter(_) => arrange_in_order(database, &mut plan.inputs[0], keys, limit),
         Operator::Project(exprs) => keys_below(exprs, keys)
-            .and_then(|keys| arrange_in_order(database, &mut plan.inputs[0], &keys)),
-        _ => None,
+            .is_some_and(|keys| arrange_in_order(database, &mut plan.inputs[0], &keys, limit)),
+        _ => false,
     }
 }
 
-fn keys_below(projection: &[Expr], keys: &[SortKey]) -> Option<Vec<SortKey>> {
+pub(super) fn keys_below(projection: &[Expr], keys: &[SortKey]) -> Option<Vec<SortKey>> {
     let below =
         |key: &SortKey| Some(SortKey { column: projection[key.column].as_column()?, ..*key });
     keys.iter().map(below).collect()

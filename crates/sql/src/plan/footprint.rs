@@ -6,7 +6,7 @@
 use super::distribute::first_new_value;
 use super::locking::Touch;
 use super::{Expr, Op, Operator, Plan, Route, Slot};
-use crate::catalog::{Database, Oid};
+use crate::catalog::{BucketWidth, Database, Oid};
 
 /// Keeps calls within calls from multiplying the places and the rows.
 const MOST_LISTED: usize = 64;
@@ -222,17 +222,19 @@ impl Footprint {
                 );
                 self.roams = true;
             }
-            Route::Range(range) => {
-                self.add_place(range.low.0.clone().bucket(range.width), Stake::Answer);
-                self.roams = true;
-            }
-            Route::Walk(walk) => {
-                self.add_place(walk.start.0.clone().bucket(walk.width), Stake::Answer);
-                self.roams = true;
-            }
+            Route::Range(range) => self.add_range(&range.low.0, range.width),
+            Route::Walk(walk) => self.add_range(&walk.start.0, walk.width),
             Route::Numbered(_) => self.roams = true,
             Route::All => (self.roams, self.scatters) = (true, true),
         }
+    }
+
+    /// Without buckets no one partition has much of a range, so none is worth a hop to coordinate it.
+    fn add_range(&mut self, start: &Expr, width: BucketWidth) {
+        if width != BucketWidth::ONE {
+            self.add_place(start.clone().bucket(width), Stake::Answer);
+        }
+        self.roams = true;
     }
 
     fn add_place(&mut self, place: Expr, stake: Stake) {

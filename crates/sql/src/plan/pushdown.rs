@@ -3,8 +3,11 @@
 //! The right side of a join also gets a narrowed plan, if knowing the join's keys would help it.
 
 use super::access_path::restricted;
+use super::distribute::keys_below;
 use super::join_order::is_reorderable;
-use super::{Expr, Join, JoinKind, Op, Operator, Plan, Slot, Slots, Subquery, SubqueryKind};
+use super::{
+    Expr, Join, JoinKind, Op, Operator, Plan, Slot, Slots, SortKey, Subquery, SubqueryKind,
+};
 use crate::catalog::Database;
 
 /// A side of a join is planned twice, so bigger ones are left alone lest planning take for ever.
@@ -65,7 +68,24 @@ impl Pusher<'_> {
         };
         let inputs = std::mem::take(&mut plan.inputs).into_iter();
         plan.inputs = inputs.map(|input| self.push(input, passed.clone())).collect();
+        if let Operator::Order(order) = &plan.operator
+            && order.can_be_shared_out()
+        {
+            self.prefer_order(&mut plan.inputs[0], &order.keys);
+        }
         plan.filter(conditions)
+    }
+
+    fn prefer_order(&self, plan: &mut Plan, keys: &[SortKey]) {
+        match &mut plan.operator {
+            Operator::Scan(scan) => {
+                scan.prefer_order(&self.database.schema.tables[&scan.table], keys)
+            }
+            Operator::Project(exprs) if let Some(keys) = keys_below(exprs, keys) => {
+                self.prefer_order(&mut plan.inputs[0], &keys);
+            }
+            _ => {}
+        }
     }
 
     fn filter(&mut self, input: Plan, movable: Vec<Expr>, mut fixed: Vec<Expr>) -> Plan {

@@ -123,14 +123,44 @@ impl Scan {
     pub fn restrict(&mut self, table: &Table, added: Vec<Expr>) {
         let mut conditions = self.all_conditions(table);
         conditions.extend(added);
+        let best = self.candidates(table, conditions).min_by_key(|scan| scan.cost(table));
+        if let Some(best) = best {
+            *self = best;
+        }
+    }
+
+    /// For a scan under a `LIMIT`: chooses a key that has the order, if that reads no more rows than it must.
+    pub fn prefer_order(&mut self, table: &Table, keys: &[SortKey]) {
+        let has_order = |scan: &Scan| scan.clone().try_order(table, keys, true);
+        let is_as_good = |scan: &Scan| match scan.prefix.is_empty() {
+            // Rows that fail another condition would be fetched one by one, perhaps all of them.
+            true => {
+                let first = scan.key_columns(table)[0];
+                let is_bound = |(side, comparison, value): (&Expr, _, &Expr)| {
+                    side.as_column() == Some(first)
+                        && comparison != Comparison::NotEqual
+                        && value.is_steady()
+                };
+                self.prefix.is_empty()
+                    && scan.conditions.iter().all(|it| it.readings().any(is_bound))
+            }
+            false => scan.cost(table) <= self.cost(table) + 1,
+        };
+        let found = (!has_order(self)).then(|| {
+            self.candidates(table, self.all_conditions(table))
+                .find(|it| is_as_good(it) && has_order(it))
+        });
+        if let Some(found) = found.flatten() {
+            *self = found;
+        }
+    }
+
+    fn candidates(&self, table: &Table, conditions: Vec<Expr>) -> impl Iterator<Item = Scan> {
         let indexes = table.indexes.iter().enumerate().filter(|(_, index)| {
             index.space.is_some() && index.is_valid && self.partition.is_none()
         });
-        let candidates = [None].into_iter().chain(indexes.map(|(position, _)| Some(position)));
-        let candidates = candidates.map(|index| self.by(table, index, conditions.clone()));
-        if let Some(best) = candidates.min_by_key(|scan| scan.cost(table)) {
-            *self = best;
-        }
+        let keys = [None].into_iter().chain(indexes.map(|(position, _)| Some(position)));
+        keys.map(move |index| self.by(table, index, conditions.clone()))
     }
 
     pub fn all_conditions(&self, table: &Table) -> Vec<Expr> {
@@ -223,21 +253,26 @@ impl Scan {
     }
 
     /// Arranges for each partition's rows to come in this order, if the key has it.
-    pub fn try_order(&mut self, table: &Table, keys: &[SortKey]) -> bool {
+    pub fn try_order(&mut self, table: &Table, keys: &[SortKey], is_limited: bool) -> bool {
         let named =
             &self.key_columns(table)[..if self.has_one_prefix() { self.prefix.len() } else { 0 }];
         let keys: Vec<&SortKey> = keys.iter().filter(|key| !named.contains(&key.column)).collect();
         let Some(first) = keys.first() else { return true };
         let index = self.index.map(|index| &table.indexes[index]);
-        let tail = index.filter(|index| !index.is_unique()).map_or(&[][..], |_| &table.key);
-        let rest = [&self.key_columns(table)[self.prefix.len()..], tail].concat();
+        let tail = index.map_or(&[][..], |_| &table.key);
+        let mut rest = [&self.key_columns(table)[self.prefix.len()..], tail].concat();
+        rest.retain(|column| !named.contains(column));
         let follows = |(key, &column): (&SortKey, &usize)| {
             key.column == column
                 && key.is_descending == first.is_descending
                 && (key.nulls_first == key.is_descending || table.columns[column].not_null)
         };
         // Any other scan of an index locks and fetches all its range before it yields a row.
-        let can_stop = index.is_none() || self.wait == Wait::Skip && !self.prefix.is_empty();
+        let can_stop = match self.wait {
+            _ if index.is_none() => true,
+            Wait::Skip => !self.prefix.is_empty(),
+            Wait::Block | Wait::Fail => is_limited && !table.is_reference(),
+        };
         let is_ordered = can_stop
             && self.has_one_prefix()
             && keys.len() <= rest.len()

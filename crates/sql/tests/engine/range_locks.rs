@@ -58,6 +58,24 @@ fn a_limit_stops_the_lock_where_it_stops_the_scan() {
 }
 
 #[test]
+fn so_it_does_through_an_index() {
+    let node = TestNode::start(8);
+    let setup =
+        "CREATE TABLE t (id int PRIMARY KEY, owner int, n int); CREATE INDEX ON t (owner, n);
+                 INSERT INTO t SELECT n, 1, n FROM generate_series(1, 100) n";
+    assert_eq!(node.run(setup).error, None);
+    let (mut reader, read) =
+        (node.node.client().begin(None), "SELECT * FROM t WHERE owner = 1 ORDER BY n DESC LIMIT 5");
+    assert_eq!(node.wait(node.step(&mut reader, read)).error, None);
+    let waits = |write| {
+        node.wait_at_most(A_WHILE, node.step(&mut node.node.client().begin(None), write)).is_none()
+    };
+    assert!(waits("INSERT INTO t VALUES (101, 1, 101)"));
+    assert!(waits("DELETE FROM t WHERE id = 96"));
+    assert!(!waits("DELETE FROM t WHERE id = 95"));
+}
+
+#[test]
 fn a_lone_read_takes_a_snapshot_only_if_it_needs_every_partition() {
     let node = TestNode::start(8);
     let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE INDEX ON t (n);

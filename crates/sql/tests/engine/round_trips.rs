@@ -125,3 +125,13 @@ fn an_assumed_result_is_verified_before_any_long_work() {
         assert!(most_round_trips(&node, "SELECT poll(#)") < 50);
     }
 }
+
+#[test]
+fn a_range_or_a_page_is_read_from_the_node_that_is_asked() {
+    let node = cluster();
+    // The reads, their confirmation by two hops, and the coordinator's own.
+    for rest in ["BETWEEN # AND # + 3", "> # ORDER BY rider_id LIMIT 20"] {
+        let read = format!("SELECT * FROM wallets WHERE rider_id {rest}");
+        assert_eq!(most_round_trips(&node, &read), 4);
+    }
+}

@@ -166,3 +166,6 @@ CREATE EXTENSION citext;
 CREATE TABLE stays (guest citext PRIMARY KEY, room int, during tstzrange, path jsonpath DEFAULT '$.a',
     EXCLUDE USING gist (room WITH =, during WITH &&) WHERE (room > 0));
 INSERT INTO stays VALUES ('Ann', 1, '[2024-01-01,)');
+CREATE TYPE noted AS (gone int, kept int);
+COMMENT ON COLUMN noted.kept IS 'stays';
+ALTER TYPE noted DROP ATTRIBUTE gone;

@@ -277,6 +277,25 @@ impl<'a> Binder<'a> {
         then.collect()
     }
 
+    /// The same for an item of `FROM`, whose whole row follows the relation, as in PostgreSQL.
+    pub(super) fn as_defined_in_from(&mut self, relation: Oid, names: Vec<Name>) -> Vec<Name> {
+        let fields = self
+            .layout(relation)
+            .map(|_| names.iter().map(|it| (it.name.clone(), it.value.clone())).collect());
+        let mut names = self.as_defined(relation, names);
+        if let (Some(first), Some(fields)) = (names.first_mut(), fields) {
+            first.current_row = Some(super::row::record(fields).into());
+        }
+        names
+    }
+
+    /// Whether these are one relation's columns, with no aliases.
+    pub(super) fn are_as_defined(&self, names: &[Name]) -> bool {
+        let layout = names.first().and_then(|it| self.layout(it.origin?.0));
+        layout
+            .is_some_and(|it| it.columns.iter().map(|it| &it.1).eq(names.iter().map(|it| &it.name)))
+    }
+
     /// A string in a definition keeps the type and the value that it was first given.
     pub(super) fn recall_literal(&mut self, location: i32) -> Result<Option<Typed>> {
         Ok(match self.recall(location).flatten() {

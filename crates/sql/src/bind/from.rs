@@ -168,7 +168,7 @@ impl Binder<'_> {
             };
             Source { plan, names: table_names(table, name) }
         };
-        Ok(Source { names: self.as_defined(id, source.names), ..source })
+        Ok(Source { names: self.as_defined_in_from(id, source.names), ..source })
     }
 
     pub(super) fn view_rows(&mut self, view: &View) -> Result<Rows> {

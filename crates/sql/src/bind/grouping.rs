@@ -17,12 +17,17 @@ impl Binder<'_> {
     /// Adds to the keys the columns that are used and that a primary key among them determines.
     pub(super) fn add_determined(&mut self, keys: &mut Vec<Expr>, exprs: &[&mut Expr]) {
         for name in self.level().names.clone().iter().filter(|it| !it.determinants.is_empty()) {
-            let is_used = exprs.iter().any(|expr| is_ungrouped(expr, &name.value.expr, keys));
-            if is_used && name.determinants.iter().all(|column| keys.contains(column)) {
-                keys.push(name.value.expr.clone());
-                let table = name.origin.and_then(|(id, _)| self.database.schema.tables.get(&id));
-                if let Some(key) = table.and_then(Table::primary_key) {
-                    self.depend_on(Object::Whole(key.id));
+            let others =
+                name.current_row.iter().flat_map(|row| row.expr.columns()).map(Expr::Column);
+            for value in others.chain([name.value.expr.clone()]) {
+                let is_used = exprs.iter().any(|expr| is_ungrouped(expr, &value, keys));
+                if is_used && name.determinants.iter().all(|column| keys.contains(column)) {
+                    keys.push(value);
+                    let table =
+                        name.origin.and_then(|(id, _)| self.database.schema.tables.get(&id));
+                    if let Some(key) = table.and_then(Table::primary_key) {
+                        self.depend_on(Object::Whole(key.id));
+                    }
                 }
             }
         }

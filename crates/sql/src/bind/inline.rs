@@ -87,6 +87,7 @@ impl<'a> Binder<'a> {
             label: Some(routine.name.clone()),
             slot: Slot(slot),
             shape: Shape::Scalar(parameter.ty),
+            row_type: None,
         });
         let types = Vec::from_iter(routine.arguments().map(|parameter| parameter.ty));
         let count = types.len();

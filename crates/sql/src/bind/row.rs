@@ -169,12 +169,18 @@ impl Binder<'_> {
         to: Type,
         coercion: Coercion,
     ) -> Result<Option<Expr>> {
-        let Expr::Apply(Op::Record(_), row) = &value.expr else { return Ok(None) };
-        if to.kind() != Kind::Composite || !matches!(row[..], [Expr::Apply(Op::Array, _)]) {
+        let Expr::Apply(Op::Record(own), row) = &value.expr else { return Ok(None) };
+        let (Kind::Composite, [Expr::Apply(Op::Array, exprs)]) = (to.kind(), &row[..]) else {
             return Ok(None);
-        }
-        let (fields, coercion) =
-            (values(self.fields_of(value.clone())?), coercion.max(Coercion::Assignment));
+        };
+        // A definition's names may not cover the columns that a relation has been given since.
+        let fields = match value.ty == to {
+            true => {
+                exprs.iter().zip(own.iter()).map(|(it, of)| Typed::new(it.clone(), of.ty)).collect()
+            }
+            false => values(self.fields_of(value.clone())?),
+        };
+        let coercion = coercion.max(Coercion::Assignment);
         self.composite(fields, to, |binder, field, ty| binder.cast(field, ty, coercion)).map(Some)
     }
 

@@ -60,6 +60,8 @@ pub struct Name {
     pub determinants: Vec<Expr>,
     /// The relation and the position of the column that it is, if it is one.
     pub origin: Option<(Oid, usize)>,
+    /// In a definition, whose names are those that its relation then had: the whole row as it is now.
+    pub current_row: Option<Rc<Typed>>,
 }
 
 #[derive(Clone, Debug)]
@@ -69,6 +71,8 @@ pub struct Variable {
     pub label: Option<String>,
     pub slot: Slot,
     pub shape: Shape,
+    /// The type of a record that was declared as a relation's row.
+    pub row_type: Option<Type>,
 }
 
 #[derive(Clone, Debug)]
@@ -104,11 +108,14 @@ impl Name {
             is_whole: false,
             determinants: Vec::new(),
             origin: None,
+            current_row: None,
         }
     }
 
     pub fn shifted(mut self, count: usize) -> Name {
         self.value.expr = self.value.expr.shifted(count);
+        self.current_row =
+            self.current_row.map(|row| Typed::new(row.expr.clone().shifted(count), row.ty).into());
         self.determinants = self.determinants.into_iter().map(|expr| expr.shifted(count)).collect();
         self
     }
@@ -150,7 +157,10 @@ impl Variable {
     fn value(&self) -> Result<Typed> {
         Ok(match self.shape {
             Shape::Scalar(ty) => Typed::new(Expr::Variable(self.slot), ty),
-            Shape::Record(_) | Shape::Table(_) => super::row::record(self.fields()?),
+            Shape::Record(_) | Shape::Table(_) => {
+                let row = super::row::record(self.fields()?);
+                Typed::new(row.expr, self.row_type.unwrap_or(row.ty))
+            }
         })
     }
 
@@ -265,6 +275,15 @@ impl Binder<'_> {
         let mut fields = self.columns_at(depth, Some(table), -1);
         match &names[..] {
             [only] if only.is_whole => Ok(fields.remove(0).1),
+            [Name { current_row: Some(row), is_optional, .. }, ..]
+                if self.are_as_defined(&names) =>
+            {
+                let mut value = self.taken_from(depth, Typed::clone(row));
+                if *is_optional {
+                    value = self.scalar_function("[null if empty]", vec![value])?;
+                }
+                Ok(Typed::new(value.expr, Type::composite(names[0].origin.unwrap_or_default().0.0)))
+            }
             _ => self.whole_row(&names, fields),
         }
     }

@@ -98,8 +98,13 @@ impl Binder<'_> {
 
     pub fn see_domain_value(&mut self, ty: Type) {
         let shape = Shape::Scalar(ty);
-        self.variables =
-            vec![Variable { name: "value".into(), label: None, slot: DOMAIN_VALUE, shape }];
+        self.variables = vec![Variable {
+            name: "value".into(),
+            label: None,
+            slot: DOMAIN_VALUE,
+            shape,
+            row_type: None,
+        }];
         self.precedence = Precedence::Variable;
     }
 

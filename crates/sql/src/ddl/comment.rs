@@ -7,6 +7,7 @@ use shardline_value::Result;
 use super::Editor;
 use super::object::words;
 use crate::bail;
+use crate::catalog::Oid;
 use crate::parse::QualifiedName;
 
 impl Editor<'_> {
@@ -14,7 +15,11 @@ impl Editor<'_> {
         let subject = match (statement.objtype, &words(statement.object())[..]) {
             (OBJECT_COLUMN, [_]) => bail!(SYNTAX_ERROR, "column name must be qualified"),
             (OBJECT_COLUMN, [relation @ .., column]) => {
-                let relation = self.schema.relation_named(QualifiedName::new(relation)?)?;
+                let name = QualifiedName::new(relation)?;
+                let is_composite = |id: &Oid| self.schema.fields_of(*id).is_ok();
+                let composite =
+                    |error| self.type_named(name).ok().filter(is_composite).ok_or(error);
+                let relation = self.schema.relation_named(name).or_else(composite)?;
                 (self.owned(relation)?, Some(self.column_of(relation, column)?))
             }
             (OBJECT_TABCONSTRAINT, [table @ .., name]) => {

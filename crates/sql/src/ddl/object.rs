@@ -109,12 +109,14 @@ impl Editor<'_> {
         if is_of_kind { Ok(relation) } else { self.schema.is_not(noun, relation) }
     }
 
-    /// The position of a column of a table or a view.
+    /// The position of a column of a table, a view or a composite type.
     pub(super) fn column_of(&self, relation: Oid, name: &str) -> Result<usize> {
-        let Some(view) = self.schema.views.get(&relation) else {
+        if !self.schema.views.contains_key(&relation) && !self.schema.types.contains_key(&relation)
+        {
             return self.schema.table(relation)?.column_named(name);
-        };
-        let position = view.columns.iter().position(|column| column.name == name);
+        }
+        let position =
+            self.schema.fields_of(relation)?.iter().position(|column| column.name == name);
         position.ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
     }
 }

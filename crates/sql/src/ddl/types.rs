@@ -190,7 +190,15 @@ impl Editor<'_> {
                 (_, Node::ColumnDef(new), Ok(position)) => {
                     fields[position].ty = self.field(&[], new)?.ty
                 }
-                (_, _, Ok(position)) => _ = fields.remove(position),
+                (_, _, Ok(position)) => {
+                    fields.remove(position);
+                    let comments = &mut self.schema.comments;
+                    comments.remove(&(id, Some(position)));
+                    for at in position..fields.len() {
+                        let moved = comments.remove(&(id, Some(at + 1)));
+                        comments.extend(moved.map(|text| ((id, Some(at)), text)));
+                    }
+                }
             }
         }
         if fields.iter().any(|field| self.schema.is_made_of(field.ty, id)) {

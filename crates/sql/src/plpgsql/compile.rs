@@ -101,18 +101,18 @@ impl Function {
         let program = parser::parse(routine)?;
         let mut variables: Vec<Variable> = Vec::new();
         for (position, declaration) in program.declarations.iter().enumerate() {
-            let shape = match &declaration.ty {
-                Declared::As(ty) => Shape::Scalar(*ty),
-                Declared::Inferred => Shape::Scalar(Type::UNKNOWN),
+            let (shape, row_type) = match &declaration.ty {
+                Declared::As(ty) => (Shape::Scalar(*ty), None),
+                Declared::Inferred => (Shape::Scalar(Type::UNKNOWN), None),
                 Declared::Written(text, scope) => {
                     match earlier.map(|it| &it.variables[position].shape) {
-                        Some(&Shape::Scalar(ty)) => Shape::Scalar(ty),
+                        Some(&Shape::Scalar(ty)) => (Shape::Scalar(ty), None),
                         _ => shape_of(database, text, scope.iter().map(|slot| &variables[slot.0]))?,
                     }
                 }
             };
             let (name, label) = (declaration.name.clone(), declaration.label.clone());
-            variables.push(Variable { name, label, slot: Slot(position), shape });
+            variables.push(Variable { name, label, slot: Slot(position), shape, row_type });
         }
         firing.iter().for_each(|firing| firing.declare_tables(&mut variables));
         let mut initial_values: Vec<Value> = variables.iter().map(initial_value).collect();
@@ -179,7 +179,7 @@ fn shape_of<'v>(
     database: &Database,
     text: &str,
     scope: impl DoubleEndedIterator<Item = &'v Variable>,
-) -> Result<Shape> {
+) -> Result<(Shape, Option<Type>)> {
     let tokens: Vec<_> = Lexer::new(text).filter(|token| !token.is(".")).collect();
     let (path, suffix) = match &tokens[..] {
         [path @ .., percent, suffix] if percent.is("%") => (path, suffix.name()),
@@ -189,24 +189,23 @@ fn shape_of<'v>(
     let names: Vec<&str> = names.iter().map(String::as_str).collect();
     let schema = &database.schema;
     let row_of = |table: &[&str]| {
-        Ok(Shape::Record(Some(
-            schema.row_type(schema.relation_named(QualifiedName::new(table)?)?)?.into(),
-        )))
+        let id = schema.relation_named(QualifiedName::new(table)?)?;
+        Ok((Shape::Record(Some(schema.row_type(id)?.into())), Some(Type::composite(id.0))))
     };
     match (&names[..], suffix.as_deref()) {
-        (["record"], None) => Ok(Shape::Record(None)),
+        (["record"], None) => Ok((Shape::Record(None), None)),
         (table, Some("rowtype")) => row_of(table),
         ([table @ .., column], Some("type")) if !table.is_empty() => {
             let table = schema.table_named(QualifiedName::new(table)?)?;
-            Ok(Shape::Scalar(table.columns[table.column_named(column)?].ty))
+            Ok((Shape::Scalar(table.columns[table.column_named(column)?].ty), None))
         }
         ([name], Some("type")) => {
             let variable = scope.rev().find(|variable| variable.name == *name);
             let missing = || error!(UNDEFINED_OBJECT, "variable \"{name}\" does not exist");
-            Ok(variable.ok_or_else(missing)?.shape.clone())
+            variable.map(|it| (it.shape.clone(), it.row_type)).ok_or_else(missing)
         }
         _ => match Binder::new(database, Vec::new()).type_in(text) {
-            Ok(ty) => Ok(Shape::Scalar(ty)),
+            Ok(ty) => Ok((Shape::Scalar(ty), None)),
             Err(error) => row_of(&names).map_err(|_: SqlError| error),
         },
     }

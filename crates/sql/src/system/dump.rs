@@ -462,12 +462,16 @@ fn bare_table(schema: &Schema, table: &Table) -> String {
 }
 
 fn comment(schema: &Schema, (id, column): (Oid, Option<usize>), text: &str) -> String {
-    let column = column.map(|column| match schema.views.get(&id) {
-        Some(view) => &view.columns[column].name,
-        None => &schema.tables[&id].columns[column].name,
+    let column = column.map(|column| match schema.tables.get(&id) {
+        Some(table) => table.columns[column].name.clone(),
+        None => schema.fields_of(id).map(|all| all[column].name.clone()).unwrap_or_default(),
     });
+    let relation = schema
+        .types
+        .get(&id)
+        .map_or_else(|| schema.show(id), |it| schema.qualify(it.namespace, &it.name));
     let subject = match column {
-        Some(column) => format!("COLUMN {}.{}", schema.show(id), name(column)),
+        Some(column) => format!("COLUMN {relation}.{}", name(&column)),
         None => subject(schema, id),
     };
     format!("COMMENT ON {subject} IS {}", literal(text))

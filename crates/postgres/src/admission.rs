@@ -113,12 +113,8 @@ impl Admission {
             return Some(slot);
         }
         let _waiting = Counted::new(&self.waiting);
-        timeout(
-            if self.scope == Scope::Partition { PARTITION_WAIT_MAX } else { WAIT_MAX },
-            self.wait_in_line(),
-        )
-        .await
-        .ok()
+        let limit = if self.scope == Scope::Partition { PARTITION_WAIT_MAX } else { WAIT_MAX };
+        Box::pin(timeout(limit, self.wait_in_line())).await.ok()
     }
 
     async fn wait_in_line(&self) -> Slot<'_> {

@@ -37,7 +37,10 @@ impl Connection<'_> {
                 go_through(client, backend, &session, backfill, PartitionId(it))
             });
         let limit = self.settings.current.statement_timeout;
-        Watch::new(self.link, backend, limit).over(all).await.map_err(refusal::interrupted)?
+        Watch::new(self.link, backend, limit)
+            .over(Box::pin(all))
+            .await
+            .map_err(refusal::interrupted)?
     }
 
     async fn run_step(&mut self, backfill: Backfill, step: BackfillStep) -> Result<()> {

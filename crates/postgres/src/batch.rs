@@ -9,6 +9,7 @@
 //! what they did is undone.
 
 use std::mem::{swap, take};
+use std::pin::pin;
 
 use shardline_sql::{Coordinator, Reply, Script, Session};
 use shardline_transaction::{Abort, Failure};
@@ -177,7 +178,7 @@ impl Connection<'_> {
             slots.iter_mut().zip([queue.as_deref(), first.then_some(&frontend.admission)])
         {
             let Some(queue) = queue else { continue };
-            *slot = watch.over(queue.enter()).await.map_err(refusal::interrupted)?;
+            *slot = watch.over(pin!(queue.enter())).await.map_err(refusal::interrupted)?;
             if slot.is_none() {
                 frontend.metrics.borrow_mut().shed += 1;
                 return Err(refusal::overloaded());

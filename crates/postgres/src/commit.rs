@@ -12,11 +12,11 @@ impl Connection<'_> {
     pub async fn commit_block(&mut self) -> Result<()> {
         let Some(mut block) = self.transaction.block.take() else { return Ok(()) };
         let (age, limit) = (block.age(), self.settings.current.statement_timeout);
-        let locking = within(self.settings.current.lock_timeout, block.lock_for_commit());
-        let locked = Watch::new(self.link, &self.backend, limit).over(Box::pin(locking)).await;
+        let locking = within(self.settings.current.lock_timeout, Box::pin(block.lock_for_commit()));
+        let locked = Watch::new(self.link, &self.backend, limit).over(locking).await;
         let locked = locked.map_err(refusal::interrupted)?;
         locked.unwrap_or(Err(Failure::Aborted(Abort::LockTimeout))).map_err(refusal::failed)?;
-        let committed = Box::pin(commit(block, &self.backend, &self.frontend.client)).await;
+        let committed = Box::pin(commit(*block, &self.backend, &self.frontend.client)).await;
         committed.inspect_err(|_| self.inherited_age = Some(age))
     }
 }

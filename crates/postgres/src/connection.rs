@@ -151,7 +151,9 @@ impl<'a> Connection<'a> {
         match frame.decode()? {
             Message::Query(text) => return self.query(text).await,
             Message::Sync => return self.sync().await,
-            Message::Parse { name, text, type_oids } => self.parse(name, text, &type_oids).await?,
+            Message::Parse { name, text, type_oids } => {
+                Box::pin(self.parse(name, text, &type_oids)).await?
+            }
             Message::Bind(bind) => self.bind(bind)?,
             Message::Describe(target) => self.describe(target)?,
             Message::Execute { portal, limit } => self.execute(portal, limit).await?,
@@ -281,7 +283,8 @@ impl<'a> Connection<'a> {
         loop {
             let (backend, takes_notifications) = (&self.backend, self.takes_notifications());
             let filled = {
-                let mut fill = pin!(unless_terminated(backend, self.link.socket.fill()));
+                let fill = pin!(self.link.socket.fill());
+                let mut fill = pin!(unless_terminated(backend, fill));
                 poll_fn(|cx| match fill.as_mut().poll(cx) {
                     Poll::Pending if takes_notifications && backend.has_notifications() => {
                         Poll::Ready(None)
@@ -300,7 +303,8 @@ impl<'a> Connection<'a> {
 
     /// The same, for no longer than the session may be idle.
     pub async fn receive(&mut self) -> Result<(), Closed> {
-        within(self.idle_timeout(), self.fill()).await.unwrap_or_else(|| {
+        let filled = within(self.idle_timeout(), pin!(self.fill())).await;
+        filled.unwrap_or_else(|| {
             let (code, setting) = match self.transaction.is_open() {
                 true => (SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "idle-in-transaction"),
                 false => (SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
@@ -318,7 +322,7 @@ impl<'a> Connection<'a> {
     /// A client that does not take its output cannot be told why it is closed.
     async fn send(&mut self) -> Result<(), Closed> {
         let idle_timeout = self.idle_timeout();
-        unless_terminated(&self.backend, self.link.flush(idle_timeout))
+        unless_terminated(&self.backend, pin!(self.link.flush(idle_timeout)))
             .await
             .unwrap_or(Err(Closed::Gone))
     }

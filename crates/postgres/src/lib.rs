@@ -119,6 +119,7 @@ async fn converse(stream: TcpStream, frontend: Rc<Frontend>, alarm: Rc<Alarm>) {
     let mut link = Link::new(stream);
     let closed = match Box::pin(startup::log_in(&frontend, &mut link, peer)).await {
         Ok(settings) => {
+            let settings = frontend.engine.share_settings(settings);
             Connection::new(&frontend, &mut link, &alarm, settings, [peer, own]).serve().await
         }
         Err(closed) => closed,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use shardline_sql::Backend;
 use shardline_value::SqlError;
 use tokio::net::TcpStream;
-use tokio::time::{Sleep, sleep, timeout};
+use tokio::time::{Sleep, sleep};
 
 use crate::wire::{Closed, Output, Socket};
 
@@ -28,7 +28,7 @@ impl Link {
 
     /// Sends the output. A client that does not take it in time is given up.
     pub async fn flush(&mut self, limit: Option<Duration>) -> Result<(), Closed> {
-        let sent = within(limit, self.socket.send(self.output.bytes())).await;
+        let sent = within(limit, pin!(self.socket.send(self.output.bytes()))).await;
         self.output.clear();
         Ok(sent.ok_or(Closed::Gone)??)
     }
@@ -40,24 +40,27 @@ impl Link {
     }
 }
 
-pub async fn within<T>(limit: Option<Duration>, future: impl Future<Output = T>) -> Option<T> {
-    match limit {
-        Some(limit) => timeout(limit, future).await.ok(),
-        None => Some(future.await),
-    }
+/// Like the others here, it takes a future that is pinned already. An `async fn` would hold two copies.
+pub fn within<F: Future + Unpin>(
+    limit: Option<Duration>,
+    mut future: F,
+) -> impl Future<Output = Option<F::Output>> + Unpin {
+    let mut deadline = limit.map(|limit| Box::pin(sleep(limit)));
+    poll_fn(move |cx| match (Pin::new(&mut future).poll(cx), &mut deadline) {
+        (Poll::Pending, Some(deadline)) => deadline.as_mut().poll(cx).map(|()| None),
+        (poll, _) => poll.map(Some),
+    })
 }
 
-/// Awaits a future, or drops it if the session is terminated first.
-pub async fn unless_terminated<T>(
+/// Awaits a future, or gives it up if the session is terminated first.
+pub fn unless_terminated<F: Future + Unpin>(
     backend: &Backend,
-    future: impl Future<Output = T>,
-) -> Result<T, SqlError> {
-    let mut future = pin!(future);
-    poll_fn(|cx| match future.as_mut().poll(cx) {
+    mut future: F,
+) -> impl Future<Output = Result<F::Output, SqlError>> + Unpin {
+    poll_fn(move |cx| match Pin::new(&mut future).poll(cx) {
         Poll::Ready(output) => Poll::Ready(Ok(output)),
         Poll::Pending => backend.poll_termination(cx).map(Err),
     })
-    .await
 }
 
 /// Why a statement is stopped before its end.
@@ -82,14 +85,15 @@ impl<'a> Watch<'a> {
         Watch { socket: &mut link.socket, backend, deadline, grace: None }
     }
 
-    /// Awaits a future, or drops it at an interruption.
-    pub async fn over<T>(&mut self, future: impl Future<Output = T>) -> Result<T, Interruption> {
-        let mut future = pin!(future);
-        poll_fn(|cx| match future.as_mut().poll(cx) {
+    /// Awaits a future, or gives it up at an interruption.
+    pub fn over<F: Future + Unpin>(
+        &mut self,
+        mut future: F,
+    ) -> impl Future<Output = Result<F::Output, Interruption>> {
+        poll_fn(move |cx| match Pin::new(&mut future).poll(cx) {
             Poll::Ready(output) => Poll::Ready(Ok(output)),
             Poll::Pending => self.poll_interruption(cx).map(Err),
         })
-        .await
     }
 
     fn poll_interruption(&mut self, cx: &mut Context<'_>) -> Poll<Interruption> {

@@ -34,7 +34,7 @@ pub async fn log_in(
     peer: SocketAddr,
 ) -> Result<Rc<Settings>, Closed> {
     let startup = Startup { frontend, link, peer, encrypted: false };
-    within(Some(LOGIN_TIME_MAX), startup.run()).await.ok_or(Closed::Gone)?
+    within(Some(LOGIN_TIME_MAX), Box::pin(startup.run())).await.ok_or(Closed::Gone)?
 }
 
 struct Startup<'a> {

@@ -32,7 +32,7 @@ pub struct Transaction {
     /// An error now ends the block, rather than leaving it for the client to roll back.
     pub committing: bool,
     /// Present from the first step until the locks are given up.
-    pub block: Option<Interactive>,
+    pub block: Option<Box<Interactive>>,
     /// What to go back to on a rollback, if it has changed any setting.
     pub settings_before: Option<Scopes>,
     savepoints: Vec<Savepoint>,
@@ -60,7 +60,7 @@ impl Transaction {
     }
 
     pub fn open_block(&mut self, client: &Client, age: &mut Option<Age>) -> &mut Interactive {
-        self.block.get_or_insert_with(|| client.begin(age.take()))
+        self.block.get_or_insert_with(|| Box::new(client.begin(age.take())))
     }
 
     /// A failed block takes only the statements that lead out of it.

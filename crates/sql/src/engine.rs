@@ -32,6 +32,8 @@ pub struct SqlEngine(Rc<Caches>);
 #[derive(Default)]
 struct Caches {
     statements: Cache<Statement>,
+    /// Connections that prepare the same statement share its text, which then stays in the CPU cache.
+    prepared: Cache<Query>,
     databases: RefCell<Vec<Rc<Database>>>,
     /// The last catalog seen and its stamp, which spares each job a lookup.
     latest: Cell<Option<(CatalogVersion, Stamp)>>,
@@ -101,6 +103,7 @@ impl SqlEngine {
             self.database_for(catalog, settings)?.plan_with_inference(query.text(), declared)
         })??;
         let query = Query::new(query.text(), &planned.parameters);
+        let query = self.0.prepared.get_or_make(&query.source.key, || Ok(query.clone()))?;
         let (columns, shape) = (planned.columns.clone(), planned.shape);
         let origins = planned.origins.clone();
         let (copied_columns, parameters): (_, Vec<_>) = match &planned.copied {
@@ -276,6 +279,11 @@ impl SqlEngine {
             databases[..=at].rotate_right(1);
         }
         Some(databases[0].clone())
+    }
+
+    /// Sessions with equal settings share one copy, which then stays in the CPU cache.
+    pub fn share_settings(&self, own: Rc<Settings>) -> Rc<Settings> {
+        self.0.settings.get_or_make(own.bytes(), || Ok(own.clone())).unwrap_or(own)
     }
 
     pub(crate) fn settings(&self, bytes: &[u8]) -> Result<Rc<Settings>> {

@@ -53,6 +53,14 @@ impl Rows {
         }
     }
 
+    /// Starts loading the rows that some batches will change, so that their cache misses overlap.
+    pub fn prefetch<'a>(&self, batches: impl Iterator<Item = &'a [u8]>) {
+        Tree::prefetch(batches.flat_map(changes).filter_map(|change| match change {
+            Change::Put(space, key, _) => Some((self.tree(space), key)),
+            Change::Delete(..) | Change::Clear(_) => None,
+        }));
+    }
+
     pub fn apply_with_undo(&mut self, batch: &[u8]) -> Undo {
         // Old values are mostly about as long as new ones.
         let mut opposites = Batch::with_capacity(batch.len() + batch.len() / 8);

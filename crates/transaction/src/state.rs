@@ -35,7 +35,9 @@ pub(crate) struct State {
     pub snapshots: FxHashMap<(PartitionId, AttemptId), Branch>,
     pub cuts: Cuts,
     /// The attempts that this node runs, as their coordinator or as the gateway of an interactive transaction.
-    pub attempts: FxHashMap<AttemptId, Attempt>,
+    /// Large values are boxed in all such maps: the allocator reuses memory that is in the CPU cache,
+    /// where a hash table would scatter them.
+    pub attempts: FxHashMap<AttemptId, Box<Attempt>>,
     pub gateway: Gateway,
     pub catalogs: Catalogs,
     pub acks: Acks,
@@ -93,7 +95,7 @@ impl State {
     pub fn branch(&mut self, partition: PartitionId, attempt: AttemptId) -> Option<&mut Branch> {
         let primary = self.primaries.get_mut(&partition);
         let branch = primary.and_then(|primary| primary.branches.get_mut(&attempt));
-        branch.or_else(|| self.snapshots.get_mut(&(partition, attempt)))
+        branch.map(Box::as_mut).or_else(|| self.snapshots.get_mut(&(partition, attempt)))
     }
 
     /// A number that this incarnation has not used before.

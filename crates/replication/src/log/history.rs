@@ -96,7 +96,7 @@ impl History {
         (lsn.0 - self.base.lsn.0) as usize
     }
 
-    pub fn records_after(&self, lsn: Lsn) -> impl Iterator<Item = (EpochNumber, &[u8])> {
+    pub fn records_after(&self, lsn: Lsn) -> impl Iterator<Item = (EpochNumber, &[u8])> + Clone {
         self.tail.range(self.count_through(lsn)..).map(|r| (r.epoch, r.batch.as_slice()))
     }
 
@@ -152,9 +152,12 @@ impl History {
     pub fn extend<'a>(
         &mut self,
         after: RecordId,
-        records: impl Iterator<Item = (EpochNumber, &'a [u8])>,
+        records: impl Iterator<Item = (EpochNumber, &'a [u8])> + Clone,
     ) -> Option<RecordId> {
         let mut last = Some(after).filter(|&after| self.contains(after))?;
+        if let Some(rows) = &self.rows {
+            rows.prefetch(records.clone().map(|(_, batch)| batch));
+        }
         for (epoch, batch) in records {
             let record_id = RecordId { epoch, lsn: Lsn(last.lsn.0.checked_add(1)?) };
             if !self.contains(record_id) {

@@ -63,7 +63,7 @@ impl<'a> RecordBatch<'a> {
         RecordBatch { after, commit_point, records }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (EpochNumber, &[u8])> {
+    pub fn iter(&self) -> impl Iterator<Item = (EpochNumber, &[u8])> + Clone {
         self.records.iter().map(|(epoch, batch)| (*epoch, &batch[..]))
     }
 }
@@ -178,7 +178,8 @@ impl Log {
         self.issued.0 += 1;
         self.probe_wanted = false;
         self.unsynced.push_back(now);
-        let bytes = std::mem::replace(&mut self.buffer, Vec::with_capacity(1000));
+        let next = Vec::with_capacity((2 * self.buffer.len()).clamp(1000, 64 << 10));
+        let bytes = std::mem::replace(&mut self.buffer, next);
         (self.end, self.kept) = (self.end.after(&bytes), self.needed);
         let keep = trims.then(|| self.end.writes - self.needed.writes);
         Some(LogWrite { number: self.issued, bytes, keep })

@@ -87,7 +87,7 @@ impl Outbox {
             &mut self.packets[index].bytes
         };
         if bytes.is_empty() {
-            bytes.reserve(500);
+            bytes.reserve(2000);
             bytes.extend([0; 16]);
         }
         // Set each time, since the node may have joined a cluster since the packet was begun.

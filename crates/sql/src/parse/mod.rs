@@ -47,11 +47,14 @@ pub struct Query {
 pub(crate) struct Source {
     text: String,
     pub key: Vec<u8>,
+    is_ddl: bool,
 }
 
 impl Query {
     pub(crate) fn new(text: &str, types: &[Type]) -> Query {
-        let source = Source { text: text.into(), key: statement_key(text, types) };
+        let verb = Lexer::new(text).next();
+        let is_ddl = verb.is_some_and(|verb| verb.is_any(&["create", "alter", "drop", "do"]));
+        let source = Source { text: text.into(), key: statement_key(text, types), is_ddl };
         Query { source: Rc::new(source), literals: Vec::new() }
     }
 
@@ -61,8 +64,7 @@ impl Query {
 
     /// Whether it is plainly meant to change the schema.
     pub fn is_ddl(&self) -> bool {
-        let verb = Lexer::new(self.text()).next();
-        verb.is_some_and(|verb| verb.is_any(&["create", "alter", "drop", "do"]))
+        self.source.is_ddl
     }
 
     pub(crate) fn without_literals(&self) -> Query {

@@ -55,7 +55,7 @@ impl Branch {
     /// The child in which `key` belongs.
     #[inline]
     pub fn route(&self, key: &[u8]) -> usize {
-        search::warm(&self.children, |child| matches!(child, Node::Leaf(_)));
+        search::prefetch(&self.children);
         self.separators.find(key).map_or_else(|index| index, |index| index + 1)
     }
 

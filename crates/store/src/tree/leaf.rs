@@ -10,6 +10,8 @@
 //! copied to another size. A row too large for any page has a leaf to itself, of exactly its size,
 //! so it is never copied on account of its neighbours.
 
+use std::cmp::Ordering;
+
 use triomphe::Arc;
 
 use super::{MAX_PREFIX, Node, Sibling, search};
@@ -27,6 +29,7 @@ const CELLS_START: usize = 4;
 const HEADER: usize = 6;
 
 const SLOT: usize = 6;
+const TYPICAL_CELL: usize = 64;
 /// The most that the slots and cells of a leaf with several rows can take.
 const MAX_CONTENT: usize = MAX_PAGE - HEADER - MAX_PREFIX;
 
@@ -64,16 +67,35 @@ impl Leaf {
 
     /// For a scan, which will read all the cells, and not in the order in which they lie.
     pub fn warm(&self) {
-        search::warm(&self.0[..self.0.len().min(MAX_PAGE)], |&byte| byte);
+        search::prefetch(&self.0[..self.0.len().min(MAX_PAGE)]);
+    }
+
+    /// Slots seldom take more than an eighth of a page, and the header need not be awaited.
+    #[inline]
+    pub fn prefetch_slots(&self) {
+        search::prefetch(&self.0[..self.0.len().min(MAX_PAGE) / 8]);
+    }
+
+    /// The cell that a write of `key` is likely to replace, or else the room for a new one.
+    pub fn prefetch_cell(&self, key: &[u8]) {
+        let found = self.find_by(key, |_| Ordering::Equal).map(|at| cell_of(&self.slots()[at]));
+        let cell =
+            found.unwrap_or_else(|_| field(&self.0, CELLS_START).saturating_sub(TYPICAL_CELL));
+        search::prefetch(&self.0[cell..self.0.len().min(cell + TYPICAL_CELL + 1)]);
     }
 
     /// The index of `key`, or else the index that it would get.
     #[inline]
     pub fn find(&self, key: &[u8]) -> Result<usize, usize> {
-        // Slots seldom take more than an eighth of a page, and the header need not be awaited.
-        search::warm(&self.0[..self.0.len() / 8], |&byte| byte);
+        self.prefetch_slots();
+        self.find_by(key, |at| self.row(at).0.cmp(key))
+    }
+
+    /// `compare` tells apart the keys whose heads are equal.
+    #[inline]
+    fn find_by(&self, key: &[u8], compare: impl Fn(usize) -> Ordering) -> Result<usize, usize> {
         let suffix = search::strip_prefix(key, self.prefix(), self.len())?;
-        search::find(self.slots(), head_of, short_head(suffix).into(), |at| self.row(at).0.cmp(key))
+        search::find(self.slots(), head_of, short_head(suffix).into(), compare)
     }
 
     pub fn put(

@@ -15,6 +15,7 @@ use std::sync::LazyLock;
 use std::sync::mpsc::{Sender, channel};
 use std::{fmt, thread};
 
+use arrayvec::ArrayVec;
 use branch::Branch;
 use leaf::Leaf;
 pub use range::Range;
@@ -24,6 +25,7 @@ use triomphe::Arc;
 /// A small row's share of slots, free room and branches, as measured after random inserts.
 const ROW_OVERHEAD: usize = 16;
 const MAX_PREFIX: usize = 64;
+const MOST_PREFETCHED: usize = 16;
 const LARGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Default)]
@@ -53,12 +55,27 @@ impl Tree {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let leaf = self.leaf_for(key)?;
+        leaf.find(key).ok().map(|index| leaf.row(index).1)
+    }
+
+    #[inline]
+    fn leaf_for(&self, key: &[u8]) -> Option<&Leaf> {
         let mut node = self.root.as_ref()?;
         loop {
             match node {
                 Node::Branch(branch) => node = branch.child(branch.route(key)),
-                Node::Leaf(leaf) => return leaf.find(key).ok().map(|index| leaf.row(index).1),
+                Node::Leaf(leaf) => return Some(leaf),
             }
+        }
+    }
+
+    /// Starts loading the first few of these rows: the slots of all their leaves, and then the cells.
+    pub(crate) fn prefetch<'a, 'k>(rows: impl Iterator<Item = (&'a Tree, &'k [u8])>) {
+        let leaves = rows.filter_map(|(tree, key)| Some((tree.leaf_for(key)?, key)));
+        let leaves = leaves.take(MOST_PREFETCHED).inspect(|(leaf, _)| leaf.prefetch_slots());
+        for (leaf, key) in &ArrayVec::<_, MOST_PREFETCHED>::from_iter(leaves) {
+            leaf.prefetch_cell(key);
         }
     }
 

@@ -67,10 +67,10 @@ pub fn find<Entry>(
 }
 
 /// Starts loading `items` into the cache. All their misses then overlap, where a search would meet
-/// them one after another. (A prefetch instruction would need `unsafe`.)
+/// them one after another.
 #[inline]
-pub fn warm<Item, Part>(items: &[Item], read: impl Fn(&Item) -> Part) {
+pub fn prefetch<Item>(items: &[Item]) {
     for item in items.iter().step_by(CACHE_LINE / size_of::<Item>()) {
-        std::hint::black_box(read(item));
+        prefetch_index::prefetch_index(std::slice::from_ref(item), 0);
     }
 }

@@ -224,7 +224,9 @@ impl RequestContext {
         let (policy, now) = (retries.policy(), self.shared.state().now());
         let opened = self.with_primary(|primary, replication| {
             (retries.count == 0 || replication.accepts_work(self.here)).then(|| {
-                primary.branches.insert(id, Branch { policy, ..Branch::new(self.age, now) })
+                primary
+                    .branches
+                    .insert(id, Box::new(Branch { policy, ..Branch::new(self.age, now) }))
             })
         });
         opened.flatten().ok_or(Abort::Lost(self.here))?;
@@ -234,7 +236,7 @@ impl RequestContext {
         attempt.may_snapshot = retries.may_snapshot;
         attempt.flow_control =
             (retries.count == 0).then(|| self.shared.state().flow_control.clone());
-        self.shared.state().attempts.insert(id, attempt);
+        self.shared.state().attempts.insert(id, Box::new(attempt));
 
         let result = match job {
             Some(job) => {
@@ -289,7 +291,7 @@ impl RequestContext {
             });
             return self.ending(Err(Failure::Aborted(Abort::Lost(self.here))), false);
         }
-        self.shared.state().attempts.insert(id, attempt);
+        self.shared.state().attempts.insert(id, Box::new(attempt));
         match txn.complete(Ok(Vec::new()), &[], self.id).await {
             Ok(ending) => Some(ending),
             Err(why) => {

@@ -27,7 +27,7 @@ pub struct Interactive {
     has_shown: bool,
     is_locked_for_commit: bool,
     /// Its attempt, from when that is handed to its coordinator until it is known to have committed.
-    handed_off: Option<Attempt>,
+    handed_off: Option<Box<Attempt>>,
 }
 
 /// Aborts an attempt if it is dropped.
@@ -121,7 +121,7 @@ impl Interactive {
         let now = self.shared.state().now();
         let mut attempt = Attempt::new(id, self.age, None, txn.catalog.clone(), now);
         attempt.policy.is_cheap_to_retry = retries.policy().is_cheap_to_retry;
-        self.shared.state().attempts.insert(id, attempt);
+        self.shared.state().attempts.insert(id, Box::new(attempt));
         txn
     }
 

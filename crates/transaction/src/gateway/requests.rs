@@ -18,7 +18,7 @@ use crate::{Abort, Failure};
 
 #[derive(Default)]
 pub(crate) struct Gateway {
-    pending: FxHashMap<u64, Pending>,
+    pending: FxHashMap<u64, Box<Pending>>,
     /// For each partition, the slots that are free and how many there are in all.
     slots: FxHashMap<PartitionId, (Vec<u32>, u32)>,
     /// Interactive transactions that have been handed to their coordinators.
@@ -212,7 +212,7 @@ impl State {
             pending
                 .finish(Err(Failure::Unavailable { partition: coordinator, missing: Vec::new() }));
         }
-        self.gateway.pending.insert(number, pending);
+        self.gateway.pending.insert(number, Box::new(pending));
         self.nudge();
         number
     }
@@ -255,8 +255,8 @@ impl Future for Request {
 
 impl Gateway {
     fn remove(&mut self, number: u64) {
-        if let Some(Pending { coordinator, request, .. }) = self.pending.remove(&number) {
-            self.slots.entry(coordinator).or_default().0.push(request.slot);
+        if let Some(pending) = self.pending.remove(&number) {
+            self.slots.entry(pending.coordinator).or_default().0.push(pending.request.slot);
         }
     }
 }

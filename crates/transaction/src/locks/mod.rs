@@ -94,7 +94,7 @@ struct Holdings {
 pub(crate) struct LockTable {
     /// Most transactions name their keys, so a request for a range just looks through them all,
     /// and every request through all the ranges.
-    keys: FxHashMap<Key, Queue>,
+    keys: FxHashMap<Key, Box<Queue>>,
     ranges: Vec<RangeLock>,
     owners: FxHashMap<AttemptId, Holdings>,
 }
@@ -290,7 +290,7 @@ impl LockTable {
                 (None, Some(self.keys.iter().filter(|(key, _)| target.contains(key))))
             }
         };
-        one.into_iter().chain(many.into_iter().flatten())
+        one.into_iter().chain(many.into_iter().flatten()).map(|(key, queue)| (key, &**queue))
     }
 
     fn conflicting_holders<'a>(

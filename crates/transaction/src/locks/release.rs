@@ -14,6 +14,10 @@ impl LockTable {
         if let Some(Holdings { held, .. }) = self.owners.remove(&attempt) {
             held.into_iter().for_each(|target| self.unlock(attempt, target, &mut hopeful));
         }
+        // Left at the size of the largest transaction, it would cost every lock a cache miss.
+        if self.keys.capacity() > 8 * self.keys.len().max(8) {
+            self.keys.shrink_to(2 * self.keys.len());
+        }
         self.grant_all(hopeful)
     }
 

@@ -44,7 +44,7 @@ pub(crate) struct Primary {
     /// The partition's row of that name, decoded.
     pub catalog: Pointer,
     pub locks: LockTable,
-    pub branches: FxHashMap<AttemptId, Branch>,
+    pub branches: FxHashMap<AttemptId, Box<Branch>>,
     pub decisions: Decisions,
     pub slots: Slots,
     pub contention: Contention,
@@ -98,7 +98,7 @@ impl Primary {
                 locks.restore_claims(attempt, &key, &claims);
                 branch.lent.extend(matches!(mode, LockMode::Lent(_)).then_some(key));
             }
-            branches.insert(attempt, branch);
+            branches.insert(attempt, Box::new(branch));
         }
         Primary {
             partition,
@@ -193,7 +193,7 @@ impl Primary {
         let branch = self.branch(attempt);
         assert!(matches!(branch.state, BranchState::Active | BranchState::Prepared(_)));
         (branch.state, branch.since) = (BranchState::Prepared(decider), replication.now());
-        let Branch { age, ref writes, .. } = self.branches[&attempt];
+        let Branch { age, ref writes, .. } = *self.branches[&attempt];
         let prepared = Prepared { decider, age, writes, locks: self.held_locks(attempt) };
         batch.put(PREPARED, &attempt.key(), &encode(&prepared));
         self.append(replication, batch, true)
@@ -236,7 +236,7 @@ impl Primary {
         replication: &mut Replication,
         attempt: AttemptId,
         batch: &mut Batch,
-    ) -> Option<Branch> {
+    ) -> Option<Box<Branch>> {
         self.unlock(attempt);
         let mut branch = self.branches.remove(&attempt)?;
         branch.wake();
@@ -266,7 +266,7 @@ impl Primary {
     /// Wakes everything that waits here, to find that the term is over.
     pub fn close(mut self) {
         self.break_pins();
-        self.branches.values_mut().for_each(Branch::wake);
+        self.branches.values_mut().for_each(|branch| branch.wake());
         for (_, then) in self.waiting {
             if let Then::Wake(waker) = then {
                 waker.wake();

@@ -59,13 +59,17 @@ impl State {
                     ..new()
                 })
             }),
-            None => self.primaries.get_mut(&partition).and_then(|primary| match work.step {
-                0 if primary.branches.contains_key(&attempt) => None,
-                // Its vote would be long in coming. It had better wait for that without its locks.
-                0 if first_vote && self.replication.has_overdue_replica(partition) => None,
-                0 => Some(primary.branches.entry(attempt).or_insert_with(new)),
-                _ => primary.branches.get_mut(&attempt),
-            }),
+            None => self
+                .primaries
+                .get_mut(&partition)
+                .and_then(|primary| match work.step {
+                    0 if primary.branches.contains_key(&attempt) => None,
+                    // Its vote would be long in coming. It had better wait for that without its locks.
+                    0 if first_vote && self.replication.has_overdue_replica(partition) => None,
+                    0 => Some(primary.branches.entry(attempt).or_insert_with(|| Box::new(new()))),
+                    _ => primary.branches.get_mut(&attempt),
+                })
+                .map(Box::as_mut),
         };
         let Some(branch) = branch.filter(|b| b.steps == work.step && !b.is_sealed()) else {
             self.replication.count("locks_lost");

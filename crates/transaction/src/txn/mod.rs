@@ -142,9 +142,10 @@ impl Txn {
         state: &mut State,
         act: impl FnOnce(&mut Primary, &mut Replication) -> T,
     ) -> Result<T, Abort> {
-        let is_own = |branch: &Branch| branch.task == self.task;
         match state.primaries.get_mut(&self.branch_partition()) {
-            Some(primary) if primary.branches.get(&self.attempt).is_some_and(is_own) => {
+            Some(primary)
+                if primary.branches.get(&self.attempt).is_some_and(|it| it.task == self.task) =>
+            {
                 Ok(act(primary, &mut state.replication))
             }
             _ => Err(self.loss(state)),

@@ -158,7 +158,7 @@ impl Connection<'_> {
             }
             "role" if value.is_none() => Assignment::Role(None),
             "session_authorization" if value.is_none() => Assignment::User(None),
-            _ if Assignment::names_role(name) => {
+            _ if Assignment::depends_on_roles(name) => {
                 let catalog = self.current_catalog().await?;
                 self.frontend.engine.assignment(&catalog, &self.settings.current, name, value)?
             }

@@ -59,7 +59,8 @@ impl Startup<'_> {
         let shared = self.frontend.engine.enter(&catalog, &mut settings, database)?;
         settings.state_fact("max_connections", &self.frontend.options.max_connections.to_string());
         let all = shared.iter().chain(&entry.settings).chain(&parameters);
-        let (roles, others): (Vec<_>, Vec<_>) = all.partition(|it| Assignment::names_role(&it.0));
+        let (roles, others): (Vec<_>, Vec<_>) =
+            all.partition(|it| Assignment::depends_on_roles(&it.0));
         others.into_iter().try_for_each(|(name, value)| settings.set_at_login(name, value))?;
         let mut scopes = Scopes::new(Rc::new(settings));
         for (name, value) in roles {

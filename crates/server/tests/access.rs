@@ -176,6 +176,12 @@ fn a_roles_settings_are_where_its_sessions_start() {
     gate.batch_execute("ALTER ROLE gate SET lock_timeout = 2000").unwrap();
     assert_eq!(code(gate.batch_execute("ALTER ROLE shardline SET lock_timeout = 1")), "42501");
     assert_eq!(code(gate.batch_execute("SET SESSION AUTHORIZATION shardline")), "42501");
+    for way in ["SET", "ALTER ROLE gate SET"] {
+        assert_eq!(
+            code(gate.batch_execute(&format!("{way} session_replication_role = replica"))),
+            "42501"
+        );
+    }
     assert_eq!(code(admin.batch_execute("GRANT pg_monitor TO gate")), "0A000");
     let mut gate = log_in(&cluster, "gate", PASSWORD).unwrap();
     gate.batch_execute("SET lock_timeout = 0; RESET lock_timeout").unwrap();

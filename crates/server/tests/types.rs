@@ -250,3 +250,28 @@ fn transfers_in_users_types_add_up_while_a_node_fails_and_a_label_changes() {
             FROM transfers)";
     assert_eq!(client.query(balanced, &[]).unwrap().len(), 16);
 }
+
+/// The rows are spread by their ids, so those that conflict are on different shards.
+#[test]
+fn of_overlapping_bookings_that_race_only_one_is_kept() {
+    let cluster = Cluster::start(3);
+    let schema = "CREATE TABLE stays (id int PRIMARY KEY, room int, nights int4range,
+        EXCLUDE USING gist (room WITH =, nights WITH &&))";
+    cluster.connect(0).batch_execute(schema).unwrap();
+    std::thread::scope(|scope| {
+        for guest in 0..6 {
+            let mut client = cluster.connect(guest % 3);
+            scope.spawn(move || {
+                for room in 0..30 {
+                    let insert =
+                        format!("INSERT INTO stays VALUES ({room}{guest}, {room}, '[{guest},9)')");
+                    if let Err(error) = client.batch_execute(&insert) {
+                        assert_eq!(error.code().unwrap().code(), "23P01", "{error:?}");
+                    }
+                }
+            });
+        }
+    });
+    let once_each = "SELECT count(*) = 30 AND count(DISTINCT room) = 30 FROM stays";
+    assert!(cluster.connect(0).query_one(once_each, &[]).unwrap().get::<_, bool>(0));
+}

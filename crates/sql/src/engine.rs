@@ -182,7 +182,7 @@ impl SqlEngine {
         .ok()?
     }
 
-    /// Checks a value for a parameter that [names a role](Assignment::names_role).
+    /// Checks a value for a parameter that [depends on roles](Assignment::depends_on_roles).
     pub fn assignment(
         &self,
         catalog: &Catalog,

@@ -25,6 +25,9 @@ pub const MAINTENANCE_PUBLIC: Oid = Oid(2201);
 /// The role that every cluster starts with. It cannot be dropped or demoted.
 pub const SUPERUSER: &str = "shardline";
 pub const SUPERUSER_ID: Oid = Oid(10);
+/// The one predefined role that exists, since scripts grant things to it. It can have no members.
+pub const MONITOR: &str = "pg_monitor";
+const MONITOR_ID: Oid = Oid(3373);
 /// Stands for every role.
 pub const PUBLIC: &str = "public";
 
@@ -48,6 +51,8 @@ pub struct Role {
     pub superuser: bool,
     pub can_login: bool,
     pub creates_databases: bool,
+    /// It may change the roles that are no superusers.
+    pub creates_roles: bool,
     pub verifier: Option<Verifier>,
     /// It may take on these roles.
     pub member_of: BTreeSet<String>,
@@ -105,7 +110,7 @@ impl Default for Access {
             (MAINTENANCE_PUBLIC, Privilege::Usage),
         ];
         Access {
-            roles: [(SUPERUSER.into(), superuser)].into(),
+            roles: [(SUPERUSER.into(), superuser), (MONITOR.into(), Role::new(MONITOR_ID))].into(),
             databases: [
                 (DATABASE.into(), DATABASE_ID),
                 ("postgres".into(), MAINTENANCE_DATABASE_ID),
@@ -129,6 +134,7 @@ impl Role {
             superuser: false,
             can_login: false,
             creates_databases: false,
+            creates_roles: false,
             verifier: None,
             member_of: BTreeSet::new(),
             inherits: true,

@@ -83,6 +83,7 @@ impl Binder<'_> {
                 tree::check_collation(collate)?;
                 return self.expression(collate.arg());
             }
+            Node::GroupingFunc(grouping) => (grouping.location, self.grouping(grouping)),
             Node::SetToDefault(_) => bail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
             Node::RowExpr(row) => {
                 (row.location, Ok(record(self.written_row(node)?.unwrap_or_default())))
@@ -302,6 +303,7 @@ fn own_name<'n>(node: Node<'n>) -> Option<&'n str> {
         Node::CaseExpr(case) => own_name(case.defresult())?,
         Node::A_Expr(operation) if operation.kind == A_Expr_Kind::AEXPR_NULLIF => "nullif",
         Node::A_ArrayExpr(_) => "array",
+        Node::GroupingFunc(_) => "grouping",
         Node::RowExpr(_) => "row",
         Node::CoalesceExpr(_) => "coalesce",
         Node::MinMaxExpr(extreme) if extreme.op == MinMaxOp::IS_GREATEST => "greatest",

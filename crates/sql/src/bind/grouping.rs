@@ -10,7 +10,7 @@ use crate::catalog::{Object, Table};
 use crate::plan::{Aggregation, Expr, Op, Operator, Plan, Stage};
 
 pub fn has_aggregate(expr: &Expr) -> bool {
-    expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Aggregate(_), _)))
+    expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Aggregate(_) | Op::Grouping, _)))
 }
 
 impl Binder<'_> {
@@ -75,6 +75,10 @@ fn regroup(
         (None, Expr::Apply(Op::Aggregate(_), _)) => {
             *expr = Expr::Column(keys.len() + position_in(aggregates, expr.clone()));
         }
+        (None, Expr::Apply(Op::Grouping, _)) => bail!(
+            GROUPING_ERROR,
+            "arguments to GROUPING must be grouping expressions of the associated query level"
+        ),
         (None, Expr::Apply(_, arguments)) => {
             arguments
                 .iter_mut()

@@ -11,6 +11,7 @@ mod expiry;
 mod expression;
 mod from;
 mod grouping;
+mod grouping_sets;
 mod inline;
 mod introspection;
 mod locking;

@@ -1,12 +1,13 @@
 //! Queries: `SELECT`, `VALUES`, and set operations between them.
 
 use pg_raw_parse::nodes::{ResTarget, SelectStmt, SortBy};
-use pg_raw_parse::raw::{CoercionForm, LimitOption, SetOperation, SortByDir, SortByNulls};
+use pg_raw_parse::raw::{LimitOption, SetOperation, SortByDir, SortByNulls};
 use pg_raw_parse::{ConstValue, Node};
 use shardline_value::{Coercion, Result, Type, common_type};
 
 use super::expression::column_name;
 use super::grouping::{group, has_aggregate};
+use super::grouping_sets::{add_groupings, by_sets};
 use super::scope::Name;
 use super::sets::has_set;
 use super::window::{compute_windows, has_window};
@@ -79,21 +80,13 @@ impl Binder<'_> {
             bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
         }
 
-        // `GROUP BY (a, b)` is `GROUP BY a, b`.
-        let keys = select.group_clause().iter().flat_map(|node| match node {
-            Node::RowExpr(row) if row.row_format == CoercionForm::COERCE_IMPLICIT_CAST => {
-                row.args().iter().collect()
-            }
-            _ => vec![node],
-        });
-        let keys = keys.map(|node| self.group_key(node, &targets));
-        let mut keys = keys.collect::<Result<Vec<_>>>()?;
+        let (mut keys, mut sets) = self.group_keys(select, &targets)?;
         let having = tree::present(select.having_clause()).map(|node| {
             let condition = self.expression(node)?;
             self.require(condition, Type::BOOL, "HAVING")
         });
         let mut having = having.transpose()?;
-        let is_grouped = !keys.is_empty() || having.is_some();
+        let is_grouped = !select.group_clause().is_empty() || having.is_some();
         let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
         let exprs: Vec<&mut Expr> =
             exprs.chain(&mut arrangement.exprs).chain(&mut having).collect();
@@ -113,8 +106,15 @@ impl Binder<'_> {
             let mut all: Vec<&mut Expr> = keys.iter_mut().chain(exprs).collect();
             plan = self.expand_sets(plan, &mut all, count);
             let mut keys = all.drain(..count).map(|key| key.clone()).collect();
-            self.add_determined(&mut keys, &all);
-            plan = group(plan, keys, all, &self.level().names)?;
+            if let [only] = &mut sets[..] {
+                self.add_determined(&mut keys, &all);
+                only.extend(count..keys.len());
+            }
+            add_groupings(&mut keys, &all);
+            plan = group(plan, keys.clone(), all, &self.level().names)?;
+            if sets.len() > 1 || sets[0].len() < keys.len() {
+                plan = by_sets(plan, &keys, &sets)?;
+            }
         }
         plan = plan.filter(having.map(Expr::into_conjuncts).unwrap_or_default());
         let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
@@ -245,10 +245,7 @@ impl Binder<'_> {
         Ok(rows.plan.project(exprs))
     }
 
-    fn group_key(&mut self, node: Node, targets: &Targets) -> Result<Expr> {
-        if matches!(node, Node::GroupingSet(_)) {
-            refuse!("GROUPING SETS, ROLLUP and CUBE");
-        }
+    pub(super) fn group_key(&mut self, node: Node, targets: &Targets) -> Result<Expr> {
         let is_input = bare_name(node).is_some_and(|name| self.has_own_column(name));
         let target = if is_input { None } else { target_meant(node, targets, "GROUP BY")? };
         self.level().allows_sets = true;

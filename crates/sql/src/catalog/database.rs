@@ -70,10 +70,19 @@ impl Database {
     #[inline]
     pub fn seen_by(self: &Rc<Self>, role: Oid, settings: &Settings) -> Rc<Database> {
         let (search_path, temporary) = (&settings.search_path, settings.temporary);
-        if self.is_same_for_all_roles && search_path.is_none() && temporary.is_none() {
+        if self.is_same_for_all_roles
+            && search_path.is_none()
+            && temporary.is_none()
+            && !settings.is_replica
+        {
             return self.clone();
         }
-        let scope = Scope { role, search_path: search_path.clone(), temporary };
+        let scope = Scope {
+            role,
+            search_path: search_path.clone(),
+            temporary,
+            is_replica: settings.is_replica,
+        };
         self.in_other_scope(scope).unwrap_or_else(|| self.clone())
     }
 
@@ -172,6 +181,11 @@ impl Database {
         if let Some((_, path)) = definition.settings.iter().find(|(name, _)| name == "search_path")
         {
             scope.search_path = Some(path.as_str().into());
+        }
+        if let Some((_, role)) =
+            definition.settings.iter().find(|it| it.0 == "session_replication_role")
+        {
+            scope.is_replica = role.eq_ignore_ascii_case("replica");
         }
         if definition.is_definer {
             scope.role = self.schema.owner_of(definition.id);

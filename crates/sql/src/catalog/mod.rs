@@ -66,6 +66,8 @@ pub struct Schema {
     pub path: SearchPath,
     /// The namespaces that the session's role may not look into.
     barred: Vec<Oid>,
+    /// Whether the session fires the triggers for replicas, and not the ordinary ones.
+    pub is_replica: bool,
     /// Which of the cluster's databases this is.
     pub database: Oid,
     pub namespaces: Namespaces,
@@ -199,7 +201,14 @@ impl Schema {
         }
         // Not a password or a setting, which any role may keep changing to starve long statements.
         let rights = |it: &Role| {
-            (it.id, it.superuser, it.creates_databases, it.inherits, it.member_of.clone())
+            (
+                it.id,
+                it.superuser,
+                it.creates_databases,
+                it.creates_roles,
+                it.inherits,
+                it.member_of.clone(),
+            )
         };
         let (access, later_access) = (&self.access, &later.access);
         let mut redefined = changed(&self.routines, &later.routines)

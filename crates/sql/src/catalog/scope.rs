@@ -15,6 +15,7 @@ pub struct Scope {
     /// The setting, unless it has its default.
     pub search_path: Option<Rc<str>>,
     pub temporary: Option<Temporary>,
+    pub is_replica: bool,
 }
 
 /// A session's namespace for temporary objects.
@@ -26,7 +27,7 @@ pub struct Temporary {
 
 impl Default for Scope {
     fn default() -> Scope {
-        Scope { role: SUPERUSER_ID, search_path: None, temporary: None }
+        Scope { role: SUPERUSER_ID, search_path: None, temporary: None, is_replica: false }
     }
 }
 
@@ -65,7 +66,7 @@ impl Schema {
                 path.push(name);
             }
         }
-        Schema { path: SearchPath(path), barred, ..self }
+        Schema { path: SearchPath(path), barred, is_replica: scope.is_replica, ..self }
     }
 }
 

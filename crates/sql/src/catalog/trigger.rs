@@ -118,7 +118,11 @@ impl Schema {
         is_assigned: impl Fn(usize) -> bool,
     ) -> Vec<&Trigger> {
         let is_concerned = |trigger: &&Trigger| {
-            matches!(trigger.state, TriggerState::Enabled | TriggerState::Always)
+            [
+                TriggerState::Always,
+                if self.is_replica { TriggerState::Replica } else { TriggerState::Enabled },
+            ]
+            .contains(&trigger.state)
                 && trigger.operations.contains(&operation)
                 && (operation != Operation::Update
                     || trigger.columns.is_empty()

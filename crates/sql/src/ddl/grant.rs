@@ -180,7 +180,11 @@ impl Editor<'_> {
                 let member = self.role_named(member)?;
                 match statement.is_grant {
                     true => self.add_member(&group, &member)?,
-                    false => _ = self.role(&member).member_of.remove(&group),
+                    false => {
+                        _ = self
+                            .administered(&group)
+                            .map(|()| self.role(&member).member_of.remove(&group))?
+                    }
                 }
             }
         }

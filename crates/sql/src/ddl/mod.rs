@@ -214,8 +214,8 @@ fn may_make_objects(statement: Node) -> bool {
 /// The few changes to roles that need no superuser.
 fn is_open_to_caller(run: &Run, statement: Node) -> bool {
     match statement {
-        Node::AlterRoleStmt(alter) => role::sets_own_password(run, alter),
-        Node::AlterRoleSetStmt(alter) => role::is_caller(run, alter.role()),
+        Node::AlterRoleStmt(alter) => role::sets_own_password(run, alter, run.current_role()),
+        Node::AlterRoleSetStmt(alter) => role::is_caller(run, alter.role(), run.current_role()),
         _ => false,
     }
 }

@@ -8,7 +8,7 @@ use pg_raw_parse::raw::{RoleSpecType, RoleStmtType};
 use shardline_value::{Result, Type, Value, resolve_function};
 
 use super::Editor;
-use crate::access::{PUBLIC, Role, SUPERUSER, SUPERUSER_ID, Verifier, no_such_role};
+use crate::access::{MONITOR, PUBLIC, Role, SUPERUSER, SUPERUSER_ID, Verifier, no_such_role};
 use crate::catalog::Oid;
 use crate::execute::Run;
 use crate::parse::tree;
@@ -17,6 +17,7 @@ use crate::{bail, error, refuse};
 impl Editor<'_> {
     pub(super) fn create_role(&mut self, create: &CreateRoleStmt) -> Result<()> {
         let name = create.role().unwrap_or_default();
+        self.require_creator_of_roles()?;
         if name.starts_with("pg_") {
             bail!(RESERVED_NAME, "role name \"{name}\" is reserved");
         }
@@ -30,6 +31,9 @@ impl Editor<'_> {
 
     pub(super) fn alter_role(&mut self, alter: &AlterRoleStmt) -> Result<()> {
         let name = self.role_named(alter.role().map_or(Node::None, Node::RoleSpec))?;
+        if !sets_own_password(self.run, alter, self.caller) {
+            self.administered(&name)?;
+        }
         alter.options().iter().try_for_each(|option| self.configure_role(&name, option))?;
         let Role { superuser, can_login, .. } = self.schema.access.roles[SUPERUSER];
         if !superuser || !can_login {
@@ -46,6 +50,9 @@ impl Editor<'_> {
             refuse!("a setting for all roles, or for a role in one database")
         };
         let (run, name) = (self.run, self.role_named(Node::RoleSpec(role))?);
+        if self.schema.access.roles[&name].id != self.caller {
+            self.administered(&name)?;
+        }
         let clause = alter.setstmt().map_or(Node::None, Node::VariableSetStmt);
         super::session::edit_stored(run, &mut self.role(&name).settings, clause)
     }
@@ -53,7 +60,13 @@ impl Editor<'_> {
     fn configure_role(&mut self, name: &str, option: &DefElem) -> Result<()> {
         match tree::option_name(option) {
             "canlogin" => self.role(name).can_login = tree::option_is_on(option)?,
+            "superuser"
+                if tree::option_is_on(option)? && !self.schema.access.is_superuser(self.caller) =>
+            {
+                bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to make superusers")
+            }
             "superuser" => self.role(name).superuser = tree::option_is_on(option)?,
+            "createrole" => self.role(name).creates_roles = tree::option_is_on(option)?,
             "password" => {
                 let password = tree::scalar_text(option.arg()).filter(|text| !text.is_empty());
                 self.role(name).verifier = password.map(|text| self.verifier(&text)).transpose()?;
@@ -73,7 +86,7 @@ impl Editor<'_> {
             // These say what is so anyway.
             "connectionlimit" if tree::scalar_text(option.arg()).as_deref() == Some("-1") => {}
             "validUntil" if tree::scalar_text(option.arg()).as_deref() == Some("infinity") => {}
-            "createrole" | "isreplication" | "bypassrls" if !tree::option_is_on(option)? => {}
+            "isreplication" | "bypassrls" if !tree::option_is_on(option)? => {}
             other => refuse!("the role option {other}"),
         }
         Ok(())
@@ -92,6 +105,7 @@ impl Editor<'_> {
     }
 
     pub(super) fn drop_roles(&mut self, statement: &DropRoleStmt) -> Result<()> {
+        self.require_creator_of_roles()?;
         for role in statement.roles() {
             match self.role_named(role) {
                 Ok(name) => self.drop_role(&name)?,
@@ -102,6 +116,7 @@ impl Editor<'_> {
     }
 
     fn drop_role(&mut self, name: &str) -> Result<()> {
+        self.administered(name)?;
         let in_use = [SUPERUSER_ID, self.caller, self.run.settings().user().id];
         if in_use.contains(&self.role(name).id) {
             bail!(OBJECT_IN_USE, "role \"{name}\" cannot be dropped");
@@ -120,10 +135,37 @@ impl Editor<'_> {
     }
 
     pub(super) fn add_member(&mut self, group: &str, member: &str) -> Result<()> {
+        if [group, member].contains(&MONITOR) {
+            refuse!("the predefined role {MONITOR}");
+        }
+        self.administered(group)?;
         if self.schema.access.groups_of(group).contains(member) {
             bail!(INVALID_GRANT_OPERATION, "role \"{group}\" is a member of role \"{member}\"");
         }
         self.role(member).member_of.insert(group.into());
+        Ok(())
+    }
+
+    fn require_creator_of_roles(&self) -> Result<()> {
+        match self.schema.access.role(self.caller) {
+            Some((_, caller)) if caller.superuser || caller.creates_roles => Ok(()),
+            _ => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to change roles"),
+        }
+    }
+
+    /// Fails unless the caller may change a role and its members. Whoever may can become that role, so
+    /// unlike in PostgreSQL 15 it must not even be a member of a superuser.
+    pub(super) fn administered(&self, name: &str) -> Result<()> {
+        self.require_creator_of_roles()?;
+        let access = &self.schema.access;
+        let is_superuser = |group: &&str| access.roles.get(*group).is_some_and(|it| it.superuser);
+        if name == MONITOR {
+            bail!(RESERVED_NAME, "role name \"{name}\" is reserved");
+        } else if !access.is_superuser(self.caller)
+            && access.groups_of(name).iter().any(is_superuser)
+        {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to alter superusers");
+        }
         Ok(())
     }
 
@@ -145,13 +187,12 @@ impl Editor<'_> {
     }
 }
 
-pub fn sets_own_password(run: &Run, alter: &AlterRoleStmt) -> bool {
-    is_caller(run, alter.role())
+pub fn sets_own_password(run: &Run, alter: &AlterRoleStmt, caller: Oid) -> bool {
+    is_caller(run, alter.role(), caller)
         && alter.options().iter().all(|option| tree::option_name(option) == "password")
 }
 
-pub fn is_caller(run: &Run, role: Option<&RoleSpec>) -> bool {
-    let caller = run.current_role();
+pub fn is_caller(run: &Run, role: Option<&RoleSpec>, caller: Oid) -> bool {
     let name = role.and_then(|role| name_of(run, role, caller).ok());
     name.is_some() && name == run.role_name(caller).ok()
 }

@@ -71,7 +71,7 @@ impl Run {
 
     /// `None` stands for `DEFAULT`.
     pub fn set(&self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
-        if self.acting.get().is_some() && Assignment::names_role(name) {
+        if self.acting.get().is_some() && Assignment::depends_on_roles(name) {
             let message =
                 format!("cannot set parameter \"{name}\" within security-definer function");
             bail!(INSUFFICIENT_PRIVILEGE, "{message}");

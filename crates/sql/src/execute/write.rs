@@ -274,7 +274,8 @@ impl Run {
     ) -> Flow<()> {
         self.check_current(frame, relation.table.id)?;
         let mut edits = self.edits_for(frame, relation, changes).await?;
-        let keeps_references = !relation.table.ignores_foreign_keys;
+        let keeps_references =
+            !relation.table.ignores_foreign_keys && !self.assigned.borrow().current.is_replica;
         for key in relation.table.foreign_keys.iter().filter(|_| keeps_references) {
             self.require_parents(relation, key, changes, &mut edits).await?;
         }

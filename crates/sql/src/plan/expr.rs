@@ -118,6 +118,8 @@ pub enum Op {
 
     /// Exists only until its query is bound. Its positions are among its own arguments.
     Aggregate(Box<AggregateCall>),
+    /// The same, for `GROUPING`.
+    Grouping,
     /// The same, with the order that it needs.
     Window(Box<(Window, Vec<SortKey>)>),
     /// The same, for a set-returning function in a select list.
@@ -227,7 +229,7 @@ impl Op {
             Op::Cast(cast) => cast.volatility(),
             Op::Template(template) if !template.is_immutable() => Volatility::Stable,
             Op::Quantified { test, .. } => test.volatility(),
-            Op::Aggregate(_) | Op::Window(_) | Op::Set(_) => Volatility::Stable,
+            Op::Aggregate(_) | Op::Grouping | Op::Window(_) | Op::Set(_) => Volatility::Stable,
             Op::Once(_) | Op::Fold { .. } => Volatility::Stable,
             Op::Assign(_) | Op::CheckOption(_) => Volatility::Volatile,
             Op::Subquery(subquery) if subquery.plan.is_repeatable() => Volatility::Stable,

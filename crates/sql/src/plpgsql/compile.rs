@@ -474,7 +474,7 @@ fn converted(binder: &mut Binder, rows: Rows, types: &[Type]) -> Result<Rows> {
 }
 
 /// Whether a query's columns are the fields of a value of this type, and not that value.
-fn is_packed(columns: &[Column], ty: Type) -> bool {
+pub(super) fn is_packed(columns: &[Column], ty: Type) -> bool {
     let is_value = |it: &Column| it.ty.is_row() || it.ty.is_string();
     ty.kind() == Kind::Composite && !matches!(columns, [only] if is_value(only))
 }

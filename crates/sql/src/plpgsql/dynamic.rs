@@ -8,10 +8,11 @@ use std::rc::Rc;
 
 use shardline_value::{Result, Type, Value};
 
-use super::compile::{self, Function};
+use super::compile::{self, Function, is_packed};
 use super::interpreter::{Interpreter, check_count, check_reads_only};
 use super::program::*;
 use crate::bind::{self, Binder, Shape, Typed, Variable};
+use crate::catalog::Oid;
 use crate::execute::Flow;
 use crate::plan::{Expr, Slot};
 use crate::{Column, Cursor, CursorOptions, Outcome, bail, error};
@@ -131,14 +132,23 @@ impl Interpreter<'_> {
     pub(super) async fn return_dynamic(&self, source: &Source) -> Flow<()> {
         let (columns, rows) = self.rows(source).await?;
         let (wanted, database) = (self.current()?.routine.columns(), self.run.database());
-        if columns.len() != wanted.len() {
-            bail!(DATATYPE_MISMATCH, "structure of query does not match function result type");
-        }
         let mut binder = Binder::new(&database, Vec::new());
-        let values = columns.iter().zip(wanted).enumerate().map(|(position, (given, wanted))| {
-            binder.convert(Typed::new(Expr::Column(position), given.ty), wanted.ty)
-        });
-        let values = values.collect::<Result<Vec<_>>>()?;
+        let given = columns.iter().enumerate().map(|(at, it)| Typed::new(Expr::Column(at), it.ty));
+        let mismatch =
+            || error!(DATATYPE_MISMATCH, "structure of query does not match function result type");
+        let values = match &wanted[..] {
+            [only] if is_packed(&columns, only.ty) => {
+                if database.schema.fields_of(Oid(only.ty.oid()))?.len() != columns.len() {
+                    return Err(mismatch().into());
+                }
+                vec![binder.composite(given.collect(), only.ty, Binder::convert)?]
+            }
+            _ if columns.len() == wanted.len() => given
+                .zip(&wanted)
+                .map(|(it, to)| binder.convert(it, to.ty))
+                .collect::<Result<_>>()?,
+            _ => return Err(mismatch().into()),
+        };
         for row in &rows {
             let row = self.run.evaluate_all(self.frame, &values, row).await?;
             self.results.borrow_mut().push(row);

@@ -87,7 +87,7 @@ pub const MEANINGFUL: &[Parameter] = &[
     quiet(
         "session_replication_role",
         "origin",
-        Kind::Limited(|it| one_of(it, &["origin", "local"])),
+        Kind::Limited(|it| one_of(it, &["origin", "local", "replica"])),
     ),
     reported("standard_conforming_strings", "on", Kind::Limited(only_on)),
     quiet("statement_timeout", "0", Kind::Timeout),

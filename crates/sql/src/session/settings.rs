@@ -28,6 +28,8 @@ pub struct Identity {
     is_superuser: bool,
 }
 
+const REPLICATION_ROLE: &str = "session_replication_role";
+
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Settings {
     pub(crate) database: Oid,
@@ -53,6 +55,8 @@ pub struct Parsed {
     has_iso_intervals: bool,
     /// `None` if it has its default.
     pub(crate) search_path: Option<Rc<str>>,
+    /// `session_replication_role` turns off foreign keys and ordinary triggers.
+    pub(crate) is_replica: bool,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub deadlock_timeout: Duration,
@@ -97,10 +101,10 @@ impl Identity {
 }
 
 impl Assignment {
-    /// For any parameter but those of [`Assignment::names_role`].
+    /// For any parameter but those of [`Assignment::depends_on_roles`].
     pub fn new(name: &str, value: Option<&str>) -> Result<Assignment> {
         let (value, name) = (parameters::check(name, value)?, name.to_ascii_lowercase());
-        if Assignment::names_role(&name)
+        if Assignment::depends_on_roles(&name)
             || name == "transaction_read_only"
             || name == "transaction_deferrable"
         {
@@ -110,8 +114,10 @@ impl Assignment {
     }
 
     /// Whether the catalog is needed to check a value.
-    pub fn names_role(name: &str) -> bool {
-        name.eq_ignore_ascii_case("role") || name.eq_ignore_ascii_case("session_authorization")
+    pub fn depends_on_roles(name: &str) -> bool {
+        ["role", "session_authorization", REPLICATION_ROLE]
+            .iter()
+            .any(|it| name.eq_ignore_ascii_case(it))
     }
 
     pub(crate) fn name(&self) -> &str {
@@ -196,7 +202,12 @@ impl Settings {
         name: &str,
         value: Option<&str>,
     ) -> Result<Assignment> {
-        if !Assignment::names_role(name) {
+        let is_restricted = name.eq_ignore_ascii_case(REPLICATION_ROLE);
+        if is_restricted && !access.is_superuser(self.role().id) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
+        } else if is_restricted {
+            return Ok(Assignment::Value(REPLICATION_ROLE.into(), parameters::check(name, value)?));
+        } else if !Assignment::depends_on_roles(name) {
             return Assignment::new(name, value);
         }
         let is_role = name.eq_ignore_ascii_case("role");
@@ -307,6 +318,7 @@ impl Settings {
             search_path: Some(self.get("search_path"))
                 .filter(|&it| it != DEFAULT_SEARCH_PATH)
                 .map(Rc::from),
+            is_replica: self.get(REPLICATION_ROLE) == "replica",
             has_iso_intervals: self.get("intervalstyle") == "iso_8601",
             statement_timeout: timeout("statement_timeout"),
             lock_timeout: timeout("lock_timeout"),

@@ -18,7 +18,7 @@ use shardline_value::{Context, quote_identifier as name, quote_literal as litera
 use super::definition::{self, Constraint, constraints};
 use super::table::{Record, record};
 use crate::access::{
-    DATABASE_ID, GrantKind, MAINTENANCE_DATABASE_ID, PUBLIC, Role, SUPERUSER, SUPERUSER_ID,
+    DATABASE_ID, GrantKind, MAINTENANCE_DATABASE_ID, MONITOR, PUBLIC, Role, SUPERUSER, SUPERUSER_ID,
 };
 use crate::bind::EXPIRY;
 use crate::catalog::{
@@ -312,6 +312,7 @@ fn role(verb: &str, role_name: &str, role: &Role) -> String {
         (role.superuser, " SUPERUSER"),
         (role.can_login, " LOGIN"),
         (role.creates_databases, " CREATEDB"),
+        (role.creates_roles, " CREATEROLE"),
         (!role.inherits, " NOINHERIT"),
     ];
     sql.extend(options.into_iter().filter_map(|(is_on, word)| is_on.then_some(word)));
@@ -320,7 +321,11 @@ fn role(verb: &str, role_name: &str, role: &Role) -> String {
 }
 
 fn roles(schema: &Schema, sql: &mut Vec<String>) {
-    let others = schema.access.roles.iter().filter(|(role_name, _)| *role_name != SUPERUSER);
+    let others = schema
+        .access
+        .roles
+        .iter()
+        .filter(|(role_name, _)| ![SUPERUSER, MONITOR].contains(&role_name.as_str()));
     sql.extend(others.map(|(role_name, other)| role("CREATE", role_name, other)));
     for (member, role) in &schema.access.roles {
         let groups = role.member_of.iter();

@@ -119,7 +119,7 @@ fn role_row(name: &str, role: &Role) -> Record {
     record! {
         oid: role.id, rolname: name, rolsuper: role.superuser, rolcanlogin: role.can_login,
         rolinherit: role.inherits, rolreplication: role.superuser, rolbypassrls: role.superuser,
-        rolcreaterole: role.superuser, rolcreatedb: role.superuser || role.creates_databases,
+        rolcreaterole: role.superuser || role.creates_roles, rolcreatedb: role.superuser || role.creates_databases,
     }
 }
 

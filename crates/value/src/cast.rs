@@ -137,10 +137,10 @@ impl Cast {
                 Value::from_text(&text, to.base(), context)?
             }
             (Value::Bool(bool), Kind::Int4) => Value::Int(bool.into()),
-            (Value::Bool(bool), Kind::Text | Kind::Varchar | Kind::Bpchar) => {
+            (Value::Bool(bool), Kind::Text | Kind::Varchar | Kind::Bpchar | Kind::Citext) => {
                 Value::from_text(if bool { "true" } else { "false" }, to.base(), context)?
             }
-            (Value::Inet(inet), Kind::Text | Kind::Varchar | Kind::Bpchar) => {
+            (Value::Inet(inet), Kind::Text | Kind::Varchar | Kind::Bpchar | Kind::Citext) => {
                 Value::from_text(&inet.with_prefix_shown(), to.base(), context)?
             }
             (value, _) if to.is_string() => {

@@ -98,6 +98,11 @@ pub fn by_sets(mut grouped: Plan, keys: &[Expr], sets: &Sets) -> Result<Plan> {
     if sets.len() > 1 && !grouped.is_repeatable() {
         refuse!("grouping sets over a query that is volatile");
     }
+    if sets.len() > 1
+        && keys.iter().any(|key| matches!(key, Expr::Constant(..) | Expr::Variable(..)))
+    {
+        refuse!("a constant or a parameter as a key of grouping sets");
+    }
     let input = grouped.inputs.remove(0);
     let one = |set: &Vec<usize>| {
         let Operator::Aggregate(mut aggregation) = grouped.operator.clone() else {

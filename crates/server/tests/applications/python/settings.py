@@ -6,6 +6,10 @@ SECRET_KEY = "for tests"
 ALLOWED_HOSTS = ["testserver"]
 ROOT_URLCONF = "urls"
 STATIC_URL = "static/"
+STORAGES = {  # Uploads would otherwise be left in the source tree.
+    "default": {"BACKEND": "django.core.files.storage.InMemoryStorage"},
+    "staticfiles": {"BACKEND": "django.contrib.staticfiles.storage.StaticFilesStorage"},
+}
 DEFAULT_AUTO_FIELD = "django.db.models.BigAutoField"
 DATABASES = {"default": {"ENGINE": "django.db.backends.postgresql", "NAME": os.environ["PGDATABASE"]}}
 PASSWORD_HASHERS = ["django.contrib.auth.hashers.MD5PasswordHasher"]  # The real one is slow by design.

@@ -54,7 +54,7 @@ pub(super) struct Unit {
     pub stores: Vec<(Slot, Expr)>,
     pub needs: Vec<Need>,
     /// What DDL can see, since `CREATE TABLE AS` may use variables.
-    pub environment: Option<Environment>,
+    pub environment: Option<Box<Environment>>,
 }
 
 impl Function {
@@ -99,7 +99,7 @@ impl Function {
         received: Received,
     ) -> Result<Function> {
         let program = parser::parse(routine)?;
-        let mut variables: Vec<Variable> = Vec::new();
+        let mut variables: Vec<Variable> = Vec::with_capacity(program.declarations.len());
         for (position, declaration) in program.declarations.iter().enumerate() {
             let (shape, row_type) = match &declaration.ty {
                 Declared::As(ty) => (Shape::Scalar(*ty), None),
@@ -258,7 +258,7 @@ impl<'a> Compiler<'a> {
                 tag: "".into(),
                 stores: Vec::new(),
                 needs: Vec::new(),
-                environment: Some(binder.environment()),
+                environment: Some(Box::new(binder.environment())),
             });
         };
         let (mut rows, mut stores) = (bound.rows, Vec::new());
@@ -311,8 +311,11 @@ impl<'a> Compiler<'a> {
             }
             (Purpose::Values | Purpose::Receive(_) | Purpose::Effect, _) => {}
         }
+        // A function keeps a plan for each expression, and most lists in one have room for four
+        // items and hold one. A copy has no spare room.
+        stores.shrink_to_fit();
         Ok(Unit {
-            plan: Some(binder.optimize(rows.plan)?),
+            plan: Some(binder.optimize(rows.plan)?.clone()),
             columns: rows.columns,
             tag: bound.tag,
             stores,

@@ -335,7 +335,8 @@ impl Interpreter<'_> {
         let function = self.current()?;
         let unit = self.unit(&function, statement)?;
         let Some(plan) = &unit.plan else {
-            let variables = unit.environment.as_ref().map(|environment| (environment, self.frame));
+            let variables =
+                unit.environment.as_deref().map(|environment| (environment, self.frame));
             return ddl::run(self.run, &self.program.fragments[statement.0].sql, variables)
                 .await
                 .map(drop);

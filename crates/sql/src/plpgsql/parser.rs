@@ -125,6 +125,7 @@ impl Parser<'_> {
         }
         // The outermost block seldom needs to be one.
         match block.label.is_none() && block.handlers.is_empty() {
+            true if self.program.body.is_empty() => self.program.body = block.body,
             true => self.program.body.extend(block.body),
             false => self.program.body.push(Statement { line, kind: Kind::Block(block) }),
         }
@@ -138,7 +139,7 @@ impl Parser<'_> {
             Declaration { name: name.into(), label, ty, is_constant: false, not_null: false };
         self.program.declarations.push(declaration);
         self.scope.push(slot);
-        let namesakes = self.by_name.entry(name.into()).or_default();
+        let namesakes = self.by_name.entry(name.into()).or_insert_with(|| Vec::with_capacity(1));
         while namesakes.pop_if(|old| self.scope.binary_search(old).is_err()).is_some() {}
         namesakes.push(slot);
         slot

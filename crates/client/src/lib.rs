@@ -4,6 +4,7 @@
 //! benchmark measures PostgreSQL with the very code that measures Shardline.
 
 mod failure;
+pub mod feed;
 mod retrying;
 
 use std::path::PathBuf;

@@ -1,5 +1,6 @@
 //! The clients of the [`editions`](crate::editions), the [`deliveries`], the [`families`], the
-//! [`transfers`], the [`ledger`], the [`bystanders`], the [`migrations`] and a few counters.
+//! [`transfers`], the [`ledger`], the [`bystanders`], the [`migrations`], the [`models`](crate::models),
+//! the [`passes`] and a few counters.
 //!
 //! A reader keeps to one node and one subject. So when its node is cut off, a reader whose row lives
 //! there is not stuck behind a request for some other row, and goes on asking. A writer moves to the
@@ -21,7 +22,9 @@ use crate::families::{self, DEEDS_A_FAMILY, Deed};
 use crate::history::{Act, Aside, Line, Outcome, now};
 use crate::ledger::{self, MOST_PAYMENTS, Payment, Posting, Way};
 use crate::migrations::{self, Rule};
-use crate::record::{Recorder, TIMEOUT};
+use crate::models::{SCRIPTS_A_GROUP, Script, crews, pages};
+use crate::passes::{self, Stamp};
+use crate::record::{Recorder, TIMEOUT, distribute};
 use crate::transfers::{self, JARS, Transfer};
 use crate::wire::{Connection, Failure};
 
@@ -39,8 +42,11 @@ const BETWEEN_INSPECTIONS_MS: Range<u64> = 0..40;
 const BETWEEN_TURNS_MS: Range<u64> = 0..100;
 const BETWEEN_RACES_MS: Range<u64> = 0..200;
 const WITHIN_REPORTS_MS: Range<u64> = 0..500;
-/// The families' clients all send on the same beat, so that they race.
+const BETWEEN_STAMPS_MS: Range<u64> = 0..100;
+/// The clients of a family or a model all send on the same beat, so that they race.
 const BEAT_MICROS: u64 = 40_000;
+/// An expired row must go within a minute.
+const EXPIRY_PATIENCE_SECONDS: usize = 60;
 /// How far back a count of deliveries looks, and a visitor's memory of passwords.
 const RECENT_DELIVERIES: i64 = 300;
 const RECENT_PASSWORDS: i64 = 6;
@@ -62,6 +68,9 @@ pub(crate) struct Progress {
     postings: AtomicI64,
     payments: AtomicI64,
     doubtful_postings: Mutex<Vec<Posting>>,
+    pages: AtomicI64,
+    crews: AtomicI64,
+    designs: AtomicI64,
 }
 
 impl Progress {
@@ -113,6 +122,18 @@ impl<'a> Task<'a> {
     }
 }
 
+fn await_beat(beats: u64) {
+    sleep(Duration::from_micros(beats * BEAT_MICROS - now() % (beats * BEAT_MICROS)));
+}
+
+/// A client of a model, which sends a script every so many beats.
+fn player(sent: &AtomicI64, beats: u64, act: fn(i64) -> Act) -> Task<'_> {
+    Task::new(0..1, move || {
+        await_beat(beats);
+        act(sent.fetch_add(1, Relaxed) / SCRIPTS_A_GROUP)
+    })
+}
+
 fn between_editions_ms(subject: Subject) -> Range<u64> {
     match subject {
         Subject::Beacon(_) | Subject::Functions | Subject::Savepoints | Subject::Reports => 0..200,
@@ -148,6 +169,9 @@ impl Recorder {
         let shared = shared
             .chain(bystanders::SCHEMA.iter().filter(|_| self.has(Beside::Bystanders)))
             .chain(migrations::SCHEMA.iter().filter(|_| self.has(Beside::Migrations)))
+            .chain(pages::SCHEMA.iter().filter(|_| self.has(Beside::Pages)))
+            .chain(crews::SCHEMA.iter().filter(|_| self.has(Beside::Triggers)))
+            .chain(passes::SCHEMA.iter().filter(|_| self.has(Beside::Expiry)))
             .chain(TURNSTILE.iter().filter(|_| self.has(Beside::AdvisoryLocks)));
         let set_up = self
             .subjects()
@@ -159,9 +183,13 @@ impl Recorder {
         for sql in shared.map(|sql| sql.to_string()).chain(set_up) {
             connection.query(&sql).with_context(|| format!("the set-up failed at: {sql}"))?;
         }
-        for subject in self.subjects() {
-            let outcome = self.send(connection, 0, Act::Publish { subject, edition: 0 })?;
-            ensure!(outcome == Outcome::Acknowledged, "{subject:?}: {outcome:?}");
+        if self.has(Beside::Pages) {
+            distribute(connection, pages::BUCKETS)?;
+        }
+        let editions = self.subjects().map(|subject| Act::Publish { subject, edition: 0 });
+        for act in editions.chain(self.has(Beside::Expiry).then_some(Act::Stamp(Stamp::FIRST))) {
+            let outcome = self.send(connection, 0, act)?;
+            ensure!(outcome == Outcome::Acknowledged, "{act:?}: {outcome:?}");
         }
         Ok(())
     }
@@ -229,7 +257,7 @@ impl Recorder {
         }
         if self.has(Beside::Constraints) {
             let deed = || {
-                sleep(Duration::from_micros(BEAT_MICROS - now() % BEAT_MICROS));
+                await_beat(1);
                 Act::Deed {
                     family: deeds.fetch_add(1, Relaxed) / DEEDS_A_FAMILY,
                     deed: Deed::any(),
@@ -256,6 +284,19 @@ impl Recorder {
         if self.has(Beside::AdvisoryLocks) {
             tasks.push(Task::new(BETWEEN_TURNS_MS, || Act::TakeTurn));
         }
+        let Progress { pages, crews, designs, .. } = &self.progress;
+        if self.has(Beside::Pages) {
+            tasks.push(player(pages, 1, |group| Act::Page(Script::any(group))));
+        }
+        if self.has(Beside::Triggers) {
+            tasks.push(player(crews, 1, |group| Act::Crew(Script::any(group))));
+        }
+        if self.has(Beside::Designs) {
+            tasks.push(player(designs, 3, |group| Act::Design(Script::any(group))));
+        }
+        if self.has(Beside::Expiry) {
+            tasks.push(Task::new(BETWEEN_STAMPS_MS, || Act::Stamp(Stamp::any())));
+        }
         tasks
     }
 
@@ -270,7 +311,22 @@ impl Recorder {
             .into_iter()
             .filter(|_| self.has(Beside::Transfers));
         let ledger = self.has(Beside::Ledger).then_some(Act::AuditLedger);
-        for act in subjects.chain(deliveries).chain(families).chain(jars).chain(ledger) {
+        let groups =
+            |sent: &AtomicI64| 0..(sent.load(Relaxed) + SCRIPTS_A_GROUP - 1) / SCRIPTS_A_GROUP;
+        let pages = groups(&self.progress.pages).map(|group| Act::Page(Script::look(group)));
+        let crews = groups(&self.progress.crews).map(|group| Act::Crew(Script::look(group)));
+        let passes = self.has(Beside::Expiry).then_some(Act::AuditPasses);
+        for _ in (0..EXPIRY_PATIENCE_SECONDS).filter(|_| passes.is_some()) {
+            if connection.query(passes::OVERDUE)?.concat().is_empty() {
+                break;
+            }
+            sleep(Duration::from_secs(1));
+        }
+        for group in groups(&self.progress.designs) {
+            self.send(connection, node, Act::Design(Script::look(group)))?;
+        }
+        let acts = subjects.chain(deliveries).chain(families).chain(jars).chain(ledger);
+        for act in acts.chain(pages).chain(crews).chain(passes) {
             let outcome = self.send(connection, node, act)?;
             ensure!(outcome == Outcome::Acknowledged, "{act:?}: {outcome:?}");
         }
@@ -388,6 +444,11 @@ impl Recorder {
             Act::AuditLedger => client::message(connection, &ledger::audit_sql()),
             Act::Hold(hold) => hold.send(connection, connect),
             Act::Race { number, rule } => rule.race(number, connection, connect),
+            Act::Page(script) => script.send(connection),
+            Act::Crew(script) => script.send(connection),
+            Act::Design(script) => script.send(connection),
+            Act::Stamp(stamp) => client::message(connection, &stamp.sql()).map(|_| String::new()),
+            Act::AuditPasses => client::message(connection, passes::AUDIT),
             Act::TakeTurn => take_turn(connection),
             Act::Draw { sequence } => {
                 client::message(connection, &format!("SELECT nextval('tickets_{sequence}')"))

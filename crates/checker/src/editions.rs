@@ -52,6 +52,14 @@ pub enum Beside {
     Migrations,
     /// A counter that only an advisory lock protects.
     AdvisoryLocks,
+    /// `ORDER BY … LIMIT` by a key or an index, beside inserts and deletes.
+    Pages,
+    /// Triggers, and constraints that are deferred until the commit.
+    Triggers,
+    /// Changes of the schema that race with each other.
+    Designs,
+    /// Rows that expire, and are renewed meanwhile.
+    Expiry,
 }
 
 impl Beside {
@@ -72,7 +80,11 @@ impl Beside {
             | Beside::Ledger
             | Beside::Bystanders
             | Beside::Migrations
-            | Beside::AdvisoryLocks => Vec::new(),
+            | Beside::AdvisoryLocks
+            | Beside::Pages
+            | Beside::Triggers
+            | Beside::Designs
+            | Beside::Expiry => Vec::new(),
         }
     }
 

@@ -17,6 +17,8 @@ use crate::editions::Subject;
 use crate::families::Deed;
 use crate::ledger::Posting;
 use crate::migrations::Rule;
+use crate::models::{Script, crews, designs, pages};
+use crate::passes::Stamp;
 use crate::statements::Step;
 use crate::transfers::Transfer;
 
@@ -194,6 +196,12 @@ pub enum Act {
     },
     /// Reads a counter and writes the next number, in two transactions under one advisory lock.
     TakeTurn,
+    Page(Script<pages::Step>),
+    Crew(Script<crews::Step>),
+    Design(Script<designs::Step>),
+    Stamp(Stamp),
+    /// Reads all the passes, when the load has ended.
+    AuditPasses,
 }
 
 /// Every table, as read in one transaction after the load and the faults have ended.

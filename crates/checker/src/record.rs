@@ -96,11 +96,7 @@ impl Recorder {
         }
         if !load.plain {
             connection.query("CREATE INDEX lists_by_label ON lists (label)")?;
-            match connection.query("SELECT create_reference_table('notices')") {
-                // PostgreSQL has no such function, and needs none.
-                Err(Failure::Error { code, .. }) if code == UNDEFINED_FUNCTION => {}
-                result => drop(result?),
-            }
+            distribute(&mut connection, "SELECT create_reference_table('notices')")?;
         }
         let recorder = Recorder {
             nodes,
@@ -200,6 +196,14 @@ impl Recorder {
     pub(crate) fn write(&self, line: &Line) -> Result<()> {
         let text = serde_json::to_string(line)?;
         Ok(writeln!(self.file.lock().unwrap(), "{text}")?)
+    }
+}
+
+/// Calls a function that places a table's rows. PostgreSQL has no such function, and needs none.
+pub(crate) fn distribute(connection: &mut Connection, sql: &str) -> Result<(), Failure> {
+    match connection.query(sql) {
+        Err(Failure::Error { code, .. }) if code == UNDEFINED_FUNCTION => Ok(()),
+        result => result.map(drop),
     }
 }
 

@@ -76,9 +76,12 @@ impl Kind {
     /// None for the closing reads of whole tables, and for those who wait by design.
     fn of_aside(act: Act) -> Option<Kind> {
         Some(match act {
-            Act::Audit | Act::AuditLedger | Act::Count { last: i64::MAX, .. } => return None,
+            Act::Audit
+            | Act::AuditLedger
+            | Act::AuditPasses
+            | Act::Count { last: i64::MAX, .. } => return None,
             Act::Hold(_) | Act::TakeTurn => return None,
-            Act::Race { .. } => Kind::Held,
+            Act::Race { .. } | Act::Design(_) => Kind::Held,
             Act::Post(_) | Act::Inspect { .. } => Kind::Ledger,
             Act::Transfer { .. } | Act::Weigh { .. } => Kind::Queued,
             Act::Publish { subject: Subject::Bulk, .. } => Kind::Bulk,

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::{
-    Promise, Verdict, claims_nothing, deliveries, editions, families, ledger, migrations, transfers,
+    Promise, Verdict, claims_nothing, deliveries, editions, families, ledger, linearize,
+    migrations, passes, transfers,
 };
 use crate::bystanders::SERVED;
 use crate::deliveries::Way;
 use crate::editions::Subject;
 use crate::history::{Act, Aside};
+use crate::models::{Step, crews, designs};
 use crate::statements::{
     CHECK_FAILED, DUPLICATE_KEY, EXCEPTION, FOREIGN_KEY_FAILED, PERMISSION_DENIED, WRONG_PASSWORD,
 };
@@ -17,6 +19,7 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
     let mut subjects: BTreeMap<Subject, Vec<&Aside>> = BTreeMap::new();
     let mut deeds: BTreeMap<i64, Vec<_>> = BTreeMap::new();
     let (mut tickets, mut turns) = (HashMap::new(), HashMap::new());
+    let (mut pages, mut crews, mut designs) = (Vec::new(), Vec::new(), Vec::new());
     for aside in asides {
         if aside.refusal().is_some_and(|code| !may_fail(aside.act, code)) {
             verdict.report(Promise::ErrorsAreTrue, "this error can never be true".into(), &[aside]);
@@ -29,6 +32,9 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
                 subjects.entry(Subject::Rights).or_default().push(aside)
             }
             Act::Deed { family, deed } => deeds.entry(family).or_default().push((deed, aside)),
+            Act::Page(script) => pages.push((script, aside)),
+            Act::Crew(script) => crews.push((script, aside)),
+            Act::Design(script) => designs.push((script, aside)),
             Act::Draw { sequence } if aside.acknowledged() => {
                 verdict.count("numbers drawn from sequences");
                 if let Some(first) = tickets.insert((sequence, &aside.answer), aside) {
@@ -58,6 +64,8 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
             | Act::TakeTurn
             | Act::Hold(_)
             | Act::Race { .. }
+            | Act::Stamp(_)
+            | Act::AuditPasses
             | Act::Post(_)
             | Act::Inspect { .. }
             | Act::AuditLedger
@@ -73,6 +81,10 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
     deliveries::check(asides, verdict);
     transfers::check(asides, verdict);
     ledger::check(asides, verdict);
+    passes::check(asides, verdict);
+    linearize::check(pages, ["scripts on pages", "scripts on pages that failed"], verdict);
+    linearize::check(crews, ["scripts with triggers", "deferred constraints that failed"], verdict);
+    linearize::check(designs, ["scripts of racing DDL", "scripts of DDL that failed"], verdict);
 }
 
 fn may_fail(act: Act, code: &str) -> bool {
@@ -83,6 +95,8 @@ fn may_fail(act: Act, code: &str) -> bool {
         | (Act::Post(_), DUPLICATE_KEY | EXCEPTION)
         | (Act::Pry { .. }, PERMISSION_DENIED)
         | (Act::LogIn { .. }, WRONG_PASSWORD) => true,
+        (Act::Crew(_), _) if crews::Step::ERRORS.contains(&code) => true,
+        (Act::Design(_), _) if designs::Step::ERRORS.contains(&code) => true,
         _ => code.is_empty() || claims_nothing(code),
     }
 }

@@ -1,11 +1,10 @@
 //! Searches for one order of a family's deeds that respects real time and explains every answer and
 //! every error. The model keeps the constraints, so no order explains an orphan or a shared badge.
 
-use std::collections::HashSet;
-
+use super::linearize::{has_order, is_in_doubt};
 use super::{Promise, Verdict};
 use crate::families::Deed;
-use crate::history::{Aside, Outcome};
+use crate::history::Aside;
 use crate::statements::{DUPLICATE_KEY, FOREIGN_KEY_FAILED};
 
 #[derive(Clone, Copy, Default, Eq, Hash, PartialEq)]
@@ -91,7 +90,7 @@ pub fn check(mut deeds: Vec<(Deed, &Aside)>, verdict: &mut Verdict) {
             None => "deeds done, or in doubt",
         });
     }
-    if !has_order(&deeds) {
+    if !has_order(&deeds, Family::after) {
         let line = |(deed, aside): &(Deed, &Aside)| {
             (
                 aside.start,
@@ -105,27 +104,4 @@ pub fn check(mut deeds: Vec<(Deed, &Aside)>, verdict: &mut Verdict) {
         let what = format!("no order explains the family of {:?}", deeds[0].1.act);
         verdict.report(Promise::ConstraintsHold, what, &lines.iter().collect::<Vec<_>>());
     }
-}
-
-/// A deed in doubt may come at any time after it was sent, or never.
-fn has_order(deeds: &[(Deed, &Aside)]) -> bool {
-    let mut tried = HashSet::new();
-    let mut stack = vec![(Family::default(), Vec::from_iter(0..deeds.len()))];
-    while let Some((family, left)) = stack.pop() {
-        let due = left.iter().map(|&i| deeds[i].1).filter(|aside| !is_in_doubt(aside));
-        let Some(deadline) = due.map(|aside| aside.end).min() else { return true };
-        for &next in left.iter().filter(|&&i| deeds[i].1.start <= deadline) {
-            let (deed, aside) = deeds[next];
-            let Some(after) = family.after(deed, aside) else { continue };
-            let state = (after, left.iter().copied().filter(|&i| i != next).collect::<Vec<_>>());
-            if !(is_in_doubt(aside) && after == family) && tried.insert(state.clone()) {
-                stack.push(state);
-            }
-        }
-    }
-    false
-}
-
-fn is_in_doubt(aside: &Aside) -> bool {
-    matches!(aside.outcome, Outcome::Unknown { .. })
 }

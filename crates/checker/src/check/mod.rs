@@ -15,8 +15,10 @@ mod editions;
 mod families;
 mod graph;
 mod ledger;
+mod linearize;
 mod lists;
 mod migrations;
+mod passes;
 mod search;
 mod transfers;
 
@@ -40,6 +42,7 @@ pub enum Promise {
     ConstraintsHold,
     RightsHold,
     BystandersProceed,
+    RowsExpire,
 }
 
 #[derive(Default)]

@@ -66,7 +66,7 @@ pub struct Script<S> {
 
 impl<S: Step> Script<S> {
     pub fn any(group: i64) -> Script<S> {
-        let count = fastrand::usize(1..=MOST_STEPS);
+        let count = fastrand::usize(..=MOST_STEPS).max(1);
         let steps = std::array::from_fn(|i| (i < count).then(S::any));
         let way = match fastrand::u32(..6) {
             0 if steps.iter().flatten().all(|step| step.is_read()) => Way::ReadOnlyBlock,

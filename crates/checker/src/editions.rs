@@ -60,6 +60,8 @@ pub enum Beside {
     Designs,
     /// Rows that expire, and are renewed meanwhile.
     Expiry,
+    /// A consumer of the change feed of all the other work.
+    Feed,
 }
 
 impl Beside {
@@ -84,7 +86,8 @@ impl Beside {
             | Beside::Pages
             | Beside::Triggers
             | Beside::Designs
-            | Beside::Expiry => Vec::new(),
+            | Beside::Expiry
+            | Beside::Feed => Vec::new(),
         }
     }
 

@@ -202,6 +202,9 @@ pub enum Act {
     Stamp(Stamp),
     /// Reads all the passes, when the load has ended.
     AuditPasses,
+    Milestone(i64),
+    /// Reads the change feed for a while.
+    Consume,
 }
 
 /// Every table, as read in one transaction after the load and the faults have ended.

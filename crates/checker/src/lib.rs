@@ -14,6 +14,7 @@ mod cluster;
 pub mod deliveries;
 pub mod editions;
 pub mod families;
+pub mod feed;
 pub mod history;
 pub mod ledger;
 mod metrics;

@@ -28,7 +28,7 @@ use crate::wire::{Connection, Failure};
 const UNDEFINED_FUNCTION: &str = "42883";
 const PROBES_A_NODE: usize = 32;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(20);
-const CLOSING_PATIENCE: Duration = Duration::from_secs(90);
+pub(crate) const CLOSING_PATIENCE: Duration = Duration::from_secs(90);
 
 #[derive(Clone, clap::Args)]
 pub struct Load {

@@ -66,6 +66,8 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
             | Act::Race { .. }
             | Act::Stamp(_)
             | Act::AuditPasses
+            | Act::Milestone(_)
+            | Act::Consume
             | Act::Post(_)
             | Act::Inspect { .. }
             | Act::AuditLedger

@@ -20,6 +20,8 @@ pub enum Reason {
     SeenBy(Place),
     /// It did not see the other's write.
     Missed(Place),
+    /// The change feed delivered it first.
+    FedBefore,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -35,6 +37,7 @@ impl fmt::Display for Reason {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Reason::Time => write!(out, "[ended before]"),
+            Reason::FedBefore => write!(out, "[was fed before]"),
             Reason::SeenBy(place) => write!(out, "[its write of {place:?} was seen by]"),
             Reason::Missed(place) => write!(out, "[read {place:?} without the write of]"),
         }
@@ -79,6 +82,11 @@ impl Graph {
         if earlier != later {
             self.edges.add_edge(NodeIndex::new(earlier), NodeIndex::new(later), reason);
         }
+    }
+
+    pub fn without_time(&self) -> Graph {
+        let is_kept = |_, &reason| (reason != Reason::Time).then_some(reason);
+        Graph { edges: self.edges.filter_map(|_, &node| Some(node), is_kept), instants: Vec::new() }
     }
 
     /// One cycle from each tangle, as transactions with the reason that each precedes the next.

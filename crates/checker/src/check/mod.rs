@@ -13,6 +13,7 @@ mod counters;
 mod deliveries;
 mod editions;
 mod families;
+mod feed;
 mod graph;
 mod ledger;
 mod linearize;
@@ -43,6 +44,8 @@ pub enum Promise {
     RightsHold,
     BystandersProceed,
     RowsExpire,
+    FeedIsComplete,
+    FeedIsOrdered,
 }
 
 #[derive(Default)]
@@ -177,6 +180,12 @@ pub fn check(history: &History) -> Verdict {
 
     let Inquiry { graph, mut verdict, .. } = inquiry;
     asides::check(&history.asides, &mut verdict);
+    feed::check(history, &graph, &mut verdict);
+    report_cycles(history, &graph, Promise::StrictlySerializable, &mut verdict);
+    verdict
+}
+
+fn report_cycles(history: &History, graph: &Graph, promise: Promise, verdict: &mut Verdict) {
     for cycle in graph.cycles() {
         let witnesses: Vec<_> =
             cycle.iter().filter_map(|&(index, _)| history.transactions.get(index)).collect();
@@ -185,7 +194,6 @@ pub fn check(history: &History) -> Verdict {
         let hops: String =
             cycle.iter().map(|(index, why)| format!("{} -{why}-> ", name(*index))).collect();
         let what = format!("each must precede the next: {hops}{}", name(cycle[0].0));
-        verdict.report(Promise::StrictlySerializable, what, &witnesses);
+        verdict.report(promise, what, &witnesses);
     }
-    verdict
 }

@@ -12,9 +12,9 @@ const SEATS: usize = 3;
 
 pub const SCHEMA: [&str; 10] = [
     "CREATE TABLE crews (id bigint PRIMARY KEY)",
-    "CREATE TABLE seats (id bigint PRIMARY KEY, crew bigint NOT NULL REFERENCES crews INITIALLY DEFERRED, \
+    "CREATE TABLE berths (id bigint PRIMARY KEY, crew bigint NOT NULL REFERENCES crews INITIALLY DEFERRED, \
      number bigint NOT NULL UNIQUE INITIALLY DEFERRED, version bigint NOT NULL DEFAULT 0)",
-    "CREATE INDEX seats_by_crew ON seats (crew)",
+    "CREATE INDEX berths_by_crew ON berths (crew)",
     "CREATE TABLE tallies (id bigint PRIMARY KEY, taken bigint NOT NULL, changes bigint NOT NULL)",
     "CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
         INSERT INTO tallies VALUES (coalesce(NEW.crew, OLD.crew) + 3000000,
@@ -25,11 +25,11 @@ pub const SCHEMA: [&str; 10] = [
     "CREATE FUNCTION next_version() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
         NEW.version := OLD.version + 1; RETURN NEW; END $$",
     "CREATE FUNCTION keep_a_seat() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-        IF (SELECT count(*) FROM seats WHERE crew = NEW.crew) > 2 THEN RAISE 'no free seat'; END IF;
+        IF (SELECT count(*) FROM berths WHERE crew = NEW.crew) > 2 THEN RAISE 'no free seat'; END IF;
         RETURN NULL; END $$",
-    "CREATE TRIGGER tally AFTER INSERT OR UPDATE OR DELETE ON seats FOR EACH ROW EXECUTE FUNCTION tally()",
-    "CREATE TRIGGER next_version BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION next_version()",
-    "CREATE CONSTRAINT TRIGGER keep_a_seat AFTER INSERT ON seats INITIALLY DEFERRED \
+    "CREATE TRIGGER tally AFTER INSERT OR UPDATE OR DELETE ON berths FOR EACH ROW EXECUTE FUNCTION tally()",
+    "CREATE TRIGGER next_version BEFORE UPDATE ON berths FOR EACH ROW EXECUTE FUNCTION next_version()",
+    "CREATE CONSTRAINT TRIGGER keep_a_seat AFTER INSERT ON berths INITIALLY DEFERRED \
      FOR EACH ROW EXECUTE FUNCTION keep_a_seat()",
 ];
 
@@ -95,20 +95,20 @@ impl super::Step for Step {
             }
             Step::Disband => ("DELETE FROM crews WHERE id = $1 RETURNING 1", vec![group]),
             Step::Sit { seat, number } => (
-                "INSERT INTO seats VALUES ($1, $2, $3) \
+                "INSERT INTO berths VALUES ($1, $2, $3) \
                  ON CONFLICT (id) DO UPDATE SET number = excluded.number RETURNING version",
                 vec![id(seat), group, key(number)],
             ),
             Step::Renumber { seat, number } => (
-                "UPDATE seats SET number = $2 WHERE id = $1 RETURNING version",
+                "UPDATE berths SET number = $2 WHERE id = $1 RETURNING version",
                 vec![id(seat), key(number)],
             ),
             Step::Leave { seat } => {
-                ("DELETE FROM seats WHERE id = $1 RETURNING version", vec![id(seat)])
+                ("DELETE FROM berths WHERE id = $1 RETURNING version", vec![id(seat)])
             }
             Step::Look => (
                 "SELECT 'crew' FROM crews WHERE id = $1 UNION ALL \
-                 SELECT 'seat ' || id % 4 || ' ' || number % 4 || ' ' || version FROM seats WHERE crew = $1 \
+                 SELECT 'seat ' || id % 4 || ' ' || number % 4 || ' ' || version FROM berths WHERE crew = $1 \
                  UNION ALL SELECT 'tally ' || taken || ' ' || changes FROM tallies WHERE id = $1 + 3000000",
                 vec![group],
             ),

@@ -6,25 +6,28 @@
 //! there is not stuck behind a request for some other row, and goes on asking. A writer moves to the
 //! next node at any trouble, so that the subject keeps changing meanwhile.
 
+mod send;
+
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::thread::{scope, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
 use crate::bystanders::{self, Hold};
-use crate::client::{self, Interruption};
+use crate::client::Interruption;
 use crate::deliveries::{self, Delivery};
-use crate::editions::{Beside, CLERK, SCHEMA, Subject, VISITOR};
+use crate::editions::{Beside, CLERK, SCHEMA, Subject};
 use crate::families::{self, DEEDS_A_FAMILY, Deed};
-use crate::history::{Act, Aside, Line, Outcome, now};
+use crate::feed::Subscriber;
+use crate::history::{Act, Outcome, now};
 use crate::ledger::{self, MOST_PAYMENTS, Payment, Posting, Way};
 use crate::migrations::{self, Rule};
 use crate::models::{SCRIPTS_A_GROUP, Script, crews, pages};
 use crate::passes::{self, Stamp};
-use crate::record::{Recorder, TIMEOUT, distribute};
+use crate::record::{CLOSING_PATIENCE, Recorder, TIMEOUT, distribute};
 use crate::transfers::{self, JARS, Transfer};
 use crate::wire::{Connection, Failure};
 
@@ -71,6 +74,7 @@ pub(crate) struct Progress {
     pages: AtomicI64,
     crews: AtomicI64,
     designs: AtomicI64,
+    subscriber: Subscriber,
 }
 
 impl Progress {
@@ -187,7 +191,12 @@ impl Recorder {
             distribute(connection, pages::BUCKETS)?;
         }
         let editions = self.subjects().map(|subject| Act::Publish { subject, edition: 0 });
-        for act in editions.chain(self.has(Beside::Expiry).then_some(Act::Stamp(Stamp::FIRST))) {
+        let stamp = self.has(Beside::Expiry).then_some(Act::Stamp(Stamp::FIRST));
+        if self.has(Beside::Feed) {
+            self.progress.subscriber.set_up(connection, &self.nodes[0])?;
+        }
+        for act in editions.chain(stamp).chain(self.has(Beside::Feed).then_some(Act::Milestone(0)))
+        {
             let outcome = self.send(connection, 0, act)?;
             ensure!(outcome == Outcome::Acknowledged, "{act:?}: {outcome:?}");
         }
@@ -206,6 +215,9 @@ impl Recorder {
             if self.has(Beside::Migrations) {
                 let race = |number| Act::Race { number, rule: Rule::any() };
                 clients.push(scope.spawn(move || self.roam(race)));
+            }
+            if self.has(Beside::Feed) {
+                clients.push(scope.spawn(|| self.roam(|_| Act::Consume)));
             }
             for node in 0..self.nodes.len() {
                 for task in self.tasks() {
@@ -325,10 +337,19 @@ impl Recorder {
         for group in groups(&self.progress.designs) {
             self.send(connection, node, Act::Design(Script::look(group)))?;
         }
+        let milestone = self.has(Beside::Feed).then(|| now() as i64);
         let acts = subjects.chain(deliveries).chain(families).chain(jars).chain(ledger);
-        for act in acts.chain(pages).chain(crews).chain(passes) {
+        for act in acts.chain(pages).chain(crews).chain(passes).chain(milestone.map(Act::Milestone))
+        {
             let outcome = self.send(connection, node, act)?;
             ensure!(outcome == Outcome::Acknowledged, "{act:?}: {outcome:?}");
+        }
+        let since = Instant::now();
+        while milestone > Some(self.progress.subscriber.last_milestone())
+            && since.elapsed() < CLOSING_PATIENCE
+        {
+            self.send(connection, node, Act::Consume)?;
+            sleep(Duration::from_millis(200));
         }
         Ok(())
     }
@@ -390,109 +411,4 @@ impl Recorder {
         }
         Ok(())
     }
-
-    fn send(&self, connection: &mut Connection, node: usize, act: Act) -> Result<Outcome> {
-        let connect = || self.connect_anywhere().map(|(_, connection)| connection);
-        let start = now();
-        let result = match act {
-            Act::Publish { subject, edition } if subject.is_sent_in_steps(edition) => {
-                client::script(connection, &subject.publish(edition)).map(|()| String::new())
-            }
-            Act::Publish { subject, edition } => {
-                client::message(connection, &subject.publish(edition).join("; "))
-            }
-            Act::Read { subject: subject @ Subject::Reports, question } => {
-                client::transact(connection, true, |open| {
-                    report(open, &subject.questions()[question])
-                })
-            }
-            Act::Read { subject, question } => {
-                client::message(connection, &subject.questions()[question])
-            }
-            Act::Pry { question } => {
-                let prepared = [(Subject::Rights.questions().swap_remove(question), &[][..])];
-                client::transact(connection, fastrand::bool(), |open| open.pipeline(&prepared))
-                    .map(|answers| answers.concat().concat())
-            }
-            Act::LogIn { edition } => {
-                Connection::log_in(&self.nodes[node], VISITOR, &edition.to_string(), TIMEOUT)
-                    .map(|_| edition.to_string())
-                    .map_err(client::at_commit)
-            }
-            Act::Deliver(delivery) => delivery.send(connection).map(|()| String::new()),
-            Act::Count { first, last } => {
-                client::message(connection, &deliveries::count_sql(first, last))
-            }
-            Act::Deed { family, deed } => deed.send(connection, family),
-            Act::Transfer { transfer, interruption } => {
-                transfer.send(connection, interruption).inspect_err(|outcome| {
-                    if matches!(outcome, Outcome::Unknown { .. }) {
-                        self.progress.doubtful.lock().unwrap().push(transfer);
-                    }
-                })
-            }
-            Act::Weigh { jar } => client::message(connection, &transfers::weigh_sql(jar)),
-            Act::Audit => client::message(connection, transfers::ENTRIES),
-            Act::Post(posting) => posting.send(connection).inspect_err(|outcome| {
-                if matches!(outcome, Outcome::Unknown { .. }) {
-                    self.progress.doubtful_postings.lock().unwrap().push(posting);
-                }
-            }),
-            Act::Inspect { account, first } => {
-                client::message(connection, &ledger::inspect_sql(account, first))
-            }
-            Act::AuditLedger => client::message(connection, &ledger::audit_sql()),
-            Act::Hold(hold) => hold.send(connection, connect),
-            Act::Race { number, rule } => rule.race(number, connection, connect),
-            Act::Page(script) => script.send(connection),
-            Act::Crew(script) => script.send(connection),
-            Act::Design(script) => script.send(connection),
-            Act::Stamp(stamp) => client::message(connection, &stamp.sql()).map(|_| String::new()),
-            Act::AuditPasses => client::message(connection, passes::AUDIT),
-            Act::TakeTurn => take_turn(connection),
-            Act::Draw { sequence } => {
-                client::message(connection, &format!("SELECT nextval('tickets_{sequence}')"))
-            }
-        };
-        let end = now();
-        let (answer, outcome) = match result {
-            Ok(answer) => (answer, Outcome::Acknowledged),
-            Err(outcome) => (String::new(), outcome),
-        };
-        self.write(&Line::Aside(Aside {
-            node,
-            act,
-            start,
-            end,
-            answer,
-            outcome: outcome.clone(),
-        }))?;
-        Ok(outcome)
-    }
-}
-
-/// The pause lets a fault fall between the read and the write.
-fn take_turn(connection: &mut Connection) -> Result<String, Outcome> {
-    let mut turn = || {
-        client::message(connection, "SELECT pg_advisory_lock(1)")?;
-        let next = client::message(connection, "SELECT turn + 1 FROM turnstile WHERE id = 0")?;
-        sleep(Duration::from_millis(fastrand::u64(BETWEEN_TURNS_MS)));
-        client::message(connection, &format!("UPDATE turnstile SET turn = {next} WHERE id = 0"))?;
-        Ok(next)
-    };
-    let result = turn();
-    // A lock that this fails to free is freed after the next turn, or with the connection.
-    drop(connection.query("SELECT pg_advisory_unlock_all()"));
-    result
-}
-
-/// Asks each statement of a question in one snapshot, with time for changes in between.
-fn report(connection: &mut Connection, question: &str) -> Result<String, Failure> {
-    connection.query("SET TRANSACTION READ ONLY DEFERRABLE")?;
-    let mut rows = Vec::new();
-    for sql in question.split("; ") {
-        rows.extend(connection.query(sql)?.concat());
-        sleep(Duration::from_millis(fastrand::u64(WITHIN_REPORTS_MS)));
-    }
-    Ok(rows.join(","))
 }

@@ -1,0 +1,136 @@
+//! A consumer of the change feed, which keeps hanging up and going back to what it has acknowledged.
+//!
+//! The tables are read whole before the load and after it, each time in a transaction that also
+//! writes a **milestone**. Between the two, the feed must turn the first contents into the second.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use shardline_client::feed::{self, Consumer, Event, ServerError, Tuple};
+use tokio::time::{Instant, timeout_at};
+
+use crate::client;
+use crate::history::Outcome;
+use crate::wire::Connection;
+
+pub const MILESTONES: &str = "milestones";
+/// Those of them that the load has are published.
+const TABLES: &str = "lists counters purses payments notices jars jar_entries ledger_accounts \
+    ledger_entries ledger_lines parents children pets leaves bound_leaves crews berths tallies \
+    passes stubs lapsed deliveries drafts figures";
+
+/// The rows of each table, with commas between the columns.
+pub type Contents = BTreeMap<String, Vec<String>>;
+
+/// A table, an old row and a new one. A `TRUNCATE` has neither.
+pub type Change = (String, Option<String>, Option<String>);
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Commit {
+    pub end: u64,
+    pub changes: Vec<Change>,
+}
+
+/// What one connection got. It is the answer to a visit, as JSON.
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct Visit {
+    pub from: u64,
+    pub commits: Vec<Commit>,
+    /// The SQLSTATE that ended it, if any.
+    pub error: Option<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct Subscriber {
+    tables: Mutex<Vec<String>>,
+    /// The position that it has acknowledged, and the last milestone that it has received.
+    progress: Mutex<(u64, i64)>,
+}
+
+impl Subscriber {
+    pub fn set_up(&self, connection: &mut Connection, address: &str) -> Result<()> {
+        connection.query(&format!("CREATE TABLE {MILESTONES} (id bigint PRIMARY KEY)"))?;
+        let mut tables = Vec::from_iter(TABLES.split_whitespace().map(String::from));
+        tables.retain(|table| connection.query(&format!("SELECT FROM {table} LIMIT 0")).is_ok());
+        for table in &tables {
+            connection.query(&format!("ALTER TABLE {table} REPLICA IDENTITY FULL"))?;
+        }
+        let names = tables.join(", ");
+        connection.query(&format!("CREATE PUBLICATION checked FOR TABLE {MILESTONES}, {names}"))?;
+        *self.tables.lock().unwrap() = tables;
+        block_on(async {
+            let mut consumer = connect(address).await?;
+            consumer.query("CREATE_REPLICATION_SLOT checked LOGICAL pgoutput").await.map(drop)
+        })
+    }
+
+    /// Answers with the [`Contents`], as JSON.
+    pub fn milestone(&self, connection: &mut Connection, id: i64) -> Result<String, Outcome> {
+        let tables = self.tables.lock().unwrap().clone();
+        let reads: String = tables.iter().map(|table| format!("SELECT * FROM {table}; ")).collect();
+        let sql = format!("{reads} INSERT INTO {MILESTONES} VALUES ({id})");
+        let answers = connection.query(&sql).map_err(client::at_commit)?;
+        let contents: Contents = tables.into_iter().zip(answers).collect();
+        Ok(serde_json::to_string(&contents).expect("rows are plain data"))
+    }
+
+    pub fn last_milestone(&self) -> i64 {
+        self.progress.lock().unwrap().1
+    }
+
+    /// Reads the feed through one node for a few seconds.
+    pub fn visit(&self, address: &str) -> String {
+        let mut visit = Visit { from: self.progress.lock().unwrap().0, ..Visit::default() };
+        let deadline = Instant::now() + Duration::from_millis(fastrand::u64(200..8000));
+        let ended = block_on(async { timeout_at(deadline, self.read(address, &mut visit)).await });
+        if let Ok(Err(error)) = ended {
+            visit.error = error.downcast_ref::<ServerError>().map(|error| error.code.clone());
+        }
+        serde_json::to_string(&visit).expect("a visit is plain data")
+    }
+
+    async fn read(&self, address: &str, visit: &mut Visit) -> Result<()> {
+        let mut consumer = connect(address).await?;
+        consumer.start("checked", "checked", visit.from).await?;
+        loop {
+            let (position, odds) = match consumer.next().await? {
+                Event::Keepalive(position) => (position, 3),
+                Event::Transaction(feed::Transaction { end, changes, .. }) => {
+                    let changes = Vec::from_iter(changes.into_iter().map(change));
+                    if let Some(id) = milestone_in(&changes) {
+                        self.progress.lock().unwrap().1 = id;
+                    }
+                    visit.commits.push(Commit { end, changes });
+                    (end, 100)
+                }
+            };
+            if position > self.progress.lock().unwrap().0 && fastrand::u32(..odds) == 0 {
+                self.progress.lock().unwrap().0 = position;
+                consumer.acknowledge(position).await?;
+            }
+        }
+    }
+}
+
+pub fn milestone_in(changes: &[Change]) -> Option<i64> {
+    changes.iter().find(|(table, ..)| table == MILESTONES)?.2.as_ref()?.parse().ok()
+}
+
+fn change(feed::Change { relation, old, new }: feed::Change) -> Change {
+    let text = |tuple: Tuple| {
+        Vec::from_iter(tuple.into_iter().map(|value| value.unwrap_or("NULL".into()))).join(",")
+    };
+    (relation.name.clone(), old.map(text), new.map(text))
+}
+
+async fn connect(address: &str) -> Result<Consumer> {
+    Consumer::connect(address, "shardline", "shardline").await
+}
+
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.expect("a runtime needs only a few file descriptors").block_on(future)
+}

@@ -5,9 +5,12 @@ use shardline_checker::check::{Promise, check};
 use shardline_checker::deliveries::{Delivery, Way};
 use shardline_checker::editions::Subject;
 use shardline_checker::families::Deed;
+use shardline_checker::feed::{Commit, MILESTONES, Visit};
 use shardline_checker::history::{Act, Aside, History, Micros, Outcome};
 use shardline_checker::ledger::{self, OVERDRAWN, Payment, Posting, Style};
 use shardline_checker::migrations::{Finish, Rule};
+use shardline_checker::models::{self, Script, crews, pages};
+use shardline_checker::passes::{PASSES_A_BOOK, Stamp};
 use shardline_checker::statements::{ACCOUNTS, NOTICE, OPENING_BALANCE};
 use shardline_checker::transfers::{TOO_LITTLE, Transfer};
 use shardline_checker::wire::CopyEnd;
@@ -304,4 +307,76 @@ fn a_blocked_bystander_and_a_shared_advisory_lock_are_caught() {
     assert_eq!(broken(&[hold(SERVED), turn("1"), turn("2")]), []);
     assert_eq!(broken(&[hold("57014: timeout")]), [Promise::BystandersProceed]);
     assert_eq!(broken(&[turn("1"), turn("1")]), [Promise::ExactlyOnce]);
+}
+
+fn script<S: Copy>(steps: &[S]) -> Script<S> {
+    let steps = std::array::from_fn(|i| steps.get(i).copied());
+    Script { group: 0, steps, way: models::Way::Pipeline }
+}
+
+#[test]
+fn a_phantom_in_a_page_is_caught() {
+    use pages::Step::{Put, Read};
+    let first = Read(pages::Page { by_place: false, is_descending: false, after: -1, limit: 1 });
+    let look_and_put = |slot, saw: &str| {
+        let act = Act::Page(script(&[first, Put { slot, turn: 0 }]));
+        acknowledged(act, [2, 3], format!("{saw}|{slot}"))
+    };
+    assert_eq!(broken(&[look_and_put(1, ""), look_and_put(2, "1")]), []);
+    let skewed = [look_and_put(1, ""), look_and_put(2, "")];
+    assert_eq!(broken(&skewed), [Promise::StrictlySerializable]);
+}
+
+#[test]
+fn a_deferred_constraint_holds_at_the_commit_and_only_then() {
+    use crews::Step::{Muster, Sit};
+    let sent =
+        |steps: &[_], answer: &str| acknowledged(Act::Crew(script(steps)), [2, 3], answer.into());
+    let sit = Sit { seat: 0, number: 0 };
+    assert_eq!(broken(&[sent(&[sit, Muster], "0|1")]), []);
+    assert_eq!(broken(&[refused("23503", sent(&[sit], ""))]), []);
+    for wrong in [sent(&[sit], "0"), refused("23503", sent(&[sit, Muster], ""))] {
+        assert_eq!(broken(&[wrong]), [Promise::StrictlySerializable]);
+    }
+}
+
+#[test]
+fn a_row_that_expires_early_or_never_is_caught() {
+    let broken = |last: &str| {
+        let others: String = (0..PASSES_A_BOOK - 1).map(|id| format!("{id},1,1,0,0,0;")).collect();
+        let audit =
+            acknowledged(Act::AuditPasses, [4, 5], format!("{others}{},{last}", PASSES_A_BOOK - 1));
+        broken(&[acknowledged(Act::Stamp(Stamp::FIRST), [2, 3], String::new()), audit])
+    };
+    assert_eq!(broken("1,1,0,0,0"), []);
+    assert_eq!(broken("1,1,1,0,0"), [Promise::NothingLost]);
+    assert_eq!(broken("1,1,0,0,1"), [Promise::ConstraintsHold]);
+    assert_eq!(broken("1,0,0,1,1"), [Promise::RowsExpire]);
+}
+
+#[test]
+fn a_feed_that_skips_repeats_or_reorders_is_caught() {
+    let commit = |end: u64, table: &str, old: Option<i64>, new: i64| Commit {
+        end,
+        changes: vec![(table.into(), old.map(|old| old.to_string()), Some(new.to_string()))],
+    };
+    let milestone =
+        |id, row| acknowledged(Act::Milestone(id), [2, 3], format!(r#"{{"t":["{row}"]}}"#));
+    let visit = |from, commits| {
+        let answer = serde_json::to_string(&Visit { from, commits, error: None }).unwrap();
+        acknowledged(Act::Consume, [2, 3], answer)
+    };
+    let step = |end, old| commit(end, "t", Some(old), old + 1);
+    let broken = |from, second: &[Commit]| {
+        let first = visit(0, vec![commit(1, MILESTONES, None, 0), step(2, 0)]);
+        let second = visit(from, [second, &[commit(9, MILESTONES, None, 1)]].concat());
+        broken(&[milestone(0, 0), first, second, milestone(1, 3)])
+    };
+    assert_eq!(broken(2, &[step(3, 1), step(4, 2)]), []);
+    assert_eq!(broken(1, &[step(2, 0), step(3, 1), step(4, 2)]), []);
+    for wrong in
+        [&[step(3, 1)][..], &[step(3, 2), step(4, 1)], &[step(2, 0), step(3, 1), step(4, 2)]]
+    {
+        assert_eq!(broken(2, wrong), [Promise::FeedIsComplete]);
+    }
 }

@@ -25,7 +25,7 @@ use crate::feed::Subscriber;
 use crate::history::{Act, Outcome, now};
 use crate::ledger::{self, MOST_PAYMENTS, Payment, Posting, Way};
 use crate::migrations::{self, Rule};
-use crate::models::{SCRIPTS_A_GROUP, Script, crews, pages};
+use crate::models::{Game, crews, designs, pages};
 use crate::passes::{self, Stamp};
 use crate::record::{CLOSING_PATIENCE, Recorder, TIMEOUT, distribute};
 use crate::transfers::{self, JARS, Transfer};
@@ -71,9 +71,9 @@ pub(crate) struct Progress {
     postings: AtomicI64,
     payments: AtomicI64,
     doubtful_postings: Mutex<Vec<Posting>>,
-    pages: AtomicI64,
-    crews: AtomicI64,
-    designs: AtomicI64,
+    pages: Game<pages::Step>,
+    crews: Game<crews::Step>,
+    designs: Game<designs::Step>,
     subscriber: Subscriber,
 }
 
@@ -124,18 +124,13 @@ impl<'a> Task<'a> {
     fn new(pause_ms: Range<u64>, act: impl Fn() -> Act + Send + 'a) -> Self {
         Task { is_clerk: false, pause_ms, act: Box::new(act) }
     }
-}
 
-fn await_beat(beats: u64) {
-    sleep(Duration::from_micros(beats * BEAT_MICROS - now() % (beats * BEAT_MICROS)));
-}
-
-/// A client of a model, which sends a script every so many beats.
-fn player(sent: &AtomicI64, beats: u64, act: fn(i64) -> Act) -> Task<'_> {
-    Task::new(0..1, move || {
-        await_beat(beats);
-        act(sent.fetch_add(1, Relaxed) / SCRIPTS_A_GROUP)
-    })
+    fn on_beat(beats: u64, act: impl Fn() -> Act + Send + 'a) -> Self {
+        Task::new(0..1, move || {
+            sleep(Duration::from_micros(beats * BEAT_MICROS - now() % (beats * BEAT_MICROS)));
+            act()
+        })
+    }
 }
 
 fn between_editions_ms(subject: Subject) -> Range<u64> {
@@ -268,14 +263,11 @@ impl Recorder {
             tasks.push(Task::new(BETWEEN_READS_MS, count));
         }
         if self.has(Beside::Constraints) {
-            let deed = || {
-                await_beat(1);
-                Act::Deed {
-                    family: deeds.fetch_add(1, Relaxed) / DEEDS_A_FAMILY,
-                    deed: Deed::any(),
-                }
+            let deed = || Act::Deed {
+                family: deeds.fetch_add(1, Relaxed) / DEEDS_A_FAMILY,
+                deed: Deed::any(),
             };
-            tasks.push(Task::new(0..1, deed));
+            tasks.push(Task::on_beat(1, deed));
         }
         if self.has(Beside::Transfers) {
             let transferrer = |_| Task::new(BETWEEN_TRANSFERS_MS, || self.progress.next_transfer());
@@ -298,13 +290,13 @@ impl Recorder {
         }
         let Progress { pages, crews, designs, .. } = &self.progress;
         if self.has(Beside::Pages) {
-            tasks.push(player(pages, 1, |group| Act::Page(Script::any(group))));
+            tasks.push(Task::on_beat(1, || Act::Page(pages.next())));
         }
         if self.has(Beside::Triggers) {
-            tasks.push(player(crews, 1, |group| Act::Crew(Script::any(group))));
+            tasks.push(Task::on_beat(1, || Act::Crew(crews.next())));
         }
         if self.has(Beside::Designs) {
-            tasks.push(player(designs, 3, |group| Act::Design(Script::any(group))));
+            tasks.push(Task::on_beat(3, || Act::Design(designs.next())));
         }
         if self.has(Beside::Expiry) {
             tasks.push(Task::new(BETWEEN_STAMPS_MS, || Act::Stamp(Stamp::any())));
@@ -323,10 +315,8 @@ impl Recorder {
             .into_iter()
             .filter(|_| self.has(Beside::Transfers));
         let ledger = self.has(Beside::Ledger).then_some(Act::AuditLedger);
-        let groups =
-            |sent: &AtomicI64| 0..(sent.load(Relaxed) + SCRIPTS_A_GROUP - 1) / SCRIPTS_A_GROUP;
-        let pages = groups(&self.progress.pages).map(|group| Act::Page(Script::look(group)));
-        let crews = groups(&self.progress.crews).map(|group| Act::Crew(Script::look(group)));
+        let pages = self.progress.pages.looks().map(Act::Page);
+        let crews = self.progress.crews.looks().map(Act::Crew);
         let passes = self.has(Beside::Expiry).then_some(Act::AuditPasses);
         for _ in (0..EXPIRY_PATIENCE_SECONDS).filter(|_| passes.is_some()) {
             if connection.query(passes::OVERDUE)?.concat().is_empty() {
@@ -334,8 +324,8 @@ impl Recorder {
             }
             sleep(Duration::from_secs(1));
         }
-        for group in groups(&self.progress.designs) {
-            self.send(connection, node, Act::Design(Script::look(group)))?;
+        for look in self.progress.designs.looks() {
+            self.send(connection, node, Act::Design(look))?;
         }
         let milestone = self.has(Beside::Feed).then(|| now() as i64);
         let acts = subjects.chain(deliveries).chain(families).chain(jars).chain(ledger);

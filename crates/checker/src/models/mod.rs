@@ -9,6 +9,7 @@ pub mod pages;
 
 use std::fmt::Debug;
 use std::hash::Hash;
+use std::sync::Mutex;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use crate::client;
 use crate::history::{Answer, Outcome};
 use crate::wire::Connection;
 
-pub const SCRIPTS_A_GROUP: i64 = 32;
+const SCRIPTS_A_GROUP: i64 = 32;
 const MOST_STEPS: usize = 3;
 
 /// One statement, and what it does in the model.
@@ -65,7 +66,7 @@ pub struct Script<S> {
 }
 
 impl<S: Step> Script<S> {
-    pub fn any(group: i64) -> Script<S> {
+    fn any(group: i64) -> Script<S> {
         let count = fastrand::usize(..=MOST_STEPS).max(1);
         let steps = std::array::from_fn(|i| (i < count).then(S::any));
         let way = match fastrand::u32(..6) {
@@ -77,7 +78,7 @@ impl<S: Step> Script<S> {
         Script { group, steps, way }
     }
 
-    pub fn look(group: i64) -> Script<S> {
+    fn look(group: i64) -> Script<S> {
         Script { group, steps: [Some(S::LOOK), None, None], way: Way::Message }
     }
 
@@ -93,7 +94,7 @@ impl<S: Step> Script<S> {
         if violations.is_empty() { Ok((state, answer)) } else { Err(violations) }
     }
 
-    pub(crate) fn send(self, connection: &mut Connection) -> Result<String, Outcome> {
+    fn send(self, connection: &mut Connection) -> Result<String, Outcome> {
         let owned = Vec::from_iter(self.steps().map(|step| step.sql(self.group)));
         let statements = Vec::from_iter(owned.iter().map(|(sql, args)| (sql.clone(), &args[..])));
         let request = |open: &mut Connection, statements: &[(String, &[i64])]| {
@@ -119,6 +120,49 @@ impl<S: Step> Script<S> {
         })?;
         let answers = self.steps().zip(answers).map(|(step, rows)| step.answer(self.group, rows));
         Ok(Vec::from_iter(answers).join("|"))
+    }
+}
+
+/// How many scripts have been sent, and what the latest group probably holds.
+pub(crate) struct Game<S: Step>(Mutex<(i64, S::State)>);
+
+impl<S: Step> Default for Game<S> {
+    fn default() -> Self {
+        Game(Mutex::default())
+    }
+}
+
+impl<S: Step> Game<S> {
+    /// Most are picked to succeed unless they lose a race.
+    pub fn next(&self) -> Script<S> {
+        let (sent, guess) = &mut *self.0.lock().unwrap();
+        if *sent % SCRIPTS_A_GROUP == 0 {
+            *guess = S::State::default();
+        }
+        let group = *sent / SCRIPTS_A_GROUP;
+        *sent += 1;
+        let mut scripts = std::iter::repeat_with(|| Script::any(group));
+        let is_good = |it: &Script<S>| it.run(*guess).is_ok() || fastrand::u32(..20) == 0;
+        scripts.find(is_good).expect("there is no end of scripts")
+    }
+
+    pub fn send(&self, script: Script<S>, connection: &mut Connection) -> Result<String, Outcome> {
+        let answer = script.send(connection)?;
+        let (sent, guess) = &mut *self.0.lock().unwrap();
+        if let Ok((after, _)) = script.run(*guess)
+            && script.group == (*sent - 1) / SCRIPTS_A_GROUP
+        {
+            *guess = after;
+        }
+        Ok(answer)
+    }
+
+    /// Reads each group once more.
+    pub fn looks(&self) -> impl Iterator<Item = Script<S>> {
+        let sent = self.0.lock().unwrap().0;
+        (0..sent)
+            .step_by(SCRIPTS_A_GROUP as usize)
+            .map(|first| Script::look(first / SCRIPTS_A_GROUP))
     }
 }
 

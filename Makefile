@@ -65,6 +65,8 @@ test-faults: build-checker
 	    --beside copy,cancel,constraints,rights,reports,sequences,transfers
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --founders 1 \
 	    --hot --read-only --beside beacons,bulk,schema,savepoints,ledger -- --checkpoint-bytes 256KiB
+	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 500 \
+	    --beside pages,triggers,designs,expiry
 
 # Frameworks, migration tools, ledgers and queues that were written for PostgreSQL, each on a cluster.
 test-applications: packages

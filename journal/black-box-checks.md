@@ -132,12 +132,32 @@ the bystander, and a wrong wait becomes an endless one. The blind spot is a move
 | No witness (ddbd910) | `two-disks` | 36 to 42 of 120 rows were old in a "whole" cluster, in all three pairs with an old disk |
 | One lock on the catalog (ddbd910) | `bystanders` | Caught at the first change of a reference row |
 
-No bug was planted in advisory locks. The unchanged runs of `make test` found two real ones in the new core:
+The unchanged runs of `make test` found two real ones in the new core:
 
 - **Deadlock probes swamped the cluster**, beside copies, counts and reports. It did 173 transactions a second before any fault, failed over
   thousands of times for no reason, and was not whole after 90 s. No answer was wrong.
 - **A statement mixed an old schema with new rows.** One that was planned just before a revoke read the row that the revoking transaction wrote.
   `--beside functions` was added for the sibling, an old function on new rows, and showed it in 165 of 2,776 reads.
+
+## Pages, triggers, racing DDL and expiry
+
+Lists cannot spell out what a `LIMIT` skipped or what a deferred check saw. So these loads run short scripts on small groups of rows, and a
+search tries every order of a group's 32 transactions on [a sequential model](../crates/checker/src/models/mod.rs). A new feature costs one model
+of about 150 lines. The price is that orders are compared only within a group.
+
+| Planted bug | Run, with kills | Result |
+|---|---|---|
+| A page by key does not lock what it reads | `pages`, 30 s | 11 groups had no order |
+| Nor does a page by an index | the same | 40 |
+| A block forgets the deferred checks of its earlier statements | `triggers`, 30 s | 78 |
+| A change of schema does not lock what it relies on | `designs`, 30 s | **Missed**, since 737 of 945 scripts failed anyway. Scripts are now picked to succeed unless they lose a race, and 13 groups had no order. |
+| Expiry does not test a row again under its lock | `expiry`, 50 s | 63 rows were deleted after their renewal |
+| An advisory lock is granted after a wait of 0.3 s | `advisory-locks`, 30 s | 13 numbers were written twice |
+
+PostgreSQL 15 at `SERIALIZABLE` passes `pages`, but not the others. Its check of a deferred foreign key sees rows that the transaction's own
+reads do not, two `CREATE TABLE`s that race give 23505, and its change feed is in commit order, which was not a serial one 3 times in 7,522.
+
+The unchanged code had one bug: a view could be replaced or dropped between two statements of a block that read it.
 
 ## Mistakes of the checker's own
 

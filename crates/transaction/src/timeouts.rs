@@ -50,8 +50,8 @@ pub fn queueing_threshold(replication: &Replication) -> Duration {
 }
 
 /// How long the leader of a cut keeps commits paused for a node that does not reply.
-pub fn pause_limit(replication: &Replication, tries: u32) -> Duration {
-    (commit_time(replication) * (1 << tries.min(4))).min(FAILOVER / 8)
+pub fn pause_limit(replication: &Replication, usual: Duration, tries: u32) -> Duration {
+    (commit_time(replication).max(3 * usual) * (1 << tries.min(4))).min(FAILOVER / 6)
 }
 
 /// The time that one node may take to get round so many participants, which is added to every wait

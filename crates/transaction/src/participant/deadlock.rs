@@ -2,7 +2,9 @@
 //!
 //! A waiter sends a probe to each holder that it waits for, through that holder's coordinator, which
 //! knows where it may be waiting in turn. A probe that comes back to its initiator has found a cycle.
-//! Waiters probe at once, so the one that closes a cycle finds it, and then ever less often.
+//! Waiters probe at once, and then ever less often. A probe goes on only through younger waiters, so
+//! a cycle of two is found by whoever closes it, and a longer one by its oldest. Otherwise each wait
+//! near a hot row would cost a message for every other.
 //!
 //! The victim is the youngest in the cycle, and keeps its age, so it cannot starve. But one whose
 //! retry no client would notice goes before any other.
@@ -59,6 +61,9 @@ impl State {
         if primary.locks.holders_blocking(attempt).any(|holder| holder == probe.initiator.attempt) {
             return tell(replication, probe.victim.partition, ToPrimary::Victim(probe.victim));
         }
+        if wait.id.owner < probe.initiator {
+            return;
+        }
         let fan_out = FIRST_FAN_OUT << probe.round.min(20);
         for holder in primary.locks.holders_blocking(attempt).take(fan_out) {
             let branch = &primary.branches[&holder];
@@ -69,6 +74,7 @@ impl State {
                 }
                 (None, _) => replication.me().node,
             };
+            replication.count("deadlock_probe");
             replication.send(node, &Message::About(holder, partition, ToCoordinator::Probe(probe)));
         }
     }

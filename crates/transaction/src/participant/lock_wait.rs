@@ -66,15 +66,17 @@ impl Primary {
     }
 
     /// How long a queued branch waits before it is run again on a snapshot, if it only reads. With
-    /// several holders the row is hot, and more of its writers would queue behind the reader.
+    /// several additions pending the row is hot, and more of its writers would queue behind the reader.
     pub fn read_only_wait(
         &self,
         replication: &Replication,
         attempt: AttemptId,
     ) -> Option<Duration> {
         self.branches[&attempt].policy.is_read_only.then(|| {
-            let is_hot = self.locks.holders_blocking(attempt).nth(1).is_some();
-            if is_hot { Duration::ZERO } else { commit_time(replication) }
+            let key = self.locks.wanted_by(attempt).map(|(target, _)| target.start());
+            let is_hot =
+                key.is_some_and(|key| self.locks.holders(key, LockMode::Escrow).nth(3).is_some());
+            if is_hot { Duration::ZERO } else { 3 * commit_time(replication) }
         })
     }
 

@@ -9,7 +9,7 @@ use shardline_replication::{NodeId, PartitionId, Peer};
 
 use super::{CutId, CutMessage, Scope, Stamp};
 use crate::state::{Shared, State};
-use crate::timeouts::{POLL, TICK, TIDY, pause_limit};
+use crate::timeouts::{FAILOVER, POLL, TICK, TIDY, pause_limit};
 
 /// What is missing from a cut may spoil it later, when its reader can no longer start again unseen.
 /// So a slow node gets this many more chances, and a partition that is being moved this many.
@@ -23,6 +23,8 @@ pub(crate) struct Leader {
     is_running: bool,
     /// Whether the last cut lacked a partition. In a large cluster, some partition is always moving.
     holds_moves: bool,
+    /// A moving average.
+    usual_pause: Duration,
     /// Those not yet served, in order of arrival.
     requests: Vec<Request>,
     round: Option<Round>,
@@ -88,6 +90,17 @@ impl Leader {
             let pinned = pinned.filter(|it| !it.is_empty());
             round.pins.get_or_insert_default().extend(pinned.map(|it| (from, it)));
         }
+    }
+
+    /// Commits come before readers. Among many machines the slowest makes every pause long, and the
+    /// longer they usually are, the smaller the share of the time that they get.
+    fn rest_after(&mut self, pause: Duration, scope: &Scope) -> Duration {
+        self.usual_pause = (3 * self.usual_pause + pause) / 4;
+        let usual = pause.min(self.usual_pause);
+        // A narrow pause holds only the writers of a few partitions.
+        let least = (pause * if *scope == Scope::All { 3 } else { 1 }).min(TIDY);
+        let rest = least.max(usual.mul_f64(usual.div_duration_f64(2 * TICK)));
+        rest.clamp(if self.holds_moves { POLL / 2 } else { Duration::ZERO }, FAILOVER / 2)
     }
 
     fn round(&mut self) -> &mut Round {
@@ -157,11 +170,7 @@ impl Shared {
             };
             let began = self.state().now();
             let paused_for = self.make_cut(&scope, tries).await;
-            // A narrow pause holds only the writers of a few partitions.
-            let rest = paused_for * if scope == Scope::All { 3 } else { 1 };
-            let least =
-                if self.state().cuts.leader.holds_moves { POLL / 2 } else { Duration::ZERO };
-            let next = began + paused_for + rest.clamp(least, TIDY);
+            let next = began + paused_for + self.state().cuts.leader.rest_after(paused_for, &scope);
             let now = self.state().now();
             self.sleep(next - now).await;
         }
@@ -171,7 +180,7 @@ impl Shared {
     async fn make_cut(&self, scope: &Scope, tries: u32) -> Duration {
         let (began, limit) = {
             let state = self.state();
-            (state.now(), pause_limit(&state.replication, tries))
+            (state.now(), pause_limit(&state.replication, state.cuts.leader.usual_pause, tries))
         };
         let nodes = self.state().pause_all(scope, limit);
         let is_whole = self.replies(limit).await || tries >= TRIES_FOR_NODES;

@@ -35,6 +35,7 @@ mod net;
 mod replica;
 mod replication;
 mod status;
+pub mod timeouts;
 
 pub use cluster::balancer::*;
 pub use cluster::member::*;

@@ -1,7 +1,6 @@
 //! The facade over all of a node's replicas: the event loop feeds it, and transactions use it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use shardline_store::{Batch, Rows};
 
@@ -15,21 +14,16 @@ use crate::log::history::History;
 use crate::log::replay::{Recovered, Replay};
 use crate::message::{Message, Topic};
 use crate::net::aggregation::Aggregation;
-use crate::net::failure_detector::PING_INTERVAL;
 use crate::net::health::Health;
 use crate::net::packet::{Frame, Kind};
-use crate::net::routing::{LOSS_AFTER_BREAK, LOSS_AFTER_CHANGE, Routing};
+use crate::net::routing::Routing;
 use crate::replica::transfer::Transfers;
 use crate::replica::{Leader, Replica, Replicas};
+use crate::timeouts::{FAILOVER, HEARTBEAT, LATE, SUSPICION, TICK};
 use crate::{
     Barrier, Config, Epoch, EpochNumber, EpochState, Event, LogWrite, Lsn, Malformed, MemberState,
     NodeId, Packet, PartitionId, Peer, Placement, Status, Time, WriteNumber,
 };
-
-/// How often the timers run while something is under way.
-const BUSY_TICK: Duration = Duration::from_millis(5);
-/// A longer gap between ticks means that this node was paused or starved.
-const ABSENCE: Duration = Duration::from_millis(350);
 
 pub struct Replication {
     pub(crate) cx: Context,
@@ -134,14 +128,15 @@ impl Replication {
         self.answer_askers(partition);
         if epoch.primary != known.primary {
             self.aggregation.on_primary_change(&self.cx, known.primary.node, epoch.primary.node);
-            self.routing.suspect_loss(epoch.primary.node, self.cx.now + LOSS_AFTER_CHANGE);
+            self.routing.suspect_loss(epoch.primary.node, self.cx.now + 2 * LATE);
             self.cx.events.push_back(Event::Rerouted(partition));
         }
     }
 
     pub fn set_time(&mut self, now: Time) {
         self.cx.now = self.cx.now.max(now);
-        if self.cx.now - self.ticked_at > ABSENCE {
+        // This node was paused or starved.
+        if self.cx.now - self.ticked_at > SUSPICION {
             self.cx.detector.reset_all(self.cx.now);
             self.ticked_at = self.cx.now;
         }
@@ -201,7 +196,7 @@ impl Replication {
             Message::PathProbe(path_probe) => self.cx.on_path_probe(from.node, path_probe),
             Message::NoPathTo { node, owed } => {
                 if self.aggregation.on_no_path(&mut self.cx, from.node, node, owed) {
-                    self.routing.suspect_loss(node, self.cx.now + LOSS_AFTER_CHANGE);
+                    self.routing.suspect_loss(node, self.cx.now + 2 * LATE);
                 }
             }
             Message::WantReport if same_cluster => self.report_to(from.node),
@@ -266,7 +261,7 @@ impl Replication {
     pub fn link_broken(&mut self, node: NodeId) {
         self.cx.detector.on_broken(node, self.cx.now);
         self.aggregation.on_broken(node);
-        self.routing.suspect_loss(node, self.cx.now + LOSS_AFTER_BREAK);
+        self.routing.suspect_loss(node, self.cx.now + FAILOVER);
         self.tick_soon();
     }
 
@@ -296,7 +291,7 @@ impl Replication {
     }
 
     pub(crate) fn tick_soon(&mut self) {
-        self.tick_at = self.tick_at.min(self.cx.now.max(self.ticked_at + BUSY_TICK));
+        self.tick_at = self.tick_at.min(self.cx.now.max(self.ticked_at + TICK));
     }
 
     /// Sends and logs what this turn has appended, runs the timers, and returns when to call again.
@@ -351,9 +346,9 @@ impl Replication {
             self.cx.send(node, &Message::Ping { sent: now });
             self.cx.consider_path_probe(node);
         }
-        let beat = PING_INTERVAL.as_micros() as u64;
+        let beat = HEARTBEAT.as_micros() as u64;
         let hurried = busy || self.cx.detector.is_decision_near(now);
-        self.tick_at = if hurried { now + BUSY_TICK } else { Time((now.0 / beat + 1) * beat) };
+        self.tick_at = if hurried { now + TICK } else { Time((now.0 / beat + 1) * beat) };
         self.ticked_at = now;
     }
 

@@ -21,7 +21,6 @@ const RARE_PATHS: &[&str] = &[
     "abort_by_misprediction",
     "abort_by_stale_catalog",
     "aggregator_abandoned",
-    "blocking_attempt_restarted",
     "borrowed_rows_forgotten",
     "borrower_followed",
     "catalog_fetched",
@@ -85,7 +84,6 @@ const RARE_PATHS: &[&str] = &[
     "switchover_to_backup",
     "switchover_to_learner",
     "vote_withdrawn",
-    "waited_in_retry_queue",
     "writer_undecided_at_cut",
 ];
 

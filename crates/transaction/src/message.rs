@@ -303,8 +303,6 @@ pub(crate) struct Request {
     pub first_epoch: EpochNumber,
     pub age: Age,
     pub canceled: bool,
-    /// Whether it has had to wait for its coordinator, or is being sent again; see `retry_queue`.
-    pub held_up: bool,
     pub body: Body,
 }
 
@@ -319,7 +317,7 @@ pub(crate) enum Body {
         attempt: AttemptId,
     },
     RepairCatalog,
-    /// A readiness probe: answered only when the partition can commit, and has time for more work.
+    /// A readiness probe: answered only when the partition can commit.
     Ready,
 }
 
@@ -348,7 +346,6 @@ pub(crate) struct Policy {
     pub hot_rows: HotRows,
     /// Whether no client would notice its being a deadlock's victim.
     pub is_cheap_to_retry: bool,
-    pub is_retry: bool,
     /// Whether it would rather be run again on a snapshot than wait for a lock.
     pub is_read_only: bool,
     /// Whether it is an interactive transaction whose gateway is degraded, and so may be preempted.

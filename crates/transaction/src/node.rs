@@ -261,7 +261,7 @@ impl Node {
         self.was_idle.set(state.is_idle());
         let poll_at = self.polled_at.get() + self.poll_every.get();
         let poll_at = if self.was_idle.get() { Time::NEVER } else { poll_at };
-        let next = next.min(state.next_alarm()).min(poll_at).min(state.retry_queue.next_release());
+        let next = next.min(state.next_alarm()).min(poll_at);
         let has_more = self.tasks.borrow_mut().end_turn() || !state.paused.is_empty();
         if has_more { now } else { next.max(now) }
     }
@@ -288,7 +288,6 @@ impl Node {
             state.gateway.restart_waits(now);
             state.attempts.values_mut().for_each(|attempt| attempt.restart_waits(now));
         }
-        state.retry_queue.release(state.age_clock(), now);
         if let Some(waker) = state.paused.pop_front() {
             state.resumed += 1;
             waker.wake();
@@ -405,6 +404,7 @@ impl State {
                 Event::Quiescing(partition) => self.quiescing.push(partition),
                 Event::LossAccepted => self.catalogs.may_disagree = true,
                 Event::Rerouted(partition) => {
+                    self.flow_control.borrow_mut().start_slowly(partition, self.now());
                     self.poll_requests(Some(partition));
                     self.poll_attempts(Some(partition));
                 }

@@ -15,7 +15,6 @@ use crate::catalog::cache::Catalogs;
 use crate::coordinator::attempt::Attempt;
 use crate::coordinator::decision::Acks;
 use crate::coordinator::flow_control::FlowControl;
-use crate::coordinator::retry_queue::RetryQueue;
 use crate::gateway::requests::Gateway;
 use crate::gateway::rpc::Rpcs;
 use crate::ids::{Age, AttemptId};
@@ -41,7 +40,6 @@ pub(crate) struct State {
     pub gateway: Gateway,
     pub catalogs: Catalogs,
     pub acks: Acks,
-    pub retry_queue: RetryQueue,
     pub flow_control: Rc<RefCell<FlowControl>>,
     pub rpcs: Rpcs,
     /// Partitions that wait for their transactions to finish before they move.
@@ -72,7 +70,6 @@ impl State {
             gateway: Gateway::default(),
             catalogs: Catalogs::default(),
             acks: Acks::default(),
-            retry_queue: RetryQueue::default(),
             flow_control: Rc::default(),
             rpcs: Rpcs::default(),
             quiescing: Vec::new(),

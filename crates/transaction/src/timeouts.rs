@@ -1,42 +1,22 @@
-//! Every timeout of this crate. None is needed for safety: one that fires early costs a message or
-//! a retry.
+//! The timeouts of this crate, which follow from the RTT, from a promise, or from those of the
+//! layer below. None is needed for safety: one that fires early costs a message or a retry.
 
 use std::time::Duration;
 
 use shardline_replication::Replication;
+use shardline_replication::timeouts::REFRESH;
+/// `TIDY` is the period of housekeeping that nobody waits for.
+pub use shardline_replication::timeouts::{FAILOVER, HEARTBEAT as TIDY, TICK};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// The granularity of the timers that look for overdue answers, and the shortest backoff.
-pub const TICK: Duration = millis(5);
-/// The period of housekeeping that nobody waits for.
-pub const TIDY: Duration = millis(100);
 /// How often an overdue answer is looked into. A killed node may cost 0.5 s, which must hold
 /// several rounds of this.
 pub const POLL: Duration = millis(40);
-/// The promise: one machine's failure delays a transaction by no more than this.
-pub const FAILOVER: Duration = millis(1000);
 /// The promise: a partition that is away for this long gives its clients an error.
 pub const GIVE_UP: Duration = millis(10_000);
-
-/// How long an attempt keeps its locks for a silent participant, if it can be retried unseen. It
-/// grows with each retry.
-pub const WORK: Duration = millis(300);
-/// The same, for a participant that is known to be unreachable.
-pub const WORK_UNREACHABLE: Duration = millis(30);
-/// The same, for one that is merely suspected, if others wait for those locks.
-pub const WORK_BLOCKING: Duration = millis(10);
-/// The same, for an interactive transaction, whose client would see the abort.
-pub const WORK_INTERACTIVE: Duration = millis(5000);
-
-/// Held-up work goes on at once when it is this old, to finish within [`FAILOVER`].
-pub const URGENT: Duration = millis(750);
-/// How long a lower-priority holder of the schema's lock gets before it is aborted.
-pub const PREEMPT: Duration = millis(500);
-/// The period over which accesses to a key are counted.
-pub const HEAT_WINDOW: Duration = millis(250);
 
 /// An upper estimate of how long a commit holds its locks. A holder that takes longer is probably
 /// idle, or waiting itself.
@@ -58,4 +38,16 @@ pub fn pause_limit(replication: &Replication, usual: Duration, tries: u32) -> Du
 /// in their attempt. Otherwise thousands of them poll it, and keep it from ever finishing.
 pub fn fan_out(participants: usize) -> Duration {
     Duration::from_micros(60 * participants as u64)
+}
+
+/// How long an attempt keeps its locks for a silent participant: briefly at first if it can be
+/// retried unseen, and long if its client would see the abort.
+pub fn work_timeout(tries: Option<u32>) -> Duration {
+    tries.map_or(GIVE_UP / 2, |tries| REFRESH.saturating_mul(tries.saturating_add(1)))
+}
+
+/// The period over which accesses to a key are counted. The slower commits are, the fewer of them
+/// make a queue.
+pub fn heat_window(replication: &Replication) -> Duration {
+    (FAILOVER / 4).max(4 * commit_time(replication))
 }

@@ -4,16 +4,15 @@
 //! deltas.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::cluster::directory::{Delta, Summary};
 use crate::message::Message;
+use crate::timeouts::REFRESH;
 use crate::{
     ClusterId, Epoch, EpochNumber, Hello, Host, Lsn, Member, MemberState, NodeId, PartitionId,
     Peer, Profile, RecordId, Refusal, Replication, Time, WriteNumber, first_placements,
 };
 
-const ASK_TO_JOIN: Duration = Duration::from_millis(300);
 /// How many directory items a node hands out in a tick. Joiners that are turned away ask again, by
 /// then of others, so a large cluster's first directory spreads without swamping its bootstrap
 /// node.
@@ -179,7 +178,7 @@ impl Replication {
 
     fn ask_to_join(&mut self) {
         let Membership { sponsors, asked_at, .. } = &mut self.membership;
-        if asked_at.is_none_or(|at| self.cx.now - at >= ASK_TO_JOIN) && !sponsors.is_empty() {
+        if asked_at.is_none_or(|at| self.cx.now - at >= REFRESH) && !sponsors.is_empty() {
             *asked_at = Some(self.cx.now);
             sponsors.rotate_right(1);
             let summary = Summary::default();

@@ -10,11 +10,9 @@ use crate::cluster::hold_down::HoldDown;
 use crate::cluster::reports::report_interval;
 use crate::context::Context;
 use crate::message::{Loads, Message, NodeStats, Topic};
+use crate::timeouts::{ABSENCE, REFRESH};
 use crate::{Epoch, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan};
 
-/// A node that is back within this time gets its own partitions again, and catches up by the log.
-const ABSENCE: Duration = Duration::from_secs(20);
-const REPEAT: Duration = Duration::from_millis(250);
 /// How many moves a node takes part in at once.
 const MAX_MOVES_PER_NODE: usize = 4;
 /// A move pauses its partition for a few fsyncs, two or three times. So that well under one
@@ -135,7 +133,7 @@ impl PlacementDriver {
         }
         for (&partition, (told, told_at)) in &mut self.moving {
             let epoch = cx.route(partition);
-            if epoch != *told || cx.now - *told_at >= REPEAT {
+            if epoch != *told || cx.now - *told_at >= REFRESH {
                 (*told, *told_at) = (epoch, cx.now);
                 cx.tell(epoch.primary.node, partition, Topic::Move(self.wanted[partition.index()]));
             }

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::message::{Message, NodeStats, Report};
+use crate::timeouts::REFRESH;
 use crate::{NodeId, PartitionId, Replication, Time};
 
-const SHORTEST_INTERVAL: Duration = Duration::from_millis(250);
 /// Keeps what a collector or the placement driver hears in a second the same at any size.
 const INTERVAL_PER_REPORTER: Duration = Duration::from_millis(60);
 
@@ -30,7 +30,7 @@ pub(crate) struct Reports {
 }
 
 pub(crate) fn report_interval(cx: &Context) -> Duration {
-    (INTERVAL_PER_REPORTER * cx.directory.members().len().isqrt() as u32).max(SHORTEST_INTERVAL)
+    (INTERVAL_PER_REPORTER * cx.directory.members().len().isqrt() as u32).max(REFRESH)
 }
 
 fn driver(cx: &Context) -> NodeId {
@@ -121,9 +121,7 @@ impl Replication {
     /// Where reports are infrequent, pushes deltas without waiting for them.
     pub(crate) fn push_deltas(&mut self) {
         let (cx, reports) = (&mut self.cx, &mut self.reports);
-        if report_interval(cx) < 2 * SHORTEST_INTERVAL
-            || cx.now - reports.spread_at < 2 * SHORTEST_INTERVAL
-        {
+        if report_interval(cx) < 2 * REFRESH || cx.now - reports.spread_at < 2 * REFRESH {
             return;
         }
         let ours = cx.directory.digest();

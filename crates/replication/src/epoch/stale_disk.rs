@@ -6,13 +6,9 @@
 //! The same applies if all members on other machines are declared lost before any has confirmed the
 //! directory. A new member is no witness, since it may have joined through this very disk.
 
-use std::time::Duration;
-
 use crate::cluster::directory::Directory;
+use crate::timeouts::FAILURE;
 use crate::{Config, NodeId, Time};
-
-/// Members that are running keep dialling this node, and get through within this long.
-const DISCOVERY_TIME: Duration = Duration::from_millis(600);
 
 pub(crate) struct StaleDiskGuard {
     machine: String,
@@ -28,7 +24,8 @@ pub(crate) struct StaleDiskGuard {
 impl StaleDiskGuard {
     pub fn new(config: &Config, directory: &Directory, now: Time) -> StaleDiskGuard {
         let (machine, unknown_seeds) = (config.profile.machine.clone(), config.seeds.clone());
-        let until = now + DISCOVERY_TIME;
+        // Members that are running keep dialling this node, and get through by then.
+        let until = now + FAILURE;
         let remembered = directory.members().keys().copied().collect();
         let mut stale_disk =
             StaleDiskGuard { machine, remembered, has_witness: false, until, unknown_seeds };
@@ -121,8 +118,8 @@ mod tests {
             stale_disk.review(&directory);
             stale_disk.on_agreement(&directory, profile("newcomer").id());
             vouched_for.review(&directory);
-            assert!(!vouched_for.is_in_doubt(Time(0) + DISCOVERY_TIME));
-            stale_disk.is_in_doubt(Time(0) + DISCOVERY_TIME)
+            assert!(!vouched_for.is_in_doubt(Time(0) + FAILURE));
+            stale_disk.is_in_doubt(Time(0) + FAILURE)
         };
         assert!(!doubts_after(member("old", 2, MemberState::Active)));
         assert!(doubts_after(member("old", 3, MemberState::Lost)));

@@ -9,21 +9,15 @@
 //! them. The one with the oldest is checkpointed, and the log is trimmed up to the next. So the log
 //! stays near its limit, instead of swinging between that and twice as much.
 
-use std::time::Duration;
-
 use crate::context::Context;
 use crate::log::history::History;
 use crate::log::snapshot::SnapshotReader;
 use crate::log::{Entry, RedoPoint};
 use crate::replica::Replicas;
 use crate::replica::transfer::slice_bytes;
+use crate::timeouts::TICK;
 use crate::{PartitionId, Time};
 
-/// Checkpoint bytes are paced one for one with other log bytes, so a checkpoint keeps up with any
-/// load and at most doubles the writes. An idle node writes a chunk this often.
-const INTERVAL: Duration = Duration::from_millis(10);
-/// Checkpointing pauses while an fsync has been outstanding for this long.
-const STALL: Duration = Duration::from_millis(20);
 /// The most that one turn adds, after a turn that wrote as much itself.
 const MAX_CHUNKS_PER_TURN: u64 = 16;
 
@@ -89,17 +83,20 @@ impl Checkpointer {
             return Time::NEVER;
         }
         let (start, piece) = (cx.log.bytes(), slice_bytes(cx) as u64);
-        if cx.now < self.wrote_at + INTERVAL && start - self.wrote_at_bytes < piece {
-            return self.wrote_at + INTERVAL;
+        // Paced one for one with other log bytes, so it keeps up with any load and at most doubles
+        // the writes. An idle node goes by time.
+        if cx.now < self.wrote_at + 2 * TICK && start - self.wrote_at_bytes < piece {
+            return self.wrote_at + 2 * TICK;
         }
         let owed = (start - self.wrote_at_bytes).clamp(piece / 2, MAX_CHUNKS_PER_TURN * 4 * piece);
-        if cx.log.stall(cx.now) < STALL || cx.now - self.wrote_at > STALL {
+        // It gives way to a slow fsync.
+        if cx.log.stall(cx.now) < 4 * TICK || cx.now - self.wrote_at > 4 * TICK {
             while cx.log.bytes() - start < owed && self.step(cx, replicas) {}
             *cx.counts.entry("checkpoint_bytes").or_default() += cx.log.bytes() - start;
             cx.log.exempt_padding();
             (self.wrote_at, self.wrote_at_bytes) = (cx.now, cx.log.bytes());
         }
-        cx.now + INTERVAL
+        cx.now + 2 * TICK
     }
 
     /// Logs the next chunk, and returns false if there is none for now.

@@ -20,12 +20,9 @@ use crate::context::Context;
 use crate::message::Message;
 use crate::net::health::Health;
 use crate::net::packet::{Kind, encode};
+use crate::timeouts::{EXPIRY, FAILOVER, REFRESH};
 use crate::{LogicalTime, Malformed, NodeId, Peer, Time};
 
-/// How often callers are counted and invited.
-const WINDOW: Duration = Duration::from_millis(300);
-/// An invitation outlasts a stall, or a failover.
-const INVITATION_TTL: Duration = Duration::from_secs(3);
 /// An aggregator sends at most one packet inwards in this long.
 const BATCH_DELAY: Duration = Duration::from_micros(700);
 /// With fewer callers for each aggregator than this, an aggregation tree would merge too little to
@@ -111,7 +108,7 @@ impl Aggregation {
     pub fn on_primary_change(&mut self, cx: &Context, from: NodeId, to: NodeId) {
         let path = self.paths.get(&from).filter(|path| path.is_inward && path.aggregator != to);
         if let Some(&path) = path.filter(|_| to != cx.me.node) {
-            self.paths.entry(to).or_insert(Path { until: cx.now + INVITATION_TTL, ..path });
+            self.paths.entry(to).or_insert(Path { until: cx.now + (EXPIRY + FAILOVER), ..path });
         }
     }
 
@@ -153,7 +150,7 @@ impl Aggregation {
             if is_inward {
                 self.paths.insert(
                     from.node,
-                    Path { aggregator, is_inward: false, until: cx.now + WINDOW },
+                    Path { aggregator, is_inward: false, until: cx.now + REFRESH },
                 );
             }
             return Ok(Some((from, message)));
@@ -181,8 +178,10 @@ impl Aggregation {
         their_rate: u32,
     ) {
         if self.rate < their_rate / 2 && aggregator != from && aggregator != cx.me.node {
-            self.paths
-                .insert(from, Path { aggregator, is_inward: true, until: cx.now + INVITATION_TTL });
+            self.paths.insert(
+                from,
+                Path { aggregator, is_inward: true, until: cx.now + (EXPIRY + FAILOVER) },
+            );
         }
     }
 
@@ -208,7 +207,7 @@ impl Aggregation {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.paths.retain(|_, path| cx.now < path.until);
-        self.batches.retain(|_, (due, bodies)| !bodies.is_empty() || cx.now < *due + WINDOW);
+        self.batches.retain(|_, (due, bodies)| !bodies.is_empty() || cx.now < *due + REFRESH);
         for path in self.paths.values().filter(|path| path.is_inward) {
             cx.detector.watch(path.aggregator, cx.now);
         }
@@ -223,8 +222,8 @@ impl Aggregation {
         let rate = |span: Duration| (f64::from(self.calls) / span.as_secs_f64()) as u32;
         // A flood that begins does not wait for the end of the window.
         let has_begun =
-            self.aggregators.is_empty() && rate(WINDOW) > limit && elapsed >= WINDOW / 3;
-        if elapsed < WINDOW && !has_begun {
+            self.aggregators.is_empty() && rate(REFRESH) > limit && elapsed >= REFRESH / 3;
+        if elapsed < REFRESH && !has_begun {
             return;
         }
         self.rate = rate(elapsed);

@@ -8,23 +8,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::net::health::Health;
-use crate::net::probe_limiter::{MAX_CONCURRENT, PROBE_TTL, ProbeLimiter};
+use crate::net::probe_limiter::{MAX_CONCURRENT, ProbeLimiter};
+use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT, LATE, REFRESH, SUSPICION};
 use crate::{Incarnation, NodeId, Peer, Time};
 
-pub(crate) const PING_INTERVAL: Duration = Duration::from_millis(100);
-const WATCH_TTL: Duration = Duration::from_secs(2);
-/// Long enough for a busy machine's hiccups, short enough to fail over within a second.
-const FAILURE_TIMEOUT: Duration = Duration::from_millis(600);
-/// A peer is given a role only if its last pong is this recent.
-const FRESH: Duration = Duration::from_millis(350);
-/// A pong is overdue after this long plus a few smoothed RTTs.
-const LATE: Duration = Duration::from_millis(30);
 /// An RTT this long most likely includes a retransmission.
 const RESENT: Duration = Duration::from_millis(150);
-const DISK_STALL: Duration = Duration::from_millis(600);
-/// How long a broken connection gets to reconnect: if that is refused, and if it is not answered.
-const REDIAL_REFUSED: Duration = Duration::from_millis(30);
-const REDIAL_SILENT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct FailureDetector {
@@ -74,7 +63,7 @@ impl FailureDetector {
 
     pub fn watch(&mut self, node: NodeId, now: Time) {
         let link = self.links.entry(node).or_insert(Link { watched_since: now, ..Link::default() });
-        link.watched_until = now + WATCH_TTL;
+        link.watched_until = now + EXPIRY;
     }
 
     /// Watches a node for as long as it is asked about, subject to the rate limit. When many are
@@ -114,7 +103,7 @@ impl FailureDetector {
         }
         self.links.retain(|_, link| {
             let span =
-                if link.awaited_since.is_some() { WATCH_TTL } else { PROBE_TTL + link.extra_delay };
+                if link.awaited_since.is_some() { EXPIRY } else { REFRESH + link.extra_delay };
             now < link.watched_until || link.probed_at.is_some_and(|at| now - at < span)
         });
         self.probes = self.links.values().filter(|link| link.watched_until <= now).count();
@@ -124,10 +113,10 @@ impl FailureDetector {
         let middle = rtts.len().saturating_sub(1) / 2;
         self.median_rtt = rtts.get(middle).copied().unwrap_or_default();
         // Pings leave on common beats, so that an idle node wakes as seldom as it can.
-        let beat = PING_INTERVAL.as_micros() as u64;
+        let beat = HEARTBEAT.as_micros() as u64;
         let due = self.links.iter_mut().filter(|(_, link)| link.ping_at <= now);
         due.map(|(&node, link)| {
-            let redialling = link.broken.is_some_and(|(since, _)| now - since < REDIAL_SILENT);
+            let redialling = link.broken.is_some_and(|(since, _)| now - since < REFRESH);
             let after = if now < link.watched_until { now } else { now + link.extra_delay / 2 };
             link.ping_at = if redialling { now } else { Time((after.0 / beat + 1) * beat) };
             link.pinged_at = now;
@@ -162,14 +151,13 @@ impl FailureDetector {
             } else if now - sent > RESENT {
                 link.resent_at = Some(now);
             }
-            self.smoothed_rtt = (self.smoothed_rtt * 15 + (now - sent).min(FRESH)) / 16;
+            self.smoothed_rtt = (self.smoothed_rtt * 15 + (now - sent).min(SUSPICION)) / 16;
             link.broken.take_if(|(since, _)| *since <= sent);
             // When both disks are slow, a failover would only add to their work.
-            link.disk_stalled = their_stall > DISK_STALL && own_stall < their_stall / 4;
-            link.disk_in_doubt =
-                (DISK_STALL - PING_INTERVAL..DISK_STALL + PING_INTERVAL).contains(&their_stall);
+            link.disk_stalled = their_stall > FAILURE && own_stall < their_stall / 4;
+            link.disk_in_doubt = (FAILURE - HEARTBEAT..FAILURE + HEARTBEAT).contains(&their_stall);
             if link.disk_in_doubt && !link.disk_stalled {
-                link.ping_at = link.ping_at.min(sent + PING_INTERVAL / 5);
+                link.ping_at = link.ping_at.min(sent + HEARTBEAT / 5);
             }
         }
     }
@@ -215,9 +203,9 @@ impl FailureDetector {
     /// Whether some peer is about to be declared failed, so that timers should run more often.
     pub fn is_decision_near(&self, now: Time) -> bool {
         self.links.values().any(|link| {
-            link.broken.is_some_and(|(since, _)| now - since <= REDIAL_SILENT)
-                || link.disk_in_doubt && link.silence(now) < FRESH
-                || (FRESH..FAILURE_TIMEOUT + PING_INTERVAL).contains(&link.silence(now))
+            link.broken.is_some_and(|(since, _)| now - since <= REFRESH)
+                || link.disk_in_doubt && link.silence(now) < SUSPICION
+                || (SUSPICION..FAILURE + HEARTBEAT).contains(&link.silence(now))
         })
     }
 
@@ -230,7 +218,7 @@ impl FailureDetector {
         let link = self.links.get(&peer.node)?;
         let replaced = link.pong.is_some_and(|(by, sent)| by != peer.incarnation && sent >= since);
         let refused = link.broken.is_some_and(|(broke, again)| {
-            now - broke.max(since) >= if again { REDIAL_REFUSED } else { REDIAL_SILENT }
+            now - broke.max(since) >= if again { LATE } else { REFRESH }
         });
         let signs = [
             (replaced, "it has restarted"),
@@ -238,7 +226,7 @@ impl FailureDetector {
             (link.disk_stalled, "its disk has stalled"),
             (
                 link.silence(now).min(now - since)
-                    > FAILURE_TIMEOUT + link.extra_delay + self.cpu_allowance,
+                    > FAILURE + link.extra_delay + self.cpu_allowance,
                 "it is silent",
             ),
         ];
@@ -246,15 +234,12 @@ impl FailureDetector {
     }
 
     pub fn is_silent(&self, node: NodeId, now: Time) -> bool {
-        self.silence(node, now) > FAILURE_TIMEOUT
+        self.silence(node, now) > FAILURE
     }
 
     /// Whether one of a node's pongs was retransmitted within the last failure timeout.
     pub fn was_held_up(&self, node: NodeId, now: Time) -> bool {
-        self.links
-            .get(&node)
-            .and_then(|link| link.resent_at)
-            .is_some_and(|at| now - at < FAILURE_TIMEOUT)
+        self.links.get(&node).and_then(|link| link.resent_at).is_some_and(|at| now - at < FAILURE)
     }
 
     pub fn is_disk_stalled(&self, node: NodeId) -> bool {
@@ -269,7 +254,7 @@ impl FailureDetector {
     pub fn is_suspected(&self, node: NodeId, now: Time) -> bool {
         self.links.get(&node).is_some_and(|link| {
             link.broken.is_some()
-                || link.silence(now) > FRESH + link.extra_delay + self.cpu_allowance
+                || link.silence(now) > SUSPICION + link.extra_delay + self.cpu_allowance
         })
     }
 
@@ -277,7 +262,8 @@ impl FailureDetector {
     /// failover, but enough to ask other nodes about it.
     pub fn overdue(&self, node: NodeId, now: Time) -> Option<Duration> {
         let owed = now - self.links.get(&node)?.awaited_since?;
-        (owed > FRESH.min(LATE + 4 * self.smoothed_rtt) + self.extra_delay(node)).then_some(owed)
+        (owed > SUSPICION.min(LATE + 4 * self.smoothed_rtt) + self.extra_delay(node))
+            .then_some(owed)
     }
 
     /// Whether a node has answered this one while leaving another unanswered for `owed`, which
@@ -299,7 +285,7 @@ impl FailureDetector {
     }
 
     pub fn live(&self, node: NodeId, now: Time) -> Option<Peer> {
-        self.answered_since(node, Time(now.0.saturating_sub(FRESH.as_micros() as u64)))
+        self.answered_since(node, Time(now.0.saturating_sub(SUSPICION.as_micros() as u64)))
     }
 
     pub fn all_live(&self, now: Time) -> impl Iterator<Item = Peer> {

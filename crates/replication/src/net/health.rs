@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
+use crate::timeouts::{FAILOVER, LONG_HOLD_DOWN, REFRESH};
 
 /// A node is degraded when its fsyncs average this long, or its RTTs exceed their minimum by this
 /// much.
@@ -31,15 +32,6 @@ const DISK_MEMORY: Duration = Duration::from_secs(3);
 /// A sample has at most a tenth of the weight, and is capped at `WORST` times its limit. So it
 /// takes three long stalls to make a node degraded.
 const WORST: u32 = 5;
-/// The cap on one sample of timer lateness. Also the interval between probes of a suspect disk.
-const SAMPLE: Duration = Duration::from_millis(300);
-/// A slow path still counts against this node for so long after its last RTT sample.
-const PATH_HOLD_DOWN: Duration = Duration::from_secs(3);
-/// Older evidence says nothing about the present.
-const STALE: Duration = Duration::from_secs(1);
-/// A degraded node soon has no work to measure, so it probes its own disk and network for this
-/// long.
-const SELF_TEST_PERIOD: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub(crate) enum Health {
@@ -71,7 +63,9 @@ pub(crate) struct HealthMonitor {
 
 struct Path {
     /// Distance is not degradation, so an RTT counts only by its excess over the minimum.
-    min_rtt: Duration,
+    /// That is the least of this period and the last, so that it follows a lasting change of route.
+    min_rtts: [Duration; 2],
+    period_end: Time,
     /// Since when it has been in use without a break.
     since: Time,
     excess: Average,
@@ -103,7 +97,7 @@ impl HealthMonitor {
     /// Whether it is healthy by a recent fsync: an idle node may share a slow disk without knowing.
     pub fn is_proven_healthy(&self, now: Time) -> bool {
         let (at, took) = self.last_sync;
-        self.health == Health::Healthy && now - at < STALE && took < SLOW_SYNC / HYSTERESIS
+        self.health == Health::Healthy && now - at < FAILOVER && took < SLOW_SYNC / HYSTERESIS
     }
 
     /// How long the slowest recent fsync took.
@@ -118,7 +112,7 @@ impl HealthMonitor {
     /// Whether to ping a few machines just to get RTT samples.
     pub fn wants_rtts(&self, now: Time) -> bool {
         let lags = |path: &Path| {
-            now - path.excess.at < PATH_HOLD_DOWN && path.excess.value >= SLOW_RTT / HYSTERESIS
+            now - path.excess.at < 3 * FAILOVER && path.excess.value >= SLOW_RTT / HYSTERESIS
         };
         self.was_recently_degraded(now) || self.paths.values().any(lags)
     }
@@ -134,7 +128,8 @@ impl HealthMonitor {
     }
 
     fn was_recently_degraded(&self, now: Time) -> bool {
-        self.degraded_at.is_some_and(|at| now - at < SELF_TEST_PERIOD)
+        // It soon has no work to measure, so it tests its own disk and network for this long.
+        self.degraded_at.is_some_and(|at| now - at < LONG_HOLD_DOWN)
     }
 
     /// Whether to probe the disk: at once after a slow fsync, and periodically while a decision
@@ -144,15 +139,15 @@ impl HealthMonitor {
         let matters =
             self.was_recently_degraded(now) || has_slow_peer && self.health == Health::Healthy;
         took > SLOW_SYNC && self.syncs.value <= SLOW_SYNC
-            || matters && now - at >= SAMPLE
-            || self.has_worked && now - at >= STALE
+            || matters && now - at >= REFRESH
+            || self.has_worked && now - at >= FAILOVER
     }
 
     /// Takes the end of an fsync, whose oldest write had waited this long.
     pub fn on_sync(&mut self, waited: Duration, now: Time) {
         let took = waited.min(now - self.last_sync.0);
         (self.last_sync, self.has_worked) = ((now, took), false);
-        if took >= self.worst_sync.1 / 2 || now - self.worst_sync.0 > STALE {
+        if took >= self.worst_sync.1 / 2 || now - self.worst_sync.0 > FAILOVER {
             self.worst_sync = self.last_sync;
         }
         self.syncs.add_over(DISK_MEMORY, took.min(WORST * SLOW_SYNC), now);
@@ -162,13 +157,21 @@ impl HealthMonitor {
     /// none after one spike, and up to most of a second on a congested path.
     pub fn on_rtt(&mut self, machine: &str, took: Duration, now: Time) -> Duration {
         let (since, excess) = (now, Average { at: now, ..self.rtts });
-        let path =
-            self.paths.entry(machine.into()).or_insert(Path { min_rtt: took, since, excess });
-        if now - path.excess.at >= STALE + took {
+        let path = self.paths.entry(machine.into()).or_insert(Path {
+            min_rtts: [took; 2],
+            period_end: now + LONG_HOLD_DOWN,
+            since,
+            excess,
+        });
+        if now - path.excess.at >= FAILOVER + took {
             (path.since, path.excess) = (since, excess);
         }
-        path.min_rtt = path.min_rtt.min(took);
-        path.excess.add((took - path.min_rtt).min(WORST * SLOW_RTT), now);
+        if now >= path.period_end {
+            (path.min_rtts, path.period_end) = ([took, path.min_rtts[0]], now + LONG_HOLD_DOWN);
+        }
+        path.min_rtts[0] = path.min_rtts[0].min(took);
+        let min_rtt = path.min_rtts[0].min(path.min_rtts[1]);
+        path.excess.add((took - min_rtt).min(WORST * SLOW_RTT), now);
         WORST * path.excess.value.saturating_sub(SLOW_RTT * 2 / 3)
     }
 
@@ -177,11 +180,11 @@ impl HealthMonitor {
     fn best_path(&self, age: Duration, now: Time) -> Option<Duration> {
         let is_used = |path: &&Path| {
             let ttl =
-                if path.excess.value < SLOW_RTT / HYSTERESIS { STALE } else { PATH_HOLD_DOWN };
+                if path.excess.value < SLOW_RTT / HYSTERESIS { FAILOVER } else { 3 * FAILOVER };
             now - path.excess.at < ttl && now - path.since >= age
         };
         // A slow path that has gone silent counts as the slowest.
-        let excess = |path: &Path| match now - path.excess.at < STALE {
+        let excess = |path: &Path| match now - path.excess.at < FAILOVER {
             true => path.excess.value,
             false => WORST * SLOW_RTT,
         };
@@ -191,13 +194,13 @@ impl HealthMonitor {
 
     /// Takes a tick that came this late, and how long the oldest write has waited.
     pub fn tick(&mut self, late: Duration, stall: Duration, now: Time) {
-        self.lateness.add(late.min(SAMPLE), now);
+        self.lateness.add(late.min(REFRESH), now);
         self.stolen.add(Duration::from_secs_f32(self.cpu_steal), now);
-        if stall.is_zero() && now - self.last_sync.0 > STALE {
+        if stall.is_zero() && now - self.last_sync.0 > FAILOVER {
             self.syncs.add_over(DISK_MEMORY, Duration::ZERO, now);
         }
         // New paths would keep the best low until they had been measured, so old ones come first.
-        match self.best_path(2 * STALE, now).or_else(|| self.best_path(Duration::ZERO, now)) {
+        match self.best_path(2 * FAILOVER, now).or_else(|| self.best_path(Duration::ZERO, now)) {
             Some(value) => self.rtts = Average { value, at: now },
             None => self.rtts.add(Duration::ZERO, now),
         }
@@ -249,6 +252,13 @@ mod tests {
         let mut monitor = warmed_up();
         assert_eq!(after(&mut monitor, 20, [200, 200], 0), Health::Degraded);
         assert_eq!(after(&mut monitor, 100, [1, 1], 0), Health::Healthy);
+    }
+
+    #[test]
+    fn a_delay_that_never_ends_becomes_distance() {
+        let mut monitor = warmed_up();
+        assert_eq!(after(&mut monitor, 600, [48, 48], 0), Health::Degraded);
+        assert_eq!(after(&mut monitor, 700, [48, 48], 0), Health::Healthy);
     }
 
     #[test]

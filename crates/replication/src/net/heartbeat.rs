@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::message::Message;
-use crate::net::failure_detector::PING_INTERVAL;
 use crate::net::health::Health;
+use crate::timeouts::HEARTBEAT;
 use crate::{NodeId, Peer, Replication, Time};
 
 /// While its oldest write has waited this long, a node warns the others on its machine.
@@ -48,7 +48,7 @@ impl Replication {
     pub(crate) fn warn_of_stall(&mut self) {
         let (me, cx) = (self.me().node, &mut self.cx);
         let stall = cx.log.wait(cx.now);
-        if SUSPICIOUS_STALL.contains(&stall) && cx.now - self.warned_at > PING_INTERVAL {
+        if SUSPICIOUS_STALL.contains(&stall) && cx.now - self.warned_at > HEARTBEAT {
             self.warned_at = cx.now;
             let others = cx.directory.members().iter().filter(|&(&node, member)| {
                 node != me

@@ -5,17 +5,13 @@
 //! a fixed rate, whatever the cluster's size. A real failure is probed first, since it has the
 //! longest silence.
 
-use std::time::Duration;
-
 use rustc_hash::FxHashMap;
 
+use crate::timeouts::{LATE, REFRESH};
 use crate::{NodeId, Time};
 
 /// The bucket's size, and how many probes may run for as long as they are wanted.
 pub(crate) const MAX_CONCURRENT: usize = 12;
-const PROBE_SPACING: Duration = Duration::from_millis(25);
-/// A probe lapses unless it is requested again within this time.
-pub(crate) const PROBE_TTL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct ProbeLimiter {
@@ -39,7 +35,7 @@ impl ProbeLimiter {
 
     /// The nodes whose turn has come.
     pub fn tick(&mut self, now: Time, heard_at: impl Fn(NodeId) -> Time) -> Vec<NodeId> {
-        self.queue.retain(|_, (_, last)| now - *last < PROBE_TTL);
+        self.queue.retain(|_, (_, last)| now - *last < REFRESH);
         let mut admitted = Vec::new();
         while !self.queue.is_empty() && self.spend(now) {
             self.is_turn_of_first ^= true;
@@ -54,9 +50,9 @@ impl ProbeLimiter {
     }
 
     fn spend(&mut self, now: Time) -> bool {
-        let can_pay = self.spent_until - now < PROBE_SPACING * MAX_CONCURRENT as u32;
+        let can_pay = self.spent_until - now < LATE * MAX_CONCURRENT as u32;
         if can_pay {
-            self.spent_until = self.spent_until.max(now) + PROBE_SPACING;
+            self.spent_until = self.spent_until.max(now) + LATE;
         }
         can_pay
     }

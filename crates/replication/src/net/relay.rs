@@ -7,8 +7,6 @@
 //! raced by a *path probe* through a third node, and the relay is used for as long as path probes
 //! win.
 
-use std::time::Duration;
-
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -16,12 +14,9 @@ use crate::context::Context;
 use crate::message::Message;
 use crate::net::health::Health;
 use crate::net::packet::{Envelope, Kind, encode};
+use crate::timeouts::{EXPIRY, FAILURE};
 use crate::{Malformed, NodeId, Time};
 
-/// A relay expires this long after the other end last offered or used it, or its path probe last
-/// won.
-const TTL_AFTER_CUT: Duration = Duration::from_secs(2);
-const TTL_AFTER_DELAY: Duration = Duration::from_millis(600);
 /// Consecutive wins required, since under jitter a path probe sometimes wins by chance.
 const WINS: u32 = 3;
 
@@ -48,7 +43,7 @@ impl Context {
     /// not need a relay itself.
     pub fn start_relaying(&mut self, to: NodeId, via: NodeId) {
         if self.faster_relay(to).is_none() && !self.relays.contains_key(&via) {
-            let until = self.now + TTL_AFTER_CUT;
+            let until = self.now + EXPIRY;
             self.relays.insert(to, Relay { via, until, is_faster: false });
         }
     }
@@ -118,7 +113,7 @@ impl Context {
         } else if self.detector.on_path_probe(from, sent, self.now) >= WINS {
             self.count("slow_path_bypassed");
             self.detector.watch(from, self.now);
-            let until = self.now + TTL_AFTER_DELAY;
+            let until = self.now + FAILURE;
             self.relays.insert(from, Relay { via, until, is_faster: true });
         }
     }

@@ -9,30 +9,17 @@ use serde::Serialize;
 
 use crate::message::Topic;
 use crate::net::packet::{Kind, encode};
+use crate::timeouts::{EXPIRY, HEARTBEAT, REFRESH, TICK};
 use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, Replication, Time};
 
-/// Those who are asked remember it, so a long silence need be asked about less often.
-const ASK_AGAIN: Duration = Duration::from_millis(20);
-const ASK_AT_LEAST: Duration = Duration::from_millis(100);
-const ASK_ANYWAY: Duration = Duration::from_millis(300);
-const ASK_FOR_OTHERS: Duration = Duration::from_millis(100);
-/// For how long lost messages are suspected. A new primary has a backlog, and more questions hinder it.
-pub(crate) const LOSS_AFTER_BREAK: Duration = Duration::from_secs(1);
-pub(crate) const LOSS_AFTER_CHANGE: Duration = Duration::from_millis(60);
 /// A commit takes several round trips, so a reply is not late before this many RTTs.
 const RTTS_PER_REPLY: u32 = 8;
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_POLLS: u32 = 8;
-const POLL_WINDOW: Duration = Duration::from_millis(100);
-const ASKING_FORGOTTEN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Routing {
     asked_at: FxHashMap<PartitionId, Time>,
     /// Those who have asked where a partition is, and when the last of them did.
     askers: FxHashMap<PartitionId, (BTreeSet<NodeId>, Time)>,
-    /// How many questions there have been for each partition, and since when.
-    polls: FxHashMap<PartitionId, (u32, Time)>,
     /// Nodes whose connection has just broken, or that have just become a primary.
     loss_suspected_until: FxHashMap<NodeId, Time>,
 }
@@ -44,9 +31,8 @@ impl Routing {
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.asked_at.retain(|_, at| now - *at < ASKING_FORGOTTEN);
-        self.askers.retain(|_, (_, at)| now - *at < ASK_ANYWAY);
-        self.polls.retain(|_, (_, since)| now - *since < POLL_WINDOW);
+        self.asked_at.retain(|_, at| now - *at < EXPIRY);
+        self.askers.retain(|_, (_, at)| now - *at < REFRESH);
         self.loss_suspected_until.retain(|_, until| now < *until);
     }
 }
@@ -127,15 +113,7 @@ impl Replication {
 
     /// How long to wait for an overdue reply before polling.
     pub fn retry_delay(&self) -> Duration {
-        (RTTS_PER_REPLY * self.cx.detector.median_rtt()).min(MAX_RETRY_DELAY)
-    }
-
-    /// Rate-limits polls to a partition: counts one, and returns whether it may be sent. A few are
-    /// enough to discover that the partition has moved.
-    pub fn admit_poll(&mut self, partition: PartitionId) -> bool {
-        let (asked, _) = self.routing.polls.entry(partition).or_insert((0, self.cx.now));
-        *asked = asked.saturating_add(1);
-        *asked <= MAX_POLLS
+        (RTTS_PER_REPLY * self.cx.detector.median_rtt()).min(REFRESH)
     }
 
     /// Whether a partition's primary has an overdue pong. Polls would only queue behind it, or be
@@ -146,11 +124,6 @@ impl Replication {
 
     fn is_late(&self, node: NodeId) -> bool {
         self.cx.detector.overdue(node, self.cx.now).is_some() && !self.cx.relays.contains_key(&node)
-    }
-
-    /// Whether either replica has an overdue pong, so that the partition may not commit soon.
-    pub fn has_overdue_replica(&self, partition: PartitionId) -> bool {
-        self.route(partition).copies().any(|peer| self.is_late(peer.node))
     }
 
     /// How much longer than usual a partition's answers may take, because the path there is
@@ -183,10 +156,10 @@ impl Replication {
         let owed = epoch.copies().filter_map(|peer| self.cx.detector.overdue(peer.node, now)).max();
         let since = self.cx.detector.watched_since(epoch.primary.node).unwrap_or_default();
         let pause = match owed {
-            Some(owed) => (owed / 4).clamp(ASK_AGAIN, ASK_AT_LEAST),
-            None if self.may_have_lost_messages(partition) => ASK_AGAIN,
-            None if now - since < ASK_ANYWAY => return,
-            None => ASK_ANYWAY,
+            Some(owed) => (owed / 4).clamp(4 * TICK, HEARTBEAT),
+            None if self.may_have_lost_messages(partition) => 4 * TICK,
+            None if now - since < REFRESH => return,
+            None => REFRESH,
         };
         if now - asked_at < pause + self.extra_delay(partition) {
             return;
@@ -231,7 +204,7 @@ impl Replication {
         *at = now;
         // An outsider is asked because the epoch's own nodes do not answer. They may answer it.
         if epoch.nodes().all(|node| node != self.cx.me.node)
-            && self.routing.asked_at.get(&partition).is_none_or(|&at| now - at >= ASK_FOR_OTHERS)
+            && self.routing.asked_at.get(&partition).is_none_or(|&at| now - at >= HEARTBEAT)
             && self.cx.detector.extra_delay(from).is_zero()
         {
             self.routing.asked_at.insert(partition, now);

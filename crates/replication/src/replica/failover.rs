@@ -1,18 +1,12 @@
 //! Failover, and the change of epoch that switchovers share with it: proposing, accepting, and
 //! entering a chosen epoch.
 
-use std::time::Duration;
-
-use super::{RETRY, Replica};
+use super::Replica;
 use crate::context::Context;
 use crate::message::Topic;
 use crate::net::health::Health;
+use crate::timeouts::{EXPIRY, HEARTBEAT};
 use crate::{Epoch, EpochNumber, Peer, Time};
-
-/// After this long without acceptance, a proposer no longer holds up a recovery.
-const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(1500);
-/// How much longer a node with a degraded network waits before it starts a failover.
-const DEGRADED_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Proposal {
     parent: Epoch,
@@ -70,7 +64,7 @@ impl Replica {
     /// The epoch in which this node serves, or soon will, without the help of a recovery.
     pub(super) fn expects_to_serve(&self, cx: &Context) -> Option<EpochNumber> {
         if let Some(proposal) = &self.proposal {
-            return (cx.now - proposal.made_at < PROPOSAL_TIMEOUT).then_some(proposal.epoch.number);
+            return (cx.now - proposal.made_at < EXPIRY).then_some(proposal.epoch.number);
         }
         let epoch = cx.route(self.partition);
         let able = match self.lost_partner(cx) {
@@ -95,8 +89,8 @@ impl Replica {
         });
         let fresh = cx.detector.answered_since(arbiter.node, suspected_at) == Some(arbiter);
         // If this node's own network is bad, its partner only seems silent, and is the better primary.
-        let defers = cx.now - suspected_at < DEGRADED_DELAY
-            && cx.may_only_seem_silent(partner.node, arbiter.node);
+        let defers =
+            cx.now - suspected_at < EXPIRY && cx.may_only_seem_silent(partner.node, arbiter.node);
         if fresh && !defers && cx.live(arbiter.node).is_some() {
             cx.count("failover");
             if cx.excludes(partner.node) {
@@ -137,7 +131,7 @@ impl Replica {
         let Some(proposal) = self.proposal.as_mut().filter(|p| p.repeat_at <= cx.now) else {
             return;
         };
-        proposal.repeat_at = cx.now + RETRY;
+        proposal.repeat_at = cx.now + HEARTBEAT;
         let (parent, epoch, me) = (proposal.parent, proposal.epoch, cx.me);
         if parent.backup.is_none() {
             // A sole replica has no rival, so its own promise is enough.

@@ -5,21 +5,14 @@
 //! fetched in the background. That is why writes resume after a failover within a few fsyncs,
 //! however large the partition.
 
-use std::time::Duration;
-
-use super::{RETRY, Replica};
+use super::Replica;
 use crate::context::Context;
 use crate::log::snapshot::{Chunk, SnapshotReceiver};
 use crate::log::{Entry, RecordBatch};
 use crate::message::Topic;
 use crate::replica::transfer::{CANCEL, THROTTLE_LOAD, slice_bytes};
+use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT};
 use crate::{Epoch, EpochNumber, NodeId, Peer, RecordId};
-
-/// A snapshot that has made no progress for this long is given up.
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A busy node that has just become a backup delays its snapshot, to clear the failover's backlog
-/// first.
-const SNAPSHOT_DELAY: Duration = Duration::from_millis(700);
 
 #[derive(Clone, Copy)]
 pub(super) struct Following {
@@ -125,14 +118,15 @@ impl Replica {
     }
 
     pub(super) fn request_snapshot(&mut self, cx: &mut Context) {
-        if self.receiver.is_under_way() && cx.now - self.rows_at > SNAPSHOT_TIMEOUT {
+        if self.receiver.is_under_way() && cx.now - self.rows_at > EXPIRY {
             self.receiver = SnapshotReceiver::default();
         }
         // Recovery asks more nodes than the primary, and this request must not displace that one.
         if let Some(Following { epoch, .. }) = self.following.filter(|_| !self.is_fetching())
             && !(cx.load > THROTTLE_LOAD
                 && epoch.backup == Some(cx.me)
-                && cx.now - self.entered_at < SNAPSHOT_DELAY)
+                // A busy new backup clears the failover's backlog first.
+                && cx.now - self.entered_at < FAILURE)
         {
             self.request_snapshot_from(cx, &[epoch.primary.node]);
         }
@@ -141,7 +135,7 @@ impl Replica {
     pub(super) fn request_snapshot_from(&mut self, cx: &mut Context, nodes: &[NodeId]) {
         if let Some(history) = self.history.as_ref().filter(|history| !history.is_complete())
             && !self.receiver.is_under_way()
-            && cx.now - self.rows_at >= RETRY
+            && cx.now - self.rows_at >= HEARTBEAT
         {
             self.rows_at = cx.now;
             for &node in nodes {

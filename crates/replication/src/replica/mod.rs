@@ -18,8 +18,6 @@ mod switchover;
 pub(crate) mod transfer;
 mod witness;
 
-use std::time::Duration;
-
 pub use primary::Barrier;
 pub(crate) use primary::Leader;
 use rustc_hash::FxHashMap;
@@ -30,13 +28,8 @@ use crate::log::history::History;
 use crate::log::snapshot::{SnapshotReader, SnapshotReceiver};
 use crate::log::{Entry, RecordBatch, RedoPoint};
 use crate::message::Topic;
+use crate::timeouts::{ABSENCE, HEARTBEAT};
 use crate::{CopyState, CopyStatus, Epoch, EpochState, PartitionId, Peer, RecordId, Time};
-
-/// How soon an unanswered message is sent again.
-const RETRY: Duration = Duration::from_millis(100);
-/// How long a replica that is no longer needed is kept, so that it can catch up if it is wanted
-/// back.
-const RETIREMENT: Duration = Duration::from_secs(30);
 
 pub(crate) type Replicas = FxHashMap<PartitionId, Replica>;
 
@@ -139,7 +132,7 @@ impl Replica {
         self.consider_recovery(cx);
         self.consider_retiring(cx);
         self.proposal.is_some()
-            || self.suspected_at.is_some_and(|since| cx.now - since < RETRY)
+            || self.suspected_at.is_some_and(|since| cx.now - since < HEARTBEAT)
             || self.leader.as_ref().is_some_and(|leader| leader.switchover.is_some())
     }
 
@@ -147,7 +140,7 @@ impl Replica {
     fn reannounce(&mut self, cx: &mut Context) {
         let epoch = cx.route(self.partition);
         if epoch.number > cx.replicated(self.partition).number
-            && cx.now - self.reannounced_at >= RETRY
+            && cx.now - self.reannounced_at >= HEARTBEAT
         {
             self.reannounced_at = cx.now;
             epoch.nodes().for_each(|node| cx.redirect(node, self.partition));
@@ -158,7 +151,8 @@ impl Replica {
     fn consider_retiring(&mut self, cx: &mut Context) {
         if !self.is_superseded(cx) {
             self.needed_at = cx.now;
-        } else if self.history.is_some() && cx.now - self.needed_at > RETIREMENT {
+        } else if self.history.is_some() && cx.now - self.needed_at > ABSENCE * 3 / 2 {
+            // It was kept so that it could catch up by the log, if it was wanted back.
             cx.count("replica_retired");
             self.drop_copy(cx);
         }

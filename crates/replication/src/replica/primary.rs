@@ -7,14 +7,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::Replica;
 use super::switchover::Switchover;
 use super::witness::Witness;
-use super::{RETIREMENT, RETRY, Replica};
 use crate::cluster::directory::Delta;
 use crate::context::Context;
 use crate::log::history::History;
 use crate::log::{Entry, RecordBatch};
 use crate::message::Topic;
+use crate::timeouts::ABSENCE;
+use crate::timeouts::HEARTBEAT;
 use crate::{CopyState, Epoch, EpochNumber, Event, Lsn, PartitionId, Peer, RecordId, Time};
 
 /// The most that is sent to a follower beyond what it has fsynced.
@@ -106,7 +108,7 @@ impl Follower {
         let waiting = self.sent.is_none() || !self.in_flight.is_empty() || !self.complete;
         if waiting && cx.now >= self.retry_at {
             // Whatever was lost, starting over finds it: the follower says what it has.
-            (self.sent, self.retry_at) = (None, cx.now + RETRY);
+            (self.sent, self.retry_at) = (None, cx.now + HEARTBEAT);
             let (epoch, to) = (Box::new(*epoch), self.peer.incarnation);
             let (epoch_history, commit_point) = (history.epoch_history(), history.commit_point());
             cx.tell(
@@ -141,7 +143,7 @@ impl Follower {
         let run = RecordBatch::new(after, history.commit_point().lsn, records);
         let end = Lsn(after.lsn.0 + run.records.len() as u64);
         if self.in_flight.is_empty() {
-            self.retry_at = cx.now + RETRY;
+            self.retry_at = cx.now + HEARTBEAT;
         }
         self.sent = Some(end);
         self.in_flight.push_back((end, bytes));
@@ -179,7 +181,7 @@ impl Leader {
     }
 
     fn send_read_index(&mut self, cx: &mut Context, partition: PartitionId) {
-        let due = self.round_wanted > self.round_sent || cx.now - self.round_sent_at >= RETRY;
+        let due = self.round_wanted > self.round_sent || cx.now - self.round_sent_at >= HEARTBEAT;
         if self.round_confirmed == self.round_wanted || !due || !self.has_begun() {
             return;
         }
@@ -239,7 +241,7 @@ impl Replica {
         });
         assert_eq!(history.tip(), epoch.inherits, "nothing is sequenced after a proposal");
         if cx.replicated(self.partition).arbiter.is_some_and(|old| epoch.has_copy_on(old.node)) {
-            leader.retain_until = cx.now + RETIREMENT;
+            leader.retain_until = cx.now + ABSENCE * 3 / 2;
         }
         cx.count("epoch_started");
         leader.epoch = epoch;
@@ -340,7 +342,7 @@ impl Replica {
                 (follower.synced, follower.complete) = (record_id, complete);
             }
             while follower.in_flight.pop_front_if(|(end, _)| *end <= record_id.lsn).is_some() {
-                follower.retry_at = cx.now + RETRY;
+                follower.retry_at = cx.now + HEARTBEAT;
             }
             behind = follower.sent < Some(history.tip().lsn);
         }

@@ -6,17 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::{RETRY, Replica};
+use super::Replica;
 use crate::context::Context;
 use crate::log::history::History;
 use crate::message::Topic;
+use crate::timeouts::{EXPIRY, FAILOVER, HEARTBEAT};
 use crate::{
     DiskState, Epoch, EpochNumber, Event, NodeId, Peer, RecordId, RecoveryOutcome, Time,
     decide_recovery,
 };
-
-/// How long answers are trusted to be current, and how long a recovery waits to be accepted.
-const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Recovery {
@@ -89,14 +87,14 @@ impl Replica {
         let recovery = self.recovery.get_or_insert_with(|| Recovery {
             started_at: now,
             // A fresh promise has most likely been chosen, and the announcement is on its way.
-            repeat_at: now + RETRY,
+            repeat_at: now + HEARTBEAT,
             ..Recovery::default()
         });
         if now < recovery.repeat_at {
             return;
         }
-        recovery.repeat_at = now + RETRY + Duration::from_millis(cx.rng.u64(..100));
-        if now - recovery.started_at > TIMEOUT + 2 * cx.log.stall(now) {
+        recovery.repeat_at = now + HEARTBEAT + Duration::from_millis(cx.rng.u64(..100));
+        if now - recovery.started_at > EXPIRY + FAILOVER + 2 * cx.log.stall(now) {
             recovery.start_over(now);
         }
         if let Some((proposal, awaited)) = &recovery.proposed {
@@ -117,7 +115,7 @@ impl Replica {
     pub(super) fn on_start_recovery(&mut self, cx: &mut Context, from: Peer) {
         let fresh = || Recovery { started_at: cx.now, ..Recovery::default() };
         let recovery = self.recovery.get_or_insert_with(fresh);
-        recovery.requested_until = cx.now + 5 * RETRY;
+        recovery.requested_until = cx.now + 5 * HEARTBEAT;
         recovery.asked.insert(from.node);
         self.consider_recovery(cx);
     }
@@ -185,7 +183,7 @@ impl Replica {
             return true;
         }
         let since = *recovery.fetching_since.get_or_insert(cx.now);
-        if loss_accepted && !self.receiver.is_under_way() && cx.now - since > TIMEOUT {
+        if loss_accepted && !self.receiver.is_under_way() && cx.now - since > EXPIRY + FAILOVER {
             recovery.fetching_since = None;
             self.drop_copy(cx);
         } else {

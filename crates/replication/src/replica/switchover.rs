@@ -9,15 +9,8 @@ use std::time::Duration;
 use super::Replica;
 use super::primary::{Follower, Leader};
 use crate::context::Context;
+use crate::timeouts::{EXPIRY, FAILURE, LATE, REFRESH};
 use crate::{Epoch, Event, NodeId, Peer, Placement, Time};
-
-/// A target is forgotten unless the placement driver repeats it.
-const TARGET_TTL: Duration = Duration::from_secs(3);
-/// How long running transactions get to finish before the primary's role moves.
-const QUIESCE_TIMEOUT: Duration = Duration::from_millis(25);
-/// Writes stand still while the log drains. If that takes this long, the step is put off.
-const DRAIN_TIMEOUT: Duration = Duration::from_millis(300);
-const BACKOFF: Duration = Duration::from_millis(1200);
 
 /// A primary's progress towards another placement.
 #[derive(Default)]
@@ -134,7 +127,7 @@ fn choose_arbiter(cx: &mut Context, pair: &[NodeId], preferred: &[Option<NodeId>
 impl Replica {
     pub(super) fn on_move(&mut self, cx: &mut Context, target: Placement) {
         if let Some(leader) = &mut self.leader {
-            leader.switchover.get_or_insert_default().target = Some((target, cx.now + TARGET_TTL));
+            leader.switchover.get_or_insert_default().target = Some((target, cx.now + EXPIRY));
             self.drive_switchover(cx);
         }
     }
@@ -154,7 +147,7 @@ impl Replica {
             && let Some((_, Phase::Quiescing { .. })) = switchover.step
         {
             cx.count("switchover_postponed_for_transaction");
-            (switchover.step, switchover.backoff_until) = (None, cx.now + QUIESCE_TIMEOUT);
+            (switchover.step, switchover.backoff_until) = (None, cx.now + LATE);
         }
     }
 
@@ -185,7 +178,7 @@ impl Replica {
             switchover.step = roles.map(|roles| {
                 let mut wait = Duration::ZERO;
                 if roles.primary != primary {
-                    wait = QUIESCE_TIMEOUT;
+                    wait = LATE;
                     cx.events.push_back(Event::Quiescing(self.partition));
                 }
                 (roles, Phase::Quiescing { until: cx.now + wait })
@@ -205,7 +198,7 @@ impl Replica {
         let Some(switchover) = &mut leader.switchover else { return };
         let Some((roles, phase)) = &mut switchover.step else { return };
         if matches!(*phase, Phase::Quiescing { until } if until <= cx.now) {
-            *phase = Phase::Draining { until: cx.now + DRAIN_TIMEOUT + 2 * cx.log.stall(cx.now) };
+            *phase = Phase::Draining { until: cx.now + REFRESH + 2 * cx.log.stall(cx.now) };
         }
         let Phase::Draining { until } = *phase else { return };
         let learner = leader.learner.as_ref().filter(|learner| Some(learner.peer) == roles.backup);
@@ -219,7 +212,7 @@ impl Replica {
             self.propose(cx, primary, backup, arbiter);
         } else if cx.now > until {
             cx.count("switchover_postponed");
-            (switchover.step, switchover.backoff_until) = (None, cx.now + BACKOFF);
+            (switchover.step, switchover.backoff_until) = (None, cx.now + 2 * FAILURE);
             self.flush(cx);
         }
     }

@@ -6,7 +6,6 @@
 //! seconds of work, and both do it in slices.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use shardline_store::Rows;
 
@@ -14,6 +13,7 @@ use crate::context::Context;
 use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
 use crate::message::Topic;
+use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT};
 use crate::{NodeId, PartitionId, RecordId, Time};
 
 /// In place of a chunk's index: the receiver wants no more of the snapshot.
@@ -26,10 +26,6 @@ const MAX_CONCURRENT: usize = 2;
 /// Shared by the transfers under way. It sets their speed: this much for each round trip and
 /// fsync.
 const WINDOW_CHUNKS: usize = 8;
-const RESEND: Duration = Duration::from_millis(200);
-const GIVE_UP: Duration = Duration::from_secs(2);
-/// A replica asks several times in this long for as long as it wants the rows.
-const REQUEST_TTL: Duration = Duration::from_millis(500);
 
 /// An amount of background work per turn that barely affects transaction latency.
 pub(crate) fn slice_bytes(cx: &Context) -> usize {
@@ -82,7 +78,7 @@ impl Transfers {
             let covered = |chunk: &mut Chunk| chunk.snapshot == snapshot && chunk.index <= index;
             while let Some(chunk) = transfer.unsynced.pop_front_if(covered) {
                 (transfer.load, transfer.progress_at, transfer.resend_at) =
-                    (load, now, now + RESEND);
+                    (load, now, now + 2 * HEARTBEAT);
                 finished |= chunk.last || index == CANCEL;
             }
             !finished
@@ -106,7 +102,7 @@ impl Transfers {
                 (0..self.waiting.len()).rev().max_by_key(|&i| tail(&self.waiting[i]))
         {
             let want = self.waiting.remove(next);
-            let history = history_of(want.partition).filter(|_| cx.now - want.at < REQUEST_TTL);
+            let history = history_of(want.partition).filter(|_| cx.now - want.at < FAILURE);
             self.active.extend(history.and_then(History::pin_tip).map(|pinned| Transfer {
                 want,
                 source: Source::Rewinding(pinned),
@@ -114,14 +110,14 @@ impl Transfers {
                 sent_bytes: 0,
                 load: u32::MAX,
                 progress_at: cx.now,
-                resend_at: cx.now + RESEND,
+                resend_at: cx.now + 2 * HEARTBEAT,
             }));
         }
         let (mut more, share) = (false, WINDOW_CHUNKS / self.active.len().max(1));
         self.active.retain_mut(|transfer| {
             let stepped = transfer.step(cx, history_of(transfer.want.partition), share);
             more |= stepped == Some(true);
-            stepped.is_some() && cx.now - transfer.progress_at < GIVE_UP
+            stepped.is_some() && cx.now - transfer.progress_at < EXPIRY
         });
         more
     }
@@ -139,7 +135,7 @@ impl Transfer {
                         std::mem::take(pinned),
                     ));
                 }
-                (self.progress_at, self.resend_at) = (cx.now, cx.now + RESEND);
+                (self.progress_at, self.resend_at) = (cx.now, cx.now + 2 * HEARTBEAT);
                 return Some(true);
             }
         };
@@ -151,7 +147,7 @@ impl Transfer {
         let bytes = window.clamp(slice_bytes(cx), cx.config.chunk_bytes);
         let mut first = self.unsynced.len();
         if cx.now >= self.resend_at {
-            (first, self.resend_at) = (0, cx.now + RESEND);
+            (first, self.resend_at) = (0, cx.now + 2 * HEARTBEAT);
         }
         let has_room = self.unsynced.len() < (window / bytes).max(1);
         let chunk = has_room.then(|| reader.next(bytes)).flatten();

@@ -4,15 +4,11 @@
 //! state, recovery would serve that state as current. So the primary reports its durable position,
 //! off the commit path, and the arbiter fsyncs it. Recovery refuses a log that ends before it.
 
-use std::time::Duration;
-
 use super::Replica;
 use crate::context::Context;
 use crate::message::Topic;
+use crate::timeouts::REFRESH;
 use crate::{Peer, RecordId, Time};
-
-/// With a round trip and an fsync, this must stay within the second that may go unseen.
-const REPORT_INTERVAL: Duration = Duration::from_millis(300);
 
 /// The primary's side.
 #[derive(Default)]
@@ -30,7 +26,8 @@ impl Replica {
             && leader.witness.report_at <= cx.now
         {
             // On a common beat, so that a node's reports to one arbiter share a packet and an fsync.
-            let beat = REPORT_INTERVAL.as_micros() as u64;
+            // With a round trip and an fsync, that is within the second that may go unseen.
+            let beat = REFRESH.as_micros() as u64;
             leader.witness.report_at = Time((cx.now.0 / beat + 1) * beat);
             cx.tell(arbiter.node, self.partition, Topic::Witness(leader.durable));
         }

@@ -12,7 +12,7 @@ use crate::ids::{AttemptId, Key};
 use crate::locks::{LockMode, Target};
 use crate::message::{Op, encode};
 use crate::participant::primary::Primary;
-use crate::timeouts::PREEMPT;
+use crate::timeouts::FAILOVER;
 use crate::{Abort, Halt, Mode, Txn};
 
 /// How often the latest version may be replaced and forgotten before it has been fetched.
@@ -142,7 +142,7 @@ impl Txn {
                 })
             })?;
             let (key, mode) = &choices[chosen];
-            let span = timeout.map_or(PREEMPT, |left| left.min(PREEMPT));
+            let span = timeout.map_or(FAILOVER / 2, |left| left.min(FAILOVER / 2));
             timeout = timeout.map(|left| left - span);
             match self.lock(Target::Key(key.clone()), *mode, Some(span)).await {
                 Err(Abort::LockTimeout) if timeout != Some(Duration::ZERO) => {

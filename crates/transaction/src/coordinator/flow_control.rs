@@ -6,7 +6,8 @@
 //! flight to it, and shrinks that until the queue is gone.
 //!
 //! A transaction that finds the window full gives up its locks and waits here, oldest first. If too
-//! many have waited too long, newcomers are refused. Retries are never held back.
+//! many have waited too long, newcomers are refused. A new primary starts with a window too, since
+//! all that its failover has held up comes at once.
 
 use std::collections::BTreeMap;
 use std::task::Waker;
@@ -57,7 +58,7 @@ impl Flow {
 }
 
 impl FlowControl {
-    /// Whether a transaction's first attempt may send a partition its first work.
+    /// Whether an attempt may send a partition its first work.
     pub fn admits(&mut self, partition: PartitionId, age: Age, now: Time) -> bool {
         let Some(flow) = self.0.get_mut(&partition) else { return true };
         let Some(window) = flow.window else { return true };
@@ -67,6 +68,11 @@ impl FlowControl {
             false => flow.needed_at = now,
         }
         has_room
+    }
+
+    pub fn start_slowly(&mut self, partition: PartitionId, now: Time) {
+        let flow = self.0.entry(partition).or_default();
+        (flow.window, flow.needed_at) = (Some(FIRST_WINDOW), now);
     }
 
     pub fn on_reply(&mut self, partition: PartitionId, age: Age, is_late: bool, now: Time) {
@@ -102,14 +108,14 @@ impl FlowControl {
 
 impl Shared {
     /// Waits for room in a partition's window. Returns false if the transaction is refused.
-    pub async fn wait_for_window(&self, partition: PartitionId, age: Age) -> bool {
+    pub async fn wait_for_window(&self, partition: PartitionId, age: Age, is_new: bool) -> bool {
         let mut is_queued = false;
         // Only for a while, since a cancellation is noticed between attempts.
         let admitted = self.within(FAILOVER, |state, waker| {
             let (now, flows) = (state.now(), &mut state.flow_control.borrow_mut().0);
             let Some(flow) = flows.get_mut(&partition) else { return Some(true) };
             if !std::mem::replace(&mut is_queued, true) {
-                if flow.is_hopeless(now) {
+                if is_new && flow.is_hopeless(now) {
                     return Some(false);
                 }
                 flow.waiting.insert(age, (now, waker.clone()));

@@ -9,4 +9,3 @@ pub mod poller;
 pub mod replies;
 pub mod request;
 pub mod retry;
-pub mod retry_queue;

@@ -12,12 +12,7 @@ use super::attempt::{Attempt, Participant, Phase, Verdict};
 use crate::Abort;
 use crate::message::{ToPrimary, Work};
 use crate::state::State;
-use crate::timeouts::{
-    FAILOVER, GIVE_UP, POLL, TICK, WORK, WORK_BLOCKING, WORK_INTERACTIVE, WORK_UNREACHABLE, fan_out,
-};
-
-/// It gives up on a mere suspicion only so often, in case that is wrong.
-const MOST_EARLY_RETRIES: u32 = 8;
+use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, fan_out, work_timeout};
 
 impl Attempt {
     /// This node has not run for a while, so the participants' silence means nothing.
@@ -27,19 +22,6 @@ impl Attempt {
             let wait = if participant.bounced.is_some() { Duration::ZERO } else { POLL + slack };
             (participant.heard_at, participant.poll_at) = (now, now + wait);
         }
-    }
-
-    /// A partition whose answer is late and unlikely to come soon.
-    pub fn suspect_participant(&self, replication: &Replication) -> Option<PartitionId> {
-        let is_late =
-            |it: &Participant| it.is_awaited() && replication.now() - it.heard_at > WORK_BLOCKING;
-        let mut late = self.participants.iter().filter(|(_, it)| is_late(it)).map(|(&id, _)| id);
-        late.find(|&partition| replication.has_overdue_replica(partition))
-    }
-
-    fn is_cheap_to_restart(&self, now: Time) -> bool {
-        self.tries.is_some_and(|tries| tries < MOST_EARLY_RETRIES)
-            && now - self.started_at <= FAILOVER
     }
 
     /// Asks after unanswered work, and returns a partition that has been given up on.
@@ -54,18 +36,18 @@ impl Attempt {
             }
             let asks = participant.poller.should_ask(replication, partition);
             let worker = participant.snapshot_at.unwrap_or(replication.route(partition).primary);
-            let timeout = match self.tries.map(|tries| tries.saturating_add(1)) {
-                _ if self.coordinator.is_none() => WORK_INTERACTIVE,
-                _ if replication.is_unreachable(worker.node) => WORK_UNREACHABLE,
+            let timeout = match self.tries {
+                _ if self.coordinator.is_none() => work_timeout(None),
+                _ if replication.is_unreachable(worker.node) => POLL,
                 // It is moving. A wide attempt meets some move at every try, and must outlast one.
-                tries if participant.bounced.is_some() => {
-                    tries.map_or(WORK, |tries| WORK.min(WORK_UNREACHABLE * tries))
+                Some(tries) if participant.bounced.is_some() => {
+                    work_timeout(Some(0)).min(POLL * tries.saturating_add(1))
                 }
-                tries => tries.map_or(WORK_INTERACTIVE, |tries| WORK * tries),
+                tries => work_timeout(tries),
             };
             // One that has run for long has more to lose.
             let earned = (participant.heard_at - self.started_at).saturating_sub(FAILOVER);
-            let timeout = WORK_INTERACTIVE.min(timeout + earned);
+            let timeout = work_timeout(None).min(timeout + earned);
             let silence = match participant.bounced {
                 Some(_) => now - participant.heard_at,
                 None => participant.poller.silence(participant.heard_at, now),
@@ -132,14 +114,7 @@ impl State {
             {
                 participant.poll_at = Time::default();
             }
-            let own = attempt.coordinator.and_then(|it| self.primaries.get(&it));
-            let stuck = own.filter(|_| attempt.is_cheap_to_restart(now)).and_then(|primary| {
-                // In this order, since the second looks at every lock that the attempt holds.
-                let suspect = attempt.suspect_participant(&self.replication);
-                suspect.filter(|_| primary.locks.blocks_others(attempt.id))
-            });
-            stuck.inspect(|_| self.replication.count("blocking_attempt_restarted"));
-            let given_up = stuck.or_else(|| attempt.poll(&mut self.replication));
+            let given_up = attempt.poll(&mut self.replication);
             lost.extend(given_up.map(|partition| (attempt.id, partition)));
         }
         lost.into_iter().for_each(|(id, partition)| self.abort(id, Abort::Lost(partition)));

@@ -7,11 +7,8 @@ use shardline_replication::{PartitionId, Replication, Time};
 
 use crate::timeouts::{FAILOVER, POLL};
 
-const POLLS_A_QUESTION: u32 = 3;
-
 #[derive(Default)]
 pub(crate) struct Poller {
-    since_asking: u32,
     began_at: Option<Time>,
     asked_at: Time,
     /// When it last held a question back for the partition's sake.
@@ -22,7 +19,6 @@ impl Poller {
     /// Looks for the partition's primary, and returns whether to ask it again.
     pub fn should_ask(&mut self, replication: &mut Replication, partition: PartitionId) -> bool {
         let now = replication.now();
-        self.since_asking += 1;
         let began_at = *self.began_at.get_or_insert(now);
         let is_suspect = replication.may_have_lost_messages(partition);
         let is_early = !is_suspect && now - began_at + POLL < replication.retry_delay();
@@ -30,20 +26,12 @@ impl Poller {
             self.skipped_at = now;
             return false;
         }
-        if self.since_asking < POLLS_A_QUESTION && !is_suspect
-            || replication.is_pong_overdue(partition)
-            || now - self.asked_at < 2 * replication.extra_delay(partition)
-        {
-            return false;
-        }
-        // When many answers from one partition are late, most are only further back in its queue.
-        let longest_pause = ((now - began_at) / 2).clamp(10 * POLL, FAILOVER);
-        let asks = is_suspect
-            || replication.admit_poll(partition)
-            || now - self.asked_at.max(began_at) >= longest_pause;
-        match asks {
-            true => (self.since_asking, self.asked_at) = (0, now),
-            false => self.skipped_at = now,
+        // With no sign of a loss, the answer is most likely just further back in a queue.
+        let backoff = ((now - began_at) / 4).clamp(2 * POLL, 5 * POLL);
+        let asks = (is_suspect || now - self.asked_at.max(began_at) >= backoff)
+            && !replication.is_pong_overdue(partition);
+        if asks {
+            self.asked_at = now;
         }
         asks
     }

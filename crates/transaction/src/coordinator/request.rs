@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{EpochNumber, Lsn, PartitionId, Peer, Replication, Time};
+use shardline_replication::{EpochNumber, PartitionId, Peer, Replication, Time};
 use shardline_store::Batch;
 
 use super::attempt::{Attempt, Participant};
@@ -34,7 +34,6 @@ pub(crate) struct RequestContext {
     age: Age,
     /// None for a first try.
     first_epoch: Option<EpochNumber>,
-    is_held_up: bool,
 }
 
 impl Shared {
@@ -76,9 +75,8 @@ impl Shared {
         if let Some(attempt) = given_up.and_then(|running| running.attempt) {
             state.abort(attempt, Abort::Canceled);
         }
-        let is_held_up = request.held_up || state.replication.has_overdue_replica(here);
         let (shared, first_epoch) = (self.clone(), (try_number > 1).then_some(request.first_epoch));
-        Some(RequestContext { shared, here, term, id, age, first_epoch, is_held_up })
+        Some(RequestContext { shared, here, term, id, age, first_epoch })
     }
 }
 
@@ -124,16 +122,8 @@ impl RequestContext {
             (Saved::Forgotten, _) => {
                 self.ending(Err(Failure::Unknown { partition: self.here }), false)?
             }
-            (Saved::Nothing, Body::Run(job)) => {
-                if self.is_held_up {
-                    Box::pin(self.wait_for_turn()).await?;
-                }
-                self.run_job(Some(&job.0)).await?
-            }
-            (Saved::Nothing, Body::Ready) => {
-                Box::pin(self.wait_for_turn()).await?;
-                return self.answer(Ok(Vec::new()), false);
-            }
+            (Saved::Nothing, Body::Run(job)) => self.run_job(Some(&job.0)).await?,
+            (Saved::Nothing, Body::Ready) => self.ending(Ok(Vec::new()), false)?,
             (Saved::Nothing, Body::RepairCatalog) => Box::pin(self.run_job(None)).await?,
             (Saved::Nothing, Body::Commit(handoff)) => {
                 Box::pin(self.commit_interactive(*handoff)).await?
@@ -158,14 +148,6 @@ impl RequestContext {
             }
             saved
         })
-    }
-
-    /// Waits, with no lock held, until the partition can commit again and older work has gone on.
-    async fn wait_for_turn(&self) -> Option<()> {
-        let barrier = self.with_primary(|_, node| node.read_index(self.here, Lsn::default()))?;
-        self.shared.passed(self.here, barrier).await.ok()?;
-        self.shared.wait_in_retry_queue(self.age).await;
-        Some(())
     }
 
     fn answer(&self, result: Result<Vec<u8>, Failure>, recorded: bool) -> Option<()> {
@@ -235,7 +217,7 @@ impl RequestContext {
             (Some(retries.count), policy, retries.may_defer);
         attempt.may_snapshot = retries.may_snapshot;
         attempt.flow_control =
-            (retries.count == 0).then(|| self.shared.state().flow_control.clone());
+            (!retries.has_room).then(|| self.shared.state().flow_control.clone());
         self.shared.state().attempts.insert(id, Box::new(attempt));
 
         let result = match job {

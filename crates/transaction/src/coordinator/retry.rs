@@ -36,6 +36,8 @@ impl Casualties {
 pub(crate) struct Retries {
     pub count: u32,
     pub may_defer: bool,
+    /// Whether the next attempt has waited for flow control, and so passes it.
+    pub has_room: bool,
     pub hot_rows: HotRows,
     /// What the next attempt is to read without locks.
     pub snapshot: Option<Scope>,
@@ -56,6 +58,7 @@ impl Retries {
         Retries {
             count: 0,
             may_defer: true,
+            has_room: false,
             hot_rows: HotRows::Speculate,
             schema_locks: None,
             snapshot: None,
@@ -75,7 +78,6 @@ impl Retries {
         Policy {
             hot_rows: self.hot_rows,
             is_cheap_to_retry,
-            is_retry: self.count > 0,
             is_read_only: false,
             is_degraded: false,
         }
@@ -107,10 +109,11 @@ impl Shared {
             state.attempts.remove(&id)
         };
         retries.count += 1;
+        retries.has_room = matches!(why, Abort::Overloaded(_));
         match why {
             Abort::Canceled | Abort::LockTimeout => return Err(Failure::Aborted(why)),
             Abort::Overloaded(partition) => {
-                if !self.wait_for_window(partition, retries.age).await {
+                if !self.wait_for_window(partition, retries.age, retries.count == 1).await {
                     self.state().replication.count("refused_for_overload");
                     return Err(Failure::Aborted(why));
                 }
@@ -177,7 +180,7 @@ impl Shared {
         Ok(())
     }
 
-    /// Waits until a partition that was lost is back, and has reached this transaction in its queue.
+    /// Waits until a partition that was lost is back.
     async fn wait_for(&self, partition: PartitionId, retries: &mut Retries) -> Result<(), Failure> {
         let now = self.state().now();
         // To meet one move after another is no outage.

@@ -63,11 +63,10 @@ impl Pending {
         self.sent_to = Some(replication.route(self.coordinator).primary);
         self.poll_at = replication.now() + POLL;
         tell(replication, self.coordinator, ToPrimary::Request(Cow::Borrowed(&self.request)));
-        self.request.held_up = true;
     }
 
     fn send_later(&mut self, now: Time) {
-        (self.unsent, self.request.held_up) = (true, true);
+        self.unsent = true;
         self.poll_at = now + ((now - self.heard_at) / 8).clamp(TICK / 2, POLL);
     }
 
@@ -181,7 +180,7 @@ impl State {
         let (number, now) = (self.next_number(), self.now());
         let (free, count) = self.gateway.slots.entry(coordinator).or_default();
         let slot = free.pop().unwrap_or_else(|| std::mem::replace(count, *count + 1));
-        let (try_number, epoch, canceled, held_up) = Default::default();
+        let (try_number, epoch, canceled) = Default::default();
         let mut pending = Pending {
             coordinator,
             request: message::Request {
@@ -192,7 +191,6 @@ impl State {
                 first_epoch: epoch,
                 age,
                 canceled,
-                held_up,
                 body,
             },
             tries_out: 0,

@@ -9,7 +9,7 @@ use shardline_replication::{Replication, Time};
 use crate::Mode;
 use crate::ids::Key;
 use crate::message::Candidate;
-use crate::timeouts::HEAT_WINDOW;
+use crate::timeouts::heat_window;
 
 const MOST_KEYS: usize = 256;
 /// If a hot value chooses the other keys, speculation is wasted. It gets this share of the writes.
@@ -94,8 +94,9 @@ impl HotKeys {
         if node.now() < self.window_end {
             return;
         }
-        let windows = 1 + (node.now() - self.window_end).as_micros() / HEAT_WINDOW.as_micros();
-        self.window_end = node.now() + HEAT_WINDOW;
+        let window = heat_window(node);
+        let windows = 1 + (node.now() - self.window_end).as_micros() / window.as_micros();
+        self.window_end = node.now() + window;
         self.keys.retain(|_, heat| {
             let stays = 2 * (heat.count >> (windows - 1).min(31)) >= node.config().hot_conflicts;
             heat.rank = heat.rank.filter(|_| stays).map(|_| rank(heat.count));

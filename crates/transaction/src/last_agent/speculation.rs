@@ -28,7 +28,7 @@ pub(crate) struct Speculation {
 }
 
 /// With more branches than this, a partition is the agent only of attempts that need its own rows.
-const BUSY: usize = 256;
+const BUSY: usize = 2048;
 
 impl Speculation {
     fn begin(replication: &mut Replication, since: Lsn) -> BranchState {

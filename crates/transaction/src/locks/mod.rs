@@ -345,14 +345,6 @@ impl LockTable {
         wanted.flat_map(|(target, request)| self.conflicting_holders(target, request))
     }
 
-    /// Whether anybody waits for something that this owner holds.
-    pub fn blocks_others(&self, attempt: AttemptId) -> bool {
-        self.targets_of(attempt).iter().any(|held| {
-            self.queues(held).any(|(_, queue)| !queue.waiters.is_empty())
-                || self.ranges.iter().any(|range| !range.granted && range.target.overlaps(held))
-        })
-    }
-
     pub fn held_by(&self, attempt: AttemptId) -> impl Iterator<Item = (&Target, LockMode)> {
         let keys = self.targets_of(attempt).iter().filter_map(move |target| match target {
             Target::Key(key) => Some((target, self.keys[key].mode_of(attempt)?)),

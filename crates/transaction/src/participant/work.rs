@@ -47,7 +47,6 @@ impl State {
             self.send(from.node, &Message::About(attempt, partition, ToCoordinator::Bounced(work)));
             return None;
         }
-        let first_vote = matches!(work.finish, Finish::Prepare { .. }) && !work.policy.is_retry;
         let new = || Branch::new(work.age, now);
         let branch = match work.cut {
             // Between its steps it has nothing to remember.
@@ -64,8 +63,6 @@ impl State {
                 .get_mut(&partition)
                 .and_then(|primary| match work.step {
                     0 if primary.branches.contains_key(&attempt) => None,
-                    // Its vote would be long in coming. It had better wait for that without its locks.
-                    0 if first_vote && self.replication.has_overdue_replica(partition) => None,
                     0 => Some(primary.branches.entry(attempt).or_insert_with(|| Box::new(new()))),
                     _ => primary.branches.get_mut(&attempt),
                 })

@@ -1,0 +1,38 @@
+//! The timeouts of this crate, from which the layer above takes its own. None is needed for safety:
+//! one that fires early costs a message, a retry or a needless failover.
+//!
+//! They follow from one promise, [`FAILOVER`]. A congested path adds its own delay to those that
+//! judge a peer; see `net::failure_detector`.
+
+use std::time::Duration;
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// The promise: one machine's failure delays a transaction by no more than this. So older evidence
+/// says nothing about the present.
+pub const FAILOVER: Duration = millis(1000);
+/// A node or a disk that is silent for this long has failed. That is longer than a busy machine's
+/// hiccups, and leaves time for the failover itself.
+pub const FAILURE: Duration = millis(600);
+/// After this long it is suspected: given no role, and not waited for. It allows for one TCP
+/// retransmission.
+pub const SUSPICION: Duration = millis(350);
+/// The period of pings, of which a suspicion needs three, and of resending what is unanswered.
+pub const HEARTBEAT: Duration = millis(100);
+/// An answer is late after this long, plus a few RTTs.
+pub const LATE: Duration = millis(30);
+/// The granularity of timers while something is under way.
+pub const TICK: Duration = millis(5);
+
+/// Soft state, such as a watch, a relay or a planned move, is renewed this often, and lapses after
+/// several renewals have been missed.
+pub const REFRESH: Duration = millis(300);
+pub const EXPIRY: Duration = millis(2000);
+
+/// A node that is back within this time gets its own partitions again, and catches up by the log.
+pub const ABSENCE: Duration = millis(20_000);
+/// The longest that a node is kept from its roles for having been slow, or a slow path is taken for
+/// a fault rather than for distance.
+pub const LONG_HOLD_DOWN: Duration = millis(60_000);

@@ -135,3 +135,17 @@ fn a_range_or_a_page_is_read_from_the_node_that_is_asked() {
         assert_eq!(most_round_trips(&node, &read), 4);
     }
 }
+
+#[test]
+fn a_statement_in_a_block_is_confirmed_once() {
+    let node = cluster();
+    let mut block = node.node.client().begin(None);
+    let trips = Vec::from_iter((1..=20).map(|rider| {
+        let (start, read) =
+            (node.now.get(), format!("SELECT * FROM wallets WHERE rider_id = {rider}"));
+        assert_eq!(node.wait(node.step(&mut block, &read)).error, None);
+        (node.now.get() - start).as_micros() / ROUND_TRIP.as_micros()
+    }));
+    // The read, and then every participant's confirmation by its backup.
+    assert!(trips[0] <= 2 && trips.iter().all(|&count| count <= 3), "{trips:?}");
+}

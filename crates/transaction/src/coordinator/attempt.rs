@@ -76,9 +76,8 @@ pub(crate) struct Attempt {
     pub unanswered: usize,
     pub answered_at: Time,
     pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
-    /// The partition that got the latest work, if no other was then at work. Its confirmation came
-    /// after every lock had been taken.
-    pub last_alone: Option<PartitionId>,
+    /// The partition that got the latest work, if that asked it to confirm.
+    pub last_confirmed: Option<PartitionId>,
 
     pub may_defer: bool,
     pub deferred: usize,
@@ -172,7 +171,7 @@ impl Attempt {
             unanswered: 0,
             answered_at: Time::default(),
             replies: BTreeMap::new(),
-            last_alone: None,
+            last_confirmed: None,
             may_defer: false,
             deferred: 0,
             deferred_here: Vec::new(),
@@ -257,8 +256,7 @@ impl Attempt {
             (self.catalog.versions(self.must_check_schema), self.participants.len());
         let participant = self.participants.entry(partition).or_default();
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
-        let alone = self.unanswered == (step - participant.answered) as usize;
-        self.last_alone = alone.then_some(partition);
+        self.last_confirmed = (finish == Finish::Confirm).then_some(partition);
         participant.snapshot_at = self.cut.as_ref().and_then(|cut| cut.holder_of(partition));
         self.unanswered += 1;
         participant.poller = Poller::default();

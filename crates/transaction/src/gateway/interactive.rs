@@ -257,7 +257,7 @@ impl Txn {
         job: Option<&[u8]>,
         finish: Finish,
     ) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
-        self.with_attempt(|attempt, _| attempt.last_alone = None)?;
+        self.with_attempt(|attempt, _| attempt.last_confirmed = None)?;
         let engine = self.shared.state().engine.clone();
         let result = match job {
             Some(job) => engine.run(self.clone(), job.to_vec()).await,
@@ -274,7 +274,7 @@ impl Txn {
         self.with_attempt(|attempt, replication| {
             if !attempt.is_snapshot() {
                 attempt.participants.entry(witness).or_default();
-                let confirmed = attempt.last_alone;
+                let confirmed = attempt.last_confirmed;
                 attempt.send_to(replication, finish, |id, _| Some(id) != confirmed);
             }
         })?;

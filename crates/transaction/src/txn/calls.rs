@@ -82,10 +82,12 @@ impl Txn {
 
     fn send_op(&self, partition: PartitionId, op: Op, finish: Option<Finish>) -> Call {
         let step = self.with_attempt(|attempt, replication| {
-            // An interactive transaction shows its client each result, so each is confirmed as it is read.
-            let confirms = attempt.coordinator.is_none() && !attempt.is_snapshot();
-            let finish = finish.unwrap_or(if confirms { Finish::Confirm } else { Finish::Nothing });
             attempt.queue(partition, op);
+            // A step ends by confirming every participant. While there is only one, that can go with the work.
+            let confirms = attempt.coordinator.is_none()
+                && !attempt.is_snapshot()
+                && attempt.participants.len() == 1;
+            let finish = finish.unwrap_or(if confirms { Finish::Confirm } else { Finish::Nothing });
             let step = attempt.send(replication, partition, finish);
             attempt.replies.insert((partition, step), Ok(Vec::new()));
             step

@@ -90,8 +90,8 @@ fn payments_wait_for_nothing_before_they_prepare() {
 #[test]
 fn independent_reads_take_no_longer_than_one() {
     let node = cluster();
-    // To the coordinator, the reads, their confirmation by two hops, and the coordinator's own.
-    assert_eq!(most_round_trips(&node, "SELECT total(#, 20 + #, 40 + #, 60 + #)"), 5);
+    // To the coordinator, the reads, and their confirmation by two hops.
+    assert_eq!(most_round_trips(&node, "SELECT total(#, 20 + #, 40 + #, 60 + #)"), 4);
     // The read that would fail is sent, but its turn never comes.
     assert_eq!(node.run("SELECT total(1, -1, -2, 4)").error, None);
     assert!(node.run("SELECT total(1, 2, -2, 4)").error.is_some());
@@ -129,10 +129,10 @@ fn an_assumed_result_is_verified_before_any_long_work() {
 #[test]
 fn a_range_or_a_page_is_read_from_the_node_that_is_asked() {
     let node = cluster();
-    // The reads, their confirmation by two hops, and the coordinator's own.
+    // The reads, and their confirmation by two hops.
     for rest in ["BETWEEN # AND # + 3", "> # ORDER BY rider_id LIMIT 20"] {
         let read = format!("SELECT * FROM wallets WHERE rider_id {rest}");
-        assert_eq!(most_round_trips(&node, &read), 4);
+        assert_eq!(most_round_trips(&node, &read), 3);
     }
 }
 

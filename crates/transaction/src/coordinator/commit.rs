@@ -153,16 +153,31 @@ impl Txn {
         if self.with_attempt(|attempt, _| attempt.has_one_schema)? {
             self.check_definitions()?;
         }
-        self.with_attempt(|attempt, node| attempt.send_to(node, Finish::Release, |_, _| true))?;
+        let has_every_lock = self.with_attempt(|attempt, node| {
+            let is_done = attempt.unanswered == 0
+                && attempt.participants.values().all(|participant| participant.unsent.is_empty());
+            attempt.send_to(node, Finish::Release, |_, _| true);
+            is_done
+        })?;
+        // Any confirmation after the last lock will do, so this one need not wait for the others'.
+        let barrier = has_every_lock.then(|| self.confirm_coordinator()).transpose()?;
         self.all_answered().await?;
-        self.release_coordinator()
+        self.end_without_writes(barrier.map_or_else(|| self.confirm_coordinator(), Ok)?)
     }
 
     pub(crate) fn release_coordinator(&self) -> Result<Decided, Abort> {
-        let barrier = self.with_primary(|primary, replication| {
-            replication.count("commit_without_writes");
+        self.end_without_writes(self.confirm_coordinator()?)
+    }
+
+    fn confirm_coordinator(&self) -> Result<Barrier, Abort> {
+        self.with_primary(|primary, replication| {
             replication.read_index(primary.partition, primary.branches[&self.attempt].seen)
-        })?;
+        })
+    }
+
+    fn end_without_writes(&self, barrier: Barrier) -> Result<Decided, Abort> {
+        // The barrier is of this term only if the branch is still here.
+        self.with_primary(|_, replication| replication.count("commit_without_writes"))?;
         // The participants have ended by themselves, but for any that prepared.
         self.with_attempt(|attempt, _| {
             attempt.participants.retain(|_, it| it.is_prepared || it.registration.is_some());

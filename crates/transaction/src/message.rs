@@ -200,6 +200,8 @@ pub(crate) struct Registration {
     /// For itself, and for the agent that its hot rows are on loan to, if that outranks it.
     pub own: Candidate,
     pub best: Candidate,
+    /// Whether any of those rows is locked just now.
+    pub is_in_use: bool,
     pub borrower: Borrower,
     /// Tells it from a later branch that a duplicated message could make.
     pub nonce: u64,
@@ -433,9 +435,16 @@ pub(crate) enum Finish {
     /// For a speculative branch that is not the last agent: takes its locks, and prepares early.
     Lend {
         coordinator: PartitionId,
-        borrower: Borrower,
-        heat: u8,
+        terms: LoanTerms,
     },
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub(crate) struct LoanTerms {
+    pub borrower: Borrower,
+    pub heat: u8,
+    /// Only if the attempt's loans are taken one at a time, in order.
+    pub may_wait: bool,
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {

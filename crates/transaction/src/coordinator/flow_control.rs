@@ -23,6 +23,8 @@ use crate::timeouts::{FAILOVER, POLL, TIDY};
 /// One stall of a machine delays a burst of replies. A standing queue delays this many, over time.
 const LATE_REPLIES: u32 = 8;
 const FIRST_WINDOW: usize = 16;
+/// Every reply is late to a node whose own path is slow, and it must not starve for that.
+const LEAST_WINDOW: usize = 8;
 const LONG_QUEUE: usize = 128;
 
 #[derive(Default)]
@@ -85,7 +87,8 @@ impl FlowControl {
         flow.streak = is_late.then_some((since, count + 1));
         flow.late_at = if is_late { now } else { flow.late_at };
         if is_late && count >= LATE_REPLIES && now - since >= POLL {
-            flow.window = Some(flow.window.map_or(FIRST_WINDOW, |it| (it * 2 / 3).max(1)));
+            flow.window =
+                Some(flow.window.map_or(FIRST_WINDOW, |it| (it * 2 / 3).max(LEAST_WINDOW)));
             (flow.streak, flow.resized_at, flow.needed_at) = (None, now, now);
         } else if !is_late && !flow.waiting.is_empty() && now - flow.resized_at >= POLL {
             (flow.window, flow.resized_at) = (flow.window.map(|it| it + 1 + it / 4), now);

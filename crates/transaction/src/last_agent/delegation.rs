@@ -12,10 +12,10 @@ use crate::coordinator::attempt::{Phase, Verdict};
 use crate::coordinator::commit::{Decided, Ending};
 use crate::coordinator::decision::Decision;
 use crate::coordinator::replies::record_reply;
-use crate::locks::{Borrower, Target};
+use crate::locks::Target;
 use crate::message::{
-    Bytes, Candidate, Delegation, FinalWrites, Finish, Message, Op, Registration, RequestId,
-    ToCoordinator, ToPrimary,
+    Bytes, Candidate, Delegation, FinalWrites, Finish, LoanTerms, Message, Op, Registration,
+    RequestId, ToCoordinator, ToPrimary,
 };
 use crate::participant::primary::Then;
 use crate::state::{Shared, State, tell};
@@ -34,8 +34,10 @@ impl Txn {
     /// The best candidate that has the attempt registered, or can be got to.
     async fn choose_agent(&self) -> Result<(Candidate, Registration), Abort> {
         let mut registrations = self.registrations()?;
-        let best =
-            registrations.iter().map(|it| it.best).max().expect("some branch is speculative");
+        let best = match registrations[..] {
+            [only] if !only.is_in_use => only.own,
+            _ => registrations.iter().map(|it| it.best).max().expect("some branch is speculative"),
+        };
         let is_best = |it: &&Registration| it.own.partition == best.partition;
         if !registrations.iter().any(|it| is_best(&it)) {
             Box::pin(self.register_with(best.partition)).await?;
@@ -47,12 +49,12 @@ impl Txn {
     }
 
     async fn register_with(&self, partition: PartitionId) -> Result<(), Abort> {
-        let (is_new, is_suspect) = self.with_attempt(|attempt, replication| {
+        let (is_new, is_down) = self.with_attempt(|attempt, replication| {
             let is_new =
                 partition != self.partition() && !attempt.participants.contains_key(&partition);
-            (is_new, replication.may_have_lost_messages(partition))
+            (is_new, replication.is_primary_unreachable(partition))
         })?;
-        if is_suspect {
+        if is_down {
             return Ok(());
         } else if let Err(Halt::Abort(abort)) = self.do_op(partition, Op::Register).await {
             return Err(abort);
@@ -87,7 +89,6 @@ impl Txn {
         }
         self.all_answered().await?;
         let (Candidate { partition: agent, heat }, registration) = self.choose_agent().await?;
-        let borrower = registration.borrower;
         if agent != here && prepared.is_some_and(|(chosen, _)| chosen != agent) {
             self.shared.state().replication.count("last_agent_replaced");
             // The first choice is to prepare for the coordinator. If the coordinator's log still said
@@ -96,23 +97,33 @@ impl Txn {
             self.shared.passed(here, barrier).await?;
             prepared = Some((agent, barrier));
         }
-        let has_lenders = self.with_attempt(|attempt, replication| {
-            let lend = Finish::Lend { coordinator: here, borrower, heat };
-            attempt.send_to(replication, lend, |id, it| it.registration.is_some() && id != agent);
-            attempt.unanswered > 0
-        })?;
-        let barrier = match prepared {
+        let mut lenders = Vec::from_iter(self.registrations()?.iter().map(|it| it.own));
+        lenders.retain(|it| it.partition != agent);
+        lenders.sort_unstable();
+        let may_wait = lenders.len() == 1 || self.with_attempt(|it, _| it.tries != Some(0))?;
+        let terms = LoanTerms { borrower: registration.borrower, heat, may_wait };
+        let mut barrier = prepared.map(|(_, barrier)| barrier);
+        for &Candidate { partition: lender, .. } in &lenders {
+            if lender == here {
+                barrier = Some(self.prepare_for_agent(agent, request, Some(terms)).await?);
+                continue;
+            }
+            self.with_attempt(|attempt, replication| {
+                attempt.send(replication, lender, Finish::Lend { coordinator: here, terms })
+            })?;
+            if may_wait && lenders.last().is_some_and(|last| last.partition != lender) {
+                self.all_answered().await?;
+            }
+        }
+        let barrier = match barrier {
             _ if agent == here => None,
-            Some((_, barrier)) => Some(barrier),
-            None => Some(
-                self.prepare_for_agent(agent, request, is_lender.then_some((borrower, heat)))
-                    .await?,
-            ),
+            Some(barrier) => Some(barrier),
+            None => Some(self.prepare_for_agent(agent, request, None).await?),
         };
         self.all_answered().await?;
 
         let Some(barrier) = barrier else {
-            if !has_lenders && self.validate().await? {
+            if lenders.is_empty() && self.validate().await? {
                 return Ok(None);
             }
             let mut delegation = self.delegation(job, request, agent, registration)?;
@@ -129,12 +140,12 @@ impl Txn {
         &self,
         agent: PartitionId,
         request: RequestId,
-        lend_to: Option<(Borrower, u8)>,
+        terms: Option<LoanTerms>,
     ) -> Result<Barrier, Abort> {
         // After a failover, this keeps the request from running again while it is in doubt.
         self.lock(Target::Key(request.lock_key()), Mode::Exclusive, None).await?;
-        let batch = match lend_to {
-            Some((borrower, heat)) => self.lend(borrower, heat).await?,
+        let batch = match terms {
+            Some(terms) => self.lend(terms).await?,
             None => Batch::with_capacity(250),
         };
         // The outcome brings the writes, so the record needs only the locks.

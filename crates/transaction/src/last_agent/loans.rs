@@ -12,8 +12,13 @@
 //! there. So a busy group of rows that are used in pairs settles on one agent, instead of being lent
 //! to each in turn.
 //!
+//! Loans are asked for all at once, but then none is waited for: with two agents in play, that would
+//! deadlock faster than deadlocks can be found. A retry asks for them one at a time, coolest first.
+//!
 //! An agent that forgets, by a failover or to save memory, is a new [`Borrower`]. Its attempts then
 //! wait for the old loans to end, like anybody else.
+
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -22,7 +27,7 @@ use shardline_store::{Batch, Rows};
 
 use crate::ids::{AttemptId, Key, LOANS, Row};
 use crate::locks::{Borrower, LockMode};
-use crate::message::{Candidate, FinalWrites, encode};
+use crate::message::{Candidate, FinalWrites, LoanTerms, encode};
 use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, Writes};
 use crate::snapshot::Stamp;
@@ -141,11 +146,14 @@ impl Primary {
 impl Txn {
     /// Takes the locks that a speculative branch has skipped. Returns the start of its prepare
     /// record, which must be appended at once.
-    pub(crate) async fn lend(&self, borrower: Borrower, heat: u8) -> Result<Batch, Abort> {
+    pub(crate) async fn lend(&self, terms: LoanTerms) -> Result<Batch, Abort> {
+        let LoanTerms { borrower, heat, may_wait } = terms;
         let skipped = self.with_primary(|primary, _| primary.end_speculation(self.attempt))?;
         for read in &skipped {
             let mode = if read.is_hot { LockMode::Lent(borrower) } else { read.lock_mode() };
-            match self.lock(read.target.clone(), mode, read.timeout).await {
+            let timeout = if may_wait { read.timeout } else { Some(Duration::ZERO) };
+            match self.lock(read.target.clone(), mode, timeout).await {
+                Err(Abort::LockTimeout) if !may_wait => return Err(Abort::Deadlock),
                 Err(Abort::LockTimeout) => return Err(Abort::Diverged),
                 locked => locked?,
             }

@@ -126,9 +126,10 @@ impl Primary {
         let BranchState::Speculative(it) = &self.branches.get(&attempt)?.state else { return None };
         let own = Candidate { heat: it.heat, partition: self.partition };
         let keys = it.skipped.iter().filter(|it| it.is_hot).map(|it| it.target.start());
-        let busy = keys.filter(|key| self.locks.is_in_use(key));
-        let best = busy.filter_map(|key| self.hot_keys.borrower_of(key)).fold(own, Ord::max);
-        Some(Registration { own, best, borrower: self.borrower(), nonce: it.nonce })
+        let best =
+            keys.clone().filter_map(|key| self.hot_keys.borrower_of(key)).fold(own, Ord::max);
+        let is_in_use = keys.clone().any(|key| self.locks.is_in_use(key));
+        Some(Registration { own, best, is_in_use, borrower: self.borrower(), nonce: it.nonce })
     }
 
     /// Makes a branch able to be the last agent. If it has prepared, its coordinator has given up that

@@ -2,9 +2,8 @@
 //!
 //! A waiter sends a probe to each holder that it waits for, through that holder's coordinator, which
 //! knows where it may be waiting in turn. A probe that comes back to its initiator has found a cycle.
-//! Waiters probe at once, and then ever less often. A probe goes on only through younger waiters, so
-//! a cycle of two is found by whoever closes it, and a longer one by its oldest. Otherwise each wait
-//! near a hot row would cost a message for every other.
+//! Waiters probe at once, so the one that closes a cycle finds it. They probe again in case that was
+//! lost, but those probes go on only through younger waiters: the oldest in a cycle is enough.
 //!
 //! The victim is the youngest in the cycle, and keeps its age, so it cannot starve. But one whose
 //! retry no client would notice goes before any other.
@@ -20,8 +19,9 @@ use crate::message::{Message, Probe, ToCoordinator, ToPrimary, WaitId};
 use crate::state::{State, tell};
 use crate::timeouts::POLL;
 
-/// A reader of a hot row waits for hundreds. It probes so many, and twice as many each round.
-const FIRST_FAN_OUT: usize = 8;
+/// A reader of a hot row waits for hundreds. It probes the first few, who have stayed the longest,
+/// and in every other round some of the rest.
+const FAN_OUT: usize = 8;
 /// An attempt that awaits more partitions than that is *wide*. It passes on only older attempts'
 /// probes, which is enough, since every cycle has an oldest; and each one's only this often.
 const WIDE_PROBE_PERIOD: Duration = POLL.saturating_mul(4);
@@ -61,11 +61,13 @@ impl State {
         if primary.locks.holders_blocking(attempt).any(|holder| holder == probe.initiator.attempt) {
             return tell(replication, probe.victim.partition, ToPrimary::Victim(probe.victim));
         }
-        if wait.id.owner < probe.initiator {
+        if probe.round > 0 && wait.id.owner < probe.initiator {
             return;
         }
-        let fan_out = FIRST_FAN_OUT << probe.round.min(20);
-        for holder in primary.locks.holders_blocking(attempt).take(fan_out) {
+        let groups = primary.locks.holders_blocking(attempt).count().div_ceil(FAN_OUT).max(1);
+        let group =
+            if probe.round.is_multiple_of(2) { 0 } else { replication.random() as usize % groups };
+        for holder in primary.locks.holders_blocking(attempt).skip(group * FAN_OUT).take(FAN_OUT) {
             let branch = &primary.branches[&holder];
             let node = match (branch.sender, branch.prepared_for()) {
                 (Some(sender), _) => sender.node,
@@ -84,7 +86,7 @@ impl State {
         let now = self.now();
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         let awaited: Vec<PartitionId> = match attempt.phase {
-            Phase::Running if attempt.unanswered > FIRST_FAN_OUT => {
+            Phase::Running if attempt.unanswered > FAN_OUT => {
                 attempt.probed_by.retain(|&(_, at)| now - at < WIDE_PROBE_PERIOD);
                 let is_due = probe.initiator < Owner { age: attempt.age, attempt: id }
                     && attempt.probed_by.iter().all(|&(by, _)| by != probe.initiator.attempt);

@@ -194,15 +194,23 @@ impl Txn {
             self.with_primary(|primary, node| primary.read_only_wait(node, self.attempt))?;
         let too_long = if limit.is_some() { Abort::NeedsSnapshot } else { Abort::LockTimeout };
         let deadline = self.begin_wait(limit.or(timeout))?;
+        // Loans are taken in order, so a wait for one is seldom part of a deadlock.
+        let probes_from =
+            self.with_primary(|primary, node| match primary.locks.wanted_by(self.attempt) {
+                Some((_, LockMode::Lent(_))) => node.now() + 2 * commit_time(node),
+                Some(_) | None => node.now(),
+            })?;
         let mut round = 0u8;
         let result = loop {
             let now = self.shared.state().now();
             if now >= deadline {
                 break Err(too_long);
             }
-            self.shared.state().start_probe(self.partition(), self.attempt, round);
+            if now >= probes_from {
+                self.shared.state().start_probe(self.partition(), self.attempt, round);
+            }
             let review_at = self.with_primary(|primary, _| primary.blocks_until(self.attempt))?;
-            let pause = (TICK * (1 << round.min(6))).min(review_at - now);
+            let pause = (TICK * (1 << round.min(4))).min(review_at - now);
             if let Some(result) = self.wait_ends_within(pause.min(deadline - now)).await {
                 break result.map(|()| true);
             }
@@ -213,7 +221,7 @@ impl Txn {
                 primary.preempt_degraded(node, self.attempt);
                 primary.review_queueing(self.attempt, node.now());
             })?;
-            round = round.saturating_add(1);
+            round = round.checked_add(1).unwrap_or(4);
         };
         self.with_primary(|primary, _| {
             primary.branch(self.attempt).wait = None;

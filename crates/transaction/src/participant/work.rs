@@ -303,8 +303,8 @@ impl Txn {
                 }
                 self.prepare(coordinator, Batch::with_capacity(250))?
             }
-            Finish::Lend { coordinator, borrower, heat } => {
-                let batch = Box::pin(self.lend(borrower, heat)).await?;
+            Finish::Lend { coordinator, terms } => {
+                let batch = Box::pin(self.lend(terms)).await?;
                 self.prepare(coordinator, batch)?
             }
         };

@@ -197,7 +197,7 @@ pub(crate) struct Candidate {
 /// A speculative branch's offer to be its attempt's last agent.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub(crate) struct Registration {
-    /// For itself, and for the agent that its hot rows are on loan to, if that outranks it.
+    /// For itself, and for the best partner of its hot rows, if that outranks it.
     pub own: Candidate,
     pub best: Candidate,
     /// Whether any of those rows is locked just now.
@@ -442,7 +442,8 @@ pub(crate) enum Finish {
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
 pub(crate) struct LoanTerms {
     pub borrower: Borrower,
-    pub heat: u8,
+    /// Among the partitions whose rows the attempt needs.
+    pub hottest: Candidate,
     /// Only if the attempt's loans are taken one at a time, in order.
     pub may_wait: bool,
 }

@@ -22,9 +22,8 @@ use crate::timeouts::{FAILOVER, POLL, TIDY};
 
 /// One stall of a machine delays a burst of replies. A standing queue delays this many, over time.
 const LATE_REPLIES: u32 = 8;
-const FIRST_WINDOW: usize = 16;
 /// Every reply is late to a node whose own path is slow, and it must not starve for that.
-const LEAST_WINDOW: usize = 8;
+const LEAST_WINDOW: usize = 16;
 const LONG_QUEUE: usize = 128;
 
 #[derive(Default)]
@@ -74,7 +73,7 @@ impl FlowControl {
 
     pub fn start_slowly(&mut self, partition: PartitionId, now: Time) {
         let flow = self.0.entry(partition).or_default();
-        (flow.window, flow.needed_at) = (Some(FIRST_WINDOW), now);
+        (flow.window, flow.needed_at) = (Some(LEAST_WINDOW), now);
     }
 
     pub fn on_reply(&mut self, partition: PartitionId, age: Age, is_late: bool, now: Time) {
@@ -88,7 +87,7 @@ impl FlowControl {
         flow.late_at = if is_late { now } else { flow.late_at };
         if is_late && count >= LATE_REPLIES && now - since >= POLL {
             flow.window =
-                Some(flow.window.map_or(FIRST_WINDOW, |it| (it * 2 / 3).max(LEAST_WINDOW)));
+                Some(flow.window.map_or(LEAST_WINDOW, |it| (it * 2 / 3).max(LEAST_WINDOW)));
             (flow.streak, flow.resized_at, flow.needed_at) = (None, now, now);
         } else if !is_late && !flow.waiting.is_empty() && now - flow.resized_at >= POLL {
             (flow.window, flow.resized_at) = (flow.window.map(|it| it + 1 + it / 4), now);

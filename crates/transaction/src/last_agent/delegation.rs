@@ -31,9 +31,10 @@ impl Txn {
         })
     }
 
-    /// The best candidate that has the attempt registered, or can be got to.
+    /// Returns the hottest of its own candidates, and the best that has it registered or can be got to.
     async fn choose_agent(&self) -> Result<(Candidate, Registration), Abort> {
         let mut registrations = self.registrations()?;
+        let hottest = *registrations.iter().max_by_key(|it| it.own).expect("one is speculative");
         let best = match registrations[..] {
             [only] if !only.is_in_use => only.own,
             _ => registrations.iter().map(|it| it.best).max().expect("some branch is speculative"),
@@ -43,9 +44,7 @@ impl Txn {
             Box::pin(self.register_with(best.partition)).await?;
             registrations = self.registrations()?;
         }
-        let followed = registrations.iter().find(is_best).map(|&it| (best, it));
-        let hottest = || registrations.iter().map(|&it| (it.own, it)).max_by_key(|it| it.0);
-        Ok(followed.or_else(hottest).expect("some branch is speculative"))
+        Ok((hottest.own, registrations.iter().find(is_best).copied().unwrap_or(hottest)))
     }
 
     async fn register_with(&self, partition: PartitionId) -> Result<(), Abort> {
@@ -88,7 +87,8 @@ impl Txn {
             prepared = Some((agent, self.prepare_for_agent(agent, request, None).await?));
         }
         self.all_answered().await?;
-        let (Candidate { partition: agent, heat }, registration) = self.choose_agent().await?;
+        let (hottest, registration) = self.choose_agent().await?;
+        let agent = registration.own.partition;
         if agent != here && prepared.is_some_and(|(chosen, _)| chosen != agent) {
             self.shared.state().replication.count("last_agent_replaced");
             // The first choice is to prepare for the coordinator. If the coordinator's log still said
@@ -101,7 +101,7 @@ impl Txn {
         lenders.retain(|it| it.partition != agent);
         lenders.sort_unstable();
         let may_wait = lenders.len() == 1 || self.with_attempt(|it, _| it.tries != Some(0))?;
-        let terms = LoanTerms { borrower: registration.borrower, heat, may_wait };
+        let terms = LoanTerms { borrower: registration.borrower, hottest, may_wait };
         let mut barrier = prepared.map(|(_, barrier)| barrier);
         for &Candidate { partition: lender, .. } in &lenders {
             if lender == here {

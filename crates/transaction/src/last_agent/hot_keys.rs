@@ -12,6 +12,9 @@ use crate::message::Candidate;
 use crate::timeouts::heat_window;
 
 const MOST_KEYS: usize = 256;
+const MOST_PARTNERS: usize = 12;
+/// A partner that is met by chance must not be followed, or all groups of rows would become one.
+const LEAST_USES_TOGETHER: f32 = 2.5;
 /// If a hot value chooses the other keys, speculation is wasted. It gets this share of the writes.
 const WRITES_PER_DIVERGENCE: u32 = 8;
 
@@ -28,8 +31,8 @@ struct Heat {
     /// Set while it is hot. It is coarse and seldom changes, so that the transactions on the same
     /// rows agree on their last agent.
     rank: Option<u8>,
-    /// The best agent that it has been lent to in this window, and in the last.
-    borrowers: [Option<Candidate>; 2],
+    /// The hotter partitions that it is used together with, each with a count of those uses.
+    partners: Vec<(Candidate, f32)>,
 }
 
 fn rank(count: u32) -> u8 {
@@ -55,17 +58,22 @@ impl HotKeys {
         }
     }
 
-    pub fn note_loan(&mut self, key: &Key, borrower: Candidate) {
-        if let Some(heat) = self.keys.get_mut(key) {
+    pub fn note_partner(&mut self, key: &Key, partner: Candidate) {
+        let Some(Heat { partners, rank, .. }) = self.keys.get_mut(key) else { return };
+        match partners.iter_mut().find(|(it, _)| it.partition == partner.partition) {
             // A far hotter agent has enough to do.
-            let is_alike = Some(borrower.heat) <= heat.rank.map(|own| own + 1);
-            heat.borrowers[0] = heat.borrowers[0].max(is_alike.then_some(borrower));
+            _ if Some(partner.heat) > rank.map(|own| own + 1) => {}
+            Some((known, uses)) => (*known, *uses) = (partner, *uses + 1.0),
+            None => partners.extend((partners.len() < MOST_PARTNERS).then_some((partner, 1.0))),
         }
     }
 
-    /// The best to have borrowed a key lately, if it is worth following.
-    pub fn borrower_of(&self, key: &Key) -> Option<Candidate> {
-        self.keys.get(key)?.borrowers.into_iter().max()?
+    /// The hottest of a key's regular partners.
+    pub fn best_partner(&self, key: &Key) -> Option<Candidate> {
+        let partners = &self.keys.get(key)?.partners;
+        let all: f32 = partners.iter().map(|(_, uses)| uses).sum();
+        let least = LEAST_USES_TOGETHER.max(all / MOST_PARTNERS as f32);
+        partners.iter().filter(|(_, uses)| *uses >= least).map(|&(partner, _)| partner).max()
     }
 
     pub fn is_hot(&self, key: &Key) -> bool {
@@ -100,7 +108,10 @@ impl HotKeys {
         self.keys.retain(|_, heat| {
             let stays = 2 * (heat.count >> (windows - 1).min(31)) >= node.config().hot_conflicts;
             heat.rank = heat.rank.filter(|_| stays).map(|_| rank(heat.count));
-            heat.borrowers = [None, heat.borrowers[0].filter(|_| windows == 1)];
+            heat.partners.retain_mut(|(_, uses)| {
+                *uses *= 0.75_f32.powi(windows.min(31) as i32);
+                *uses > 0.5
+            });
             heat.count >>= windows.min(31);
             heat.divergences >>= windows.min(31);
             heat.count > 0 || heat.rank.is_some()

@@ -8,8 +8,8 @@
 //! it is at least as new as the voted copy, and is used instead. Each write gets the next version,
 //! and the lender keeps the highest, so outcomes may arrive in any order.
 //!
-//! A row that is on loan recommends its borrower to the next attempts, even to those that need no row
-//! there. So a busy group of rows that are used in pairs settles on one agent, instead of being lent
+//! A hot row recommends the hottest of its regular partners as the agent, even to attempts that need
+//! no row there. So a busy group of rows that are used in pairs settles on one agent, instead of being lent
 //! to each in turn.
 //!
 //! Loans are asked for all at once, but then none is waited for: with two agents in play, that would
@@ -27,7 +27,7 @@ use shardline_store::{Batch, Rows};
 
 use crate::ids::{AttemptId, Key, LOANS, Row};
 use crate::locks::{Borrower, LockMode};
-use crate::message::{Candidate, FinalWrites, LoanTerms, encode};
+use crate::message::{FinalWrites, LoanTerms, encode};
 use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, Writes};
 use crate::snapshot::Stamp;
@@ -147,7 +147,7 @@ impl Txn {
     /// Takes the locks that a speculative branch has skipped. Returns the start of its prepare
     /// record, which must be appended at once.
     pub(crate) async fn lend(&self, terms: LoanTerms) -> Result<Batch, Abort> {
-        let LoanTerms { borrower, heat, may_wait } = terms;
+        let LoanTerms { borrower, hottest, may_wait } = terms;
         let skipped = self.with_primary(|primary, _| primary.end_speculation(self.attempt))?;
         for read in &skipped {
             let mode = if read.is_hot { LockMode::Lent(borrower) } else { read.lock_mode() };
@@ -167,7 +167,7 @@ impl Txn {
             let lent: Vec<Key> = lent.map(|(target, _)| target.start().clone()).collect();
             let mut batch = Batch::with_capacity(250);
             for key in &lent {
-                primary.hot_keys.note_loan(key, Candidate { heat, partition: borrower.partition });
+                primary.hot_keys.note_partner(key, hottest);
                 let new = Loan { id: self.attempt, version: 0, holders: 0 };
                 let loan = Loan::of(primary.rows(replication), key).unwrap_or(new);
                 replication.count(if loan.holders == 0 { "loan_begun" } else { "loan_shared" });

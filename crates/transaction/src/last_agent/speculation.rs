@@ -127,7 +127,7 @@ impl Primary {
         let own = Candidate { heat: it.heat, partition: self.partition };
         let keys = it.skipped.iter().filter(|it| it.is_hot).map(|it| it.target.start());
         let best =
-            keys.clone().filter_map(|key| self.hot_keys.borrower_of(key)).fold(own, Ord::max);
+            keys.clone().filter_map(|key| self.hot_keys.best_partner(key)).fold(own, Ord::max);
         let is_in_use = keys.clone().any(|key| self.locks.is_in_use(key));
         Some(Registration { own, best, is_in_use, borrower: self.borrower(), nonce: it.nonce })
     }

@@ -123,7 +123,9 @@ impl Shared {
                 retries.deadlocks += 1;
                 // Or it could take a shared lock again, and close the same cycle before that has moved.
                 if retries.deadlocks > CHEAP_RETRIES {
-                    self.sleep(POLL.min(TICK / 8 * retries.deadlocks)).await;
+                    let longest = POLL.min(TICK * (1 << retries.deadlocks.min(8)) / 8);
+                    let jitter = self.state().replication.random() as u32 % 8;
+                    self.sleep(longest * (8 + jitter) / 16).await;
                 }
             }
             Abort::NeedsSnapshot => {

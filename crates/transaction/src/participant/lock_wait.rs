@@ -13,6 +13,7 @@ use shardline_replication::{Replication, Time};
 use super::branch::BranchState;
 use super::primary::Primary;
 use crate::ids::{AttemptId, Key};
+use crate::last_agent::loans::Loan;
 use crate::locks::{Grant, LockMode, Owner, Target};
 use crate::message::WaitId;
 use crate::timeouts::{FAILOVER, TICK, commit_time};
@@ -93,6 +94,18 @@ impl Primary {
         for holder in self.locks.holders_blocking(waiter).filter(may_preempt).collect::<Vec<_>>() {
             replication.count("degraded_holder_preempted");
             self.abort(replication, holder);
+        }
+    }
+
+    /// Loans are taken in order, so one that waits for another is seldom part of a deadlock.
+    fn probes_from(&self, replication: &Replication, attempt: AttemptId) -> Time {
+        match self.locks.wanted_by(attempt) {
+            Some((Target::Key(key), LockMode::Lent(_)))
+                if Loan::of(self.rows(replication), key).is_some() =>
+            {
+                replication.now() + commit_time(replication)
+            }
+            Some(_) | None => replication.now(),
         }
     }
 
@@ -194,12 +207,8 @@ impl Txn {
             self.with_primary(|primary, node| primary.read_only_wait(node, self.attempt))?;
         let too_long = if limit.is_some() { Abort::NeedsSnapshot } else { Abort::LockTimeout };
         let deadline = self.begin_wait(limit.or(timeout))?;
-        // Loans are taken in order, so a wait for one is seldom part of a deadlock.
         let probes_from =
-            self.with_primary(|primary, node| match primary.locks.wanted_by(self.attempt) {
-                Some((_, LockMode::Lent(_))) => node.now() + 2 * commit_time(node),
-                Some(_) | None => node.now(),
-            })?;
+            self.with_primary(|primary, node| primary.probes_from(node, self.attempt))?;
         let mut round = 0u8;
         let result = loop {
             let now = self.shared.state().now();
@@ -221,7 +230,7 @@ impl Txn {
                 primary.preempt_degraded(node, self.attempt);
                 primary.review_queueing(self.attempt, node.now());
             })?;
-            round = round.checked_add(1).unwrap_or(4);
+            round = round.checked_add(u8::from(now >= probes_from)).unwrap_or(4);
         };
         self.with_primary(|primary, _| {
             primary.branch(self.attempt).wait = None;

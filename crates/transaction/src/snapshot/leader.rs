@@ -1,4 +1,4 @@
-//! Makes cuts, one at a time, each for all the readers that are waiting. Any node can. They agree on
+//! Makes cuts, one at a time, each for all the readers that are waiting. Any primary can. They agree on
 //! one only so that the cluster is paused for a small share of the time.
 
 use std::collections::BTreeMap;
@@ -161,7 +161,12 @@ impl Shared {
     pub async fn lead_cuts(self) {
         loop {
             let (scope, tries) = {
-                let leader = &mut self.state().cuts.leader;
+                let State { cuts, primaries, .. } = &mut *self.state();
+                let leader = &mut cuts.leader;
+                // It may have lost them for being slow. The readers will ask another.
+                if primaries.is_empty() {
+                    leader.requests.clear();
+                }
                 let Some(oldest) = leader.requests.first() else {
                     return leader.is_running = false;
                 };

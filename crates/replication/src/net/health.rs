@@ -27,10 +27,10 @@ const BUSY: u32 = 8;
 
 /// The time constant of the moving averages. The disk's is longer, since healthy disks have slow
 /// spells.
-const MEMORY: Duration = Duration::from_millis(1500);
-const DISK_MEMORY: Duration = Duration::from_secs(3);
-/// A sample has at most a tenth of the weight, and is capped at `WORST` times its limit. So it
-/// takes three long stalls to make a node degraded.
+const MEMORY: Duration = FAILOVER;
+const DISK_MEMORY: Duration = FAILOVER.saturating_mul(3);
+/// A sample is capped at this many times its limit, and its weight too. So
+/// one stall never makes a node degraded. Two of its network do, or three of its disk.
 const WORST: u32 = 5;
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, PartialOrd, Deserialize, Serialize)]
@@ -51,7 +51,7 @@ pub(crate) struct HealthMonitor {
     /// When the latest fsync ended and how long it took, and the same of the slowest recent one.
     last_sync: (Time, Duration),
     worst_sync: (Time, Duration),
-    /// The paths to other machines, and the least excess RTT. If even that is high, the fault is at
+    /// The paths to other machines, and their median excess RTT. If that is high, the fault is at
     /// this end.
     paths: FxHashMap<String, Path>,
     rtts: Average,
@@ -83,7 +83,8 @@ impl Average {
     }
 
     fn add_over(&mut self, memory: Duration, sample: Duration, now: Time) {
-        let (weight, whole) = ((now - self.at).min(memory / 10).as_micros(), memory.as_micros());
+        let most = (MEMORY / WORST).max(memory / 10);
+        let (weight, whole) = ((now - self.at).min(most).as_micros(), memory.as_micros());
         let sum = sample.as_nanos() * weight + self.value.as_nanos() * (whole - weight);
         *self = Average { value: Duration::from_nanos((sum / whole) as u64), at: now };
     }
@@ -175,9 +176,9 @@ impl HealthMonitor {
         WORST * path.excess.value.saturating_sub(SLOW_RTT * 2 / 3)
     }
 
-    /// The least excess among the paths that have been in use for this long. With only one, either
+    /// The lower median excess of the paths that have been in use for this long. With only one, either
     /// end may be to blame.
-    fn best_path(&self, age: Duration, now: Time) -> Option<Duration> {
+    fn median_path(&self, age: Duration, now: Time) -> Option<Duration> {
         let is_used = |path: &&Path| {
             let ttl =
                 if path.excess.value < SLOW_RTT / HYSTERESIS { FAILOVER } else { 3 * FAILOVER };
@@ -188,8 +189,9 @@ impl HealthMonitor {
             true => path.excess.value,
             false => WORST * SLOW_RTT,
         };
-        let used = || self.paths.values().filter(is_used).map(excess);
-        used().min().filter(|_| used().count() > 1)
+        let mut used = Vec::from_iter(self.paths.values().filter(is_used).map(excess));
+        used.sort_unstable();
+        (used.len() > 1).then(|| used[(used.len() - 1) / 2])
     }
 
     /// Takes a tick that came this late, and how long the oldest write has waited.
@@ -199,8 +201,9 @@ impl HealthMonitor {
         if stall.is_zero() && now - self.last_sync.0 > FAILOVER {
             self.syncs.add_over(DISK_MEMORY, Duration::ZERO, now);
         }
-        // New paths would keep the best low until they had been measured, so old ones come first.
-        match self.best_path(2 * FAILOVER, now).or_else(|| self.best_path(Duration::ZERO, now)) {
+        // New paths would keep the median low until they had been measured, so old ones come first.
+        match self.median_path(2 * FAILOVER, now).or_else(|| self.median_path(Duration::ZERO, now))
+        {
             Some(value) => self.rtts = Average { value, at: now },
             None => self.rtts.add(Duration::ZERO, now),
         }

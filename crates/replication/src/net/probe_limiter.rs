@@ -7,7 +7,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::timeouts::{LATE, REFRESH};
+use crate::timeouts::{HEARTBEAT, REFRESH};
 use crate::{NodeId, Time};
 
 /// The bucket's size, and how many probes may run for as long as they are wanted.
@@ -50,9 +50,10 @@ impl ProbeLimiter {
     }
 
     fn spend(&mut self, now: Time) -> bool {
-        let can_pay = self.spent_until - now < LATE * MAX_CONCURRENT as u32;
+        let spacing = HEARTBEAT / 4;
+        let can_pay = self.spent_until - now < spacing * MAX_CONCURRENT as u32;
         if can_pay {
-            self.spent_until = self.spent_until.max(now) + LATE;
+            self.spent_until = self.spent_until.max(now) + spacing;
         }
         can_pay
     }

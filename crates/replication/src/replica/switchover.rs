@@ -85,6 +85,8 @@ impl Leader {
             };
         };
 
+        // It may have joined so lately that its machine is not known here, and could be this one.
+        cx.directory.members().get(&newcomer)?;
         // A newcomer replaces the backup, so the replica that is to go must be the backup first.
         if let Some(backup) = now.backup
             && cx.directory.are_apart(newcomer, backup)

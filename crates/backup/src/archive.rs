@@ -57,7 +57,11 @@ impl fmt::Display for Manifest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let rows = HumanCount(self.tables.iter().map(|table| table.rows).sum());
         let (tables, bytes) = (self.tables.len(), HumanBytes(self.bytes()));
-        write!(f, "{rows} rows of {tables} tables ({bytes}) as of {}", self.taken_at)
+        write!(f, "{rows} rows of {tables} tables ({bytes}) as of {}", self.taken_at)?;
+        match &self.databases[..] {
+            [] => Ok(()),
+            others => write!(f, ", and the other databases ({})", others.join(", ")),
+        }
     }
 }
 

@@ -65,9 +65,15 @@ async fn fill(cluster: &Cluster, archive: &Archive, server: &mut RetryingConnect
     for statement in &manifest.after {
         server.query(statement).await?;
     }
-    let invalid = "SELECT conname, conrelid::regclass FROM pg_constraint WHERE NOT convalidated";
+    let invalid =
+        "SELECT conname, coalesce(nullif(conrelid, 0)::regclass::text, contypid::regtype::text)
+        FROM pg_constraint WHERE NOT convalidated";
     for row in server.query(invalid).await? {
         eprintln!("The constraint {} is NOT VALID: old rows may break it.", row.join(" on "));
+    }
+    let empty = "SELECT schemaname, matviewname FROM pg_matviews WHERE NOT ispopulated";
+    for row in server.query(empty).await? {
+        eprintln!("The materialized view {} is not populated.", row.join("."));
     }
     Ok(())
 }

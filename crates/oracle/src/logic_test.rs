@@ -31,7 +31,19 @@ pub fn record(file: &Path, connect: impl FnMut() -> Client) -> Result<()> {
         default_normalizer,
         default_column_validator,
     );
-    futures_executor::block_on(update).map_err(|error| anyhow!("{error}"))
+    futures_executor::block_on(update).map_err(|error| anyhow!("{error}"))?;
+    let recorded = std::fs::read_to_string(file)?;
+    Ok(std::fs::write(file, recorded.lines().map(by_sql_state).collect::<String>())?)
+}
+
+/// The runner records an error's message, which starts with its code.
+fn by_sql_state(line: &str) -> String {
+    match line.split(' ').collect::<Vec<_>>()[..] {
+        [kind @ ("statement" | "query"), "error", code, _, ..] => {
+            format!("{kind} error ({code})\n")
+        }
+        _ => format!("{line}\n"),
+    }
 }
 
 fn runner(

@@ -185,17 +185,24 @@ fn rows_that_would_not_pass_their_constraints_again_come_back() {
         CREATE TABLE orphans (id int REFERENCES chain);
         ALTER TABLE orphans DISABLE TRIGGER ALL;
         INSERT INTO orphans VALUES (99);
-        ALTER TABLE orphans ENABLE TRIGGER ALL";
+        ALTER TABLE orphans ENABLE TRIGGER ALL;
+        CREATE DOMAIN recent AS timestamptz CHECK (VALUE >= now());  CREATE DOMAIN small AS int;
+        CREATE TABLE stale (at recent, n small);  INSERT INTO stale VALUES (now(), 0);
+        CREATE MATERIALIZED VIEW inverses AS SELECT 1 / n FROM stale WHERE n > 5 OR at IS NULL;
+        INSERT INTO stale VALUES (NULL, 0), (NULL, 9);
+        ALTER DOMAIN small ADD CHECK (VALUE < 5) NOT VALID";
     source.connect(0).batch_execute(setup).unwrap();
     let dir = source.dir().join("backup");
     succeed(&mut backup(&source, &dir));
     let target = Cluster::start(1);
     let restored = restore(&target, &dir).output().unwrap();
     assert!(restored.status.success(), "{restored:?}");
-    assert!(String::from_utf8_lossy(&restored.stderr).contains("orphans_id_fkey"), "{restored:?}");
+    for name in ["orphans_id_fkey", "recent_check on recent", "inverses"] {
+        assert!(String::from_utf8_lossy(&restored.stderr).contains(name), "{restored:?}");
+    }
 
     let rows = "SELECT count(*), source, sources FROM chain GROUP BY 2, 3";
     assert_eq!(ask(&target, rows), "20|chain|{chain}");
     let invalid = "SELECT conname FROM pg_constraint WHERE NOT convalidated ORDER BY 1";
-    assert_eq!(ask(&target, invalid), "chain_id_check\norphans_id_fkey");
+    assert_eq!(ask(&target, invalid), "chain_id_check\norphans_id_fkey\nrecent_check\nsmall_check");
 }

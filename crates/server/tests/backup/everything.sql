@@ -169,3 +169,23 @@ INSERT INTO stays VALUES ('Ann', 1, '[2024-01-01,)');
 CREATE TYPE noted AS (gone int, kept int);
 COMMENT ON COLUMN noted.kept IS 'stays';
 ALTER TYPE noted DROP ATTRIBUTE gone;
+
+-- Definitions that are awkward to print, or to put in order.
+CREATE SCHEMA awkward;
+CREATE EXTENSION IF NOT EXISTS citext;
+CREATE DOMAIN awkward.email AS citext;
+CREATE TABLE awkward.people (id int PRIMARY KEY, email awkward.email);
+INSERT INTO awkward.people VALUES (1, 'A@b');
+CREATE VIEW awkward.spread AS SELECT (p).*, 5 AS five FROM awkward.people p;
+ALTER TABLE awkward.people ADD age int;
+CREATE FUNCTION awkward.same(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1';
+CREATE FUNCTION awkward.same(int, int) RETURNS int RETURN $1;
+CREATE AGGREGATE awkward."first()"(int) (SFUNC = awkward.same, STYPE = int);
+CREATE VIEW awkward.circle AS SELECT awkward.same(1) AS x;
+CREATE FUNCTION awkward.around() RETURNS int BEGIN ATOMIC SELECT x FROM awkward.circle; END;
+CREATE OR REPLACE VIEW awkward.circle AS SELECT awkward.same(1) AS x, CASE WHEN false THEN awkward.around() END AS y;
+CREATE MATERIALIZED VIEW awkward.bare AS SELECT FROM awkward.people;
+CREATE FUNCTION awkward.later() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM awkward.second; END';
+CREATE MATERIALIZED VIEW awkward.first AS SELECT awkward.later() WITH NO DATA;
+CREATE MATERIALIZED VIEW awkward.second AS SELECT 1;
+REFRESH MATERIALIZED VIEW awkward.first;

@@ -55,3 +55,4 @@ UPDATE typed SET stage = stage::varchar WHERE n = 5 RETURNING n
 SELECT summary()
 SELECT s::text FROM stays s WHERE guest = 'ANN'
 /* fails */ INSERT INTO stays VALUES ('Bob', 1, '(,)')
+SELECT * FROM awkward.spread, awkward.circle, awkward.bare, awkward.first WHERE email = 'a@B'

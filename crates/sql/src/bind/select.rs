@@ -12,6 +12,7 @@ use super::scope::Name;
 use super::sets::has_set;
 use super::window::{compute_windows, has_window};
 use super::{Binder, Rows, Typed};
+use crate::catalog::Binding;
 use crate::parse::tree;
 use crate::plan::{Expr, Operator, Order, Plan, SortKey};
 use crate::{Column, bail, refuse};
@@ -144,6 +145,10 @@ impl Binder<'_> {
         for target in list {
             check_entries(targets.len() + 1)?;
             if let Some(columns) = self.star(target.val())? {
+                if matches!(target.val(), Node::A_Indirection(_)) && self.is_defining() {
+                    let names = columns.iter().map(|(name, _)| name.clone());
+                    self.record(target.location, Binding::Fields(names.collect()));
+                }
                 targets.extend(columns);
                 continue;
             }

@@ -82,7 +82,7 @@ impl Binder<'_> {
         Ok(value)
     }
 
-    fn domain_check(&mut self, condition: &Definition, ty: Type) -> Result<Expr> {
+    pub fn domain_check(&mut self, condition: &Definition, ty: Type) -> Result<Expr> {
         let mut condition = self.apart(condition, |binder, root| {
             binder.see_domain_value(ty);
             let value = binder.lone_expression(root, None, "check constraints")?;

@@ -50,6 +50,8 @@ pub enum Binding {
     Star(Vec<String>),
     /// Where an item of `FROM` has its alias, or would have.
     Alias(Alias),
+    /// The fields that a `(row).*` stood for.
+    Fields(Vec<String>),
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]

@@ -19,13 +19,13 @@ impl Definition {
         let tokens = Lexer::new(&self.source).collect();
         let mut printer = Printer { definition: self, schema, tokens, edits: Vec::new() };
         self.bindings.iter().for_each(|(&offset, binding)| printer.print(offset, binding));
-        printer.edits.sort_by_key(|(span, _)| (span.start, span.end));
-        let (mut sql, mut copied) = (String::new(), 0);
-        for (span, text) in printer.edits {
-            sql.extend([self.source.get(copied..span.start).unwrap_or_default(), &text]);
-            copied = span.end;
+        // These repeat text that the others may have edited, so the innermost come first.
+        for (&offset, binding) in self.bindings.iter().rev() {
+            if let Binding::Fields(names) = binding {
+                printer.spell_out(offset, names);
+            }
         }
-        sql + &self.source[copied..]
+        printer.edited(0..self.source.len())
     }
 
     /// For one that is an expression.
@@ -122,9 +122,32 @@ impl Printer<'_> {
             Binding::Qualified | Binding::Star(_) if last > first + 2 => {
                 format!("{}.{}", self.tokens[last - 2].text, self.tokens[last].text)
             }
-            Binding::BuiltIn | Binding::Qualified | Binding::Star(_) => return,
+            Binding::BuiltIn | Binding::Qualified | Binding::Star(_) | Binding::Fields(_) => return,
         };
         self.edits.push((offset..self.tokens[last].end(), text));
+    }
+
+    /// A part of the source, with the edits so far.
+    fn edited(&mut self, part: Range<usize>) -> String {
+        self.edits.sort_by_key(|(span, _)| (span.start, span.end));
+        let (source, mut sql, mut copied) = (&self.definition.source, String::new(), part.start);
+        let is_within = |span: &Range<usize>| part.start <= span.start && span.end <= part.end;
+        for (span, text) in self.edits.iter().filter(|(span, _)| is_within(span)) {
+            sql.extend([source.get(copied..span.start).unwrap_or_default(), text]);
+            copied = span.end;
+        }
+        sql + &source[copied..part.end]
+    }
+
+    /// Turns `(row).*` into `(row).a, (row).b`, if the row's relation has been given more columns.
+    fn spell_out(&mut self, offset: usize, names: &[String]) {
+        let first = self.tokens.partition_point(|token| token.start < offset);
+        let dot = self.closing(first) + 1;
+        if self.sees_new_columns() && self.is(dot, ".") && self.is(dot + 1, "*") {
+            let (row, star) = (self.edited(offset..self.tokens[dot].end()), self.tokens[dot + 1]);
+            let names = Vec::from_iter(names.iter().map(|name| quote_identifier(name)));
+            self.edits.push((star.start..star.end(), names.join(&format!(", {row}"))));
+        }
     }
 
     fn is(&self, position: usize, text: &str) -> bool {
@@ -252,7 +275,7 @@ impl Printer<'_> {
                 }
                 let (from, to) = (self.tokens[start].start, self.tokens[end].start);
                 let cast = parameter
-                    .filter(|it| !it.is_variadic)
+                    .filter(|it| !it.is_variadic && !it.ty.is_polymorphic())
                     .map(|it| format!(" AS {})", self.schema.type_name(it.ty)));
                 let is_cast = |cast: &String| {
                     self.is(start, "cast")

@@ -146,6 +146,7 @@ impl Schema {
     pub fn type_name(&self, ty: Type) -> String {
         // Without a length, `character` and `bit` would be read back with a length of 1.
         match ty.element().unwrap_or(ty) {
+            _ if ty.domain().is_some() => self.name_types(&ty.to_string()),
             Type::BPCHAR => ty.to_string().replace("character", "bpchar"),
             Type::BIT => ty.to_string().replace("bit", "\"bit\""),
             element

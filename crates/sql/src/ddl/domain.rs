@@ -13,7 +13,7 @@ use crate::execute::Flow;
 use crate::parse::lexer::Lexer;
 use crate::parse::{QualifiedName, tree};
 use crate::plan::Expr;
-use crate::{bail, error, refuse};
+use crate::{bail, error};
 
 impl Editor<'_> {
     fn domain(&mut self, id: Oid) -> Result<&mut Domain> {
@@ -56,7 +56,6 @@ impl Editor<'_> {
 
     fn constrain_domain(&mut self, id: Oid, constraint: &Constraint) -> Result<()> {
         match constraint.contype {
-            CONSTR_CHECK if constraint.skip_validation => refuse!("NOT VALID"),
             CONSTR_CHECK => {}
             CONSTR_NULL => return Ok(()),
             CONSTR_NOTNULL => return self.domain(id).map(|domain| domain.not_null = true),
@@ -84,7 +83,7 @@ impl Editor<'_> {
         let (condition, _) = binder
             .define_expression(text, &context, place, |binder, value| as_check(binder, value))?;
         let check = Check {
-            is_valid: true,
+            is_valid: !constraint.skip_validation,
             id: self.schema.new_oid(),
             name,
             condition,
@@ -101,6 +100,9 @@ impl Editor<'_> {
         let name = alter.name().unwrap_or_default();
         let position = self.domain(id)?.checks.iter().position(|check| check.name == name);
         match (alter.subtype as u8, alter.def(), position) {
+            (b'C', Node::Constraint(constraint), _) if constraint.skip_validation => {
+                return Ok(self.constrain_domain(id, constraint)?);
+            }
             (b'T', default, _) => {
                 return Ok(
                     self.set_domain_default(id, tree::present(default).map(|_| (0, usize::MAX)))?
@@ -112,8 +114,7 @@ impl Editor<'_> {
             (b'X', _, Some(position)) => {
                 return Ok(self.domain(id).map(|it| _ = it.checks.remove(position))?);
             }
-            // Every constraint is valid already.
-            (_, _, Some(_)) => return Ok(()),
+            (_, _, Some(position)) => self.domain(id)?.checks[position].is_valid = true,
             (_, _, None) => {
                 let error = error!(
                     UNDEFINED_OBJECT,
@@ -124,7 +125,14 @@ impl Editor<'_> {
         }
         self.run.check_writable("ALTER DOMAIN")?;
         self.install().await?;
-        let (database, frame) = (self.run.database(), self.run.frame(Vec::new()));
+        // Old rows need not pass the checks that are `NOT VALID`.
+        let mut required = self.schema.clone();
+        for ty in required.types.values_mut() {
+            if let TypeBody::Domain(domain) = &mut ty.body {
+                domain.checks.retain(|check| check.is_valid);
+            }
+        }
+        let (database, frame) = (Database::draft(&required), self.run.frame(Vec::new()));
         for (table, column, ty) in self.columns_made_of(id) {
             let checked = Binder::new(&database, Vec::new()).constrain(Expr::Column(column), ty)?;
             let table = database.schema.table(table)?;

@@ -70,7 +70,7 @@ impl Editor<'_> {
         if skips_data {
             return Ok(None);
         }
-        let _owner = self.run.act_as(self.schema.owner_of(id));
+        let _owner = self.run.restrict_to(self.schema.owner_of(id));
         let database = self.run.database();
         let mut binder = Binder::new(&database, Vec::new());
         let plan = binder.population(&database.schema.tables[&id])?;

@@ -152,7 +152,7 @@ impl Backfill {
 
     async fn check(&self, run: &Run, relation: &Relation, rows: &[Row]) -> Flow<()> {
         let (table, frame) = (&relation.table, run.frame(Vec::new()));
-        let _owner = run.act_as(run.database().schema.owner_of(table.id));
+        let _owner = run.restrict_to(run.database().schema.owner_of(table.id));
         let calling = relation.calling_checks.iter().map(|(at, it)| (it, &table.checks[*at]));
         let checks = relation.checks.iter().zip(&table.checks).chain(calling);
         for (condition, check) in checks.filter(|(_, check)| check.id == self.object) {

@@ -129,7 +129,7 @@ impl Editor<'_> {
                 }
                 Consequence::Nothing | Consequence::Rewrite => {}
                 Consequence::CheckRows => {
-                    let _owner = run.act_as(self.schema.owner_of(table.id));
+                    let _owner = run.restrict_to(self.schema.owner_of(table.id));
                     for row in rows.iter() {
                         run.check_calls(&frame, &relation, row).await?;
                         breathe!(run);
@@ -218,7 +218,7 @@ impl Editor<'_> {
                 relation.derive(&frame, row)?;
                 if !relation.calling_checks.is_empty() {
                     // The owner's code must not get the rights of whoever renames an enum's label.
-                    let _owner = run.act_as(self.schema.owner_of(id));
+                    let _owner = run.restrict_to(self.schema.owner_of(id));
                     run.check_calls(&frame, &relation, row).await?;
                 }
                 breathe!(run);

@@ -13,6 +13,9 @@ const MOST_STORED_BYTES: usize = 16 << 10;
 
 /// `None` for any other statement.
 pub fn run(run: &Run, statement: Node) -> Result<Option<&'static str>> {
+    if let Node::ListenStmt(_) | Node::UnlistenStmt(_) = statement {
+        run.check_unrestricted("execute LISTEN or UNLISTEN")?;
+    }
     Ok(Some(match statement {
         Node::VariableSetStmt(statement) => set(run, statement).map(|()| "SET")?,
         Node::ListenStmt(listen) => {

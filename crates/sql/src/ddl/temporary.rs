@@ -61,6 +61,7 @@ pub async fn before_commit(run: &Run) -> Flow<()> {
 impl Editor<'_> {
     /// Gives the session its namespace, unless it has one.
     pub(super) async fn open_temporary(&mut self) -> Flow<()> {
+        self.run.check_unrestricted("create temporary table")?;
         if self.schema.temporary.is_some() {
             return Ok(());
         }

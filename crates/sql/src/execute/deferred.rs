@@ -78,6 +78,7 @@ impl Run {
 
     /// `SET CONSTRAINTS`, for `ALL` if none is listed. The events that are due then are handled.
     pub async fn set_constraints(&self, listed: &[Oid], is_deferred: bool) -> Flow<()> {
+        self.check_unrestricted("execute SET CONSTRAINTS")?;
         self.with_deferred(|deferred| match listed {
             [] => (deferred.all, deferred.named) = (Some(is_deferred), Rc::default()),
             _ => {

@@ -135,6 +135,9 @@ impl Run {
         if let Some((constraint, deferral)) = event.cause.deferral(&database.schema)
             && self.is_deferred(constraint, deferral)
         {
+            if let Cause::Trigger { .. } = event.cause {
+                self.check_unrestricted("fire deferred trigger")?;
+            }
             self.defer_event(event);
             return Ok(());
         }

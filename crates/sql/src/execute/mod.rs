@@ -146,6 +146,8 @@ pub struct Run {
     is_coordinator: bool,
     /// The role whose rights it has, while that is not the session's.
     acting: Cell<Option<Oid>>,
+    /// See [`Run::restrict_to`].
+    is_restricted: Cell<bool>,
     /// Not for looking up names: see [`Run::database`].
     database: RefCell<Rc<Database>>,
     /// How often `SET` has changed what names mean.

@@ -29,6 +29,29 @@ impl Run {
         Acting { acting: &self.acting, before: self.acting.replace(Some(role)) }
     }
 
+    /// For running an owner's code on behalf of another role, as `REFRESH` does. That code must
+    /// leave nothing in the session which would later run with the other's rights, or mislead it.
+    pub fn restrict_to(&self, owner: Oid) -> impl Sized + use<'_> {
+        let (was_restricted, settings) =
+            (self.is_restricted.replace(true), self.assigned.borrow().clone());
+        let (cursors, scope_changes) =
+            (self.cursors.borrow().savepoint(), self.scope_changes.get());
+        scopeguard::guard(self.act_as(owner), move |_| {
+            self.is_restricted.set(was_restricted);
+            self.cursors.borrow_mut().roll_back_to(cursors);
+            self.replace_settings(settings);
+            self.scope_changes.update(|count| count + u32::from(count != scope_changes));
+        })
+    }
+
+    /// `action` completes "cannot".
+    pub fn check_unrestricted(&self, action: &str) -> Result<()> {
+        if self.is_restricted.get() {
+            bail!(INSUFFICIENT_PRIVILEGE, "cannot {action} within security-restricted operation");
+        }
+        Ok(())
+    }
+
     /// Acts as the built-in superuser.
     pub fn elevate(&self) -> Acting<'_> {
         self.act_as(SUPERUSER_ID)

@@ -8,7 +8,7 @@
 //! - `database`: the name of another database, which has a dump of its own;
 //! - `ask`: a query for such a statement, since only a sequence's counter knows where it stands.
 //!
-//! Each object is made after those that it depends on. Defaults and the quoted bodies of functions
+//! Each object is made after those that it depends on. Defaults and the bodies of functions
 //! may name anything, so they are added last.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,11 +20,11 @@ use super::table::{Record, record};
 use crate::access::{
     DATABASE_ID, GrantKind, MAINTENANCE_DATABASE_ID, MONITOR, PUBLIC, Role, SUPERUSER, SUPERUSER_ID,
 };
-use crate::bind::EXPIRY;
+use crate::bind::{Binder, EXPIRY};
 use crate::catalog::{
-    Attribute, BucketWidth, Database, Dependency, Distribution, Identity, IndexKind, Language,
-    Object, Oid, Routine, Schema, SearchPath, Sequence, Support, Table, TriggerState, TypeBody,
-    UserType, names_in,
+    Attribute, BucketWidth, Check, Database, Dependency, Distribution, Identity, IndexKind,
+    Language, Object, Oid, Routine, Schema, SearchPath, Sequence, Support, Table, TriggerState,
+    TypeBody, UserType, named_by, names_in,
 };
 use crate::execute::{Flow, Run};
 use crate::{bind, ddl};
@@ -52,13 +52,25 @@ pub fn rows(run: &Run) -> Vec<Record> {
         let late = checks.chain(table.foreign_keys.iter().map(Constraint::Foreign));
         rows.extend(late.map(|constraint| row("after", add_constraint(schema, table, constraint))));
     }
+    for (domain, check) in definition::domain_checks(schema).filter(|(_, it)| !it.is_valid) {
+        let domain = schema.qualify(domain.namespace, &domain.name);
+        let check = domain_check(schema, check);
+        rows.push(row("after", format!("ALTER DOMAIN {domain} ADD{check} NOT VALID")));
+    }
     rows.extend(validations.into_iter().map(|sql| row("after", sql)));
     rows.extend(triggers(schema).into_iter().map(|sql| row("after", sql)));
-    // As with `pg_dump`, a materialized view's rows are worked out again.
-    for table in order.iter().filter_map(|id| schema.tables.get(id)) {
-        let refresh =
-            |_| row("after", format!("REFRESH MATERIALIZED VIEW {}", schema.show(table.id)));
-        rows.extend(table.materialized.as_ref().filter(|it| it.is_populated).map(refresh));
+    // As with `pg_dump`, a materialized view's rows are worked out again, which may no longer work.
+    // Each is tried twice, since it may read a later one through a function.
+    for table in order.iter().chain(&order).filter_map(|id| schema.tables.get(id)) {
+        if table.materialized.as_ref().is_some_and(|it| it.is_populated) {
+            let own = schema.show(table.id);
+            let refresh = format!(
+                "IF NOT relispopulated FROM pg_class WHERE oid = {}::regclass \
+                 THEN REFRESH MATERIALIZED VIEW {own}; END IF",
+                literal(&own)
+            );
+            rows.push(row("after", attempt(&refresh, "OTHERS")));
+        }
     }
     // No row may expire before all of its constraints and triggers are there.
     for (table, expiry) in schema.tables.values().filter_map(|it| Some((it, it.expiry.as_ref()?))) {
@@ -105,15 +117,27 @@ fn put_off_constraints(schema: &mut Schema) -> Vec<String> {
         for (own, is_valid, failure) in checks.chain(keys).filter(|(_, is_valid, _)| **is_valid) {
             *is_valid = false;
             let (relation, own) = (database.schema.show(table.id), name(own));
-            let body = format!(
-                "BEGIN ALTER TABLE {relation} VALIDATE CONSTRAINT {own}; \
-                 EXCEPTION WHEN {failure} THEN END"
-            );
-            validations.push(format!("DO {}", literal(&body)));
+            let validate = format!("ALTER TABLE {relation} VALIDATE CONSTRAINT {own}");
+            validations.push(attempt(&validate, failure));
+        }
+    }
+    for ty in schema.types.values_mut() {
+        let TypeBody::Domain(domain) = &mut ty.body else { continue };
+        let (base, own) = (domain.base, database.schema.qualify(ty.namespace, &ty.name));
+        for check in domain.checks.iter_mut().filter(|check| check.is_valid) {
+            let condition = Binder::new(&database, Vec::new()).domain_check(&check.condition, base);
+            check.is_valid = condition.is_ok_and(|it| it.is_immutable());
+            let validate = format!("ALTER DOMAIN {own} VALIDATE CONSTRAINT {}", name(&check.name));
+            validations.extend((!check.is_valid).then(|| attempt(&validate, "OTHERS")));
         }
     }
     validations.sort();
     validations
+}
+
+/// A statement whose failure does not stop the restore.
+fn attempt(statement: &str, failure: &str) -> String {
+    format!("DO {}", literal(&format!("BEGIN {statement}; EXCEPTION WHEN {failure} THEN END")))
 }
 
 /// They come after the rows, which must not fire them.
@@ -174,8 +198,8 @@ fn before(schema: &Schema) -> (Vec<String>, Vec<Oid>) {
         .chain(schema.sequences.keys()))
     .chain(schema.routines.keys().chain(schema.views.keys()));
     all.for_each(|&id| create(schema, &dependencies, id, &mut made, &mut sql));
-    let quoted = schema.routines.values().filter(|it| it.bound_body.is_none() && !it.is_immutable);
-    sql.extend(quoted.map(|it| routine(schema, it, it.language, &it.body)));
+    let stubs = schema.routines.values().filter(|it| !it.is_immutable);
+    sql.extend(stubs.map(|it| routine(schema, it)).collect::<BTreeSet<_>>());
     schema.tables.values().for_each(|table| finish_table(schema, table, &mut sql));
     for (table, of) in schema.tables.values().filter_map(|it| Some((it, it.partition_of.as_ref()?)))
     {
@@ -222,7 +246,12 @@ fn create(
         return;
     }
     let is_own = |object: Object| object.oid() == id && !matches!(object, Object::Default(..));
-    for edge in dependencies.iter().filter(|edge| is_own(edge.dependent)) {
+    let stub = schema.routines.get(&id).filter(|it| !it.is_immutable).map(stub_of);
+    let needs = |other: Oid| {
+        schema.extensions.contains_key(&other)
+            || stub.as_ref().is_none_or(|stub| declares(stub, other))
+    };
+    for edge in dependencies.iter().filter(|edge| is_own(edge.dependent) && needs(edge.on.oid())) {
         create(schema, dependencies, edge.on.oid(), made, sql);
     }
     made.order.push(id);
@@ -252,20 +281,17 @@ fn create(
         let (name, options) = (schema.show(id), sequence_options(sequence));
         sql.push(format!("CREATE SEQUENCE {name} AS {} {options}{owned_by}", sequence.ty));
     } else if let Some(view) = schema.views.get(&id) {
-        let columns = list(view.columns.iter().map(|column| &*column.name));
+        let columns = column_list(view.columns.iter().map(|column| &*column.name));
         let option = view.check_option.map(|it| format!(" WITH {} CHECK OPTION", it.sql()));
         let option = option.unwrap_or_default();
         sql.push(format!(
-            "CREATE VIEW {} ({columns}) AS {}{option}",
+            "CREATE VIEW {}{columns} AS {}{option}",
             schema.show(id),
             view.query.sql(schema)
         ));
     } else if let Some(function) = schema.routines.get(&id) {
         // A generated column needs the body of what it calls.
-        sql.push(match function.is_immutable {
-            true => routine(schema, function, function.language, &function.body),
-            false => routine(schema, function, Language::PlPgSql, "BEGIN END"),
-        });
+        sql.push(routine(schema, stub.as_ref().unwrap_or(function)));
     } else if let Some(extension) = schema.extensions.get(&id) {
         let namespace = name(schema.namespace_name(extension.namespace));
         sql.push(format!("CREATE EXTENSION {} SCHEMA {namespace}", name(&extension.name)));
@@ -274,6 +300,22 @@ fn create(
     } else if let Some(cast) = schema.casts.get(&id) {
         sql.push(format!("CREATE CAST {}", cast.sql(schema)));
     }
+}
+
+/// Stands for a routine until all that its body may name is there, such as a view that calls it.
+fn stub_of(routine: &Routine) -> Routine {
+    let (language, body) = (Language::PlPgSql, "BEGIN END".into());
+    Routine { language, body, bound_body: None, ..routine.clone() }
+}
+
+/// Whether a routine's parameters or result use an object.
+fn declares(routine: &Routine, object: Oid) -> bool {
+    let results = routine.columns().into_iter().map(|column| column.ty);
+    let mut types = routine.parameters.iter().map(|it| it.ty).chain(results);
+    let mut defaults = routine.parameters.iter().filter_map(|it| it.default.as_ref());
+    routine.returns_rows_of == Some(object)
+        || types.any(|ty| named_by(ty) == Some(object))
+        || defaults.any(|it| it.dependencies.iter().any(|used| used.oid() == object))
 }
 
 fn user_type(schema: &Schema, ty: &UserType) -> String {
@@ -294,16 +336,15 @@ fn user_type(schema: &Schema, ty: &UserType) -> String {
                 domain.default.iter().map(|it| format!(" DEFAULT {}", it.expression(schema))),
             );
             sql.extend(domain.not_null.then_some(" NOT NULL"));
-            sql.extend(domain.checks.iter().map(|check| {
-                format!(
-                    " CONSTRAINT {} CHECK ({})",
-                    name(&check.name),
-                    check.condition.expression(schema)
-                )
-            }));
+            let valid = domain.checks.iter().filter(|check| check.is_valid);
+            sql.extend(valid.map(|check| domain_check(schema, check)));
             sql
         }
     }
+}
+
+fn domain_check(schema: &Schema, check: &Check) -> String {
+    format!(" CONSTRAINT {} CHECK ({})", name(&check.name), check.condition.expression(schema))
 }
 
 fn role(verb: &str, role_name: &str, role: &Role) -> String {
@@ -433,11 +474,17 @@ fn list<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
     names.into_iter().map(name).collect::<Vec<_>>().join(", ")
 }
 
+/// SQL has no empty list of columns.
+fn column_list<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
+    let names = list(names);
+    if names.is_empty() { names } else { format!(" ({names})") }
+}
+
 fn bare_table(schema: &Schema, table: &Table) -> String {
     if let Some(view) = &table.materialized {
-        let columns = list(table.visible_columns().map(|(_, column)| &*column.name));
+        let columns = column_list(table.visible_columns().map(|(_, column)| &*column.name));
         let (own, query) = (schema.show(table.id), view.query.sql(schema));
-        return format!("CREATE MATERIALIZED VIEW {own} ({columns}) AS {query} WITH NO DATA");
+        return format!("CREATE MATERIALIZED VIEW {own}{columns} AS {query} WITH NO DATA");
     }
     let column = |(position, column): (usize, &Attribute)| {
         let mut sql = format!("{} {}", name(&column.name), schema.type_name(column.ty));
@@ -523,7 +570,7 @@ fn sequence_options(sequence: &Sequence) -> String {
     )
 }
 
-fn routine(schema: &Schema, routine: &Routine, language: Language, body: &str) -> String {
+fn routine(schema: &Schema, routine: &Routine) -> String {
     let parameters = definition::of_arguments(schema, routine, true);
     let mut sql = format!("{}({parameters})", schema.show(routine.id));
     if let Some(aggregate) = &routine.aggregate {
@@ -532,10 +579,9 @@ fn routine(schema: &Schema, routine: &Routine, language: Language, body: &str) -
             Support::Routine(id) => schema.show(*id),
         };
         let (step, state) = (function(&aggregate.step), schema.type_name(aggregate.state));
-        sql = format!(
-            "CREATE AGGREGATE {} (SFUNC = {step}, STYPE = {state}",
-            sql.replace("()", "(*)")
-        );
+        let parameters = if parameters.is_empty() { "*" } else { &parameters };
+        let own = schema.show(routine.id);
+        sql = format!("CREATE AGGREGATE {own}({parameters}) (SFUNC = {step}, STYPE = {state}");
         sql.extend(aggregate.initial.iter().map(|it| format!(", INITCOND = {}", literal(it))));
         sql.extend(aggregate.finish.iter().map(|it| format!(", FINALFUNC = {}", function(it))));
         return sql + ")";
@@ -555,6 +601,6 @@ fn routine(schema: &Schema, routine: &Routine, language: Language, body: &str) -
     if let Some(body) = definition::of_bound_body(schema, routine) {
         return format!("{sql} {body}");
     }
-    let language = if language == Language::Sql { "sql" } else { "plpgsql" };
-    format!("{sql} LANGUAGE {language} AS {}", literal(body))
+    let language = if routine.language == Language::Sql { "sql" } else { "plpgsql" };
+    format!("{sql} LANGUAGE {language} AS {}", literal(&routine.body))
 }

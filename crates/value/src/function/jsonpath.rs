@@ -359,7 +359,10 @@ fn convert(method: &str, item: &Tree) -> Result<Tree> {
         )
     };
     match (method, item) {
-        ("double", Tree::Number(_)) => Ok(item.clone()),
+        ("double", Tree::Number(n)) => {
+            let fits = Value::from_text(&n.to_string(), Type::FLOAT8, context);
+            fits.map(|_| item.clone()).map_err(|_| misfit())
+        }
         ("double", Tree::String(text)) => {
             let float = Value::from_text(text, Type::FLOAT8, context).map_err(|_| misfit())?;
             let cast =

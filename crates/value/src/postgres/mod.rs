@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 
 use crate::Type;
 use crate::overload::{Parameter, accepts};
+use crate::types::Category;
 
 /// A line is a name, its first OID, and its signatures. In those, `?` marks a parameter with a
 /// default, and `*` one that may be repeated.
@@ -45,13 +46,15 @@ impl PostgresRoutine {
     pub(crate) fn accepts(self, arguments: &[Type]) -> bool {
         let arguments: Vec<Type> = arguments.iter().map(|argument| argument.base()).collect();
         self.signatures.split(' ').any(|signature| {
-            parameters(signature, arguments.len()).is_some_and(|all| accepts(&all, &arguments))
+            parameters(signature, &arguments).is_some_and(|all| accepts(&all, &arguments))
         })
     }
 }
 
-/// The parameters that a call with `count` arguments would fill.
-fn parameters(signature: &str, count: usize) -> Option<Vec<Parameter>> {
+/// The parameters that a call with these arguments would fill.
+fn parameters(signature: &str, arguments: &[Type]) -> Option<Vec<Parameter>> {
+    let (count, range) =
+        (arguments.len(), arguments.iter().copied().find(|ty| ty.category() == Category::Range));
     let mut names: Vec<&str> = signature.trim_matches(['(', ')']).split_terminator(',').collect();
     while names.len() > count {
         names.pop().filter(|omitted| omitted.ends_with('?'))?;
@@ -59,16 +62,19 @@ fn parameters(signature: &str, count: usize) -> Option<Vec<Parameter>> {
     if names.len() < count {
         names.resize(count, names.last().filter(|last| last.contains('*'))?);
     }
-    Some(names.into_iter().map(|name| parameter(name.trim_end_matches(['*', '?']))).collect())
+    Some(
+        names.into_iter().map(|name| parameter(name.trim_end_matches(['*', '?']), range)).collect(),
+    )
 }
 
-fn parameter(name: &str) -> Parameter {
+fn parameter(name: &str, range: Option<Type>) -> Parameter {
     match name {
         "any" => Parameter::Any,
         "anyelement" | "anycompatible" => Parameter::Element,
         "anyarray" | "anycompatiblearray" => Parameter::Array,
         "anyenum" => Parameter::Enum,
         "record" => Parameter::Row,
+        "anyrange" if let Some(range) = range => Parameter::Of(range),
         "anynonarray" => Parameter::NonArray,
         // Only a literal can stand for a type that we lack.
         _ => Parameter::Of(Type::from_name(name, &[]).unwrap_or(Type::UNKNOWN)),

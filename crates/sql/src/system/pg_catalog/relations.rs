@@ -239,7 +239,7 @@ pub fn all_constraints(schema: &Schema) -> Vec<Record> {
     let of_domains = definition::domain_checks(schema).map(|(domain, check)| {
         record! {
             oid: check.id, conname: check.name, connamespace: domain.namespace, contype: "c",
-            contypid: domain.id,
+            contypid: domain.id, convalidated: check.is_valid,
             conbin: definition::of_condition(&check.condition.expression(schema), false),
         }
     });

@@ -76,7 +76,7 @@ with it. Nearly every grant makes a deadlock, and all who are behind give way an
 
 So a waiter that holds nothing lets those who hold other locks go first ([`courtesy.rs`](../crates/transaction/src/locks/courtesy.rs)).
 On 12 machines, in turn, the cluster served 10,800 to 13,200 a second of 13,200, against 3,600 to 4,800
-([the runs](../docs/benchmarks.md#the-busy-households-at-their-200-machine-rate)). Breaking deadlocks of two at once was built too. With delayed links
+([the runs](earlier-machines.md#the-busy-households-at-their-200-machine-rate)). Breaking deadlocks of two at once was built too. With delayed links
 on one machine it gave a household 0 to 5% more, and we left it out.
 
 **What failed.** At first a waiter stepped up again only after 100 ms at the front. On the counter that is held across the network, some

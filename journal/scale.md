@@ -2,7 +2,7 @@
 
 **The plan** was Kestrel on 12, 50 and 200 machines. For hours we had only 12, and at times 38 to 80, so we asked those the
 questions that 200 would answer, sometimes with many nodes on each. The 200 came twice, for minutes.
-The runs are in [the benchmarks](../docs/benchmarks.md#separate-machines).
+The runs are in [another entry](earlier-machines.md).
 
 ## Where a payment's time goes
 

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use shardline_value::Result;
 
 use super::event::{Cause, Event};
+use super::views::UsedViews;
 use super::{Flow, Run};
 use crate::bail;
 use crate::catalog::{Deferral, Oid, Schema};
@@ -21,6 +22,7 @@ pub(super) struct Deferred {
     /// What `SET CONSTRAINTS` has said of all constraints, and since then of single ones.
     all: Option<bool>,
     named: Rc<BTreeMap<Oid, bool>>,
+    pub views: Option<UsedViews>,
 }
 
 #[derive(Clone, Default)]
@@ -120,7 +122,8 @@ impl Run {
 
     /// Says whether the commit will have anything to handle.
     pub(super) fn suspend_deferred(&self) -> bool {
-        let Some(deferred) = self.deferred.take() else { return false };
+        let Some(mut deferred) = self.deferred.take() else { return false };
+        deferred.views.iter_mut().for_each(|it| it.database = self.database.borrow().clone());
         let has_events = deferred.log.count > 0;
         self.txn.set_engine_state(Rc::new(deferred));
         has_events

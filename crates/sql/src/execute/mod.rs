@@ -42,6 +42,7 @@ mod trigger;
 mod update;
 mod upgrades;
 mod upsert;
+mod views;
 mod wait;
 mod window;
 mod write;

@@ -193,6 +193,7 @@ impl Run {
         }
         if !is_whole {
             self.resume_deferred();
+            self.validate_views().map_err(|error| Halt::Error(job::encode(&Reply::from(error))))?;
         }
         let end = (is_whole || commits).then_some(None);
         for step in steps.into_iter().map(Some).chain(end) {
@@ -315,6 +316,7 @@ impl Run {
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
         self.require(&planned.needs)?;
+        self.note_views(&planned.needs);
         let Some(plan) = &planned.plan else {
             let frame = self.frame(planned.arguments(values, &self.context())?);
             let environment =

@@ -223,6 +223,7 @@ impl Interpreter<'_> {
             check_reads_only(unit.plan.as_ref())?;
         }
         self.run.require(&unit.needs)?;
+        self.run.note_views(&unit.needs);
         Ok(unit)
     }
 

@@ -58,6 +58,28 @@ fn unrelated_changes_are_open_together_and_all_commit() {
 }
 
 #[test]
+fn an_open_transaction_never_sees_two_definitions_of_a_view() {
+    let cases = [
+        ("CREATE OR REPLACE VIEW beneath AS SELECT id + 1 AS id FROM a", "40001"),
+        ("DROP VIEW above", "40001"),
+        ("CREATE VIEW beside AS TABLE beneath", ""),
+    ];
+    for (change, expected) in cases {
+        let node = shop();
+        let views = "CREATE VIEW beneath AS SELECT id FROM a; CREATE VIEW above AS TABLE beneath";
+        assert_eq!(node.run(views).error, None);
+        let mut reader = open(&node, "TABLE above");
+        assert_eq!(node.run(change).error, None);
+        assert_eq!(code(&node.wait(node.step(&mut reader, "TABLE above"))), expected, "{change}");
+    }
+    let node = shop();
+    let mut owner = open(&node, "CREATE VIEW v AS TABLE a; TABLE v");
+    for text in ["CREATE OR REPLACE VIEW v AS TABLE b", "TABLE v", "DROP VIEW v", "TABLE a"] {
+        assert_eq!(node.wait(node.step(&mut owner, text)).error, None, "{text}");
+    }
+}
+
+#[test]
 fn a_change_waits_for_one_that_concerns_it_and_then_sees_it() {
     let cases = [
         ("CREATE TABLE c ()", "CREATE VIEW c AS SELECT", "42P07"),

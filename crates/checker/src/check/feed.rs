@@ -14,7 +14,7 @@ const SLOT_INVALIDATED: &str = "55000";
 /// A table and a row. Every table has a key, so no two are equal.
 type Replica = HashSet<(String, String)>;
 
-pub fn check(history: &History, graph: &Graph, verdict: &mut Verdict) {
+pub fn check(history: &History, graph: (&Graph, &[bool]), verdict: &mut Verdict) {
     let milestones: Vec<(i64, Contents)> = (history.asides.iter())
         .filter_map(|aside| match aside.act {
             Act::Milestone(id) => Some((id, serde_json::from_str(&aside.answer).ok()?)),
@@ -115,11 +115,19 @@ fn authors((table, old, new): &Change) -> Vec<i64> {
     tokens.map(|token| token / MAX_STEPS as i64).collect()
 }
 
-/// Each writer of lists is one commit, and their order is one that explains what all have read.
-fn check_order(history: &History, commits: &[Commit], graph: &Graph, verdict: &mut Verdict) {
+/// Each writer of lists is one commit, and their order respects every conflict between writers.
+/// Real time and the readers between them are promised nothing, so those breaches are only counted.
+fn check_order(
+    history: &History,
+    commits: &[Commit],
+    (graph, wrote): (&Graph, &[bool]),
+    verdict: &mut Verdict,
+) {
     let ids = history.transactions.iter().map(|transaction| transaction.id);
     let mut unfed: HashMap<i64, usize> = ids.zip(0..).collect();
-    let (mut graph, mut previous) = (graph.without_time(), None);
+    let mut writers = graph.conflicts_among(|index| wrote.get(index) != Some(&false));
+    let (mut readers, mut timed, mut previous) =
+        (graph.conflicts_among(|_| true), graph.clone(), None);
     for commit in commits {
         let authors = HashSet::<i64>::from_iter(commit.changes.iter().flat_map(authors));
         let Some(author) = authors.iter().next() else { continue };
@@ -128,8 +136,18 @@ fn check_order(history: &History, commits: &[Commit], graph: &Graph, verdict: &m
             return verdict.report(Promise::AllOrNothing, what, &[commit]);
         };
         if let Some(previous) = previous.replace(index) {
-            graph.order(previous, index, Reason::FedBefore);
+            for graph in [&mut writers, &mut readers, &mut timed] {
+                graph.order(previous, index, Reason::FedBefore);
+            }
         }
     }
-    super::report_cycles(history, &graph, Promise::FeedIsOrdered, verdict);
+    readers
+        .cycles()
+        .iter()
+        .for_each(|_| verdict.count("runs of commits fed in an order that a reader contradicts"));
+    timed
+        .cycles()
+        .iter()
+        .for_each(|_| verdict.count("runs of commits fed against that or real time"));
+    super::report_cycles(history, &writers, Promise::FeedIsOrdered, verdict);
 }

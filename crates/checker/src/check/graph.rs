@@ -44,6 +44,7 @@ impl fmt::Display for Reason {
     }
 }
 
+#[derive(Clone)]
 pub struct Graph {
     /// A node's weight says whether it is an instant.
     edges: DiGraph<bool, Reason>,
@@ -84,8 +85,13 @@ impl Graph {
         }
     }
 
-    pub fn without_time(&self) -> Graph {
-        let is_kept = |_, &reason| (reason != Reason::Time).then_some(reason);
+    /// Only the conflicts between the chosen transactions.
+    pub fn conflicts_among(&self, is_chosen: impl Fn(usize) -> bool) -> Graph {
+        let is_kept = |edge, &reason| {
+            let (one, other) = self.edges.edge_endpoints(edge)?;
+            (reason != Reason::Time && is_chosen(one.index()) && is_chosen(other.index()))
+                .then_some(reason)
+        };
         Graph { edges: self.edges.filter_map(|_, &node| Some(node), is_kept), instants: Vec::new() }
     }
 

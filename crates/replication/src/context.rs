@@ -47,7 +47,7 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(config: Config, directory: Directory, log: Log, now: Time) -> Context {
         let me = Peer { node: config.profile.id(), incarnation: config.incarnation };
-        let mut outbox = Outbox::new(me.node);
+        let mut outbox = Outbox::new(me.node, log.version());
         outbox.cluster = directory.cluster();
         Context {
             stale_disk: StaleDiskGuard::new(&config, &directory, now),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{EpochNumber, Incarnation, NodeId, PartitionId, Profile, WriteNumber};
+use crate::{EpochNumber, Incarnation, NodeId, PartitionId, Profile, Unsupported, WriteNumber};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -100,4 +100,8 @@ pub enum Refusal {
     NoSuchNode,
     #[error("the cluster would be left without a node to hold the rows")]
     LastNode,
+    #[error("{node} still runs release {release}; upgrade it first, or remove it")]
+    OlderMember { node: String, release: String },
+    #[error(transparent)]
+    Unsupported(#[from] Unsupported),
 }

@@ -18,7 +18,7 @@
 //! - `log`: the node's write-ahead log, snapshots, checkpoints and replay.
 //! - `replica`: log shipping, failover, switchover and recovery of one partition.
 //! - `net`: packets, failure detection, relaying and aggregation.
-//! - `cluster`: the directory, membership and rebalancing.
+//! - `cluster`: the directory, membership, rebalancing and the cluster version.
 //!
 //! Nothing here does I/O, reads a clock or starts a thread. Time, packets and fsync completions are
 //! passed in; packets and log writes are polled out. A *turn* is one iteration of the caller's
@@ -40,6 +40,7 @@ pub mod timeouts;
 pub use cluster::balancer::*;
 pub use cluster::member::*;
 pub use cluster::placement::*;
+pub use cluster::version::*;
 pub use epoch::recovery::{DiskState, RecoveryOutcome, decide_recovery};
 pub use epoch::{Epoch, EpochState};
 pub use ids::*;

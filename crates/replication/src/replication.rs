@@ -46,9 +46,10 @@ pub struct Replication {
 
 impl Replication {
     pub(crate) fn new(config: Config, replay: Replay, now: Time) -> Replication {
-        let Replay { directory, directory_redo, partitions, end, .. } = replay;
+        let Replay { version, directory, directory_redo, partitions, end, .. } = replay;
+        let version = directory.cluster().and(version).unwrap_or(config.profile.release.oldest);
         let mut node = Replication {
-            cx: Context::new(config, directory, Log::continuing(end), now),
+            cx: Context::new(config, directory, Log::continuing(end, version), now),
             replicas: Replicas::default(),
             membership: Membership::default(),
             routing: Routing::default(),
@@ -150,6 +151,12 @@ impl Replication {
     ) -> Result<Option<(Peer, &'a [u8])>, Malformed> {
         let ours = self.cx.directory.cluster();
         let same_cluster = ours.is_some() && frame.cluster == ours;
+        if frame.version > self.version() {
+            self.cx.config.profile.release.check(frame.version).map_err(|_| Malformed)?;
+            if same_cluster {
+                self.adopt_version(frame.version);
+            }
+        }
         self.cx.monitor.has_worked |= frame.kind != Kind::Replication;
         match frame.kind {
             Kind::Replication => {}
@@ -186,7 +193,12 @@ impl Replication {
                 self.on_pong(from, sent, disk_stall, health)
             }
             Message::ProbeDisk { stall } => self.on_probe_disk(stall),
-            Message::Delta(delta) => self.on_delta(delta),
+            Message::Delta(delta) => {
+                if delta.cluster.is_some() && ours.is_none() {
+                    self.adopt_version(frame.version);
+                }
+                self.on_delta(delta);
+            }
             _ if ours.is_none() && frame.cluster.is_some() => self.sponsor(from.node),
             Message::Summary { summary, wants_summary } if ours.is_some() => {
                 self.on_summary(from.node, &summary, wants_summary);
@@ -493,6 +505,7 @@ impl Replication {
         Status {
             profile: cx.config.profile.clone(),
             cluster: cx.directory.cluster(),
+            version: self.version(),
             partition_count: self.partition_count(),
             members: self.members(),
             directory_digest: synced.then(|| cx.directory.digest()),

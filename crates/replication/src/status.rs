@@ -4,12 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, EpochNumber, Member, NodeId, PartitionId, Placement, Profile, RecordId};
+use crate::{
+    ClusterId, ClusterVersion, EpochNumber, Member, NodeId, PartitionId, Placement, Profile,
+    RecordId,
+};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Status {
     pub profile: Profile,
     pub cluster: Option<ClusterId>,
+    pub version: ClusterVersion,
     pub partition_count: u32,
     /// Before a cluster is bootstrapped, this node and those that have contacted it.
     pub members: Vec<Member>,

@@ -341,6 +341,11 @@ impl Node {
         self.shared.state().replication.set_member_state(node, state)
     }
 
+    /// Raises the cluster's version to this release's, if every member runs it. That spreads by itself.
+    pub fn finalize(&self) -> Result<(), Refusal> {
+        self.shared.state().replication.finalize()
+    }
+
     /// For the panic hook: whether unwinding now could leave the protocols' state half changed.
     pub fn is_mid_change(&self) -> bool {
         self.shared.is_borrowed()

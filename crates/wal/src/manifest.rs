@@ -17,8 +17,9 @@ use crate::error::{Context, Error, Result};
 use crate::frame::Salt;
 
 const MAGIC: &[u8] = b"Shardline log\n";
-/// Of the manifest and the frames alike.
-const FORMAT: u32 = 3;
+/// Of the manifest and the frames alike. No release reads another, so what is inside the frames
+/// changes by the cluster version instead.
+const FORMAT: u32 = 4;
 /// Enough to list a log of many terabytes.
 const MAX_BYTES: u64 = 16 << 20;
 

@@ -266,7 +266,7 @@ fn another_format_is_refused_as_such() {
     let mut manifest = b"Shardline log\n\x63\0\0\0anything".to_vec();
     manifest.extend(crc_fast::crc32_iscsi(&manifest).to_le_bytes());
     fs::write(directory.path().join("manifest"), manifest).unwrap();
-    assert!(matches!(open(directory.path()), Err(Error::Version { found: 99, supported: 3, .. })));
+    assert!(matches!(open(directory.path()), Err(Error::Version { found: 99, supported: 4, .. })));
 }
 
 #[test]

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Incarnation, NodeId, Peer};
+use crate::{ClusterId, ClusterVersion, Incarnation, NodeId, Peer, Release};
 
-/// What a node is told on its command line.
+/// What a node is told on its command line, and the program that it runs.
 #[derive(Clone, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub struct Profile {
     /// Unique in the cluster, and kept for life.
@@ -14,6 +14,7 @@ pub struct Profile {
     pub peer_address: String,
     pub sql_address: String,
     pub http_address: String,
+    pub release: Release,
 }
 
 impl Profile {
@@ -74,6 +75,8 @@ pub struct Hello {
     pub incarnation: Incarnation,
     /// None until the node has bootstrapped or joined a cluster.
     pub cluster: Option<ClusterId>,
+    /// That cluster's, as far as the node knows.
+    pub version: ClusterVersion,
 }
 
 impl Hello {

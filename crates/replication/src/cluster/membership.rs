@@ -33,13 +33,24 @@ pub(crate) struct Membership {
 impl Replication {
     pub fn hello(&self) -> Hello {
         let (profile, cluster) = (self.cx.config.profile.clone(), self.cx.directory.cluster());
-        Hello { profile, incarnation: self.cx.me.incarnation, cluster }
+        Hello { profile, incarnation: self.cx.me.incarnation, cluster, version: self.version() }
     }
 
     pub fn on_hello(&mut self, hello: Hello) -> Result<(), Refusal> {
         let node = hello.profile.id();
-        match (self.cx.directory.cluster(), hello.cluster) {
+        let clusters = (self.cx.directory.cluster(), hello.cluster);
+        let version = match clusters {
             (Some(ours), Some(theirs)) if ours != theirs => return Err(Refusal::OtherCluster),
+            (None, Some(_)) => hello.version,
+            (Some(_), None) => self.version(),
+            (Some(_), Some(_)) | (None, None) => self.version().max(hello.version),
+        };
+        self.cx.config.profile.release.check(version)?;
+        hello.profile.release.check(version)?;
+        if let (Some(_), Some(_)) = clusters {
+            self.adopt_version(version);
+        }
+        match clusters {
             (None, Some(_)) => self.sponsor(node),
             // It may be all that this node knows, if its disk is from before the cluster changed.
             (Some(_), Some(_)) if !self.cx.directory.members().contains_key(&node) => {
@@ -90,6 +101,10 @@ impl Replication {
             return Err(Refusal::AlreadyBootstrapped);
         }
         let members = self.members();
+        let releases = || members.iter().map(|member| &member.profile.release);
+        let version = releases().map(|it| it.latest).min().expect("this node is a member");
+        releases().try_for_each(|release| release.check(version))?;
+        self.adopt_version(version);
         let by_id: BTreeMap<NodeId, &Member> =
             members.iter().map(|m| (m.profile.id(), m)).collect();
         let hosts: Vec<Host> = by_id

@@ -8,3 +8,4 @@ pub(crate) mod membership;
 pub(crate) mod placement;
 pub(crate) mod placement_driver;
 pub(crate) mod reports;
+pub(crate) mod version;

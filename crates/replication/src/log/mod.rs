@@ -1,5 +1,5 @@
 //! The node's write-ahead log, shared by all its replicas. It is the only file: checkpoints go into
-//! it too.
+//! it too. A write is the cluster version, in two bytes, and then entries.
 
 pub(crate) mod checkpoint;
 pub(crate) mod history;
@@ -14,7 +14,10 @@ use serde_bytes::Bytes;
 
 use crate::cluster::directory::Delta;
 use crate::log::snapshot::Chunk;
-use crate::{EpochNumber, EpochState, LogWrite, Lsn, PartitionId, RecordId, Time, WriteNumber};
+use crate::{
+    ClusterVersion, EpochNumber, EpochState, LogWrite, Lsn, PartitionId, RecordId, Time,
+    WriteNumber,
+};
 
 /// Each group commit is padded to a whole block of the disk, which wastes about this much.
 const PADDING_BYTES: u64 = 2048;
@@ -82,8 +85,9 @@ pub(crate) enum Entry<'a> {
 }
 
 /// Gathers each turn's entries into one write, and knows which writes are fsynced.
-#[derive(Default)]
 pub(crate) struct Log {
+    version: ClusterVersion,
+    /// The next write, or nothing if none is wanted yet.
     buffer: Vec<u8>,
     /// Where the buffer will go.
     end: RedoPoint,
@@ -102,11 +106,40 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn continuing(end: RedoPoint) -> Log {
-        Log { end, ..Log::default() }
+    pub fn continuing(end: RedoPoint, version: ClusterVersion) -> Log {
+        Log {
+            version,
+            buffer: Vec::new(),
+            end,
+            needed: RedoPoint::default(),
+            kept: RedoPoint::default(),
+            padding_is_exempt: false,
+            probe_wanted: false,
+            suspected_at: None,
+            issued: WriteNumber::default(),
+            unsynced: VecDeque::new(),
+        }
+    }
+
+    pub fn version(&self) -> ClusterVersion {
+        self.version
+    }
+
+    /// Puts it at the head of the next write, which is made even if it has no entries.
+    pub fn set_version(&mut self, version: ClusterVersion) {
+        self.version = version;
+        self.begin_write();
+        self.buffer[..2].copy_from_slice(&version.0.to_le_bytes());
+    }
+
+    fn begin_write(&mut self) {
+        if self.buffer.is_empty() {
+            self.buffer.extend(self.version.0.to_le_bytes());
+        }
     }
 
     pub fn append(&mut self, entry: &Entry) {
+        self.begin_write();
         postcard::to_io(entry, &mut self.buffer).expect("writing to memory cannot fail");
     }
 
@@ -175,6 +208,7 @@ impl Log {
         if self.buffer.is_empty() && !trims && !self.probe_wanted {
             return None;
         }
+        self.begin_write();
         self.issued.0 += 1;
         self.probe_wanted = false;
         self.unsynced.push_back(now);

@@ -12,12 +12,13 @@ use crate::cluster::directory::Directory;
 use crate::log::history::History;
 use crate::log::snapshot::SnapshotReceiver;
 use crate::log::{Entry, RedoPoint};
-use crate::{Config, EpochState, Malformed, PartitionId, Replication, Time};
+use crate::{ClusterVersion, Config, EpochState, Malformed, PartitionId, Replication, Time};
 
 pub struct Replay {
     /// Partitions are dealt out among so many shares, in the order in which the log names them.
     shares: usize,
     share: usize,
+    pub(crate) version: Option<ClusterVersion>,
     pub(crate) directory: Directory,
     pub(crate) directory_redo: RedoPoint,
     /// None for a partition of another share.
@@ -46,13 +47,20 @@ impl Default for Replay {
 impl Replay {
     /// One of several parallel replays, each of which is given the whole log.
     pub fn share(share: usize, shares: usize) -> Replay {
-        let (directory, directory_redo, partitions, end) = Default::default();
-        Replay { shares, share, directory, directory_redo, partitions, end }
+        let (version, directory, directory_redo, partitions, end) = Default::default();
+        Replay { shares, share, version, directory, directory_redo, partitions, end }
+    }
+
+    /// The cluster version at which a write was made. That of the last write is the log's, and the
+    /// caller must check that its release supports it.
+    pub fn version_of(write: &[u8]) -> Option<ClusterVersion> {
+        write.first_chunk().map(|&bytes| ClusterVersion(u16::from_le_bytes(bytes)))
     }
 
     /// Takes each write that the log still holds, in order.
     pub fn replay(&mut self, write: &[u8]) -> Result<(), Malformed> {
-        let mut rest = write;
+        self.version = Some(Replay::version_of(write).ok_or(Malformed)?);
+        let mut rest = &write[size_of::<ClusterVersion>()..];
         while !rest.is_empty() {
             let entry;
             (entry, rest) = postcard::take_from_bytes(rest).map_err(|_| Malformed)?;

@@ -1,13 +1,15 @@
 //! Batches each turn's messages into one packet per destination, and unpacks those that arrive.
 //!
-//! A packet is a cluster id (zero for none) and the sender's logical time, followed by frames. A
-//! frame is a kind, a length and a body. A node's frames to itself take the same path, without
-//! leaving the process.
+//! A packet is a cluster id (zero for none), the sender's logical time and the cluster version,
+//! followed by frames. A frame is a kind, a length and a body. A node's frames to itself take the
+//! same path, without leaving the process.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, LogicalTime, Malformed, NodeId, Packet, Peer};
+use crate::{ClusterId, ClusterVersion, LogicalTime, Malformed, NodeId, Packet, Peer};
+
+const HEADER_BYTES: usize = 18;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Kind {
@@ -33,14 +35,17 @@ pub(crate) struct Envelope {
 pub struct Frame<'a> {
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) sent: LogicalTime,
+    pub(crate) version: ClusterVersion,
     pub(crate) kind: Kind,
     pub(crate) body: &'a [u8],
 }
 
 /// Splits a packet into its frames.
 pub fn frames(packet: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malformed>> {
-    let header = packet.split_first_chunk();
-    let both = header.map_or(0, |(both, _)| u128::from_le_bytes(*both));
+    let header = packet.split_first_chunk::<HEADER_BYTES>();
+    let [both @ .., low, high] = header.map_or([0; HEADER_BYTES], |(header, _)| *header);
+    let (both, version) =
+        (u128::from_le_bytes(both), ClusterVersion(u16::from_le_bytes([low, high])));
     let (cluster, sent) =
         (Some(ClusterId(both as u64)).filter(|id| id.0 != 0), LogicalTime((both >> 64) as u64));
     let mut rest = header.map_or(packet, |(_, rest)| rest);
@@ -49,7 +54,7 @@ pub fn frames(packet: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malformed
         let (body, bytes) = bytes.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)?;
         let kind = *[Kind::Replication, Kind::Upper, Kind::Relayed, Kind::Aggregated]
             .get(usize::from(kind))?;
-        Some((Frame { cluster, sent, kind, body }, bytes))
+        Some((Frame { cluster, sent, version, kind, body }, bytes))
     };
     std::iter::from_fn(move || {
         let parsed = next(Some(rest).filter(|rest| !rest.is_empty())?);
@@ -64,6 +69,7 @@ pub(crate) fn encode(value: &impl Serialize, into: &mut Vec<u8>) {
 
 pub(crate) struct Outbox {
     pub cluster: Option<ClusterId>,
+    pub version: ClusterVersion,
     me: NodeId,
     own: Vec<u8>,
     packets: Vec<Packet>,
@@ -71,9 +77,9 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(me: NodeId) -> Outbox {
+    pub fn new(me: NodeId, version: ClusterVersion) -> Outbox {
         let (own, packets, packet_for) = Default::default();
-        Outbox { cluster: None, me, own, packets, packet_for }
+        Outbox { cluster: None, version, me, own, packets, packet_for }
     }
 
     pub fn push(&mut self, to: NodeId, kind: Kind, write_body: impl FnOnce(&mut Vec<u8>)) {
@@ -88,7 +94,7 @@ impl Outbox {
         };
         if bytes.is_empty() {
             bytes.reserve(2000);
-            bytes.extend([0; 16]);
+            bytes.extend([0; HEADER_BYTES]);
         }
         // Set each time, since the node may have joined a cluster since the packet was begun.
         bytes[..8].copy_from_slice(&self.cluster.unwrap_or_default().0.to_le_bytes());
@@ -107,6 +113,7 @@ impl Outbox {
         let mut packet = self.packets.pop()?;
         self.packet_for.remove(&packet.to);
         packet.bytes[8..16].copy_from_slice(&sent.0.to_le_bytes());
+        packet.bytes[16..HEADER_BYTES].copy_from_slice(&self.version.0.to_le_bytes());
         Some(packet)
     }
 

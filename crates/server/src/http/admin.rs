@@ -26,6 +26,7 @@ pub enum Order {
     Bootstrap { partitions: u32 },
     Join { peer_address: String },
     SetState { node: String, state: MemberState },
+    Finalize,
     Stop,
 }
 
@@ -75,6 +76,7 @@ fn carry_out(server: &Server, order: Order) -> Result<(), Refusal> {
         Order::SetState { node: name, state } => {
             node.set_member_state(NodeId::named(&name), state)?;
         }
+        Order::Finalize => node.finalize()?,
         Order::Stop => {
             tokio::task::spawn_local(async {
                 // Time for the reply to leave.

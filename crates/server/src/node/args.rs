@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
-use shardline_replication::Profile;
+use shardline_replication::{Profile, Release};
 use shardline_wal::Route;
 
 use crate::ports;
@@ -139,6 +139,7 @@ impl Args {
             sql_address: self.advertised(sockets.sql),
             http_address: self.advertised(sockets.http),
             peer_address,
+            release: Release::default(),
         }
     }
 

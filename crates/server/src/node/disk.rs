@@ -20,7 +20,7 @@ use shardline_replication::{Config, LogWrite, Replay, WriteNumber};
 use shardline_transaction::Node;
 use shardline_wal::{Error, Log, Route};
 
-use super::replay;
+use super::replay::{self, Opened};
 use crate::tuning::affinity;
 
 /// The exit status for a disk that is full or failing, `EX_IOERR`. Starting again would not help: the
@@ -45,9 +45,14 @@ pub fn recover(
     sharers: u32,
     start: impl Fn(Replay) -> Node,
 ) -> Result<(Node, Log)> {
-    let (opened, replayed) = replay::open(directory, route, sharers);
-    let damage = match opened {
+    let Opened { log, replayed, version } = replay::open(directory, route, sharers);
+    let damage = match log {
         Ok(log) => {
+            if let Some(version) = version {
+                let supported = config.profile.release.check(version);
+                supported
+                    .with_context(|| format!("cannot use the log in {}", directory.display()))?;
+            }
             // Its checksums hold, so this is no accident of the disk, and it must not be set aside.
             let replayed = replayed.with_context(|| {
                 format!("{} was written by another version of Shardline", directory.display())

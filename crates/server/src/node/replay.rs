@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
 
-use shardline_replication::{Malformed, Replay};
+use shardline_replication::{ClusterVersion, Malformed, Replay};
 use shardline_wal::{Error, Log, Route};
 
 use super::memory;
@@ -25,13 +25,16 @@ struct Bundle {
     lengths: Vec<usize>,
 }
 
-/// Opens the log. What was recovered is as much as could be read, even if the log is damaged.
+pub struct Opened {
+    pub log: Result<Log, Error>,
+    /// As much as could be read, even if the log is damaged.
+    pub replayed: Result<Replay, Malformed>,
+    /// That of the last write, even if this release cannot replay it.
+    pub version: Option<ClusterVersion>,
+}
+
 /// `sharers` is the number of nodes on the machine, which are likely to be starting too.
-pub fn open(
-    directory: &Path,
-    route: Route,
-    sharers: u32,
-) -> (Result<Log, Error>, Result<Replay, Malformed>) {
+pub fn open(directory: &Path, route: Route, sharers: u32) -> Opened {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let shares = (cores / sharers.max(1) as usize).clamp(1, MOST_THREADS);
     thread::scope(|scope| {
@@ -46,8 +49,9 @@ pub fn open(
             queues.iter().for_each(|queue| _ = queue.send(bundle.clone()));
         };
 
-        let (mut bundle, mut read) = (Bundle::default(), 0);
+        let (mut bundle, mut read, mut version) = (Bundle::default(), 0, None);
         let log = Log::open(directory, route, |write| {
+            version = Replay::version_of(write);
             bundle.bytes.extend_from_slice(write);
             bundle.lengths.push(write.len());
             if bundle.bytes.len() >= BUNDLE_BYTES {
@@ -61,7 +65,7 @@ pub fn open(
 
         let recovered = threads.into_iter().map(|thread| thread.join().expect("a panic aborts"));
         let whole = recovered.reduce(|first, next| Ok(first?.join(next?)));
-        (log, whole.expect("there is a share"))
+        Opened { log, replayed: whole.expect("there is a share"), version }
     })
 }
 

@@ -6,8 +6,9 @@ use std::io;
 use shardline_replication::Hello;
 
 const MAGIC: &[u8; 9] = b"shardline";
-/// Raise it with any change to frames, or to the messages inside packets.
-const WIRE_VERSION: u16 = 6;
+/// Of the frames and the hello. Nodes that differ in it cannot share a cluster, so what is inside
+/// packets changes by the cluster version instead.
+const WIRE_VERSION: u16 = 7;
 pub const PREAMBLE_BYTES: usize = MAGIC.len() + 2;
 pub const HEADER_BYTES: usize = 5;
 pub const MAX_PACKET_BYTES: usize = 1 << 30;

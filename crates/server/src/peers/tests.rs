@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use shardline_replication::ClusterVersion;
 use shardline_replication::{Incarnation, Profile};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -21,7 +22,12 @@ struct Recorder {
 impl Endpoint for Recorder {
     fn hello(&self) -> Hello {
         let profile = Profile { name: self.name.into(), ..Profile::default() };
-        Hello { profile, incarnation: Incarnation(1), cluster: None }
+        Hello {
+            profile,
+            incarnation: Incarnation(1),
+            cluster: None,
+            version: ClusterVersion::LATEST,
+        }
     }
     fn on_hello(&self, _: Hello) -> Result<(), Refusal> {
         Ok(())

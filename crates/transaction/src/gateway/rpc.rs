@@ -5,7 +5,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{Incarnation, NodeId, Peer};
+use shardline_replication::{ClusterVersion, Incarnation, NodeId, Peer};
 
 use crate::message::{Bytes, Message};
 use crate::state::{Shared, State};
@@ -41,6 +41,11 @@ impl Drop for Rpc {
 impl Client {
     pub fn node(&self) -> NodeId {
         self.0.state().replication.me().node
+    }
+
+    /// Which formats may be sent or stored.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.0.state().replication.version()
     }
 
     /// The members that are expected to be running.

@@ -19,7 +19,7 @@ use fastrand::Rng;
 static ALLOCATOR: Cap<System> = Cap::new(System, 256 << 20);
 
 const THREADS: usize = 4;
-const PACKET_HEADER: usize = 16;
+const PACKET_HEADER: usize = 18;
 const FRAME_HEADER: usize = 5;
 
 /// Changes one thing. Numbers are varints, so a long one names something far out of range.

@@ -10,6 +10,7 @@ mod progress;
 mod report;
 mod survey;
 mod target;
+mod upgrade;
 
 use anyhow::Result;
 
@@ -70,6 +71,8 @@ pub enum Command {
     Drain(NodeArgs),
     /// Drains a node, takes it out of the cluster and stops it.
     Remove(NodeArgs),
+    /// Ends an upgrade: has the cluster use the new release's formats. No node can go back after this.
+    Finalize(TargetArgs),
     /// Declares a dead node gone for good, so that partitions stop waiting for it.
     Forget {
         #[command(flatten)]
@@ -106,6 +109,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Add { target, node, .. } => membership::add_running(&open(target)?, &node),
         Command::Drain(NodeArgs { target, node }) => membership::drain(&open(target)?, &node),
         Command::Remove(NodeArgs { target, node }) => membership::remove(open(target)?, &node),
+        Command::Finalize(target) => upgrade::finalize(&open(target)?),
         Command::Forget { node: NodeArgs { target, node }, accept_data_loss } => {
             membership::forget(open(target)?, &node, accept_data_loss)
         }

@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use shardline_replication::{CopyState, Member, MemberState, Status};
 
 use super::target::Target;
+use super::upgrade;
 use crate::text::count;
 
 pub fn status(target: &Target, json: bool) -> Result<()> {
@@ -23,10 +24,11 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
     let mut members: Vec<_> = survey.members.values().collect();
     // Shorter names first, which puts node-9 before node-10.
     members.sort_by_key(|member| member.profile.name.len());
-    let heading = ["NODE", "MACHINE", "STATE", "SQL", "PRIMARIES", "BACKUPS", "ROWS", "LOAD/S"];
+    let heading =
+        ["NODE", "MACHINE", "STATE", "RELEASE", "SQL", "PRIMARIES", "BACKUPS", "ROWS", "LOAD/S"];
     let mut rows = vec![heading.map(String::from)];
     rows.extend(members.iter().map(|member| row(member, survey.answer_of(&member.profile.name))));
-    let widths: [usize; 8] =
+    let widths: [usize; 9] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
     for row in rows {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
@@ -39,12 +41,13 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
     } else {
         writeln!(out, "\nThe cluster is not whole:\n  {}", problems.join("\n  "))?;
     }
+    writeln!(out, "{}", upgrade::progress(&survey))?;
     let present = members.iter().filter(|member| member.is_present());
     warn_of_few_machines(present.map(|m| &m.profile.machine).collect::<BTreeSet<_>>().len());
     Ok(())
 }
 
-fn row(member: &Member, status: Option<&Status>) -> [String; 8] {
+fn row(member: &Member, status: Option<&Status>) -> [String; 9] {
     let state = match (member.state, status) {
         (MemberState::Active | MemberState::Draining, None) => "down",
         (MemberState::Active, Some(Status { cluster: None, .. })) => "joining",
@@ -70,6 +73,7 @@ fn row(member: &Member, status: Option<&Status>) -> [String; 8] {
         profile.name,
         profile.machine,
         state.into(),
+        profile.release.name,
         profile.sql_address,
         known(&primaries),
         known(&backups),

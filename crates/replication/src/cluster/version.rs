@@ -1,0 +1,111 @@
+//! The cluster version, which lets two adjacent releases share a cluster.
+//!
+//! A release understands the formats of every version up to its own, but uses a format only once the
+//! cluster has reached the version that brought it in. An operator raises the version when every
+//! member runs the new release. Until then the old release can read all that is sent or stored, so a
+//! node can go back to it.
+//!
+//! The version travels like a Lamport clock. It heads every packet and every write to the log, and
+//! a node adopts a higher one before it reads what follows. So no node holds bytes that are newer
+//! than its own version, and one that is too old finds out before it can misread any.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Refusal, Replication};
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub struct ClusterVersion(pub u16);
+
+impl ClusterVersion {
+    /// That of this release. `docs/upgrades.md` says when and how to add one.
+    pub const LATEST: ClusterVersion = ClusterVersion(1);
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The program that a node runs. The default is this one.
+#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub struct Release {
+    pub name: String,
+    /// The cluster versions at which it can run.
+    pub oldest: ClusterVersion,
+    pub latest: ClusterVersion,
+}
+
+impl Default for Release {
+    fn default() -> Release {
+        Release::new(env!("CARGO_PKG_VERSION"), ClusterVersion::LATEST)
+    }
+}
+
+impl Release {
+    pub fn new(name: &str, latest: ClusterVersion) -> Release {
+        let oldest = ClusterVersion(latest.0.saturating_sub(1).max(1));
+        Release { name: name.into(), oldest, latest }
+    }
+
+    pub fn check(&self, version: ClusterVersion) -> Result<(), Unsupported> {
+        let release = || self.clone();
+        match version {
+            _ if version > self.latest => Err(Unsupported::TooOld { release: release(), version }),
+            _ if version < self.oldest => Err(Unsupported::TooNew { release: release(), version }),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A release cannot run at a cluster's version.
+#[derive(Debug, thiserror::Error)]
+pub enum Unsupported {
+    #[error(
+        "release {} is too old: it supports cluster versions up to {}, and the cluster has been \
+         finalized at {version}. Install a newer release",
+        .release.name, .release.latest
+    )]
+    TooOld { release: Release, version: ClusterVersion },
+    #[error(
+        "release {} is too new: it needs cluster version {} or later, and the cluster is at \
+         {version}. Upgrade one version at a time, and finalize each",
+        .release.name, .release.oldest
+    )]
+    TooNew { release: Release, version: ClusterVersion },
+}
+
+impl Replication {
+    /// Which formats may be used. It never falls.
+    pub fn version(&self) -> ClusterVersion {
+        self.cx.outbox.version
+    }
+
+    /// Raises the cluster's version to this release's.
+    ///
+    /// The directory may not yet show that a member has just gone back. That member is then refused
+    /// by the others, which is no worse than its being down.
+    pub fn finalize(&mut self) -> Result<(), Refusal> {
+        self.cx.directory.cluster().ok_or(Refusal::NotBootstrapped)?;
+        let latest = self.cx.config.profile.release.latest;
+        let present = self.cx.directory.members().values().filter(|member| member.is_present());
+        if let Some(behind) = present.map(|it| &it.profile).find(|it| it.release.latest < latest) {
+            let (node, release) = (behind.name.clone(), behind.release.name.clone());
+            return Err(Refusal::OlderMember { node, release });
+        }
+        self.adopt_version(latest);
+        Ok(())
+    }
+
+    /// The caller has checked that this release is not too old for it.
+    pub(crate) fn adopt_version(&mut self, version: ClusterVersion) {
+        if version > self.version() {
+            tracing::info!(%version, "adopted the cluster's version");
+            self.cx.outbox.version = version;
+            self.cx.log.set_version(version);
+            self.membership.changed_in = self.cx.log.horizon();
+        }
+    }
+}

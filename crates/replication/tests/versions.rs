@@ -1,0 +1,185 @@
+//! Nodes of three made-up releases, in a world where everything arrives and syncs in one step.
+
+use std::time::Duration;
+
+use shardline_replication::{
+    ClusterVersion, Config, Incarnation, Malformed, Profile, Refusal, Release, Replay, Replication,
+    Status, Time, Unsupported, frames,
+};
+
+const STEP: Duration = Duration::from_millis(5);
+
+struct Process {
+    node: Replication,
+    log: Vec<Vec<u8>>,
+}
+
+#[derive(Default)]
+struct Cluster {
+    processes: Vec<Process>,
+    now: Time,
+    starts: u64,
+    /// The ranks of the nodes that have turned a packet down.
+    refusers: Vec<usize>,
+}
+
+impl Process {
+    fn receive(
+        &mut self,
+        from: shardline_replication::Peer,
+        bytes: &[u8],
+    ) -> Result<(), Malformed> {
+        frames(bytes).try_for_each(|frame| self.node.receive(from, frame?).map(drop))
+    }
+
+    fn logged_version(&self) -> u16 {
+        Replay::version_of(self.log.last().unwrap()).unwrap().0
+    }
+}
+
+impl Cluster {
+    /// Each release is named by the latest version that it supports.
+    fn of(releases: &[u16]) -> Cluster {
+        let mut cluster = Cluster::default();
+        for (rank, &release) in releases.iter().enumerate() {
+            cluster.start(rank, release).unwrap();
+        }
+        cluster.processes[0].node.bootstrap(4).unwrap();
+        cluster.settle();
+        cluster
+    }
+
+    /// Starts a node again from its log, or a new one, and has it greet the others.
+    fn start(&mut self, rank: usize, release: u16) -> Result<(), Refusal> {
+        self.start_alone(rank, release);
+        for other in (0..self.processes.len()).filter(|&other| other != rank) {
+            let [own, theirs] = [rank, other].map(|it| self.processes[it].node.hello());
+            let answers = [(rank, theirs), (other, own)];
+            let [one, other] = answers.map(|(to, hello)| self.processes[to].node.on_hello(hello));
+            assert_eq!(one.is_ok(), other.is_ok(), "both ends judge alike");
+            one?;
+        }
+        Ok(())
+    }
+
+    fn start_alone(&mut self, rank: usize, release: u16) {
+        let log = (rank < self.processes.len()).then(|| self.processes.remove(rank).log);
+        let (log, mut replay) = (log.unwrap_or_default(), Replay::default());
+        log.iter().for_each(|write| replay.replay(write).unwrap());
+        let (name, release) = (rank.to_string(), Release::new("test", ClusterVersion(release)));
+        let profile = Profile { machine: name.clone(), name, release, ..Profile::default() };
+        self.starts += 1;
+        let node = replay.finish(Config::new(profile, Incarnation(self.starts)), self.now);
+        self.processes.insert(rank, Process { node, log });
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + STEP;
+        let mut sent = Vec::new();
+        for process in &mut self.processes {
+            let me = process.node.me();
+            process.node.set_time(self.now);
+            process.node.turn();
+            while process.node.poll_event().is_some() {}
+            while let Some(write) = process.node.poll_write() {
+                process.log.push(write.bytes);
+                process.node.synced(write.number);
+            }
+            while let Some(bytes) = process.node.poll_own_packet() {
+                process.receive(me, &bytes).unwrap();
+            }
+            sent.extend(std::iter::from_fn(|| process.node.poll_packet()).map(|it| (me, it)));
+        }
+        for (from, packet) in sent {
+            let to = self.processes.iter().position(|it| it.node.me().node == packet.to).unwrap();
+            if self.processes[to].receive(from, &packet.bytes).is_err() {
+                self.refusers.push(to);
+            }
+        }
+    }
+
+    fn run(&mut self, span: Duration) {
+        (0..span.div_duration_f32(STEP) as u32).for_each(|_| self.step());
+    }
+
+    fn settle(&mut self) {
+        self.run(Duration::from_secs(20));
+        let statuses = Vec::from_iter(self.processes.iter().map(|it| it.node.status()));
+        assert_eq!(Status::problems(&statuses), Vec::<String>::new());
+    }
+
+    fn versions(&self) -> Vec<u16> {
+        self.processes.iter().map(Process::logged_version).collect()
+    }
+
+    fn finalize(&mut self, rank: usize) -> Result<(), Refusal> {
+        self.processes[rank].node.finalize()
+    }
+}
+
+#[test]
+fn a_new_cluster_has_the_latest_version_that_all_its_founders_support() {
+    assert_eq!(Cluster::of(&[2, 2, 2]).versions(), [2, 2, 2]);
+    assert_eq!(Cluster::of(&[2, 1, 2]).versions(), [1, 1, 1]);
+}
+
+#[test]
+fn the_version_rises_only_when_it_is_finalized_and_every_member_is_ready() {
+    let mut cluster = Cluster::of(&[1, 1, 1]);
+    for rank in [0, 1, 3] {
+        cluster.start(rank, 2).unwrap();
+        cluster.settle();
+    }
+    let refusal = cluster.finalize(0).unwrap_err();
+    assert!(matches!(&refusal, Refusal::OlderMember { node, .. } if node == "2"), "{refusal}");
+    cluster.start(2, 2).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.versions(), [1; 4]);
+
+    cluster.finalize(1).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.versions(), [2; 4]);
+}
+
+#[test]
+fn a_newcomer_and_an_old_disk_learn_the_version() {
+    let mut cluster = Cluster::of(&[2, 2, 1]);
+    cluster.start(2, 2).unwrap();
+    cluster.settle();
+    let old_disk = cluster.processes[2].log.clone();
+    cluster.finalize(0).unwrap();
+    cluster.settle();
+
+    cluster.processes[2].log = old_disk;
+    cluster.start_alone(2, 2);
+    cluster.settle();
+    cluster.start(3, 2).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.versions(), [2; 4]);
+    let newcomers = cluster.processes[3].log.iter().filter(|write| write.len() > 2);
+    assert!(newcomers.map(|it| Replay::version_of(it)).all(|it| it == Some(ClusterVersion(2))));
+}
+
+#[test]
+fn a_release_that_is_not_adjacent_is_refused() {
+    let refusal = Cluster::of(&[2, 2, 2]).start(3, 1).unwrap_err();
+    assert!(matches!(refusal, Refusal::Unsupported(Unsupported::TooOld { .. })), "{refusal}");
+    let refusal = Cluster::of(&[2, 1, 2]).start(3, 3).unwrap_err();
+    assert!(matches!(refusal, Refusal::Unsupported(Unsupported::TooNew { .. })), "{refusal}");
+}
+
+#[test]
+fn a_node_that_goes_back_as_the_cluster_is_finalized_takes_in_nothing_new() {
+    let mut cluster = Cluster::of(&[2, 2, 2, 1]);
+    cluster.start(3, 2).unwrap();
+    cluster.settle();
+    cluster.start(3, 1).unwrap();
+    cluster.finalize(0).unwrap();
+    cluster.run(Duration::from_secs(20));
+    assert_eq!(cluster.versions(), [2, 2, 2, 1]);
+    assert!(!cluster.refusers.is_empty() && cluster.refusers.iter().all(|&rank| rank == 3));
+
+    cluster.start(3, 2).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.versions(), [2; 4]);
+}

@@ -30,6 +30,10 @@ pub fn set_headroom(headroom: Headroom) {
     HEADROOM.set(Some(headroom));
 }
 
+pub fn headroom() -> isize {
+    HEADROOM.get().map_or(isize::MAX, |headroom| headroom())
+}
+
 /// Charges the running statement for memory that was allocated elsewhere, such as a peer's reply.
 pub fn adopt(bytes: usize) {
     meter::allocated(bytes);

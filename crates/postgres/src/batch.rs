@@ -118,7 +118,12 @@ impl Connection<'_> {
         if let Some(assigned) = reply.assigned.take() {
             self.change_settings().adopt(assigned);
         }
-        for cursor in reply.cursors.drain(..) {
+        if !reply.cursors.is_empty() && then == Then::Continue && reply.error.is_none() {
+            reply.error = self.retained.check_room().err();
+            reply.outcomes.truncate(script.len() - usize::from(reply.error.is_some()));
+        }
+        for mut cursor in reply.cursors.drain(..).filter(|_| reply.error.is_none()) {
+            cursor.charge = Some(self.retained.charge_rows(&cursor.rows));
             // The function could not know that an earlier statement had left one of this name.
             _ = self.cursors.close(&cursor.name);
             self.cursors.add(cursor)?;

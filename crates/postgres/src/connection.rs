@@ -17,6 +17,7 @@ use crate::batch::{Batch, Then};
 use crate::extended::{Portals, Statements};
 use crate::link::{Link, unless_terminated, within};
 use crate::results::{Shape, Sink};
+use crate::retained::Retained;
 use crate::transaction::Transaction;
 use crate::wire::{Closed, Frame, Message, Signal, Status};
 
@@ -37,6 +38,7 @@ pub struct Connection<'a> {
     pub statements: Statements,
     pub portals: Portals,
     pub cursors: Cursors,
+    pub retained: Retained,
     pub batch: Batch,
     pub transaction: Transaction,
     /// The age of the last block, if it was aborted. The next inherits it, so cannot starve.
@@ -87,6 +89,7 @@ impl<'a> Connection<'a> {
             statements: Statements::default(),
             portals: Portals::default(),
             cursors: Cursors::default(),
+            retained: Retained::default(),
             batch: Batch::default(),
             transaction: Transaction::default(),
             inherited_age: None,

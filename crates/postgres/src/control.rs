@@ -63,7 +63,7 @@ impl Connection<'_> {
             Control::Prepare { name, types, query } => {
                 let parsed = self.analyze(Some(Statement::Query(query.clone())), types.clone());
                 let parsed = parsed.await?;
-                self.statements.add(name, parsed).map(|()| "PREPARE")?
+                self.statements.add(name, parsed, &self.retained).map(|()| "PREPARE")?
             }
             Control::Execute { name, arguments } => {
                 return self.execute_named(name, arguments, shape).await;
@@ -196,7 +196,7 @@ impl Connection<'_> {
             }
             _ => vec![vec![settings.show(name, self.modes())?.1.into()]],
         };
-        let remainder = Remainder { rows: rows.into_iter(), ending: Ending::Show };
+        let remainder = Remainder::new(rows, Ending::Show);
         self.write_rows(shape, Some(self.show_columns(name)), remainder).await
     }
 

@@ -9,6 +9,7 @@ use crate::batch::Then;
 use crate::connection::{Connection, Handled};
 use crate::extended::{check_room, result_type_changed};
 use crate::results::{Ending, Remainder, Shape, Sink};
+use crate::retained::check_room_for_rows;
 use crate::wire::Formats;
 
 impl Connection<'_> {
@@ -27,6 +28,7 @@ impl Connection<'_> {
                     self.transaction.require_block("DECLARE CURSOR")?;
                 }
                 check_room(self.cursors.count(), "cursors")?;
+                check_room_for_rows()?;
                 let (prepared, values) = match bound {
                     Some(bound) => bound,
                     None => (self.prepare(query, &[]).await?, Vec::new()),
@@ -64,7 +66,7 @@ impl Connection<'_> {
         }
         let rows: Vec<_> = cursor.fetch(to, count)?.cloned().collect();
         let ending = Ending::Tag(Tag::Other(format!("FETCH {}", rows.len())));
-        self.write_rows(shape, Some(columns), Remainder { rows: rows.into_iter(), ending }).await
+        self.write_rows(shape, Some(columns), Remainder::new(rows, ending)).await
     }
 
     /// The columns that a command returns, if it is a `FETCH` from a cursor that is open.

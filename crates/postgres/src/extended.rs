@@ -16,6 +16,7 @@ use crate::batch::Then;
 use crate::connection::{Connection, Handled};
 use crate::link::Watch;
 use crate::results::{Pending, Shape, Sink};
+use crate::retained::{Charge, Retained};
 use crate::wire::{Bind, Format, Formats, Signal, Target, violation};
 use crate::{Frontend, refusal};
 
@@ -29,10 +30,14 @@ pub struct Parsed {
     statement: Option<Statement>,
     /// As the client sent it.
     text: String,
+    /// Of all that text, of which only the start is kept here.
+    length: usize,
     /// Present for a query, and for the declaration of a cursor.
     pub prepared: Option<Prepared>,
     parameters: Vec<Type>,
     columns: Option<Rc<[Column]>>,
+    /// Present if it has a name.
+    charge: Option<Rc<Charge>>,
 }
 
 /// A connection's prepared statements. The unnamed one is under the empty name.
@@ -54,6 +59,7 @@ struct Portal {
     parsed: Rc<Parsed>,
     formats: Formats,
     state: PortalState,
+    _charge: Option<Rc<Charge>>,
 }
 
 enum PortalState {
@@ -63,6 +69,14 @@ enum PortalState {
 }
 
 impl Parsed {
+    /// About how many bytes it takes.
+    fn size(&self) -> usize {
+        let columns = self.columns.iter().flat_map(|columns| columns.iter());
+        let columns = columns.map(|column| size_of::<Column>() + column.name.len()).sum::<usize>();
+        let query = self.prepared.as_ref().map_or(2 * self.length, Prepared::size);
+        size_of::<Parsed>() + self.text.len() + size_of_val(&self.parameters[..]) + columns + query
+    }
+
     pub fn is_ddl(&self) -> bool {
         matches!(&self.statement, Some(Statement::Query(query)) if query.is_ddl())
     }
@@ -79,12 +93,16 @@ impl Statements {
         })
     }
 
-    pub fn add(&mut self, name: &str, parsed: Parsed) -> Result<()> {
+    pub fn add(&mut self, name: &str, mut parsed: Parsed, retained: &Retained) -> Result<()> {
         if !name.is_empty() && self.by_name.contains_key(name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }
         check_room(self.by_name.len(), "prepared statements")?;
+        if !name.is_empty() {
+            retained.check_room()?;
+            parsed.charge = Some(retained.charge(name.len() + parsed.size()));
+        }
         let before = self.by_name.insert(name.to_owned(), Rc::new(parsed));
         self.changes.push((name.to_owned(), before));
         Ok(())
@@ -169,9 +187,10 @@ impl Connection<'_> {
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
         }
         let declared = type_oids.iter().map(|&oid| declared_type(oid)).collect::<Result<_>>()?;
+        let length = text.len();
         let text = text[..text.floor_char_boundary(Backend::LONGEST_QUERY)].into();
-        let parsed = Parsed { text, ..self.analyze(statement, declared).await? };
-        self.statements.add(name, parsed)?;
+        let parsed = Parsed { text, length, ..self.analyze(statement, declared).await? };
+        self.statements.add(name, parsed, &self.retained)?;
         self.link.output.signal(Signal::ParseComplete);
         Ok(())
     }
@@ -185,9 +204,11 @@ impl Connection<'_> {
         let mut parsed = Parsed {
             statement,
             text: String::new(),
+            length: 0,
             prepared: None,
             parameters: declared,
             columns: None,
+            charge: None,
         };
         let Some(statement) = &parsed.statement else { return Ok(parsed) };
         self.transaction.allow(statement)?;
@@ -282,8 +303,16 @@ impl Connection<'_> {
             let value = guard(|| decode(bytes, bind.parameter_formats.of(number), ty, &context))?;
             values.push(value.map_err(|e| e.with_context(format!("parameter ${}", number + 1)))?);
         }
-        let state = PortalState::Bound(values);
-        self.portals.add(bind.portal, Portal { parsed, formats: bind.result_formats, state })?;
+        let mut charge = None;
+        if !bind.portal.is_empty() {
+            self.retained.check_room()?;
+            let bytes =
+                size_of_val(&values[..]) + values.iter().map(Value::heap_size).sum::<usize>();
+            // It keeps its statement too, which may have no name and so no charge.
+            charge = Some(self.retained.charge(bind.portal.len() + bytes + parsed.size()));
+        }
+        let (formats, state) = (bind.result_formats, PortalState::Bound(values));
+        self.portals.add(bind.portal, Portal { parsed, formats, state, _charge: charge })?;
         self.link.output.signal(Signal::BindComplete);
         Ok(())
     }

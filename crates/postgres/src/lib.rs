@@ -25,6 +25,7 @@ mod link;
 mod metrics;
 mod refusal;
 mod results;
+mod retained;
 mod scram;
 mod startup;
 mod transaction;

@@ -8,6 +8,7 @@ use shardline_sql::{Column, Notice, Outcome, Tag};
 use shardline_value::{ErrorFields, SqlError, SqlState, Value, copy};
 
 use crate::connection::{Connection, Handled};
+use crate::retained::Charge;
 use crate::wire::{Closed, Formats, Output, Signal};
 
 /// Where a statement's outcome goes.
@@ -43,6 +44,14 @@ pub type Pending = Rc<RefCell<Option<Remainder>>>;
 pub struct Remainder {
     pub rows: vec::IntoIter<Vec<Value>>,
     pub ending: Ending,
+    /// Present once it has been left for later.
+    charge: Option<Rc<Charge>>,
+}
+
+impl Remainder {
+    pub fn new(rows: Vec<Vec<Value>>, ending: Ending) -> Remainder {
+        Remainder { rows: rows.into_iter(), ending, charge: None }
+    }
 }
 
 /// What follows a statement's last row.
@@ -55,8 +64,7 @@ pub enum Ending {
 impl Connection<'_> {
     pub async fn write_outcome(&mut self, sink: Sink, outcome: Outcome) -> Handled {
         self.write_notices(&outcome.notices);
-        let remainder =
-            Remainder { rows: outcome.rows.into_iter(), ending: Ending::Tag(outcome.tag) };
+        let remainder = Remainder::new(outcome.rows, Ending::Tag(outcome.tag));
         match sink {
             Sink::Rows(shape) => self.write_rows(shape, outcome.columns, remainder).await?,
             Sink::CopyOut(options) => {
@@ -66,7 +74,9 @@ impl Connection<'_> {
             Sink::CopyIn(count) => self.link.output.complete(Tag::Copy(count)),
             Sink::Pending(pending) => *pending.borrow_mut() = Some(remainder),
             Sink::Declared(name) => {
-                self.cursors.get(&name)?.rows = remainder.rows.collect();
+                let cursor = self.cursors.get(&name)?;
+                cursor.rows = remainder.rows.collect();
+                cursor.charge = Some(self.retained.charge_rows(&cursor.rows));
                 self.link.output.complete("DECLARE CURSOR");
             }
             Sink::Nowhere => {}
@@ -105,6 +115,9 @@ impl Connection<'_> {
             Ending::Show => output.complete("SHOW"),
         }
         if let Some((_, pending)) = shape.limit {
+            if remainder.charge.is_none() && remainder.rows.len() > 0 {
+                remainder.charge = Some(self.retained.charge_rows(remainder.rows.as_slice()));
+            }
             *pending.borrow_mut() = Some(remainder);
         }
         Ok(())

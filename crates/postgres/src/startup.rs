@@ -14,7 +14,7 @@ use shardline_sql::{
     Assignment, DATABASE, Identity, MOST_SESSIONS, Role, SUPERUSER, Scopes, Settings, Verifier,
 };
 use shardline_transaction::Catalog;
-use shardline_value::{SqlError, SqlState, utf8};
+use shardline_value::{Context, SqlError, SqlState, utf8};
 
 use crate::link::{Link, within};
 use crate::scram::{Challenge, MECHANISM};
@@ -149,9 +149,11 @@ impl Startup<'_> {
         };
         let role = engine.role(&catalog, name)?.filter(|role| role.can_login);
         let verifier = role.as_ref().and_then(|role| role.verifier.clone());
+        let until = role.as_ref().and_then(|role| role.valid_until);
+        let is_current = || until.is_none_or(|until| Context::default().clock() <= until);
         let is_proven = needs_no_proof
             || is_trusted && verifier.is_none()
-            || self.challenge(&verifier.unwrap_or_else(|| self.decoy(name))).await?;
+            || self.challenge(&verifier.unwrap_or_else(|| self.decoy(name))).await? && is_current();
         if let Some(role) = role.filter(|_| is_proven) {
             return Ok((catalog, role));
         }

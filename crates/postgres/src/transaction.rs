@@ -15,6 +15,7 @@ use crate::batch::Then;
 use crate::connection::{Connection, Handled};
 use crate::extended::check_room;
 use crate::refusal;
+use crate::retained::Charge;
 use crate::wire::Status;
 
 #[derive(Default)]
@@ -47,6 +48,7 @@ struct Savepoint {
     settings: Scopes,
     cursors: usize,
     modes: TransactionModes,
+    _charge: Rc<Charge>,
 }
 
 impl Transaction {
@@ -174,6 +176,10 @@ impl Connection<'_> {
         let (modes, transaction) = (self.modes(), &mut self.transaction);
         transaction.require_block("SAVEPOINT")?;
         check_room(transaction.savepoints.len(), "savepoints")?;
+        self.retained.check_room()?;
+        let settings = &self.settings.current;
+        let last = transaction.savepoints.last();
+        let is_shared = last.is_some_and(|it| Rc::ptr_eq(&it.settings.current, settings));
         let block = transaction.open_block(&self.frontend.client, &mut self.inherited_age);
         let savepoint = Savepoint {
             name: name.to_owned(),
@@ -182,6 +188,7 @@ impl Connection<'_> {
             effects: self.backend.savepoint(),
             settings: self.settings.clone(),
             modes,
+            _charge: self.retained.charge(if is_shared { 0 } else { 3 * settings.bytes().len() }),
         };
         transaction.savepoints.push(savepoint);
         Ok(())

@@ -40,6 +40,10 @@ fn a_login_needs_the_current_password() {
     gate.batch_execute("ALTER ROLE gate PASSWORD 'battery staple'").unwrap();
     assert_eq!(code(log_in(&cluster, "gate", PASSWORD)), "28P01");
     log_in(&cluster, "gate", "battery staple").unwrap();
+    admin.batch_execute("ALTER ROLE gate VALID UNTIL '2020-01-01'").unwrap();
+    assert_eq!(code(log_in(&cluster, "gate", "battery staple")), "28P01");
+    admin.batch_execute("ALTER ROLE gate VALID UNTIL 'infinity'").unwrap();
+    log_in(&cluster, "gate", "battery staple").unwrap();
     admin.batch_execute("ALTER ROLE gate NOLOGIN").unwrap();
     assert_eq!(code(log_in(&cluster, "gate", "battery staple")), "28P01");
 

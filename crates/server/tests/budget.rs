@@ -103,6 +103,34 @@ fn a_greedy_statement_stays_within_the_memory_limit_and_gives_it_back() {
 }
 
 #[test]
+fn a_session_cannot_fill_a_node_with_what_it_keeps() {
+    let cluster = Cluster::start_with(1, &["--", "--memory-limit", "256MiB"]);
+    let mut other = cluster.connect(0);
+    let setup = "CREATE TABLE t (id serial);
+        CREATE FUNCTION opened() RETURNS refcursor LANGUAGE plpgsql AS $$ DECLARE c refcursor;
+        BEGIN OPEN c FOR SELECT repeat('x', 200000); RETURN c; END $$";
+    other.batch_execute(setup).unwrap();
+    let literal = "x".repeat(200_000);
+    for (first, template) in [
+        ("", "DECLARE c# CURSOR WITH HOLD FOR SELECT repeat('x', 200000)".into()),
+        ("", format!("PREPARE p# AS SELECT '{literal}'")),
+        ("BEGIN", "SELECT opened()".into()),
+        ("BEGIN", format!("SET a.b = '#{}'; SAVEPOINT s", &literal[..60_000])),
+    ] {
+        let mut client = cluster.connect(0);
+        client.batch_execute(first).unwrap();
+        let mut codes =
+            (0..2000).map(|n| code_of(&mut client, &template.replace('#', &n.to_string())));
+        assert_eq!(codes.find(|code| code != "ok").as_deref(), Some("53200"), "{template:.40}");
+        other.execute("INSERT INTO t DEFAULT VALUES", &[]).unwrap();
+        client.batch_execute("ROLLBACK").unwrap();
+        client.batch_execute("DISCARD ALL").unwrap();
+        let peak = memory(&cluster, 0, "VmHWM");
+        assert!(peak <= MEMORY_LIMIT_MIB, "{peak} MiB for {template:.40}");
+    }
+}
+
+#[test]
 fn nesting_and_long_lists_cost_no_more_than_their_text() {
     let cluster = Cluster::start_with(1, &["--", "--memory-limit", "256MiB"]);
     let mut client = cluster.connect(0);

@@ -41,6 +41,14 @@ impl Origin {
 }
 
 impl Prepared {
+    /// About how many bytes its query takes: the text twice, and the literals.
+    pub fn size(&self) -> usize {
+        let Query { source, literals } = &self.query;
+        let values =
+            size_of_val(&literals[..]) + literals.iter().map(Value::heap_size).sum::<usize>();
+        2 * source.key.len() + values
+    }
+
     pub fn parameters(&self) -> &[Type] {
         &self.parameters
     }

@@ -189,3 +189,7 @@ CREATE FUNCTION awkward.later() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN
 CREATE MATERIALIZED VIEW awkward.first AS SELECT awkward.later() WITH NO DATA;
 CREATE MATERIALIZED VIEW awkward.second AS SELECT 1;
 REFRESH MATERIALIZED VIEW awkward.first;
+CREATE TABLE awkward.notes (k int, at timestamptz, FOREIGN KEY (k, at) REFERENCES public.split MATCH FULL ON DELETE SET NULL (at));
+INSERT INTO awkward.notes SELECT k, at FROM public.split;
+CREATE VIEW awkward.own WITH (security_invoker, check_option = local) AS SELECT id FROM awkward.people;
+CREATE ROLE passing VALID UNTIL '2030-01-01';

@@ -56,3 +56,4 @@ SELECT summary()
 SELECT s::text FROM stays s WHERE guest = 'ANN'
 /* fails */ INSERT INTO stays VALUES ('Bob', 1, '(,)')
 SELECT * FROM awkward.spread, awkward.circle, awkward.bare, awkward.first WHERE email = 'a@B'
+SELECT rolvaliduntil, reloptions FROM pg_roles, pg_class WHERE rolname = 'passing' AND relname = 'own'

@@ -54,6 +54,8 @@ pub struct Role {
     /// It may change the roles that are no superusers.
     pub creates_roles: bool,
     pub verifier: Option<Verifier>,
+    /// When its password stops working, as a `timestamptz`.
+    pub valid_until: Option<i64>,
     /// It may take on these roles.
     pub member_of: BTreeSet<String>,
     /// Whether it has their privileges without taking them on.
@@ -133,6 +135,7 @@ impl Role {
             id,
             superuser: false,
             can_login: false,
+            valid_until: None,
             creates_databases: false,
             creates_roles: false,
             verifier: None,

@@ -172,16 +172,32 @@ impl Binder<'_> {
     }
 
     pub(super) fn view_rows(&mut self, view: &View) -> Result<Rows> {
-        let schema = &self.database.schema;
-        let (rows, needs, lockables) = self.apart(&view.query, |binder, root| {
-            Ok((binder.query(root, &[])?, take(&mut binder.needs), take(&mut binder.lockables)))
+        let (rows, lockables) = self.in_view(view, |binder, root| {
+            Ok((binder.query(root, &[])?, take(&mut binder.lockables)))
         })?;
-        self.add_lockable_view(view.id, lockables);
-        // A plan lasts only as long as the grants do, so the owner's can be checked now.
-        if !self.is_defining() {
+        self.add_lockable_view(view, lockables);
+        Ok(Rows { columns: view.columns.clone(), ..rows })
+    }
+
+    /// Binds a view's query, and sees to the rights that this needs.
+    pub(super) fn in_view<T>(
+        &mut self,
+        view: &View,
+        bind: impl FnOnce(&mut Binder, Node) -> Result<T>,
+    ) -> Result<T> {
+        let (bound, needs, mut invokers) = self.apart(&view.query, |binder, root| {
+            Ok((bind(binder, root)?, take(&mut binder.needs), take(&mut binder.invoker_needs)))
+        })?;
+        let schema = &self.database.schema;
+        if view.is_invoker {
+            invokers = needs;
+        } else if !self.is_defining() {
+            // A plan lasts only as long as the grants do, so the owner's can be checked now.
             self.database.rights(schema.access.owner_of(view.id)).require(schema, &needs)?;
         }
-        Ok(Rows { columns: view.columns.clone(), ..rows })
+        self.needs.extend(&invokers);
+        self.invoker_needs.extend(invokers);
+        Ok(bound)
     }
 
     /// `TABLESAMPLE partition(n)`, by which a client reads a huge table a piece at a time.

@@ -11,7 +11,7 @@ use shardline_value::Result;
 use super::from::Source;
 use super::{Binder, Rows};
 use crate::access::Privilege;
-use crate::catalog::{Oid, Schema};
+use crate::catalog::{Oid, Schema, View};
 use crate::plan::{Expr, Intent, JoinKind, LockRows, Operator, Order, Plan, Wait};
 use crate::{bail, refuse};
 
@@ -37,8 +37,14 @@ impl Binder<'_> {
         self.lockables.push(Lockable { table, named: table, owners_may: Ok(()) });
     }
 
-    pub(super) fn add_lockable_view(&mut self, view: Oid, inner: Vec<Lockable>) {
-        let schema = &self.database.schema;
+    pub(super) fn add_lockable_view(&mut self, view: &View, inner: Vec<Lockable>) {
+        let (schema, is_invoker, view) = (&self.database.schema, view.is_invoker, view.id);
+        if is_invoker {
+            let through =
+                |it: &Lockable| Lockable { table: it.table, named: view, owners_may: Ok(()) };
+            self.lockables.extend(inner.iter().map(through));
+            return self.lockables.extend(inner);
+        }
         let rights = self.database.rights(schema.access.owner_of(view));
         self.lockables.extend(inner.into_iter().map(|it| {
             let may = || rights.require(schema, &[(it.named, Privilege::Update)]);

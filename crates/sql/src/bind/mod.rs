@@ -93,6 +93,8 @@ pub struct Binder<'a> {
     pub reads: Vec<Oid>,
     /// The privileges that its own text needs. A view or a default acts with its owner's.
     pub needs: Vec<Need>,
+    /// Those of `security_invoker` views, which are the caller's even within another view.
+    invoker_needs: Vec<Need>,
     lockables: Vec<locking::Lockable>,
     /// Those of the query whose `FROM` is being bound.
     locking: Vec<locking::LockingClause>,
@@ -166,6 +168,7 @@ impl<'a> Binder<'a> {
             reads: Vec::new(),
             needs: Vec::new(),
             lockables: Vec::new(),
+            invoker_needs: Vec::new(),
             locking: Vec::new(),
         }
     }

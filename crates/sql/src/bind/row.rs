@@ -249,7 +249,8 @@ impl Binder<'_> {
             return Err(NoOverload::Missing.for_function(name, &types));
         };
         let rows = self.populated(base.expr.clone(), document.clone(), (json, is_set), fields)?;
-        Ok(Some(Typed::new(rows, if is_set { base.ty.array() } else { base.ty })))
+        let ty = if is_set { base.ty.array() } else { base.ty };
+        Ok(Some(Typed::new(self.constrain_fields(rows, ty)?, ty)))
     }
 
     fn populated(

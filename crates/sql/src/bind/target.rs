@@ -195,14 +195,10 @@ impl<'a> Binder<'a> {
 
     /// `None` unless each of the view's rows stands for one row of one relation.
     fn projection(&mut self, view: &View) -> Result<Option<Projection>> {
-        let (projection, needs) = self.apart(&view.query, |binder, root| {
-            let Node::SelectStmt(select) = root else { return Ok((None, Vec::new())) };
-            let (projection, _) = binder.in_level(|binder| binder.project(select))?;
-            Ok((projection, std::mem::take(&mut binder.needs)))
-        })?;
-        let schema = &self.database.schema;
-        self.database.rights(schema.access.owner_of(view.id)).require(schema, &needs)?;
-        Ok(projection)
+        self.in_view(view, |binder, root| match root {
+            Node::SelectStmt(select) => Ok(binder.in_level(|binder| binder.project(select))?.0),
+            _ => Ok(None),
+        })
     }
 
     fn project(&mut self, select: &SelectStmt) -> Result<Option<Projection>> {
@@ -219,7 +215,8 @@ impl<'a> Binder<'a> {
         }
         self.level().names = self.sources(None, select.from_clause())?.names;
         // What the owner needs of the relation itself depends on the write.
-        let Some((base, _)) = self.needs.pop() else { return Ok(None) };
+        let Some(&base) = self.reads.last() else { return Ok(None) };
+        self.needs.retain(|&need| need != (base, Privilege::Select));
         let conditions = self.conditions("WHERE", select.where_clause())?;
         let columns = self.targets(select.target_list(), &[])?.into_iter();
         let columns = Vec::from_iter(columns.map(|(_, value)| value.expr));
@@ -244,7 +241,11 @@ impl<'a> Binder<'a> {
             (&self.database.schema, |id| Vec::from_iter(privileges.iter().map(|&it| (id, it))));
         self.needs.extend(on(target.relations[0]));
         for pair in target.relations.windows(2) {
-            self.database.rights(schema.access.owner_of(pair[0])).require(schema, &on(pair[1]))?;
+            let (owner, needs) = (schema.access.owner_of(pair[0]), on(pair[1]));
+            match schema.views.get(&pair[0]).is_some_and(|view| view.is_invoker) {
+                true => self.needs.extend(needs),
+                false => self.database.rights(owner).require(schema, &needs)?,
+            }
         }
         Ok(())
     }

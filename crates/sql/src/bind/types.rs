@@ -32,20 +32,50 @@ impl Binder<'_> {
     }
 
     /// Finishes reading what a client sent, which for a user's type takes the schema.
-    pub(super) fn read_input(&self, expr: Expr, ty: Type) -> Result<Typed> {
+    pub(super) fn read_input(&mut self, expr: Expr, ty: Type) -> Result<Typed> {
         if ty.user_oid().is_none() {
             return Ok(Typed::new(expr, ty));
         }
         let layout = self.database.schema.layout(ty)?;
-        Ok(Typed::new(
-            match expr {
-                // A bad label is an error even if no row needs it.
-                Expr::Constant(literal) if layout.is_immutable() => {
-                    Expr::Constant(layout.read(&literal, &Default::default())?)
-                }
-                expr => Expr::Apply(Op::Read(Arc::new(layout)), vec![expr]),
-            },
-            ty,
+        let read = match expr {
+            // A bad label is an error even if no row needs it.
+            Expr::Constant(literal) if layout.is_immutable() => {
+                Expr::Constant(layout.read(&literal, &Default::default())?)
+            }
+            expr => Expr::Apply(Op::Read(Arc::new(layout)), vec![expr]),
+        };
+        Ok(Typed::new(self.constrain_fields(read, ty)?, ty))
+    }
+
+    /// Checks the domains among the fields of a row, or of an array's rows, that was read whole.
+    pub fn constrain_fields(&mut self, value: Expr, ty: Type) -> Result<Expr> {
+        let Some(Ok(fields)) = ty.user_oid().map(|id| self.database.schema.fields_of(Oid(id)))
+        else {
+            return Ok(value);
+        };
+        let row = Expr::Column(usize::from(ty.element().is_some()));
+        let (opened, mut checks) =
+            (Expr::Apply(Op::Fields(fields.clone()), vec![row.clone()]), vec![]);
+        for (field, number) in fields.iter().zip(1_i64..) {
+            let plain = Expr::Apply(Op::Element, vec![opened.clone(), Expr::constant(number)]);
+            let checked = self.nested(|binder| binder.constrain_fields(plain.clone(), field.ty))?;
+            checks.extend(Some(self.constrain(checked, field.ty)?).filter(|it| *it != plain));
+        }
+        if checks.is_empty() {
+            return Ok(value);
+        }
+        // It is never false. The fields' own constraints raise the errors.
+        let is_null = |expr| Expr::Apply(Op::IsNull, vec![expr]);
+        let all = is_null(Expr::Apply(Op::Array, checks)).negated();
+        let mut condition = Expr::Apply(Op::Or, vec![is_null(row), all]);
+        if ty.element().is_some() {
+            let each = Op::Quantified { test: Box::new(Op::Template(condition.into())), all: true };
+            condition = Expr::Apply(each, vec![Expr::constant(true), Expr::Column(0)]);
+        }
+        let violation = error!(CHECK_VIOLATION, "a field violates its domain");
+        Ok(Expr::apply(
+            Op::Constrain(DomainConstraint { condition, violation }.into()),
+            vec![value],
         ))
     }
 

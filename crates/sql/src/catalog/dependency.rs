@@ -126,6 +126,10 @@ impl Edges<'_> {
         for key in &table.foreign_keys {
             self.is_on(key.id, table.id, key.columns.iter().copied());
             self.uses(Whole(key.id), Whole(key.parent_index));
+            if self.1.tables.get(&key.parent).is_some_and(|it| it.partitioning.is_some()) {
+                let partitions = self.1.family(key.parent).split_off(1);
+                partitions.into_iter().for_each(|id| self.uses(Whole(key.id), Whole(id)));
+            }
         }
     }
 }

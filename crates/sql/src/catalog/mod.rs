@@ -109,6 +109,8 @@ pub struct View {
     /// What the query itself calls the columns.
     pub query_names: Vec<String>,
     pub check_option: Option<CheckOption>,
+    /// `security_invoker`: it is read with its user's rights, and not its owner's.
+    pub is_invoker: bool,
 }
 
 /// Whose conditions a row that is written through a view must meet: its own, or those beneath too.
@@ -182,7 +184,7 @@ impl Schema {
             // A parent's deletes have to check its children.
             let keys = versions.map(|table| table.map_or(&[][..], |table| &table.foreign_keys));
             if job::encode(&keys[0]) != job::encode(&keys[1]) {
-                altered.extend(keys.into_iter().flatten().map(|key| key.parent));
+                altered.extend(keys.into_iter().flatten().flat_map(|key| self.family(key.parent)));
             }
         }
         altered
@@ -300,10 +302,13 @@ impl Schema {
         of_key.or_else(|| Some(self.index(constraint)?.1.deferral)).unwrap_or_default()
     }
 
-    /// The foreign keys that point at a table, each with the table that it belongs to.
+    /// The foreign keys that point at a table or at one that it is a partition of, each with the
+    /// table that it belongs to.
     pub fn references_to(&self, parent: Oid) -> impl Iterator<Item = (&Table, &ForeignKey)> {
         let tables = self.tables.values();
         let keys = tables.flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)));
-        keys.filter(move |(_, key)| key.parent == parent)
+        let root = self.tables.get(&parent).and_then(|table| self.ancestry(table).last());
+        let root = root.map_or(parent, |root| root.id);
+        keys.filter(move |(_, key)| key.parent == parent || key.parent == root)
     }
 }

@@ -9,7 +9,7 @@ use std::cell::RefCell;
 
 use shardline_value::{Result, Type, Value, key, row};
 
-use super::{Check, Database, Definition, Index, PartitionLevel, Presence, Table};
+use super::{Check, Database, Definition, Index, Oid, PartitionLevel, Presence, Table};
 use crate::bind;
 use crate::execute::Frame;
 use crate::plan::{Expr, Scan, Write};
@@ -26,6 +26,8 @@ pub struct Relation {
     pub derived: Vec<(usize, Expr)>,
     pub not_null: Vec<usize>,
     pub partition_levels: Vec<PartitionLevel>,
+    /// The partitions that hold its rows, if it is partitioned.
+    pub leaves: Vec<Oid>,
     /// Whether any foreign key points at it.
     pub is_referenced: bool,
     /// The columns that this node has added to under escrow locks.
@@ -75,6 +77,10 @@ impl Relation {
         Ok(Relation {
             calling_checks,
             partition_levels,
+            leaves: match table.partitioning {
+                Some(_) => database.schema.leaves(table.id).map(|leaf| leaf.id).collect(),
+                None => Vec::new(),
+            },
             derived,
             table: with_bound,
             stored: positions.clone().filter(is_stored).collect(),

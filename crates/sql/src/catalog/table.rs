@@ -164,6 +164,10 @@ pub struct ForeignKey {
     /// As for a [`Check`].
     pub is_valid: bool,
     pub deferral: Deferral,
+    /// `MATCH FULL`: its columns must be all NULL, or none.
+    pub matches_full: bool,
+    /// Which of `columns` a delete sets to NULL or their defaults, if not all.
+    pub set_on_delete: Vec<usize>,
 }
 
 /// Whether a constraint may be checked at the end of the transaction, and whether it is at first.
@@ -301,7 +305,16 @@ impl Table {
         let Materialized { query, query_names, .. } = self.materialized.clone()?;
         let (id, name, namespace, columns) =
             (self.id, self.name.clone(), self.namespace, self.row_type());
-        Some(View { id, name, namespace, columns, query, query_names, check_option: None })
+        Some(View {
+            id,
+            name,
+            namespace,
+            columns,
+            query,
+            query_names,
+            check_option: None,
+            is_invoker: false,
+        })
     }
 
     pub fn all_indexes(&self) -> impl Iterator<Item = &Index> {

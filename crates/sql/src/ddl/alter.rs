@@ -66,12 +66,15 @@ impl Editor<'_> {
             return Ok(());
         } else if let Some(owner) = command.newowner() {
             return Ok(self.change_owner(id, self.role_id(Node::RoleSpec(owner))?)?);
-        } else if self.schema.views.contains_key(&id) {
-            refuse!("this form of ALTER VIEW");
         } else if let Command::AT_SetRelOptions | Command::AT_ResetRelOptions = command.subtype {
             let options = command.def().as_node_list().into_iter().flat_map(tree::options);
             let resets = command.subtype == Command::AT_ResetRelOptions;
-            return Ok(self.set_storage(id, options, resets)?);
+            return Ok(match self.schema.views.contains_key(&id) {
+                true => self.set_view_options(id, options, resets),
+                false => self.set_storage(id, options, resets),
+            }?);
+        } else if self.schema.views.contains_key(&id) {
+            refuse!("this form of ALTER VIEW");
         } else if self.schema.is_materialized(id)
             && !matches!(command.subtype, Command::AT_SetOptions | Command::AT_ResetOptions)
         {

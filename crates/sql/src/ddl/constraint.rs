@@ -239,12 +239,12 @@ impl Editor<'_> {
         columns: Vec<usize>,
         deferral: Deferral,
     ) -> Result<Oid> {
-        if (constraint.fk_matchtype as u8 != b's' && columns.len() > 1)
-            || !constraint.fk_del_set_cols().is_empty()
-        {
-            refuse!("MATCH FULL, or a list of columns to set");
-        }
         let child = &self.schema.tables[&table];
+        let set = columns_named(child, tree::names(constraint.fk_del_set_cols()))?;
+        let set = set.iter().map(|set| columns.iter().position(|column| column == set));
+        let Some(set_on_delete) = set.collect() else {
+            bail!(INVALID_COLUMN_REFERENCE, "a column in ON DELETE SET must be part of foreign key")
+        };
         let parent = self.schema.table_named(tree::relation_name(constraint.pktable())?)?;
         self.require_privilege(parent.id, Privilege::References)?;
         let name =
@@ -305,6 +305,8 @@ impl Editor<'_> {
             on_update,
             is_valid: true,
             deferral,
+            matches_full: constraint.fk_matchtype as u8 == b'f',
+            set_on_delete,
         };
         check_key_types(&self.schema.tables[&table], &self.schema.tables[&parent], &key)?;
         self.table(table).foreign_keys.push(key);

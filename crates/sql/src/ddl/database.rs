@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use pg_raw_parse::Node;
-use pg_raw_parse::nodes::{AlterDatabaseSetStmt, CreatedbStmt, DropdbStmt};
+use pg_raw_parse::nodes::{
+    AlterDatabaseSetStmt, AlterDatabaseStmt, CreatedbStmt, DefElem, DropdbStmt,
+};
 use shardline_value::Result;
 
 use super::Editor;
@@ -22,23 +24,12 @@ impl Editor<'_> {
         let (name, mut owner) = (create.dbname().unwrap_or_default(), self.caller);
         self.check_database_name(name)?;
         for option in create.options() {
-            let Some(value) = tree::scalar_text(option.arg()) else { continue };
-            match (tree::option_name(option), &*value.to_ascii_lowercase().replace('-', "")) {
-                ("owner", _) => {
+            match (tree::option_name(option), tree::scalar_text(option.arg())) {
+                ("owner", Some(name)) => {
                     owner =
-                        self.schema.access.roles.get(&value).ok_or_else(|| no_such_role(&value))?.id
+                        self.schema.access.roles.get(&name).ok_or_else(|| no_such_role(&name))?.id
                 }
-                // These say what is so anyway.
-                ("template", "template0" | "template1")
-                | ("encoding", "utf8" | "unicode" | "6")
-                | ("locale" | "lc_collate" | "lc_ctype", "c" | "posix" | "c.utf8")
-                | ("locale_provider", "libc")
-                | ("tablespace", "pg_default")
-                | ("allow_connections", "true" | "on")
-                | ("is_template", "false" | "off")
-                | ("strategy", _) => {}
-                ("connection_limit", _) if value == "-1" => {}
-                (option, _) => refuse!("a database with {option} {value}"),
+                _ => check_is_so_anyway(option)?,
             }
         }
         self.require_membership(owner)?;
@@ -138,11 +129,32 @@ impl Editor<'_> {
         Ok(())
     }
 
+    pub(super) fn alter_database(&mut self, alter: &AlterDatabaseStmt) -> Result<()> {
+        self.owned(self.schema.access.database_named(alter.dbname().unwrap_or_default())?)?;
+        alter.options().iter().try_for_each(check_is_so_anyway)
+    }
+
     pub(super) fn set_for_database(&mut self, alter: &AlterDatabaseSetStmt) -> Result<()> {
         let id =
             self.owned(self.schema.access.database_named(alter.dbname().unwrap_or_default())?)?;
         let clause = alter.setstmt().map_or(Node::None, Node::VariableSetStmt);
         let settings = self.schema.access.database_settings.entry(id).or_default();
         super::session::edit_stored(self.run, settings, clause)
+    }
+}
+
+fn check_is_so_anyway(option: &DefElem) -> Result<()> {
+    let Some(value) = tree::scalar_text(option.arg()) else { return Ok(()) };
+    match (tree::option_name(option), &*value.to_ascii_lowercase().replace('-', "")) {
+        ("template", "template0" | "template1")
+        | ("encoding", "utf8" | "unicode" | "6")
+        | ("locale" | "lc_collate" | "lc_ctype", "c" | "posix" | "c.utf8")
+        | ("locale_provider", "libc")
+        | ("tablespace", "pg_default")
+        | ("allow_connections", "true" | "on")
+        | ("is_template", "false" | "off")
+        | ("strategy", _) => Ok(()),
+        ("connection_limit", _) if value == "-1" => Ok(()),
+        (option, _) => refuse!("a database with {option} {value}"),
     }
 }

@@ -134,7 +134,9 @@ impl Editor<'_> {
         }
         let (database, frame) = (Database::draft(&required), self.run.frame(Vec::new()));
         for (table, column, ty) in self.columns_made_of(id) {
-            let checked = Binder::new(&database, Vec::new()).constrain(Expr::Column(column), ty)?;
+            let mut binder = Binder::new(&database, Vec::new());
+            let checked = binder.constrain_fields(Expr::Column(column), ty)?;
+            let checked = binder.constrain(checked, ty)?;
             let table = database.schema.table(table)?;
             for share in self.shares(table) {
                 for row in self.read_share(table, &share).await?.iter() {

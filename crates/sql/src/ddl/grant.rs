@@ -11,6 +11,7 @@ use crate::access::{DefaultGrant, Grant, GrantKind, PUBLIC, Privilege, SUPERUSER
 use crate::catalog::Oid;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
+use crate::system::is_built_in;
 use crate::{Severity, bail, error, refuse};
 
 impl Editor<'_> {
@@ -152,11 +153,22 @@ impl Editor<'_> {
         // The parser's bindings take every object for a table, so have them read the list as DROP's.
         let tree = Tree::parse(&format!("DROP {kind} {}", self.object_list(kind)))?;
         let Node::DropStmt(list) = tree.root() else { bail!(SYNTAX_ERROR, "expected a {kind}") };
-        let routines = list.objects().iter().map(|node| match node {
-            Node::ObjectWithArgs(routine) => self.find_routine(kind, routine),
-            _ => bail!(SYNTAX_ERROR, "expected a {kind}"),
-        });
-        routines.collect()
+        let mut routines = Vec::new();
+        for node in list.objects() {
+            let Node::ObjectWithArgs(routine) = node else {
+                bail!(SYNTAX_ERROR, "expected a {kind}")
+            };
+            match self.find_routine(kind, routine) {
+                // Every role may call it already.
+                Err(_) if is_built_in(tree::qualified(routine.objname())?.name) => {
+                    if !statement.is_grant {
+                        refuse!("revoking the right to a built-in function");
+                    }
+                }
+                found => routines.push(found?),
+            }
+        }
+        Ok(routines)
     }
 
     /// The text between a key word and the roles.

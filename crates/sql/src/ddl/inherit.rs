@@ -140,10 +140,16 @@ impl Editor<'_> {
     /// Each leaf enforces keys by itself, which is enough only if equal keys share a leaf.
     fn check_partitioned(&self, id: Oid) -> Result<()> {
         let table = &self.schema.tables[&id];
-        let Some(partitioning) = &table.partitioning else { return Ok(()) };
-        if self.schema.references_to(id).next().is_some() {
-            refuse!("a foreign key to a partitioned table");
+        for (_, key) in self.schema.references_to(id) {
+            let parent = &self.schema.tables[&key.parent];
+            let is_in_place = |&at: &usize| table.find_column(&parent.columns[at].name) == Some(at);
+            if parent.partitioning.is_some() && parent.partition_of.is_some() {
+                refuse!("a foreign key to a partition that has partitions");
+            } else if !key.parent_columns.iter().all(is_in_place) {
+                refuse!("a foreign key to columns that a partition has in other positions");
+            }
         }
+        let Some(partitioning) = &table.partitioning else { return Ok(()) };
         let database = crate::catalog::Database::draft(&self.schema);
         let key = partitioning.key.iter().map(|part| {
             Binder::new(&database, Vec::new()).stored(part, Some(table), bind::PARTITION_KEY)
@@ -193,7 +199,8 @@ impl Editor<'_> {
         for key in parent.foreign_keys.iter().filter(|key| is_wanted(key.id)) {
             let columns = self.columns_like(&parent, &key.columns, id)?;
             let rules = |it: &ForeignKey| {
-                (it.parent, it.parent_columns.clone(), it.on_delete, it.on_update, it.deferral)
+                let actions = (it.on_delete, it.set_on_delete.clone(), it.on_update);
+                (it.parent, it.parent_columns.clone(), it.matches_full, actions, it.deferral)
             };
             let own = child
                 .foreign_keys

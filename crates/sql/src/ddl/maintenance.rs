@@ -57,6 +57,19 @@ impl Editor<'_> {
     }
 }
 
+/// The tag of a statement about the planner's extended statistics.
+pub fn about_statistics(statement: Node) -> Option<&'static str> {
+    use pg_raw_parse::raw::ObjectType::OBJECT_STATISTIC_EXT as STATISTICS;
+    Some(match statement {
+        Node::CreateStatsStmt(_) => "CREATE STATISTICS",
+        Node::AlterStatsStmt(_) => "ALTER STATISTICS",
+        Node::AlterOwnerStmt(it) if it.object_type == STATISTICS => "ALTER STATISTICS",
+        Node::DropStmt(it) if it.remove_type == STATISTICS => "DROP STATISTICS",
+        Node::CommentStmt(it) if it.objtype == STATISTICS => "COMMENT",
+        _ => return None,
+    })
+}
+
 pub fn storage_option(option: &DefElem) -> Result<()> {
     match tree::option_name(option) {
         "fillfactor" | "deduplicate_items" | "fastupdate" | "parallel_workers" => Ok(()),

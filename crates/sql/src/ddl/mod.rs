@@ -124,6 +124,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             | Node::ReindexStmt(_)
             | Node::ClusterStmt(_)
             | Node::CheckPointStmt(_) => return Ok(editor.maintain(tree.root())?.into()),
+            node if let Some(tag) = maintenance::about_statistics(node) => return Ok(tag.into()),
             Node::CreateTableAsStmt(create) => {
                 return editor.create_table_as(create, variables).await;
             }
@@ -165,6 +166,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             }
             Node::CreatedbStmt(it) => editor.create_database(it).map(|()| "CREATE DATABASE")?,
             Node::DropdbStmt(drop) => editor.drop_database(drop).await.map(|()| "DROP DATABASE")?,
+            Node::AlterDatabaseStmt(it) => editor.alter_database(it).map(|()| "ALTER DATABASE")?,
             Node::AlterDatabaseSetStmt(it) => {
                 editor.set_for_database(it).map(|()| "ALTER DATABASE")?
             }

@@ -17,6 +17,9 @@ pub fn checks_own_rights(statement: Node) -> bool {
         statement,
         CreateSchemaStmt(_)
             | CreateStmt(_)
+            | CreateStatsStmt(_)
+            | AlterStatsStmt(_)
+            | AlterDatabaseStmt(_)
             | CreateTableAsStmt(_)
             | RefreshMatViewStmt(_)
             | IndexStmt(_)

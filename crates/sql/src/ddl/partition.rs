@@ -149,6 +149,10 @@ impl Editor<'_> {
             );
         }
         let id = child.id;
+        let keys = self.schema.references_to(parent).filter(|(_, key)| key.is_valid);
+        for (table, key) in Vec::from_iter(keys.map(|(table, key)| (table.id, key.id))) {
+            self.require(table, Consequence::CheckParents(key));
+        }
         self.disinherit(id);
         self.table(id).partition_of = None;
         Ok(())

@@ -71,6 +71,12 @@ impl Editor<'_> {
                 let password = tree::scalar_text(option.arg()).filter(|text| !text.is_empty());
                 self.role(name).verifier = password.map(|text| self.verifier(&text)).transpose()?;
             }
+            "validUntil" => {
+                let text = tree::scalar_text(option.arg()).unwrap_or_default();
+                let until = Value::from_text(&text, Type::TIMESTAMPTZ, &self.run.context())?;
+                self.role(name).valid_until =
+                    if let Value::TimestampTz(at) = until { Some(at) } else { None };
+            }
             "createdb" => self.role(name).creates_databases = tree::option_is_on(option)?,
             "inherit" => self.role(name).inherits = tree::option_is_on(option)?,
             "rolemembers" => {
@@ -85,7 +91,6 @@ impl Editor<'_> {
             }
             // These say what is so anyway.
             "connectionlimit" if tree::scalar_text(option.arg()).as_deref() == Some("-1") => {}
-            "validUntil" if tree::scalar_text(option.arg()).as_deref() == Some("infinity") => {}
             "isreplication" | "bypassrls" if !tree::option_is_on(option)? => {}
             other => refuse!("the role option {other}"),
         }

@@ -140,8 +140,6 @@ impl Editor<'_> {
         self.check_storable(name, ty)?;
         if others.iter().any(|other| other.name == name) {
             bail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
-        } else if ty.domain().is_some() {
-            refuse!("a domain as a field of a composite type");
         } else if depth(&self.schema.layout(ty)?) >= DEEPEST_NESTING {
             bail!(PROGRAM_LIMIT_EXCEEDED, "composite types are nested too deeply");
         }

@@ -1,22 +1,21 @@
 //! `CREATE VIEW`.
 
 use pg_raw_parse::Node;
-use pg_raw_parse::nodes::ViewStmt;
+use pg_raw_parse::nodes::{DefElem, ViewStmt};
 use pg_raw_parse::raw::ViewCheckOption;
 use shardline_value::{Result, quote_identifier};
 
 use super::Editor;
 use crate::bind::Binder;
-use crate::catalog::{CheckOption, Definition, View};
+use crate::catalog::{CheckOption, Definition, Oid, View};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
 use crate::{Column, Severity, Tag, bail, error, refuse};
 
 impl Editor<'_> {
     pub(super) fn create_view(&mut self, create: &ViewStmt) -> Result<()> {
-        let check_option = check_option(create)?;
-        let (name, database) = (tree::relation_name(create.view())?, self.run.database());
-        let (written, name) = (name, name.name);
+        let written = tree::relation_name(create.view())?;
+        let name = written.name;
         let mut source = without_check_option(tree::text_after(self.text, "as")).to_owned();
         if Lexer::new(self.text).take_while(|word| !word.is("view")).any(|it| it.is("recursive")) {
             let columns: Vec<_> =
@@ -63,16 +62,49 @@ impl Editor<'_> {
                 None => self.schema.is_not("a view", id)?,
             },
         };
+        let check_option = match create.with_check_option {
+            ViewCheckOption::NO_CHECK_OPTION => None,
+            ViewCheckOption::LOCAL_CHECK_OPTION => Some(CheckOption::Local),
+            _ => Some(CheckOption::Cascaded),
+        };
+        let (name, is_invoker) = (name.into(), false);
         let view =
-            View { id, name: name.into(), namespace, columns, query, query_names, check_option };
-        if check_option.is_some() && !Binder::new(&database, Vec::new()).is_simple(&view)? {
+            View { id, name, namespace, columns, query, query_names, check_option, is_invoker };
+        if self.schema.views.insert(id, view).is_none() {
+            self.adopt(id, self.caller);
+        }
+        self.set_view_options(id, tree::options(create.options()), false)
+    }
+
+    pub(super) fn set_view_options<'n>(
+        &mut self,
+        id: Oid,
+        options: impl Iterator<Item = &'n DefElem>,
+        resets: bool,
+    ) -> Result<()> {
+        let view = self.schema.views.get_mut(&id).expect("the view was found by its name");
+        for option in options {
+            let value = match option.arg() {
+                Node::TypeName(word) => tree::type_name_parts(word).pop().map(String::from),
+                other => tree::scalar_text(other),
+            };
+            match (tree::option_name(option), value.as_deref()) {
+                ("check_option", _) if resets => view.check_option = None,
+                ("check_option", Some("local")) => view.check_option = Some(CheckOption::Local),
+                ("check_option", Some("cascaded")) => {
+                    view.check_option = Some(CheckOption::Cascaded)
+                }
+                ("security_invoker", _) => view.is_invoker = !resets && tree::option_is_on(option)?,
+                ("security_barrier", _) if resets || !tree::option_is_on(option)? => {}
+                (other, _) => refuse!("the view option {other}"),
+            }
+        }
+        let database = self.run.database();
+        if view.check_option.is_some() && !Binder::new(&database, Vec::new()).is_simple(view)? {
             bail!(
                 FEATURE_NOT_SUPPORTED,
                 "WITH CHECK OPTION is supported only on automatically updatable views"
             );
-        }
-        if self.schema.views.insert(id, view).is_none() {
-            self.adopt(id, self.caller);
         }
         Ok(())
     }
@@ -96,23 +128,6 @@ pub(super) fn writes_in_with(query: Node) -> bool {
     let Node::SelectStmt(select) = query else { return false };
     let mut tables = select.with_clause().into_iter().flat_map(|clause| clause.ctes());
     tables.any(|table| !matches!(table.ctequery(), Node::SelectStmt(_)))
-}
-
-fn check_option(create: &ViewStmt) -> Result<Option<CheckOption>> {
-    let mut check_option = match create.with_check_option {
-        ViewCheckOption::NO_CHECK_OPTION => None,
-        ViewCheckOption::LOCAL_CHECK_OPTION => Some(CheckOption::Local),
-        _ => Some(CheckOption::Cascaded),
-    };
-    for option in tree::options(create.options()) {
-        check_option =
-            Some(match (tree::option_name(option), tree::scalar_text(option.arg()).as_deref()) {
-                ("check_option", Some("local")) => CheckOption::Local,
-                ("check_option", Some("cascaded")) => CheckOption::Cascaded,
-                (other, _) => refuse!("the view option {other}"),
-            });
-    }
-    Ok(check_option)
 }
 
 fn without_check_option(query: &str) -> &str {

@@ -24,11 +24,73 @@ impl Run {
         key: &ForeignKey,
         values: impl Iterator<Item = Value>,
     ) -> Result<Option<(Spot, Verb)>> {
+        let row = spread(parent, &key.parent_columns, values);
+        if key.parent_columns.iter().any(|&column| row[column].is_null()) {
+            return Ok(None);
+        } else if !parent.leaves.is_empty()
+            && let Some(spot) = self.spot_in_leaf(parent, key, &row)?
+        {
+            return Ok(Some((spot, Verb::Require(Mode::KeyShare))));
+        }
+        // A partitioned table's own index is empty, so a key that no leaf would hold fails there.
         let index = parent.table.indexes.iter().find(|index| index.id == key.parent_index);
         let index = index.ok_or_else(|| SqlError::internal("a foreign key has lost its index"))?;
-        let row = spread(parent, &key.parent_columns, values);
-        let probe = || (Spot::of_entry(self, parent, index, &row), Verb::Require(Mode::KeyShare));
-        Ok(key.parent_columns.iter().all(|&column| !row[column].is_null()).then(probe))
+        Ok(Some((Spot::of_entry(self, parent, index, &row), Verb::Require(Mode::KeyShare))))
+    }
+
+    /// A unique key includes the partition key, and so tells which leaf would hold it.
+    fn spot_in_leaf(
+        &self,
+        root: &Relation,
+        key: &ForeignKey,
+        row: &[Value],
+    ) -> Result<Option<Spot>> {
+        let (database, frame) = (self.database.borrow().clone(), self.frame(Vec::new()));
+        for &leaf in &root.leaves {
+            let leaf = database.relation(leaf)?;
+            let values = key.parent_columns.iter().map(|&column| row[column].clone());
+            let row = spread(&leaf, &key.parent_columns, values);
+            let mut checks = leaf.table.checks.iter().zip(&leaf.checks);
+            let bound = checks.rfind(|(check, _)| check.id == leaf.table.id);
+            shardline_fiber::step(16);
+            if frame.holds(bound.map_or(&[], |(_, bound)| std::slice::from_ref(bound)), &row)? {
+                let mut unique =
+                    leaf.table.indexes.iter().filter(|it| it.is_valid && it.is_unique());
+                let Some(index) = unique.find(|index| index.is_on(&key.parent_columns)) else {
+                    refuse!("a foreign key to a partition that lacks its parent's unique index")
+                };
+                return Ok(Some(Spot::of_entry(self, &leaf, index, &row)));
+            }
+        }
+        Ok(None)
+    }
+
+    #[inline]
+    pub(super) fn check_match(
+        &self,
+        child: &Relation,
+        key: &ForeignKey,
+        row: &[Value],
+    ) -> Result<()> {
+        let nulls = || key.columns.iter().filter(|&&column| row[column].is_null()).count();
+        if key.matches_full && (1..key.columns.len()).contains(&nulls()) {
+            let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
+            return Err(self.orphan(child, key, row).with_detail(detail));
+        }
+        Ok(())
+    }
+
+    /// A row moves by a delete and an insert, which must not set off the action for a delete.
+    pub(super) fn check_may_move(&self, leaf: &Relation) -> Result<()> {
+        let acts = |it| !matches!(it, Reaction::NoAction);
+        let database = self.database();
+        let mut keys = database.schema.references_to(leaf.table.id).map(|(_, key)| key);
+        if keys
+            .any(|key| key.parent != leaf.table.id && (acts(key.on_delete) || acts(key.on_update)))
+        {
+            refuse!("moving a row to another partition when a foreign key to it has an action");
+        }
+        Ok(())
     }
 
     /// Fails at once if nothing that follows could supply the parent.
@@ -105,10 +167,11 @@ impl Run {
         let (parent, reaction) = (database.relation(key.parent)?, key.reaction(new.is_none()));
         let act =
             async |action, values| self.act_on_children(&parent, child, key, action, values).await;
+        let only = if new.is_none() { &key.set_on_delete[..] } else { &[] };
         let action = match (reaction, new) {
             (Reaction::NoAction | Reaction::Restrict, _) => None,
-            (Reaction::SetNull, _) => Some((Action::Set("NULL"), old.clone())),
-            (Reaction::SetDefault, _) => Some((Action::Set("DEFAULT"), old.clone())),
+            (Reaction::SetNull, _) => Some((Action::Set("NULL", only), old.clone())),
+            (Reaction::SetDefault, _) => Some((Action::Set("DEFAULT", only), old.clone())),
             (Reaction::Cascade, None) => Some((Action::Delete, old.clone())),
             (Reaction::Cascade, Some(new)) => Some((Action::Follow, [&old[..], new].concat())),
         };
@@ -151,7 +214,7 @@ impl Run {
         parent: &Relation,
         child: &Table,
         key: &ForeignKey,
-        action: Action,
+        action: Action<'_>,
         values: Row,
     ) -> Flow<bool> {
         let types = key.parent_columns.iter().map(|&column| parent.table.columns[column].ty.base());
@@ -193,15 +256,16 @@ pub(super) fn spread(
 }
 
 /// What is done to the rows that refer to an old key.
-enum Action {
+enum Action<'a> {
     Find,
     Delete,
-    Set(&'static str),
+    /// Sets these of the key's columns, or all if none is listed.
+    Set(&'static str, &'a [usize]),
     /// Gives them the new key.
     Follow,
 }
 
-impl Action {
+impl Action<'_> {
     /// Its parameters are the old key, then the new one.
     fn statement(&self, schema: &Schema, child: &Table, key: &ForeignKey) -> String {
         let columns = child.column_names(&key.columns);
@@ -219,7 +283,11 @@ impl Action {
         let assignments = match self {
             Action::Find => return format!("SELECT FROM {table} WHERE {matches} LIMIT 1"),
             Action::Delete => return format!("DELETE FROM {table} WHERE {matches}"),
-            Action::Set(value) => pairs(&|_| value.to_string(), ", "),
+            Action::Set(value, []) => pairs(&|_| value.to_string(), ", "),
+            Action::Set(value, only) => {
+                let set = only.iter().map(|&at| format!("{} = {value}", quote_name(columns[at])));
+                set.collect::<Vec<_>>().join(", ")
+            }
             Action::Follow => pairs(&|n| format!("${}", columns.len() + n), ", "),
         };
         format!("UPDATE {table} SET {assignments} WHERE {matches}")

@@ -82,6 +82,7 @@ impl Run {
         }
         let mut written = Vec::new();
         for (to, rows) in leaving {
+            self.check_may_move(&relation)?;
             let (Some([delete, _]), Some([_, insert])) = (&leaf.moves, &leaves[to].moves) else {
                 unreachable!("the leaves of an update can move rows")
             };

@@ -409,6 +409,7 @@ impl Run {
         let is_due =
             |it: &&Change| it.alters(&key.columns) || !key.is_valid && it.alters(&child.table.key);
         for new in changes.iter().filter(is_due).filter_map(|c| c.new) {
+            self.check_match(child, key, new)?;
             let values = key.columns.iter().map(|&column| new[column].clone());
             if let Some((spot, verb)) = self.parent_probe(&parent, key, values)? {
                 edits.push(spot, verb, new, Guard::Parent(key));

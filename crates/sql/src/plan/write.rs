@@ -167,6 +167,9 @@ impl Write {
 /// Whether the key that a row refers to is found on the row's own partition.
 fn is_parent_near(schema: &Schema, table: &Table, distribution: usize, key: &ForeignKey) -> bool {
     let parent = &schema.tables[&key.parent];
+    if parent.partitioning.is_some() {
+        return false;
+    }
     let index = parent.indexes.iter().find(|index| index.id == key.parent_index);
     let Some(routing) = index.and_then(|index| parent.routing_column(index)) else { return true };
     table.bucket_width(distribution) == parent.bucket_width(routing)

@@ -1,9 +1,10 @@
 //! Cursors. A cursor's query runs to its end when the cursor is opened, so a cursor is only rows
-//! and a position: it holds no lock or snapshot of its own, and `WITH HOLD` costs nothing.
+//! and a position: it holds no lock or snapshot of its own, and `WITH HOLD` only keeps it longer.
 //!
 //! A connection keeps its cursors, and a job those that its functions open. The ones that a job
 //! leaves open go to the connection with its reply.
 
+use std::any::Any;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ pub struct Cursor {
     pub options: CursorOptions,
     /// 0 is before the first row, and one more than the number of rows is after the last.
     position: i64,
+    /// Its connection's account of the rows' memory.
+    #[serde(skip)]
+    pub charge: Option<Rc<dyn Any>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -41,7 +45,7 @@ pub enum Direction {
 
 impl Cursor {
     pub fn new(name: &str, columns: Rc<[Column]>, options: CursorOptions) -> Cursor {
-        Cursor { name: name.into(), columns, rows: Vec::new(), options, position: 0 }
+        Cursor { name: name.into(), columns, rows: Vec::new(), options, position: 0, charge: None }
     }
 
     /// Moves, and gives the rows that `FETCH` returns.

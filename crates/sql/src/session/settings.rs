@@ -269,7 +269,7 @@ impl Settings {
         check_size(job::encode(&assignments).len())
     }
 
-    pub(crate) fn bytes(&self) -> &[u8] {
+    pub fn bytes(&self) -> &[u8] {
         cached(&self.bytes, || job::encode(self)).as_slice()
     }
 

@@ -93,12 +93,19 @@ pub fn of_constraint(
         Constraint::Check(check) => of_check(schema, check, is_pretty),
         Constraint::Foreign(key) => {
             let parent = &schema.tables[&key.parent];
+            let set = Vec::from_iter(key.set_on_delete.iter().map(|&at| key.columns[at]));
             format!(
-                "FOREIGN KEY {columns} REFERENCES {}{}{}{}",
+                "FOREIGN KEY {columns} REFERENCES {}{}{}{}{}{}",
                 schema.show(parent.id),
                 column_list(parent, &key.parent_columns),
+                if key.matches_full { " MATCH FULL" } else { "" },
                 of_reaction("UPDATE", key.on_update),
                 of_reaction("DELETE", key.on_delete),
+                if set.is_empty() {
+                    String::new()
+                } else {
+                    format!(" {}", column_list(table, &set))
+                },
             )
         }
     };

@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardline_value::{Context, quote_identifier as name, quote_literal as literal};
+use shardline_value::{Context, Value, quote_identifier as name, quote_literal as literal};
 
 use super::definition::{self, Constraint, constraints};
 use super::table::{Record, record};
@@ -284,8 +284,9 @@ fn create(
         let columns = column_list(view.columns.iter().map(|column| &*column.name));
         let option = view.check_option.map(|it| format!(" WITH {} CHECK OPTION", it.sql()));
         let option = option.unwrap_or_default();
+        let security = if view.is_invoker { " WITH (security_invoker)" } else { "" };
         sql.push(format!(
-            "CREATE VIEW {}{columns} AS {}{option}",
+            "CREATE VIEW {}{columns}{security} AS {}{option}",
             schema.show(id),
             view.query.sql(schema)
         ));
@@ -357,6 +358,8 @@ fn role(verb: &str, role_name: &str, role: &Role) -> String {
         (!role.inherits, " NOINHERIT"),
     ];
     sql.extend(options.into_iter().filter_map(|(is_on, word)| is_on.then_some(word)));
+    let until = role.valid_until.map(|at| Value::TimestampTz(at).to_text(&Context::default()));
+    sql.extend(until.map(|until| format!(" VALID UNTIL '{until}'")));
     sql.extend(role.verifier.iter().map(|kept| format!(" PASSWORD '{}'", kept.spell())));
     sql
 }

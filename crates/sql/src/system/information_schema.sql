@@ -54,7 +54,7 @@ FROM information_schema._relations;
 CREATE VIEW information_schema.views AS
 SELECT table_catalog, table_schema, table_name,
     CASE WHEN pg_has_role(relowner, 'USAGE') THEN pg_get_viewdef(relid) END AS view_definition,
-    coalesce(upper(split_part(reloptions[1], '=', 2)), 'NONE') AS check_option,
+    coalesce(upper(substring(reloptions[1] FROM 'check_option=(.*)')), 'NONE') AS check_option,
     pg_relation_is_updatable(relid, false) & 20 = 20 AS is_updatable,
     pg_relation_is_updatable(relid, false) & 8 = 8 AS is_insertable_into,
     relid IN (SELECT tgrelid FROM pg_trigger WHERE tgtype & 80 = 80) AS is_trigger_updatable,

@@ -71,6 +71,9 @@ fn table_with_oid(id: Oid) -> Option<&'static SystemTable> {
 pub fn check_not_lacking(name: QualifiedName) -> Result<()> {
     match PostgresRelation::find(name.namespace.unwrap_or("pg_catalog"), name.name) {
         Some(_) => Err(SqlError::unsupported(format!("the system relation {name}"))),
+        None if name.name.starts_with("pg_stat_statements") => {
+            Err(SqlError::unsupported(format!("the view {name}")))
+        }
         None => Ok(()),
     }
 }

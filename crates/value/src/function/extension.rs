@@ -24,9 +24,15 @@ pub struct Extension {
     functions: &'static str,
 }
 
-pub const EXTENSIONS: [Extension; 7] = [
+pub const EXTENSIONS: [Extension; 8] = [
     Extension { name: "plpgsql", version: "1.0", functions: "" },
     Extension { name: "citext", version: "1.6", functions: "" },
+    // Hosted databases have it, so their dumps create it.
+    Extension {
+        name: "pg_stat_statements",
+        version: "1.10",
+        functions: "pg_stat_statements pg_stat_statements_info pg_stat_statements_reset",
+    },
     // These are for GIN and GiST indexes, which are accepted and never used.
     Extension { name: "btree_gin", version: "1.3", functions: "" },
     Extension { name: "btree_gist", version: "1.7", functions: "" },

@@ -97,10 +97,12 @@ pub fn classes(schema: &Schema) -> Vec<Record> {
                 relhastriggers: has_keys || has_triggers, relrowsecurity: schema.access.secured.contains(&id),
             }
         } else if let Some(view) = schema.views.get(&id) {
-            let option = view.check_option.map(|it| format!("check_option={}", it.sql()));
+            let check = view.check_option.map(|it| format!("check_option={}", it.sql()));
+            let security = view.is_invoker.then(|| "security_invoker=true".into());
+            let options = Vec::from_iter(check.into_iter().chain(security).map(|it| it.to_lowercase()));
             record! {
                 relkind: "v", reltype: id, relhasrules: true, relhastriggers: has_triggers,
-                reloptions: option.map(|option| vec![option.to_lowercase()]),
+                reloptions: Some(options).filter(|options| !options.is_empty()),
             }
         } else if schema.types.contains_key(&id) {
             record! { relkind: "c", reltype: id, relacl: None::<bool> }
@@ -289,7 +291,8 @@ fn constraint(schema: &Schema, table: &Table, constraint: Constraint) -> Record 
         }
         Constraint::Foreign(key) => record! {
             contype: "f", conindid: key.parent_index, confrelid: key.parent,
-            confkey: numbers(key.parent, &key.parent_columns), confmatchtype: "s",
+            confkey: numbers(key.parent, &key.parent_columns), confmatchtype: if key.matches_full { "f" } else { "s" },
+            confdelsetcols: numbers(table.id, &Vec::from_iter(key.set_on_delete.iter().map(|&at| key.columns[at]))),
             confupdtype: letter(key.on_update), confdeltype: letter(key.on_delete),
         },
     });

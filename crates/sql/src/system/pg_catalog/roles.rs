@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shardline_value::Value;
+
 use crate::access::{Access, Grant, GrantKind, PUBLIC, Privilege, Role, SUPERUSER_ID};
 use crate::catalog::{Oid, SYSTEM_NAMESPACES, Schema};
 use crate::system::table::{Record, record};
@@ -118,6 +120,7 @@ pub fn databases(schema: &Schema) -> Vec<Record> {
 fn role_row(name: &str, role: &Role) -> Record {
     record! {
         oid: role.id, rolname: name, rolsuper: role.superuser, rolcanlogin: role.can_login,
+        rolvaliduntil: role.valid_until.map(Value::TimestampTz),
         rolinherit: role.inherits, rolreplication: role.superuser, rolbypassrls: role.superuser,
         rolcreaterole: role.superuser || role.creates_roles, rolcreatedb: role.superuser || role.creates_databases,
     }

@@ -233,6 +233,12 @@ impl Binder<'_> {
             }
             _ => binder.call_in_from(call),
         })?;
+        if matches!(&rows.columns[..], [only] if only.ty == Type::RECORD) {
+            bail!(
+                SYNTAX_ERROR,
+                "a column definition list is required for functions returning \"record\""
+            );
+        }
         if let (true, Some(alias)) = (is_nameless, item.alias().and_then(Alias::aliasname)) {
             rows.columns[0].name = alias.into();
         }

@@ -44,6 +44,7 @@ pub use expiry::{EXPIRY, as_expiry, delete_rows, expiry};
 pub use expression::column_name;
 pub use partition::{PARTITION_KEY, partition_condition, partition_key, partition_levels};
 use pg_raw_parse::Node;
+pub use row::record;
 use scope::Level;
 pub use scope::{Precedence, Shape, Variable, shape_digest};
 use shardline_value::{Cast, Coercion, Result, RowType, SqlError, Type, Value};

@@ -226,6 +226,11 @@ pub(super) fn choose<'a>(
     {
         candidates.retain(|(routine, _)| routine.element.is_none());
     }
+    // And one that takes the values as they are wins a tie with one that gathers them.
+    let gathers = |it: &Chosen| it.0.arguments().any(|it| arguments.are_elements_of(it));
+    if best(&candidates) == Err(NoOverload::Ambiguous) && !candidates.iter().all(gathers) {
+        candidates.retain(|it| !gathers(it));
+    }
     match best(&candidates).map(|chosen| candidates.swap_remove(chosen)) {
         Ok((routine, _)) if routine.element == Some(Type::UNKNOWN) => bail!(
             DATATYPE_MISMATCH,

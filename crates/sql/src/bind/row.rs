@@ -268,18 +268,13 @@ impl Binder<'_> {
         Ok(Expr::Apply(Op::Populate(Arc::new(layout)), vec![base, document]))
     }
 
-    /// `json_to_record(…) AS (a int, …)` and its kin.
+    /// `f(…) AS (a int, …)`, for `json_to_record` and its kin, or a function that returns `record`.
     pub(super) fn defined_rows<'n>(
         &mut self,
         call: &FuncCall,
         definitions: impl IntoIterator<Item = &'n ColumnDef>,
     ) -> Result<Rows> {
         let name = tree::qualified(call.funcname())?.name;
-        let (Some(kind), Some(document), 1) =
-            (json_function(name, "to"), call.args().first(), call.args().len())
-        else {
-            refuse!("a list of column definitions for the function {name}")
-        };
         let columns = definitions.into_iter().map(|it| {
             Ok(Column {
                 name: it.colname().unwrap_or_default().into(),
@@ -287,11 +282,23 @@ impl Binder<'_> {
             })
         });
         let fields: RowType = columns.collect::<Result<_>>()?;
-        let document = self.in_clause("functions in FROM", document)?;
-        let rows = self.populated(Expr::NULL, document, kind, fields.clone())?;
-        let plan = match kind {
-            (_, true) => Plan::row(vec![]).expand(Generator::Elements, vec![rows], 1),
-            (_, false) => Plan::row(vec![rows]),
+        let plan = match (json_function(name, "to"), call.args().first(), call.args().len()) {
+            (Some(kind @ (_, is_set)), Some(document), 1) => {
+                let document = self.in_clause("functions in FROM", document)?;
+                let rows = self.populated(Expr::NULL, document, kind, fields.clone())?;
+                match is_set {
+                    true => Plan::row(vec![]).expand(Generator::Elements, vec![rows], 1),
+                    false => Plan::row(vec![rows]),
+                }
+            }
+            _ => {
+                let (rows, ..) = self.call_in_from(Node::FuncCall(call))?;
+                if !matches!(&rows.columns[..], [only] if only.ty == Type::RECORD) {
+                    refuse!("a list of column definitions for the function {name}");
+                }
+                let layout = Arc::new(self.database.schema.row_layout(fields.clone())?);
+                rows.plan.project(vec![Expr::Apply(Op::Read(layout), vec![Expr::Column(0)])])
+            }
         };
         let row = Expr::Apply(Op::Fields(fields.clone()), vec![Expr::Column(0)]);
         let exprs = fields.iter().zip(1..).map(|(field, number): (_, i64)| {

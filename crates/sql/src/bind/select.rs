@@ -10,11 +10,11 @@ use super::grouping::{group, has_aggregate};
 use super::grouping_sets::{add_groupings, by_sets};
 use super::scope::Name;
 use super::sets::has_set;
-use super::window::{compute_windows, has_window};
+use super::window::{compute_windows, has_window, rank_by};
 use super::{Binder, Rows, Typed};
 use crate::catalog::Binding;
 use crate::parse::tree;
-use crate::plan::{Expr, Operator, Order, Plan, SortKey};
+use crate::plan::{Expr, Op, Operator, Order, Plan, SortKey};
 use crate::{Column, bail, refuse};
 
 /// As in PostgreSQL, for the select list and for each clause that groups or sorts.
@@ -29,6 +29,8 @@ struct Arrangement {
     order: Order,
     /// Positions in `exprs`.
     distinct_on: Vec<usize>,
+    /// For `WITH TIES`, in place of the order's count. They are over a row's rank.
+    tie: Vec<Expr>,
     exprs: Vec<Expr>,
 }
 
@@ -265,10 +267,7 @@ impl Binder<'_> {
     }
 
     fn arrangement(&mut self, select: &SelectStmt, targets: &Targets) -> Result<Arrangement> {
-        if select.limit_option == LimitOption::LIMIT_OPTION_WITH_TIES {
-            refuse!("WITH TIES");
-        }
-        let count = self.bound("LIMIT", select.limit_count())?;
+        let mut count = self.bound("LIMIT", select.limit_count())?;
         let offset = self.bound("OFFSET", select.limit_offset())?;
         let mut exprs: Vec<Expr> = Vec::new();
         let mut position_of = |binder: &mut Self, node, clause| -> Result<usize> {
@@ -293,11 +292,32 @@ impl Binder<'_> {
                 "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
             );
         }
+        let mut tie = Vec::new();
+        if select.limit_option == LimitOption::LIMIT_OPTION_WITH_TIES {
+            let has_sets = targets.iter().any(|(_, value)| has_set(&value.expr));
+            if !distinct_on.is_empty() || has_sets || count.is_volatile() || offset.is_volatile() {
+                refuse!("WITH TIES beside DISTINCT ON, sets or a volatile limit");
+            }
+            tie = self.within_limit(std::mem::replace(&mut count, Expr::NULL), &offset)?;
+        }
         Ok(Arrangement {
+            tie,
             order: Order { keys, count, offset, is_partial: false },
             distinct_on,
             exprs,
         })
+    }
+
+    /// The conditions on a row's rank under which `WITH TIES` keeps it.
+    fn within_limit(&mut self, count: Expr, offset: &Expr) -> Result<Vec<Expr>> {
+        let number = |expr| Typed::new(expr, Type::INT8);
+        let or = |expr, default: i64| {
+            number(Expr::apply(Op::Coalesce, vec![expr, Expr::constant(default)]))
+        };
+        let count = or(count, i64::MAX);
+        let place = self.binary("-", number(Expr::Column(0)), or(offset.clone(), 0))?;
+        let is_some = self.binary(">", count.clone(), number(Expr::constant(0)))?;
+        Ok(vec![is_some.expr, self.binary("<=", place, count)?.expr])
     }
 
     fn bound(&mut self, clause: &'static str, node: Node) -> Result<Expr> {
@@ -396,7 +416,7 @@ impl Binder<'_> {
         arrangement: Arrangement,
         marks: Vec<usize>,
     ) -> Rows {
-        let Arrangement { mut order, distinct_on, exprs } = arrangement;
+        let Arrangement { mut order, distinct_on, tie, exprs } = arrangement;
         let mut row: Vec<Expr> = (0..plan.width).map(Expr::Column).collect();
         let positions: Vec<_> = exprs.into_iter().map(|expr| position_in(&mut row, expr)).collect();
         order.keys.iter_mut().for_each(|key| key.column = positions[key.column]);
@@ -408,6 +428,12 @@ impl Binder<'_> {
         });
         let mut outputs: Vec<Expr> = outputs.collect();
         plan = plan.project(row);
+        if !tie.is_empty() {
+            let mut rank = rank_by(&order.keys);
+            plan = compute_windows(plan, [&mut rank].into_iter());
+            plan =
+                plan.filter(tie.into_iter().map(|it| it.with_columns(|_| rank.clone())).collect());
+        }
         if !marks.is_empty() {
             let (count, offset) = (Expr::NULL, Expr::NULL);
             let mut first = Order { keys: std::mem::take(&mut order.keys), count, offset, ..order };

@@ -167,6 +167,9 @@ impl Binder<'_> {
                 let Some(call) = statement.funccall() else { return Ok(None) };
                 (self.procedure_call(call)?.0, "CALL".into())
             }
+            Node::VariableShowStmt(show) => {
+                (self.show(show.name().unwrap_or_default())?, "SHOW".into())
+            }
             Node::LockStmt(lock) => (self.lock_tables(lock)?, "LOCK TABLE".into()),
             Node::NotifyStmt(statement) => (notify(statement), "NOTIFY".into()),
             Node::ExplainStmt(explain) => (self.explain(explain)?, "EXPLAIN".into()),
@@ -176,6 +179,16 @@ impl Binder<'_> {
         };
         let returns_rows = !rows.columns.is_empty() || tag == Tag::Select(0);
         Ok(Some(Bound { rows: rows.settled(), tag, returns_rows, copied: None }))
+    }
+
+    /// In a function. A connection answers its own.
+    fn show(&mut self, name: &str) -> Result<Rows> {
+        if name == "all" {
+            refuse!("SHOW ALL in a function");
+        }
+        let value = vec![Typed::new(Expr::constant(name), Type::TEXT)];
+        let Typed { expr, ty, .. } = self.scalar_function("current_setting", value)?;
+        Ok(Rows { plan: Plan::row(vec![expr]), columns: vec![Column { name: name.into(), ty }] })
     }
 
     /// Each table is locked twice. Its mode excludes other `LOCK`s, by PostgreSQL's rules. From

@@ -4,8 +4,9 @@
 use pg_raw_parse::nodes::{FuncCall, SelectStmt, WindowDef};
 use pg_raw_parse::raw::{
     FRAMEOPTION_END_OFFSET, FRAMEOPTION_END_OFFSET_PRECEDING, FRAMEOPTION_END_UNBOUNDED_FOLLOWING,
-    FRAMEOPTION_EXCLUSION, FRAMEOPTION_NONDEFAULT, FRAMEOPTION_ROWS, FRAMEOPTION_START_OFFSET,
-    FRAMEOPTION_START_OFFSET_PRECEDING, FRAMEOPTION_START_UNBOUNDED_PRECEDING,
+    FRAMEOPTION_EXCLUSION, FRAMEOPTION_NONDEFAULT, FRAMEOPTION_RANGE, FRAMEOPTION_ROWS,
+    FRAMEOPTION_START_OFFSET, FRAMEOPTION_START_OFFSET_PRECEDING,
+    FRAMEOPTION_START_UNBOUNDED_PRECEDING,
 };
 use pg_raw_parse::{ConstValue, Node};
 use shardline_value::{Coercion, NoOverload, Result, Type, is_aggregate, resolve_aggregate};
@@ -20,8 +21,10 @@ use crate::{bail, error, refuse};
 #[derive(Clone)]
 pub struct Definition {
     partition: Vec<Expr>,
-    order: Vec<(Expr, SortKey)>,
+    order: Vec<(Typed, SortKey)>,
     frame: [Edge; 2],
+    /// The columns that the frame's [`Edge::Value`]s count from.
+    reaches: Vec<Expr>,
 }
 
 pub fn is_window_function(name: &str) -> bool {
@@ -74,7 +77,7 @@ impl Binder<'_> {
         if call.agg_distinct || !call.agg_order().is_empty() {
             refuse!("DISTINCT or ORDER BY in a window function");
         }
-        let Definition { partition, order, frame } =
+        let Definition { partition, order, frame, reaches } =
             self.definition(over, over.name().or(over.refname()))?;
         let mut values = self.expressions(call.args())?;
         let users = self.user_aggregate(call, &mut values)?;
@@ -86,7 +89,7 @@ impl Binder<'_> {
         let ascending = |column| SortKey { column, is_descending: false, nulls_first: false };
         let mut keys: Vec<_> = columns.clone().map(ascending).collect();
         inputs.extend(partition);
-        for (expr, key) in order {
+        for (Typed { expr, .. }, key) in order {
             keys.push(SortKey { column: inputs.len(), ..key });
             inputs.push(expr);
         }
@@ -96,7 +99,8 @@ impl Binder<'_> {
         if inputs.iter().any(has_set) {
             refuse!("a set-returning function in a window or in the arguments of its function");
         }
-        let order = columns.end..inputs.len();
+        let (order, frame) = (columns.end..inputs.len(), frame.map(|it| it.shifted(inputs.len())));
+        inputs.extend(reaches);
         let window = Window { function, arguments, filter, partition: columns, order, frame };
         let value = Expr::Apply(Op::Window(Box::new((window, keys))), inputs);
         match users {
@@ -148,8 +152,12 @@ impl Binder<'_> {
 
     /// A window that adds to the one called `base`, if it names one.
     fn definition(&mut self, window: &WindowDef, base: Option<&str>) -> Result<Definition> {
-        let blank =
-            Definition { partition: vec![], order: vec![], frame: [Edge::Unbounded, Edge::Peers] };
+        let blank = Definition {
+            partition: vec![],
+            order: vec![],
+            frame: [Edge::Unbounded, Edge::Peers],
+            reaches: vec![],
+        };
         let named = base.map(|base| {
             let found = self.level().windows.iter().find(|(name, _)| name == base);
             let missing = || error!(UNDEFINED_OBJECT, "window \"{base}\" does not exist");
@@ -165,41 +173,80 @@ impl Binder<'_> {
             definition.partition.push(self.expression(node)?.expr);
         }
         for item in window.order_clause() {
-            definition.order.push((self.expression(item.node())?.expr, sort_key(item, 0)?));
+            definition.order.push((self.expression(item.node())?, sort_key(item, 0)?));
         }
         if window.frame_options as u32 & FRAMEOPTION_NONDEFAULT != 0 {
-            definition.frame = frame(window)?;
+            let start = [
+                FRAMEOPTION_START_UNBOUNDED_PRECEDING,
+                FRAMEOPTION_START_OFFSET,
+                FRAMEOPTION_START_OFFSET_PRECEDING,
+            ];
+            let end = [
+                FRAMEOPTION_END_UNBOUNDED_FOLLOWING,
+                FRAMEOPTION_END_OFFSET,
+                FRAMEOPTION_END_OFFSET_PRECEDING,
+            ];
+            definition.frame = [
+                self.edge(window, start, window.start_offset(), &mut definition)?,
+                self.edge(window, end, window.end_offset(), &mut definition)?,
+            ];
         }
         Ok(definition)
     }
+
+    fn edge(
+        &mut self,
+        window: &WindowDef,
+        [unbounded, offset, preceding]: [u32; 3],
+        distance: Node,
+        definition: &mut Definition,
+    ) -> Result<Edge> {
+        let has = |option: u32| window.frame_options as u32 & option != 0;
+        if has(FRAMEOPTION_EXCLUSION) {
+            refuse!("EXCLUDE in a window frame");
+        } else if has(unbounded) {
+            return Ok(Edge::Unbounded);
+        } else if !has(offset) {
+            return Ok(if has(FRAMEOPTION_ROWS) { Edge::Rows(0) } else { Edge::Peers });
+        } else if !has(FRAMEOPTION_RANGE) {
+            return match tree::constant(distance) {
+                Some(ConstValue::Integer(rows @ 0..)) if has(FRAMEOPTION_ROWS) => {
+                    Ok(Edge::Rows(if has(preceding) { -rows } else { rows }))
+                }
+                _ => refuse!("a frame of GROUPS, or of a number of ROWS that is not a constant,"),
+            };
+        }
+        let [(key, SortKey { is_descending, .. })] = &definition.order[..] else {
+            bail!(WINDOWING_ERROR, "RANGE with an offset requires exactly one ORDER BY column")
+        };
+        // A sum of integers must not overflow, and a distance in time is an interval.
+        let (own, between) = match key.ty.base() {
+            ty if ty.is_integer() || ty == Type::NUMERIC => (Type::NUMERIC, Type::NUMERIC),
+            Type::FLOAT4 | Type::FLOAT8 => (Type::FLOAT8, Type::FLOAT8),
+            Type::DATE | Type::TIMESTAMP => (Type::TIMESTAMP, Type::INTERVAL),
+            ty @ (Type::TIMESTAMPTZ | Type::INTERVAL) => (ty, Type::INTERVAL),
+            ty => refuse!("RANGE with an offset over {ty}"),
+        };
+        let distance = self.in_clause("window RANGE", distance)?;
+        if !distance.expr.columns().is_empty() {
+            bail!(INVALID_COLUMN_REFERENCE, "argument of RANGE must not contain variables");
+        }
+        let distance = Typed::new(self.cast(distance, between, Coercion::Implicit)?, between);
+        let key = Typed::new(self.cast(key.clone(), own, Coercion::Implicit)?, own);
+        let (is_descending, is_preceding) = (*is_descending, has(preceding));
+        let sign = if is_preceding == is_descending { "+" } else { "-" };
+        let edge = Edge::Value { column: definition.reaches.len(), is_descending, is_preceding };
+        definition.reaches.extend([key.expr.clone(), self.binary(sign, key, distance)?.expr]);
+        Ok(edge)
+    }
 }
 
-fn frame(window: &WindowDef) -> Result<[Edge; 2]> {
-    let has = |option: u32| window.frame_options as u32 & option != 0;
-    let edge = |[unbounded, offset, preceding]: [u32; 3], distance: Node| -> Result<Edge> {
-        match tree::constant(distance) {
-            _ if has(FRAMEOPTION_EXCLUSION) => refuse!("EXCLUDE in a window frame"),
-            _ if has(unbounded) => Ok(Edge::Unbounded),
-            _ if !has(offset) => {
-                Ok(if has(FRAMEOPTION_ROWS) { Edge::Rows(0) } else { Edge::Peers })
-            }
-            Some(ConstValue::Integer(rows @ 0..)) if has(FRAMEOPTION_ROWS) => {
-                Ok(Edge::Rows(if has(preceding) { -rows } else { rows }))
-            }
-            _ => refuse!("a window frame whose offset is not a constant number of ROWS"),
-        }
-    };
-    let start = [
-        FRAMEOPTION_START_UNBOUNDED_PRECEDING,
-        FRAMEOPTION_START_OFFSET,
-        FRAMEOPTION_START_OFFSET_PRECEDING,
-    ];
-    let end = [
-        FRAMEOPTION_END_UNBOUNDED_FOLLOWING,
-        FRAMEOPTION_END_OFFSET,
-        FRAMEOPTION_END_OFFSET_PRECEDING,
-    ];
-    Ok([edge(start, window.start_offset())?, edge(end, window.end_offset())?])
+/// The call `rank() OVER (ORDER BY …)`.
+pub fn rank_by(keys: &[SortKey]) -> Expr {
+    let window = Window { function: WindowFunction::Rank, order: 0..keys.len(), ..Window::ORDINAL };
+    let own = keys.iter().enumerate().map(|(column, &key)| SortKey { column, ..key });
+    let inputs = keys.iter().map(|key| Expr::Column(key.column));
+    Expr::Apply(Op::Window(Box::new((window, own.collect()))), inputs.collect())
 }
 
 /// Adds a column for each window call in `exprs`, and makes them refer to it.

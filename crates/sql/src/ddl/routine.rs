@@ -306,9 +306,7 @@ impl Editor<'_> {
                 }
                 _ => Returns::Trigger,
             },
-            [] if ["record", "event_trigger"].contains(&last_name) => {
-                refuse!("a function that returns {last_name}")
-            }
+            [] if last_name == "event_trigger" => refuse!("a function that returns {last_name}"),
             [] => match (self.scalar_type(declared), routine.returns_rows_of) {
                 (Ok(Type::VOID), _) => Returns::Nothing,
                 (_, Some(table)) => Returns::Row(self.schema.row_type(table)?),

@@ -13,11 +13,19 @@ use shardline_value::Result;
 use super::{Flow, Run};
 use crate::access::Privilege;
 use crate::bail;
-use crate::catalog::Sequence;
+use crate::catalog::{Oid, Sequence};
 
 /// A block is this many times smaller than all that the node has drawn, which bounds the gaps.
 const DRAWN_FOR_EACH_RESERVED: u64 = 64;
 const LARGEST_BLOCK: u64 = 4096;
+
+/// `txid_current()` counts like a sequence. Those of users have random counters.
+const TRANSACTION_COUNTER: u64 = 1;
+/// As in PostgreSQL.
+const FIRST_TRANSACTION_ID: i64 = 3;
+/// Among a session's numbers, these say which transaction last drew an id, and which id.
+const TRANSACTION_START: Oid = Oid(1);
+const TRANSACTION_ID: Oid = Oid(2);
 
 #[derive(Default)]
 pub struct SequenceBlocks {
@@ -102,6 +110,25 @@ impl Run {
         self.txn.remember(sequence.counter, number);
         self.remember(sequence, number);
         Ok(number)
+    }
+
+    /// Drawn when the transaction first asks, and kept with the session, which no rollback changes.
+    pub async fn transaction_id(&self) -> Flow<i64> {
+        let began = (TRANSACTION_START, self.context().now);
+        if let [first, (TRANSACTION_ID, id), ..] = self.sequences.borrow().0[..]
+            && first == began
+        {
+            return Ok(id);
+        }
+        let id = match self.txn.recall(TRANSACTION_COUNTER) {
+            Some(id) => id,
+            None => self.txn.reserve(TRANSACTION_COUNTER, 1).await? as i64 + FIRST_TRANSACTION_ID,
+        };
+        self.txn.remember(TRANSACTION_COUNTER, id);
+        let drawn = &mut self.sequences.borrow_mut().0;
+        drawn.retain(|(id, _)| ![TRANSACTION_START, TRANSACTION_ID].contains(id));
+        drawn.splice(0..0, [began, (TRANSACTION_ID, id)]);
+        Ok(id)
     }
 
     pub fn remember(&self, sequence: &Sequence, number: i64) {

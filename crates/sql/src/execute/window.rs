@@ -25,7 +25,7 @@ impl Run {
             for (group, dense_rank) in rows.chunk_by(|a, b| same(&window.order, a, b)).zip(1..) {
                 peers = peers.end..peers.end + group.len();
                 for (row, position) in group.iter().zip(peers.clone()) {
-                    let seen = framed(window.frame, position, &peers, rows.len());
+                    let seen = framed(window.frame, position, &peers, rows)?;
                     let argument = |row: &Row| row[window.arguments.start].clone();
                     let value = match window.function {
                         WindowFunction::RowNumber => Value::Int(position as i64 + 1),
@@ -71,7 +71,7 @@ impl Run {
         seen: Range<usize>,
         running: &mut Option<(Range<usize>, Accumulator)>,
     ) -> Flow<Value> {
-        running.take_if(|(done, _)| done.start != seen.start);
+        running.take_if(|(done, _)| done.start != seen.start || done.end > seen.end);
         let (done, state) = running.get_or_insert((seen.start..seen.start, aggregate.start()));
         for row in &rows[done.end..seen.end] {
             if window.filter.is_none_or(|filter| row[filter].as_bool() == Some(true)) {
@@ -89,15 +89,40 @@ fn framed(
     [first, last]: [Edge; 2],
     position: usize,
     peers: &Range<usize>,
-    count: usize,
-) -> Range<usize> {
-    let place = |edge, unbounded, of_peers, from: usize| match edge {
-        Edge::Unbounded => unbounded,
-        Edge::Peers => of_peers,
-        Edge::Rows(offset) => from.saturating_add_signed(offset as isize).min(count),
+    rows: &[Row],
+) -> Result<Range<usize>> {
+    let place = |edge, is_end: bool| -> Result<usize> {
+        match edge {
+            Edge::Unbounded => Ok(if is_end { rows.len() } else { 0 }),
+            Edge::Rows(offset) => {
+                let from = position + usize::from(is_end);
+                Ok(from.saturating_add_signed(offset as isize).min(rows.len()))
+            }
+            Edge::Value { column, is_descending, is_preceding }
+                if !rows[position][column].is_null() =>
+            {
+                let (own, reach) = (&rows[position][column], &rows[position][column + 1]);
+                let order =
+                    |key: &Value| if is_descending { reach.cmp(key) } else { key.cmp(reach) };
+                if reach.is_null() {
+                    bail!(NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
+                } else if order(own).is_ne() && order(own).is_lt() == is_preceding {
+                    bail!(
+                        INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+                        "invalid preceding or following size in window function"
+                    );
+                }
+                let nulls_first = rows[0][column].is_null();
+                Ok(rows.partition_point(|row| match &row[column] {
+                    Value::Null => nulls_first,
+                    key => order(key).is_lt() || is_end && order(key).is_eq(),
+                }))
+            }
+            Edge::Peers | Edge::Value { .. } => Ok(if is_end { peers.end } else { peers.start }),
+        }
     };
-    let start = place(first, 0, peers.start, position);
-    start..place(last, count, peers.end, position + 1).max(start)
+    let start = place(first, false)?;
+    Ok(start..place(last, true)?.max(start))
 }
 
 /// The arguments are a value, a distance, and what to give if there is no such row.

@@ -43,6 +43,17 @@ pub enum Edge {
     Peers,
     /// So many rows after the current one.
     Rows(i32),
+    /// Where the sort key in `column` reaches the value that the current row has in the next column.
+    Value { column: usize, is_descending: bool, is_preceding: bool },
+}
+
+impl Edge {
+    pub fn shifted(mut self, count: usize) -> Edge {
+        if let Edge::Value { column, .. } = &mut self {
+            *column += count;
+        }
+        self
+    }
 }
 
 impl Window {
@@ -61,6 +72,7 @@ impl Window {
         let [arguments, partition, order] = [self.arguments, self.partition, self.order]
             .map(|columns| columns.start + count..columns.end + count);
         let filter = self.filter.map(|column| column + count);
-        Window { arguments, filter, partition, order, ..self }
+        let frame = self.frame.map(|edge| edge.shifted(count));
+        Window { arguments, filter, partition, order, frame, ..self }
     }
 }

@@ -12,7 +12,7 @@ use super::parser;
 use super::program::{Declared, Fragment, FragmentId, Program, Purpose, Target};
 use super::trigger::Firing;
 use crate::access::Need;
-use crate::bind::{Binder, Bound, Environment, Rows, Shape, Typed, Variable, shape_digest};
+use crate::bind::{Binder, Bound, Environment, Rows, Shape, Typed, Variable, record, shape_digest};
 use crate::catalog::{Database, Language, Returns, Routine};
 use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
@@ -103,6 +103,9 @@ impl Function {
         for (position, declaration) in program.declarations.iter().enumerate() {
             let (shape, row_type) = match &declaration.ty {
                 Declared::As(ty) => (Shape::Scalar(*ty), None),
+                Declared::Alias(Slot(it)) => {
+                    (variables[*it].shape.clone(), variables[*it].row_type)
+                }
                 Declared::Inferred => (Shape::Scalar(Type::UNKNOWN), None),
                 Declared::Written(text, scope) => {
                     match earlier.map(|it| &it.variables[position].shape) {
@@ -112,7 +115,9 @@ impl Function {
                 }
             };
             let (name, label) = (declaration.name.clone(), declaration.label.clone());
-            variables.push(Variable { name, label, slot: Slot(position), shape, row_type });
+            let slot =
+                if let Declared::Alias(slot) = declaration.ty { slot } else { Slot(position) };
+            variables.push(Variable { name, label, slot, shape, row_type });
         }
         firing.iter().for_each(|firing| firing.declare_tables(&mut variables));
         let mut initial_values: Vec<Value> = variables.iter().map(initial_value).collect();
@@ -232,7 +237,10 @@ impl<'a> Compiler<'a> {
             false => usize::MAX,
         };
         let parameters = self.routine.arguments().take(numbered).map(|parameter| parameter.ty);
-        let visible = fragment.scope.iter().map(|slot| self.variables[slot.0].clone());
+        // An alias has the shape that its record has now.
+        let visible = fragment.scope.iter().map(|slot| &self.variables[slot.0]);
+        let visible = visible
+            .map(|it| Variable { shape: self.variables[it.slot.0].shape.clone(), ..it.clone() });
         let mut binder = Binder::new(self.database, parameters.collect());
         if let Some(body) = &self.routine.bound_body {
             binder = binder.replaying(body);
@@ -272,7 +280,7 @@ impl<'a> Compiler<'a> {
                     && is_packed(&rows.columns, ty)
                     && !fragment.is_whole
                 {
-                    let row = binder.composite(rows.outputs().collect(), ty, Binder::convert)?;
+                    let row = packed(&mut binder, &rows.columns, ty)?;
                     rows = Rows {
                         plan: rows.plan.project(vec![row]),
                         columns: self.routine.columns(),
@@ -375,7 +383,10 @@ impl<'a> Compiler<'a> {
         };
         let is_named = |slot: &&Slot| Some(&&*self.variables[slot.0].name) == parts.first();
         match fragment.scope.iter().rfind(is_named) {
-            Some(&slot) => Ok(Target { slot, field: parts.get(1).map(|field| field.to_string()) }),
+            Some(named) => Ok(Target {
+                slot: self.variables[named.0].slot,
+                field: parts.get(1).map(|field| field.to_string()),
+            }),
             None => bail!(
                 SYNTAX_ERROR,
                 "a procedure's output parameter needs a variable as its argument"
@@ -479,7 +490,21 @@ fn converted(binder: &mut Binder, rows: Rows, types: &[Type]) -> Result<Rows> {
 /// Whether a query's columns are the fields of a value of this type, and not that value.
 pub(super) fn is_packed(columns: &[Column], ty: Type) -> bool {
     let is_value = |it: &Column| it.ty.is_row() || it.ty.is_string();
-    ty.kind() == Kind::Composite && !matches!(columns, [only] if is_value(only))
+    match ty.kind() {
+        Kind::Composite => !matches!(columns, [only] if is_value(only)),
+        Kind::Record => !matches!(columns, [only] if only.ty.is_row()),
+        _ => false,
+    }
+}
+
+/// The value that such columns make.
+pub(super) fn packed(binder: &mut Binder, columns: &[Column], ty: Type) -> Result<Expr> {
+    let fields = columns.iter().zip(0..);
+    let fields = fields.map(|(it, at)| (it.name.clone(), Typed::new(Expr::Column(at), it.ty)));
+    match ty.kind() {
+        Kind::Record => Ok(record(fields.collect()).expr),
+        _ => binder.composite(fields.map(|(_, value)| value).collect(), ty, Binder::convert),
+    }
 }
 
 /// How a row of these columns goes into the targets. Any that are left over become NULL.
@@ -493,7 +518,7 @@ pub(super) fn stores(
         Some(column) => Typed::new(Expr::Column(position), column.ty),
         None => Typed::new(Expr::NULL, Type::UNKNOWN),
     };
-    let record = |fields: &[Column], values: Vec<Expr>| {
+    let variable_of = |fields: &[Column], values: Vec<Expr>| {
         Expr::Apply(Op::Array, [vec![Expr::constant(shape_digest(fields))], values].concat())
     };
     let stores = targets.iter().enumerate().map(|(position, Target { slot, field })| {
@@ -501,11 +526,7 @@ pub(super) fn stores(
         let mut column = |position, ty| binder.convert(output(position), ty);
         let value = match (&variable.shape, field) {
             (&Shape::Scalar(ty), None) if targets.len() == 1 && is_packed(columns, ty) => {
-                let row = binder.composite(
-                    (0..columns.len()).map(output).collect(),
-                    ty,
-                    Binder::convert,
-                )?;
+                let row = packed(binder, columns, ty)?;
                 binder.constrain(row, ty)?
             }
             (&Shape::Scalar(ty), Some(name)) if ty.is_row() => {
@@ -521,14 +542,14 @@ pub(super) fn stores(
             (Shape::Record(Some(fields)), None) if targets.len() == 1 => {
                 let values =
                     fields.iter().enumerate().map(|(position, field)| column(position, field.ty));
-                record(fields, values.collect::<Result<_>>()?)
+                variable_of(fields, values.collect::<Result<_>>()?)
             }
             (Shape::Record(Some(fields)), Some(name)) => {
                 variable.field(name)?;
                 let values = fields.iter().zip(variable.fields()?).map(|(own, (_, value))| {
                     if own.name == *name { column(position, own.ty) } else { Ok(value.expr) }
                 });
-                record(fields, values.collect::<Result<_>>()?)
+                variable_of(fields, values.collect::<Result<_>>()?)
             }
             (Shape::Record(None), Some(name)) => variable.field(name)?.expr,
             (Shape::Record(_) | Shape::Table(_), _) => {

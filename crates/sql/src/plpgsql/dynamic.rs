@@ -138,10 +138,11 @@ impl Interpreter<'_> {
             || error!(DATATYPE_MISMATCH, "structure of query does not match function result type");
         let values = match &wanted[..] {
             [only] if is_packed(&columns, only.ty) => {
-                if database.schema.fields_of(Oid(only.ty.oid()))?.len() != columns.len() {
+                let fields = database.schema.fields_of(Oid(only.ty.oid()));
+                if fields.is_ok_and(|fields| fields.len() != columns.len()) {
                     return Err(mismatch().into());
                 }
-                vec![binder.composite(given.collect(), only.ty, Binder::convert)?]
+                vec![compile::packed(&mut binder, &columns, only.ty)?]
             }
             _ if columns.len() == wanted.len() => given
                 .zip(&wanted)

@@ -1,5 +1,6 @@
 //! Parses the structure of a body: its parameters, blocks, declarations and handlers.
 
+use pg_raw_parse::Node;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_value::{Result, SqlState, Type};
 
@@ -10,7 +11,7 @@ use crate::bind::Precedence;
 use crate::catalog::{Language, Parameter, Returns, Routine};
 use crate::execute::ITEM_STEPS;
 use crate::parse::lexer::Lexer;
-use crate::parse::tree::Tree;
+use crate::parse::tree::{self, Tree};
 use crate::plan::Slot;
 use crate::{bail, error, parse, refuse};
 
@@ -164,9 +165,10 @@ impl Parser<'_> {
     }
 
     pub fn find(&self, label: Option<&str>, name: &str) -> Option<Slot> {
-        self.named(name).rfind(|slot| {
-            label.is_none() || self.program.declarations[slot.0].label.as_deref() == label
-        })
+        let declared = |slot: &Slot| &self.program.declarations[slot.0];
+        let has_label = |slot: &Slot| label.is_none() || declared(slot).label.as_deref() == label;
+        let slot = self.named(name).rfind(has_label)?;
+        Some(if let Declared::Alias(original) = declared(&slot).ty { original } else { slot })
     }
 
     /// The variables that some text may refer to. To keep all that are in view would be quadratic.
@@ -272,7 +274,17 @@ impl Parser<'_> {
             return self.cursor_declaration(&name).map(Some);
         }
         let is_constant = self.tokens.takes("constant");
-        let ty = self.tokens.until(&["not", "default", ":=", "="])?;
+        let ty = self.tokens.until(&["collate", "not", "default", ":=", "="])?;
+        if self.tokens.takes("collate") {
+            let name = self.tokens.until(&["not", "default", ":=", "="])?;
+            let tree = Tree::parse(&format!("SELECT '' COLLATE {name}"))?;
+            if let Node::SelectStmt(select) = tree.root()
+                && let Some(Node::CollateClause(clause)) =
+                    select.target_list().first().map(|it| it.val())
+            {
+                tree::check_collation(clause)?;
+            }
+        }
         let not_null = self.tokens.takes("not");
         if not_null {
             self.tokens.expect("null")?;
@@ -299,19 +311,13 @@ impl Parser<'_> {
         Ok((is_in_loop || !matches!(kind, Kind::Reset(_))).then_some(kind))
     }
 
-    /// Gives a name to a parameter that has only a number.
     fn alias(&mut self, name: String) -> Result<()> {
         self.tokens.expect("for")?;
-        let number =
-            self.tokens.advance().text.strip_prefix('$').and_then(|n| n.parse::<usize>().ok());
-        let inputs = self.routine.parameters.iter().take_while(|parameter| parameter.is_input);
-        match number.filter(|number| (1..=inputs.count()).contains(number)) {
-            Some(number) if self.program.declarations[number - 1].name.is_empty() => {
-                self.by_name.entry(name.clone()).or_default().insert(0, Slot(number - 1));
-                self.program.declarations[number - 1].name = name;
-            }
-            _ => refuse!("ALIAS for anything but a parameter without a name"),
+        let original = self.variable()?;
+        if original.field.is_some() {
+            refuse!("ALIAS for a field");
         }
+        self.declare(&name, Declared::Alias(original.slot));
         self.tokens.expect(";")
     }
 

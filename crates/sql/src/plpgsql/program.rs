@@ -36,6 +36,8 @@ pub enum Declared {
     Written(String, Vec<Slot>),
     /// By what is first assigned to it.
     Inferred,
+    /// It is another name for this variable.
+    Alias(Slot),
 }
 
 #[derive(Clone, Copy)]

@@ -7,6 +7,7 @@ use super::program::*;
 use crate::bind::WITH_PART;
 use crate::catalog::Returns;
 use crate::parse::lexer::{self, Lexer, quote_name};
+use crate::plan::Slot;
 use crate::{Severity, bail, refuse};
 
 const CASE_SUBJECT: &str = "case subject";
@@ -69,20 +70,32 @@ impl Parser<'_> {
         self.tokens.peek(2 * dots + 1).is_any(&[":=", "=", "["])
     }
 
-    pub(super) fn target(&mut self) -> Result<Target> {
-        if self.tokens.peek(0).kind == lexer::Kind::Parameter {
-            refuse!("assigning to a parameter by its number");
+    /// A variable, or a field of one.
+    pub(super) fn variable(&mut self) -> Result<Target> {
+        if let Some(number) = self.tokens.peek(0).text.strip_prefix('$') {
+            let inputs = self.routine.parameters.iter().take_while(|parameter| parameter.is_input);
+            let Some(number) = number.parse().ok().filter(|it| (1..=inputs.count()).contains(it))
+            else {
+                refuse!("naming a result or an output parameter by its number")
+            };
+            self.tokens.advance();
+            return Ok(Target { slot: Slot(number - 1), field: None });
         }
         let first = self.tokens.name()?;
         let second = self.tokens.takes(".").then(|| self.tokens.name()).transpose()?;
         let labelled = second.as_ref().and_then(|name| self.find(Some(&first), name));
-        let target = match (labelled, self.find(None, &first)) {
-            (Some(slot), _) => Target { slot, field: None },
-            (None, Some(slot)) => Target { slot, field: second },
+        match (labelled, self.find(None, &first)) {
+            (Some(slot), _) => Ok(Target { slot, field: None }),
+            (None, Some(slot)) => Ok(Target { slot, field: second }),
             (None, None) => bail!(SYNTAX_ERROR, "\"{first}\" is not a known variable"),
-        };
-        if self.program.declarations[target.slot.0].is_constant {
-            bail!(ERROR_IN_ASSIGNMENT, "variable \"{first}\" is declared CONSTANT");
+        }
+    }
+
+    pub(super) fn target(&mut self) -> Result<Target> {
+        let target = self.variable()?;
+        let Declaration { name, is_constant, .. } = &self.program.declarations[target.slot.0];
+        if *is_constant {
+            bail!(ERROR_IN_ASSIGNMENT, "variable \"{name}\" is declared CONSTANT");
         }
         Ok(target)
     }

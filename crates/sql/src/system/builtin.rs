@@ -36,6 +36,7 @@ pub enum Builtin {
     CreateDistributedTable,
     CreateReferenceTable,
     DumpSequence,
+    TransactionId,
 }
 
 #[derive(Clone, Copy)]
@@ -73,6 +74,7 @@ static SIGNATURES: &[Signature] = signatures! {
     pg_total_relation_size(REGCLASS) -> INT8 = Size(Extent::Total);
     pg_database_size(OID) -> INT8 = Size(Extent::Database);
     pg_database_size(NAME) -> INT8 = Size(Extent::Database);
+    txid_current() -> INT8 = TransactionId;
     pg_trigger_depth() -> INT4 = TriggerDepth;
     pg_sleep(FLOAT8) -> VOID = Sleep;
     create_distributed_table(REGCLASS, TEXT) -> VOID = CreateDistributedTable;
@@ -202,6 +204,7 @@ impl Builtin {
                     .await?
                     .into()
             }
+            Builtin::TransactionId => run.transaction_id().await?.into(),
             Builtin::TriggerDepth => Value::Int(run.trigger_depth.get().into()),
             Builtin::Sleep => {
                 if let Value::Float(seconds @ 0.0..) = arguments[0] {

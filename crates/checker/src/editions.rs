@@ -62,6 +62,8 @@ pub enum Beside {
     Expiry,
     /// A consumer of the change feed of all the other work.
     Feed,
+    /// Indexes that are built while their table is written.
+    Backfill,
 }
 
 impl Beside {
@@ -87,7 +89,8 @@ impl Beside {
             | Beside::Triggers
             | Beside::Designs
             | Beside::Expiry
-            | Beside::Feed => Vec::new(),
+            | Beside::Feed
+            | Beside::Backfill => Vec::new(),
         }
     }
 

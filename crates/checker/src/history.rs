@@ -202,6 +202,10 @@ pub enum Act {
     Stamp(Stamp),
     /// Reads all the passes, when the load has ended.
     AuditPasses,
+    /// Builds an index, and compares it with its table.
+    Backfill(i64),
+    /// Writes that table.
+    Churn,
     Milestone(i64),
     /// Reads the change feed for a while.
     Consume,

@@ -6,6 +6,7 @@
 //! cares who causes the faults: [`trial`] does on one machine, and anything else may on several.
 //! [`reread`] and [`two_disks`] cover the loss of both replicas, after which no history can be closed.
 
+mod backfill;
 mod beside;
 pub mod bystanders;
 pub mod check;

@@ -80,7 +80,9 @@ impl Kind {
             | Act::AuditLedger
             | Act::AuditPasses
             | Act::Count { last: i64::MAX, .. } => return None,
-            Act::Hold(_) | Act::TakeTurn | Act::Milestone(_) | Act::Consume => return None,
+            Act::Hold(_) | Act::TakeTurn | Act::Backfill(_) | Act::Milestone(_) | Act::Consume => {
+                return None;
+            }
             Act::Race { .. } | Act::Design(_) => Kind::Held,
             Act::Post(_) | Act::Inspect { .. } => Kind::Ledger,
             Act::Transfer { .. } | Act::Weigh { .. } => Kind::Queued,

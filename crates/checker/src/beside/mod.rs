@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
+use crate::backfill;
 use crate::bystanders::{self, Hold};
 use crate::client::Interruption;
 use crate::deliveries::{self, Delivery};
@@ -45,6 +46,7 @@ const BETWEEN_INSPECTIONS_MS: Range<u64> = 0..40;
 const BETWEEN_TURNS_MS: Range<u64> = 0..100;
 const BETWEEN_RACES_MS: Range<u64> = 0..200;
 const WITHIN_REPORTS_MS: Range<u64> = 0..500;
+const BETWEEN_CHURNS_MS: Range<u64> = 0..20;
 const BETWEEN_STAMPS_MS: Range<u64> = 0..100;
 /// The clients of a family or a model all send on the same beat, so that they race.
 const BEAT_MICROS: u64 = 40_000;
@@ -171,6 +173,7 @@ impl Recorder {
             .chain(pages::SCHEMA.iter().filter(|_| self.has(Beside::Pages)))
             .chain(crews::SCHEMA.iter().filter(|_| self.has(Beside::Triggers)))
             .chain(passes::SCHEMA.iter().filter(|_| self.has(Beside::Expiry)))
+            .chain(backfill::SCHEMA.iter().filter(|_| self.has(Beside::Backfill)))
             .chain(TURNSTILE.iter().filter(|_| self.has(Beside::AdvisoryLocks)));
         let set_up = self
             .subjects()
@@ -213,6 +216,9 @@ impl Recorder {
             }
             if self.has(Beside::Feed) {
                 clients.push(scope.spawn(|| self.roam(|_| Act::Consume)));
+            }
+            if self.has(Beside::Backfill) {
+                clients.push(scope.spawn(|| self.roam(Act::Backfill)));
             }
             for node in 0..self.nodes.len() {
                 for task in self.tasks() {
@@ -300,6 +306,9 @@ impl Recorder {
         }
         if self.has(Beside::Expiry) {
             tasks.push(Task::new(BETWEEN_STAMPS_MS, || Act::Stamp(Stamp::any())));
+        }
+        if self.has(Beside::Backfill) {
+            tasks.push(Task::new(BETWEEN_CHURNS_MS, || Act::Churn));
         }
         tasks
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
+use crate::backfill;
 use crate::client::{self};
 use crate::deliveries::{self};
 use crate::editions::{Subject, VISITOR};
@@ -83,6 +84,8 @@ impl Recorder {
             Act::AuditPasses => client::message(connection, passes::AUDIT),
             Act::Milestone(id) => self.progress.subscriber.milestone(connection, id),
             Act::Consume => Ok(self.progress.subscriber.visit(&self.nodes[node])),
+            Act::Backfill(number) => backfill::build(connection, number),
+            Act::Churn => client::message(connection, &backfill::churn_sql()),
             Act::TakeTurn => take_turn(connection),
             Act::Draw { sequence } => {
                 client::message(connection, &format!("SELECT nextval('tickets_{sequence}')"))

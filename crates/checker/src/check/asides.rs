@@ -57,6 +57,13 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
             Act::Hold(_) if aside.answer == SERVED => {
                 verdict.count("bystanders served beside an idle transaction")
             }
+            Act::Backfill(_) if aside.acknowledged() => {
+                verdict.count("indexes compared with their table");
+                if aside.answer.split_once(';').is_none_or(|(index, table)| index != table) {
+                    let what = "a new index is unused, or differs from its table".into();
+                    verdict.report(Promise::AllOrNothing, what, &[aside]);
+                }
+            }
             Act::Race { rule, .. } if aside.acknowledged() => {
                 migrations::check(rule, aside, verdict)
             }
@@ -66,6 +73,8 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
             | Act::Race { .. }
             | Act::Stamp(_)
             | Act::AuditPasses
+            | Act::Backfill(_)
+            | Act::Churn
             | Act::Milestone(_)
             | Act::Consume
             | Act::Post(_)

@@ -24,6 +24,12 @@ pub(crate) const SLICES: Space = Space(6);
 pub(crate) const LOANS: Space = Space(7);
 /// For each gateway whose replies were deleted, the highest request number among them.
 pub(crate) const FORGOTTEN_REPLIES: Space = Space(8);
+/// The partition's clock, and how far its feed has been trimmed.
+pub(crate) const FEED: Space = Space(9);
+/// The commits that have published events, by timestamp; see `feed::outbox`.
+pub(crate) const COMMITS: Space = Space(10);
+/// Events, by attempt and index.
+pub(crate) const EVENTS: Space = Space(11);
 
 /// One try at a transaction. Never reused.
 #[derive(Clone, Copy, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]

@@ -7,8 +7,8 @@
 //!
 //! To follow a payment, read `gateway::requests`, `coordinator::request`, `coordinator::commit`,
 //! `participant::work` and `coordinator::decision`, in that order. `last_agent` is what happens
-//! instead when it needs a hot row, and `snapshot` is how to read without locks. An [`Engine`] says what a transaction does, through a [`Txn`];
-//! this crate knows no SQL.
+//! instead when it needs a hot row, `snapshot` is how to read without locks, and `feed` how to follow
+//! the commits. An [`Engine`] says what a transaction does, through a [`Txn`]; this crate knows no SQL.
 //!
 //! Like the layer below, nothing here does I/O, reads a clock or starts a thread. Transactions are
 //! futures, but the [`Node`] polls them itself in a fixed order, so a run can be replayed exactly.
@@ -16,6 +16,7 @@
 mod catalog;
 mod coordinator;
 mod engine;
+pub mod feed;
 mod gateway;
 mod ids;
 mod last_agent;

@@ -15,6 +15,7 @@ use shardline_store::Space;
 
 use crate::catalog::CatalogVersion;
 use crate::catalog::locks::LockRequest;
+use crate::feed::Timestamp;
 use crate::ids::{Age, AttemptId, Key};
 use crate::locks::{Borrower, Owner, Target};
 use crate::snapshot::{CutId, CutMessage, Question, Stamp};
@@ -168,7 +169,8 @@ pub(crate) struct Done {
     pub step: u32,
     pub result: Result<Bytes, Halt>,
     pub wrote: bool,
-    pub is_prepared: bool,
+    /// If it has prepared: its node's clock, which the commit's timestamp must be above.
+    pub vote: Option<Timestamp>,
     /// How long the work took, from when it was started.
     pub micros: u32,
     pub report: Report,
@@ -219,6 +221,8 @@ pub(crate) struct Delegation {
     pub memo: Vec<(u64, i64)>,
     pub read_sets: Vec<(PartitionId, Bytes)>,
     pub request: RequestId,
+    /// At least that of every vote.
+    pub clock: Timestamp,
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -397,6 +401,8 @@ pub(crate) enum Op {
     Unlock,
     /// Replies with the version of the catalog in the attempt's snapshot.
     CatalogAtCut,
+    /// Replies with the timestamp of its cut, once no later term can commit below that.
+    TimestampOfCut,
     /// Replies with which lock it chose, and with the version of the catalog.
     LockSchema(Box<LockRequest>),
     /// Makes a branch speculative, so that it can be the last agent, unless the partition is busy.

@@ -12,7 +12,7 @@ use shardline_replication::{
 };
 
 use crate::coordinator::attempt::Verdict;
-use crate::ids::AttemptId;
+use crate::ids::{Age, AttemptId};
 use crate::last_agent::delegation::decide;
 use crate::message::{Ack, Message, RequestId, ToPrimary};
 use crate::participant::primary::{Primary, Then};
@@ -305,6 +305,7 @@ impl Node {
         if due(&self.tidied_at, TIDY) {
             state.prefetch_catalog();
             state.poll_pins();
+            state.sweep_outboxes();
             if std::mem::take(&mut state.catalogs.may_disagree) {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_repair()));
             }
@@ -353,6 +354,11 @@ impl Node {
 
     pub fn set_memory_short(&self, short: bool) {
         self.shared.state().memory_is_short = short;
+    }
+
+    /// How many bytes of events its primaries may hold for the feed's readers.
+    pub fn set_event_limit(&self, bytes: usize) {
+        self.shared.state().event_limit = bytes;
     }
 
     /// The share of the time for which something other than its own work keeps it from running.
@@ -419,7 +425,9 @@ impl State {
 
     fn on_leading(&mut self, partition: PartitionId, term: replication::EpochNumber) {
         if self.replication.term(partition).is_some_and(|(first, _)| first == term) {
-            let mut primary = Primary::new(partition, term, &self.replication);
+            let mut primary = Primary::new(partition, term, self.clock.clone(), &self.replication);
+            // After a restart of the whole cluster, nobody else knows the time.
+            self.observe(Age { micros: primary.ceiling.micros(), tie: 0 });
             if !primary.branches.is_empty() {
                 self.replication.count("prepared_locks_restored");
             }

@@ -15,6 +15,7 @@ use crate::catalog::cache::Catalogs;
 use crate::coordinator::attempt::Attempt;
 use crate::coordinator::decision::Acks;
 use crate::coordinator::flow_control::FlowControl;
+use crate::feed::clock::Clock;
 use crate::gateway::requests::Gateway;
 use crate::gateway::rpc::Rpcs;
 use crate::ids::{Age, AttemptId};
@@ -33,6 +34,9 @@ pub(crate) struct State {
     /// The branches that read snapshots, while they have work. They need no primary.
     pub snapshots: FxHashMap<(PartitionId, AttemptId), Branch>,
     pub cuts: Cuts,
+    pub clock: Clock,
+    /// How many bytes of events its primaries may hold.
+    pub event_limit: usize,
     /// The attempts that this node runs, as their coordinator or as the gateway of an interactive transaction.
     /// Large values are boxed in all such maps: the allocator reuses memory that is in the CPU cache,
     /// where a hash table would scatter them.
@@ -66,6 +70,8 @@ impl State {
             primaries: FxHashMap::default(),
             snapshots: FxHashMap::default(),
             cuts: Cuts::default(),
+            clock: Clock::default(),
+            event_limit: 1 << 30,
             attempts: FxHashMap::default(),
             gateway: Gateway::default(),
             catalogs: Catalogs::default(),

@@ -20,6 +20,7 @@ use crate::message::{
     ToCoordinator, ToPrimary, Work,
 };
 use crate::participant::work::refusal;
+use crate::snapshot::Scope;
 use crate::snapshot::reader::Cut;
 use crate::state::{State, tell};
 use crate::timeouts::{GIVE_UP, POLL, TIDY, fan_out, queueing_threshold};
@@ -86,9 +87,9 @@ pub(crate) struct Attempt {
 
     /// If it reads a snapshot.
     pub cut: Option<Rc<Cut>>,
-    /// Whether it can be run again on one, and whether that should be of every partition.
+    /// Whether it can be run again on one, and of what, if not of the partitions that it has visited.
     pub may_snapshot: bool,
-    pub reads_everywhere: bool,
+    pub scope: Option<Scope>,
 
     /// These three are for `last_agent`.
     pub has_speculated: bool,
@@ -177,7 +178,7 @@ impl Attempt {
             deferred_here: Vec::new(),
             cut: None,
             may_snapshot: false,
-            reads_everywhere: false,
+            scope: None,
             has_speculated: false,
             memo: Vec::new(),
             verdict: None,
@@ -314,7 +315,7 @@ impl Attempt {
         done: Done,
         now: Time,
     ) -> Result<(), Abort> {
-        let Done { step, result, wrote, is_prepared, report, .. } = done;
+        let Done { step, result, wrote, vote, report, .. } = done;
         let participant = self.participants.get_mut(&partition);
         let Some(participant) = participant.filter(|it| step >= it.answered) else { return Ok(()) };
         participant.read_set = None;
@@ -340,7 +341,7 @@ impl Attempt {
             return Err(Abort::Lost(partition));
         }
         (participant.answered, participant.wrote, participant.heard_at) = (step + 1, wrote, now);
-        participant.is_prepared |= is_prepared;
+        participant.is_prepared |= vote.is_some();
         (self.unanswered, self.answered_at) = (self.unanswered - 1, now);
         if let Some(reply) = self.replies.get_mut(&(partition, step)) {
             (*reply, is_news) = (result.map(|reply| reply.0), true);
@@ -414,6 +415,7 @@ impl State {
             (ToCoordinator::Bounced(work), Some(participant)) => participant.hold(work, now),
             (ToCoordinator::Declined(halt), _) => attempt.conclude(Verdict::Declined(halt)),
             (ToCoordinator::Done(done), Some(participant)) => {
+                done.vote.into_iter().for_each(|clock| self.clock.observe(clock));
                 if done.step == 0 && participant.steps == 1 && participant.sent_to == Some(from) {
                     let queued = (now - participant.heard_at)
                         .saturating_sub(Duration::from_micros(done.micros.into()));

@@ -11,6 +11,7 @@ use shardline_store::Batch;
 use super::attempt::Participant;
 use super::decision::Decision;
 use super::replies::record_reply;
+use crate::feed::Timestamp;
 use crate::ids::Key;
 use crate::message::{Finish, Op, RequestId};
 use crate::participant::primary::Then;
@@ -117,7 +118,7 @@ impl Txn {
             return self.release_coordinator();
         }
         let (here, state) = (self.partition(), &mut *self.shared.state());
-        let stamp = state.stamp();
+        let stamp = state.stamp(here);
         let attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
         let primary = state.primaries.get_mut(&here).expect("the branch was just seen");
         let prepared = attempt.participants.iter().filter(|(_, it)| it.is_prepared);
@@ -133,8 +134,13 @@ impl Txn {
             primary.decisions.record_into(&mut batch, self.attempt, Decision::new(prepared, stamp));
         }
         let barrier = match prepares_too {
-            true => primary.prepare(&mut state.replication, self.attempt, here, batch),
-            false => primary.commit(&mut state.replication, &*state.engine, self.attempt, batch),
+            true => {
+                primary.branch(self.attempt).floor = Some(Timestamp(stamp.timestamp.0 - 1));
+                primary.prepare(&mut state.replication, self.attempt, here, batch)
+            }
+            false => {
+                primary.commit(&mut state.replication, &*state.engine, self.attempt, stamp, batch)
+            }
         };
         if spans {
             primary.after(barrier, Then::Announce(self.attempt));

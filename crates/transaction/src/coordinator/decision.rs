@@ -146,7 +146,7 @@ impl State {
         let is_prepared =
             primary.branches.get(&id).is_some_and(|it| it.prepared_for() == Some(decider));
         let (mut batch, mut passes_on) = (Batch::with_capacity(150), false);
-        match outcome {
+        let stamp = match outcome {
             Outcome::Abort => {
                 own.into_iter()
                     .for_each(|it| it.conclude(Verdict::Declined(Abort::Lost(decider).into())));
@@ -161,6 +161,7 @@ impl State {
             }
             Outcome::Commit(stamp) => {
                 primary.show_pins(id, stamp, || primary.branches[&id].writes.effects());
+                stamp
             }
             Outcome::Replace(stamp, last) => {
                 if primary.replace_writes(replication, id, stamp, &last).is_none() {
@@ -185,9 +186,10 @@ impl State {
                         Decision::replacing(onward, stamp),
                     );
                 }
+                stamp
             }
-        }
-        let barrier = primary.commit(replication, &*self.engine, id, batch);
+        };
+        let barrier = primary.commit(replication, &*self.engine, id, stamp, batch);
         primary.after(barrier, Then::Ack(id, decider));
         if primary.catalog.version > self.catalogs.latest.version
             && let Some(catalog) = self.catalogs.get(primary.catalog.version)

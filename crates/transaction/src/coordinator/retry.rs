@@ -129,11 +129,13 @@ impl Shared {
                 }
             }
             Abort::NeedsSnapshot => {
-                let narrow = attempt.filter(|it| !it.reads_everywhere && it.coordinator.is_some());
-                let visited =
-                    narrow.map(|it| Scope::of(it.participants.into_keys().chain(it.coordinator)));
+                let wanted = attempt.as_ref().and_then(|it| it.scope.clone());
+                let scope = attempt.and_then(|it| {
+                    let visited = it.participants.into_keys().chain([it.coordinator?]);
+                    Some(Scope::of(visited))
+                });
                 (retries.snapshot, retries.schema_locks) =
-                    (Some(visited.unwrap_or(Scope::All)), None);
+                    (Some(wanted.or(scope).unwrap_or(Scope::All)), None);
             }
             Abort::Lost(partition)
                 if retries.snapshot.as_ref().is_some_and(|scope| !scope.contains(partition)) =>

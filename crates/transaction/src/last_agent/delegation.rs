@@ -164,6 +164,7 @@ impl Txn {
         agent: PartitionId,
         registration: Registration,
     ) -> Result<Delegation, Abort> {
+        let clock = self.shared.state().clock.get();
         self.with_attempt(|attempt, _| {
             let others = attempt.participants.iter_mut().filter(|&(&id, _)| id != agent);
             let read_sets = others.map(|(&id, it)| Some((id, it.read_set.take()?)));
@@ -176,6 +177,7 @@ impl Txn {
                 catalog: attempt.catalog.current.version,
                 memo: std::mem::take(&mut attempt.memo),
                 request,
+                clock,
             })
         })?
         .ok_or(Abort::Diverged)
@@ -204,18 +206,18 @@ impl Txn {
         mut batch: Batch,
     ) -> Result<Barrier, Abort> {
         let state = &mut *self.shared.state();
-        let (engine, stamp) = (state.engine.clone(), state.stamp());
+        let (engine, stamp) = (state.engine.clone(), state.stamp(self.partition()));
         self.in_state(state, |primary, replication| {
             replication.count("commit_by_last_agent");
             if writes.is_empty() {
-                return primary.commit(replication, &*engine, self.attempt, batch);
+                return primary.commit(replication, &*engine, self.attempt, stamp, batch);
             }
             primary.decisions.record_into(
                 &mut batch,
                 self.attempt,
                 Decision::replacing(writes, stamp),
             );
-            let barrier = primary.commit(replication, &*engine, self.attempt, batch);
+            let barrier = primary.commit(replication, &*engine, self.attempt, stamp, batch);
             primary.after(barrier, Then::Announce(self.attempt));
             barrier
         })
@@ -269,6 +271,7 @@ impl State {
         it: &Delegation,
     ) -> Option<u64> {
         let (task, now) = (self.next_number(), self.now());
+        self.clock.observe(it.clock);
         let primary = self.primaries.get_mut(&partition)?;
         let nonce = primary.registration(it.attempt).map(|registration| registration.nonce);
         if nonce != Some(it.registration.nonce) || primary.branch(it.attempt).task.is_some() {

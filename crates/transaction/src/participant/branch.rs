@@ -9,6 +9,7 @@ use super::lock_wait::Wait;
 use super::writes::Writes;
 use crate::SchemaPriority;
 use crate::coordinator::poller::Poller;
+use crate::feed::Timestamp;
 use crate::ids::{Age, Key};
 use crate::last_agent::speculation::Speculation;
 use crate::message::{Policy, Work};
@@ -38,6 +39,8 @@ pub(crate) struct Branch {
     pub writes: Writes,
     /// The last record that it may have read.
     pub seen: Lsn,
+    /// Once it has prepared: a timestamp that its commit will be above.
+    pub floor: Option<Timestamp>,
     /// The keys that it has prepared to lend.
     pub lent: Vec<Key>,
     /// Whether it is at a last agent that has been handed the decision.
@@ -77,6 +80,7 @@ impl Branch {
             catalog_sequence: 0,
             writes: Writes::default(),
             seen: Lsn::default(),
+            floor: None,
             lent: Vec::new(),
             is_deciding: false,
             schema_priority: SchemaPriority::default(),

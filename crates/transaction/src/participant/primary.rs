@@ -25,11 +25,15 @@ use super::writes::Writes;
 use crate::catalog::Pointer;
 use crate::coordinator::decision::Decisions;
 use crate::coordinator::replies::Slots;
+use crate::feed::Timestamp;
+use crate::feed::clock::Clock;
+use crate::feed::outbox::Outbox;
 use crate::ids::{Age, AttemptId, Key, PREPARED};
 use crate::last_agent::hot_keys::HotKeys;
 use crate::last_agent::loans::Borrowed;
 use crate::locks::{Grant, LockMode, LockTable, Owner, Target};
 use crate::message::{Message, encode};
+use crate::snapshot::Stamp;
 use crate::snapshot::pin::Pin;
 use crate::{Abort, Claim, Engine};
 
@@ -43,6 +47,10 @@ pub(crate) struct Primary {
     pub tip: Lsn,
     /// The partition's row of that name, decoded.
     pub catalog: Pointer,
+    pub clock: Clock,
+    /// The last that it has logged.
+    pub ceiling: Timestamp,
+    pub outbox: Outbox,
     pub locks: LockTable,
     pub branches: FxHashMap<AttemptId, Box<Branch>>,
     pub decisions: Decisions,
@@ -76,21 +84,27 @@ pub(crate) type HeldLock<T> = (T, LockMode, Vec<Claim>);
 struct Prepared<W, T> {
     decider: PartitionId,
     age: Age,
+    floor: Timestamp,
     writes: W,
     locks: Vec<HeldLock<T>>,
 }
 
 impl Primary {
     /// Takes up a partition, with the locks of its prepared branches back in place.
-    pub fn new(partition: PartitionId, term: EpochNumber, replication: &Replication) -> Primary {
+    pub fn new(
+        partition: PartitionId,
+        term: EpochNumber,
+        clock: Clock,
+        replication: &Replication,
+    ) -> Primary {
         let rows = replication.rows(partition).expect("a primary has rows");
         let (mut locks, mut branches) = (LockTable::default(), FxHashMap::default());
         for (key, row) in rows.tree(PREPARED).range(&[], None) {
             let attempt = AttemptId::from_key(key);
-            let Prepared::<Writes, Target> { decider, age, writes, locks: held } =
+            let Prepared::<Writes, Target> { decider, age, floor, writes, locks: held } =
                 postcard::from_bytes(row).expect("a prepared branch is as it was written");
-            let state = BranchState::Prepared(decider);
-            let mut branch = Branch { state, writes, ..Branch::new(age, replication.now()) };
+            let (state, floor) = (BranchState::Prepared(decider), Some(floor));
+            let mut branch = Branch { state, floor, writes, ..Branch::new(age, replication.now()) };
             for (target, mode, claims) in held {
                 let key = target.start().clone();
                 let grant = locks.acquire(Owner { attempt, age }, target, mode);
@@ -100,11 +114,14 @@ impl Primary {
             }
             branches.insert(attempt, Box::new(branch));
         }
-        Primary {
+        let mut primary = Primary {
             partition,
             term,
             tip: Lsn::default(),
             catalog: Pointer::stored_in(rows),
+            ceiling: clock.take_up(rows),
+            clock,
+            outbox: Outbox::default(),
             locks,
             branches,
             decisions: Decisions::default(),
@@ -116,7 +133,9 @@ impl Primary {
             pins: Vec::new(),
             waiting_move: None,
             waiting: Vec::new(),
-        }
+        };
+        primary.resolve();
+        primary
     }
 
     pub fn rows<'a>(&self, replication: &'a Replication) -> &'a Rows {
@@ -146,6 +165,7 @@ impl Primary {
 
     pub fn append(&mut self, node: &mut Replication, mut batch: Batch, awaited: bool) -> Barrier {
         self.decisions.forget_into(&mut batch);
+        self.raise_ceiling(&mut batch);
         let barrier = match awaited {
             true => node.append(self.partition, batch),
             false => node.append_lazily(self.partition, batch),
@@ -190,11 +210,12 @@ impl Primary {
         decider: PartitionId,
         mut batch: Batch,
     ) -> Barrier {
-        let branch = self.branch(attempt);
+        let (clock, branch) = (self.clock.get(), self.branch(attempt));
+        let floor = *branch.floor.get_or_insert(clock);
         assert!(matches!(branch.state, BranchState::Active | BranchState::Prepared(_)));
         (branch.state, branch.since) = (BranchState::Prepared(decider), replication.now());
         let Branch { age, ref writes, .. } = *self.branches[&attempt];
-        let prepared = Prepared { decider, age, writes, locks: self.held_locks(attempt) };
+        let prepared = Prepared { decider, age, floor, writes, locks: self.held_locks(attempt) };
         batch.put(PREPARED, &attempt.key(), &encode(&prepared));
         self.append(replication, batch, true)
     }
@@ -205,11 +226,15 @@ impl Primary {
         replication: &mut Replication,
         engine: &dyn Engine,
         attempt: AttemptId,
+        stamp: Stamp,
         mut batch: Batch,
     ) -> Barrier {
         let branch = self.remove(replication, attempt, &mut batch).expect("a branch to commit");
         assert!(!branch.is_speculative(), "a prediction is never committed");
-        branch.writes.commit_into(&mut batch, self.rows(replication), engine);
+        let rows = self.rows(replication);
+        self.clock.observe(stamp.timestamp);
+        self.file_events(&mut batch, rows, (stamp.timestamp, attempt), &branch.writes);
+        branch.writes.commit_into(&mut batch, rows, engine);
         // A participant's commit is certain whether or not this record survives.
         let barrier = self.append(replication, batch, !branch.is_prepared());
         for key in branch.writes.keys() {

@@ -25,7 +25,7 @@ pub(crate) fn refusal(
     why: Abort,
 ) -> Message<'static> {
     let (result, report) = (Err(Halt::Abort(why)), Report::Nothing);
-    let done = Done { step, result, wrote: false, is_prepared: false, micros: 0, report };
+    let done = Done { step, result, wrote: false, vote: None, micros: 0, report };
     Message::About(attempt, partition, ToCoordinator::Done(done))
 }
 
@@ -195,12 +195,14 @@ impl Txn {
             _ => primary.registration(self.attempt).map_or(Report::Nothing, Report::Speculative),
         });
         let is_over = finish == Finish::Release || result.as_ref().is_err_and(Halt::ends_branch);
+        let has_voted =
+            is_prepared || matches!(finish, Finish::Prepare { .. } | Finish::Lend { .. });
+        let vote = has_voted.then(|| self.shared.state().clock.get());
         let done = Done {
             step,
             result: result.map(Bytes),
             wrote,
-            is_prepared: is_prepared
-                || matches!(finish, Finish::Prepare { .. } | Finish::Lend { .. }),
+            vote,
             micros: (self.shared.state().now() - began).as_micros().try_into().unwrap_or(u32::MAX),
             report: report.unwrap_or_default(),
         };
@@ -270,6 +272,7 @@ impl Txn {
                 }
             })?,
             Op::CatalogAtCut => return Ok(encode(&Box::pin(self.catalog_at_cut()).await?)),
+            Op::TimestampOfCut => return Ok(encode(&Box::pin(self.timestamp_of_cut()).await?)),
             Op::LockSchema(request) => return Ok(Box::pin(self.lock_schema_here(*request)).await?),
             Op::Register => {
                 let barrier = self.with_primary(|it, node| it.register(node, self.attempt))?;

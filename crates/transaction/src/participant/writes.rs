@@ -1,12 +1,12 @@
 //! What a transaction has written in one partition. It reaches the rows only when it commits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shardline_store::{Batch, Rows, Space, Tree};
 use smallvec::SmallVec;
 
-use crate::ids::{Key, Row, as_bytes};
+use crate::ids::{EVENTS, Key, Row, as_bytes};
 use crate::snapshot::pin::Effect;
 use crate::{Claim, CommandId, Engine, FIRST_ENGINE_SPACE, Overwritten};
 
@@ -59,6 +59,8 @@ pub(crate) struct Writes {
     pub dropped: Vec<Space>,
     /// How many slices have been taken out of the changes.
     pub slices: u32,
+    /// If it has published events: the rows to which they report additions.
+    pub published: Option<Box<BTreeSet<Key>>>,
     /// The size of all the rows that were ever among them.
     #[serde(skip)]
     bytes: usize,
@@ -121,6 +123,13 @@ impl Writes {
 
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         self.latest().map(|written| &written.key)
+    }
+
+    pub fn events(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.latest().filter_map(|Written { key, change, .. }| match change {
+            Change::Put(row) if key.space() == EVENTS => Some((key.bytes(), &row[..])),
+            _ => None,
+        })
     }
 
     pub fn added_to(&self) -> impl Iterator<Item = &Key> {
@@ -254,7 +263,9 @@ impl Writes {
         {
             self.sliced += 1;
             match change {
-                _ if key.space() < FIRST_ENGINE_SPACE => continue,
+                _ if key.space() < FIRST_ENGINE_SPACE && key.space() != EVENTS => continue,
+                // The feed needs such a row as it was before.
+                _ if self.published.as_ref().is_some_and(|it| it.contains(key)) => continue,
                 Change::Add(_) => continue,
                 _ if *is_replaced => {}
                 Change::Put(row) => slice.put(key.space(), key.bytes(), row),
@@ -282,10 +293,11 @@ impl Writes {
         changes.chain([Effect::Batch(dropped.into_bytes())])
     }
 
-    /// Adds the writes to a commit record.
+    /// Adds the writes to a commit record, but for the events.
     pub fn commit_into(&self, batch: &mut Batch, rows: &Rows, engine: &dyn Engine) {
         for Written { key, change, .. } in self.latest() {
             match change {
+                _ if key.space() == EVENTS => {}
                 Change::Put(row) => batch.put(key.space(), key.bytes(), row),
                 Change::Delete => batch.delete(key.space(), key.bytes()),
                 Change::Add(_) => {

@@ -98,7 +98,7 @@ impl Leader {
         self.usual_pause = (3 * self.usual_pause + pause) / 4;
         let usual = pause.min(self.usual_pause);
         // A narrow pause holds only the writers of a few partitions.
-        let least = (pause * if *scope == Scope::All { 3 } else { 1 }).min(TIDY);
+        let least = (pause * if matches!(scope, Scope::Only(_)) { 1 } else { 3 }).min(TIDY);
         let rest = least.max(usual.mul_f64(usual.div_duration_f64(2 * TICK)));
         rest.clamp(if self.holds_moves { POLL / 2 } else { Duration::ZERO }, FAILOVER / 2)
     }

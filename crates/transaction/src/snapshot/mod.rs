@@ -6,9 +6,9 @@
 //!
 //! 1. A leader gathers the readers that are waiting, and *pauses* every node ([`leader`]). A paused
 //!    node makes no commit decision that involves the partitions to be read ([`pause`]). It *pins*
-//!    the rows of those that it leads, and replies with a counter that it has just advanced.
+//!    the rows of those that it leads, and replies with its logical clock.
 //! 2. When all have replied, they are all paused, and that is the cut. The leader resumes them.
-//! 3. Each decision carries a *stamp*, its node's counter. A pin takes in the commits that arrive
+//! 3. Each decision carries a *stamp*, from its node's clock. A pin takes in the commits that arrive
 //!    later but were stamped before their node paused ([`pin`]).
 //! 4. A read waits for the prepared writers of its rows, until they end or their coordinators say
 //!    that they are undecided. So it never waits for an idle transaction ([`reader`]).
@@ -27,6 +27,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{Incarnation, NodeId, PartitionId, Peer};
 
+use crate::feed::Timestamp;
 use crate::ids::AttemptId;
 use crate::message::Message;
 use crate::state::State;
@@ -42,11 +43,11 @@ pub(crate) struct Cuts {
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Deserialize, Serialize)]
 pub(crate) struct CutId(Incarnation, u64);
 
-/// Who decided a commit, and how many times it had paused by then.
+/// Who decided a commit, and when by its clock.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub(crate) struct Stamp {
     node: Incarnation,
-    count: u64,
+    pub timestamp: Timestamp,
 }
 
 /// The partitions that a cut's readers may read.
@@ -54,6 +55,8 @@ pub(crate) struct Stamp {
 pub(crate) enum Scope {
     Only(Vec<PartitionId>),
     All,
+    /// All, and each logs a clock that is past the cut, which is thereby a point in the feed.
+    Timestamped,
 }
 
 impl Scope {
@@ -69,13 +72,14 @@ impl Scope {
     pub fn contains(&self, partition: PartitionId) -> bool {
         match self {
             Scope::Only(listed) => listed.contains(&partition),
-            Scope::All => true,
+            Scope::All | Scope::Timestamped => true,
         }
     }
 
     fn union(&self, other: &Scope) -> Scope {
         match (self, other) {
             (Scope::Only(one), Scope::Only(other)) => Scope::of(one.iter().chain(other).copied()),
+            (Scope::Timestamped, _) | (_, Scope::Timestamped) => Scope::Timestamped,
             (Scope::All, _) | (_, Scope::All) => Scope::All,
         }
     }

@@ -17,8 +17,6 @@ use crate::timeouts::{FAILOVER, GIVE_UP, TIDY};
 
 #[derive(Default)]
 pub(crate) struct Member {
-    /// How many times it has paused.
-    count: u64,
     pauses: Vec<Pause>,
     writers: Vec<Waker>,
     held: FxHashMap<CutId, Held>,
@@ -77,20 +75,21 @@ impl Member {
 
 impl State {
     /// For a decision that is logged now. [`Shared::until_resumed`] must have just returned.
-    pub fn stamp(&self) -> Stamp {
-        Stamp { node: self.replication.me().incarnation, count: self.cuts.member.count }
+    pub fn stamp(&self, decider: PartitionId) -> Stamp {
+        Stamp { node: self.replication.me().incarnation, timestamp: self.next_timestamp(decider) }
     }
 
     pub(super) fn on_pause(&mut self, leader: NodeId, cut: CutId, scope: Scope, limit: Duration) {
         let leads = self.primaries.len() as u32;
+        self.advance_clock();
+        let stamp = Stamp { node: self.replication.me().incarnation, timestamp: self.clock.tick() };
         if leads == 0 {
-            let stamp = self.stamp();
             return self
                 .send_cut(leader, CutMessage::Paused { cut, stamp, leads, has_pins: false });
         } else if self.cuts.member.pauses.iter().any(|it| it.cut == cut) {
             return;
         }
-        let (stamp, until) = (self.stamp(), self.now() + limit.min(FAILOVER));
+        let until = self.now() + limit.min(FAILOVER);
         let mut pins = FxHashMap::default();
         for (&partition, primary) in self.primaries.iter_mut().filter(|it| scope.contains(*it.0)) {
             // One that is being handed over could not be confirmed.
@@ -102,7 +101,6 @@ impl State {
         }
         self.send_cut(leader, CutMessage::Paused { cut, stamp, leads, has_pins: !pins.is_empty() });
         self.replication.count("paused_for_cut");
-        self.cuts.member.count += 1;
         self.cuts.member.pauses.push(Pause { cut, scope, stamp, until, pins });
     }
 
@@ -117,16 +115,21 @@ impl State {
         member.writers.drain(..).for_each(Waker::wake);
         let pause = member.pauses.extract_if(.., |it| it.cut == cut).next();
         // A duplicated message could have paused it again, but not with the same stamp.
-        let Some(Pause { mut pins, .. }) = pause.filter(|it| members.contains(&it.stamp)) else {
+        let Some(Pause { mut pins, scope, .. }) = pause.filter(|it| members.contains(&it.stamp))
+        else {
             return self.send_cut(leader, CutMessage::Resumed { cut, pinned: None });
         };
         let members: Rc<[Stamp]> = members.into();
+        members.iter().for_each(|member| self.clock.observe(member.timestamp));
         pins.retain(|partition, pin| {
             let primary = self.primaries.get_mut(partition).filter(|_| !readers.is_empty());
             let Some(primary) = primary.filter(|_| !pin.borrow().is_broken()) else { return false };
             let prepared = primary.branches.iter().filter(|(_, it)| it.is_prepared());
             let prepared = prepared.map(|(&attempt, _)| attempt).collect();
             pin.borrow_mut().resume(members.clone(), prepared);
+            if scope == Scope::Timestamped {
+                primary.save_clock(&mut self.replication);
+            }
             // This shows that it was still the primary at the cut, and that its rows are durable.
             primary.confirm(&mut self.replication, Then::Confirm(Rc::downgrade(pin)));
             true

@@ -13,6 +13,7 @@ use shardline_store::{Batch, Rows};
 
 use super::{CutId, Stamp};
 use crate::Engine;
+use crate::feed::Timestamp;
 use crate::ids::{AttemptId, Key, Row};
 use crate::last_agent::loans::Loan;
 use crate::participant::primary::Primary;
@@ -134,6 +135,12 @@ impl Pin {
         self.readers.drain(..).for_each(Waker::wake);
     }
 
+    /// Every commit before the cut is at or below it, and its members have resumed above it.
+    pub fn timestamp(&self) -> Option<Timestamp> {
+        let Phase::Resumed { members, .. } = &self.phase else { return None };
+        members.iter().map(|member| member.timestamp).max()
+    }
+
     pub fn is_broken(&self) -> bool {
         matches!(self.phase, Phase::Broken)
     }
@@ -206,7 +213,7 @@ mod tests {
     /// One node timed out and inserted a row. Another added to that, and paused only afterwards.
     #[test]
     fn a_spoilt_cut_may_have_an_addition_without_its_row() {
-        let stamp = |node, count| Stamp { node: Incarnation(node), count };
+        let stamp = |node, at| Stamp { node: Incarnation(node), timestamp: Timestamp(at) };
         let effect = |change| Rc::new(Effect::Change(Key::new(FIRST_ENGINE_SPACE, b"k"), change));
         let pin = Pin::of(CutId(Incarnation(1), 1), Rows::default());
         let pin = &mut *pin.borrow_mut();

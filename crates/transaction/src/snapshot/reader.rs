@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::task::Waker;
 
 use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
 use shardline_replication::{PartitionId, Peer};
 use shardline_store::Tree;
 
@@ -12,6 +13,7 @@ use super::{CutId, CutMessage, Question, Scope};
 use crate::catalog::change::Draft;
 use crate::catalog::{CatalogVersion, Pointer};
 use crate::coordinator::attempt::Phase;
+use crate::feed::Timestamp;
 use crate::ids::{AttemptId, Key};
 use crate::locks::Target;
 use crate::message::{Op, ToPrimary};
@@ -125,9 +127,34 @@ impl Txn {
     /// unless its client has seen results already.
     pub fn require_snapshot(&self) -> Result<(), Abort> {
         self.with_attempt(|attempt, _| {
-            attempt.reads_everywhere = true;
+            attempt.scope.get_or_insert(Scope::All);
             if attempt.may_snapshot { Err(Abort::NeedsSnapshot) } else { Ok(()) }
         })?
+    }
+
+    /// Like `require_snapshot`, for one that has just the commits up to the timestamp returned. None
+    /// if it is too late for that.
+    pub async fn snapshot_timestamp(&self) -> Result<Option<Timestamp>, Abort> {
+        let has_one = self.with_attempt(|attempt, _| match attempt.may_snapshot {
+            true => {
+                attempt.scope = Some(Scope::Timestamped);
+                Err(Abort::NeedsSnapshot)
+            }
+            false => Ok(attempt.is_snapshot() && attempt.scope == Some(Scope::Timestamped)),
+        })??;
+        let all = (0..if has_one { self.partition_count() } else { 0 }).map(PartitionId);
+        let calls = Vec::from_iter(all.map(|it| (it, self.do_op(it, Op::TimestampOfCut))));
+        let mut timestamp = None;
+        for (partition, call) in calls {
+            timestamp = Some(reply_of(partition, call.await)?);
+        }
+        Ok(timestamp)
+    }
+
+    pub(crate) async fn timestamp_of_cut(&self) -> Result<Timestamp, Abort> {
+        self.catalog_at_cut().await?;
+        let timestamp = self.with_branch(|branch| branch.pin()?.borrow().timestamp())?;
+        timestamp.ok_or(Abort::Lost(self.partition()))
     }
 
     /// Before its job starts: gives an attempt a cut, and the catalog as of that.
@@ -137,17 +164,14 @@ impl Txn {
         let pin = self.shared.state().cuts.member.pin(cut.id, partition).cloned();
         self.with_attempt(|attempt, replication| {
             replication.count("snapshot");
+            attempt.scope = Some(scope.clone());
             (attempt.cut, attempt.may_snapshot, attempt.may_defer) = (Some(cut), false, false);
         })?;
         if self.here().is_some() {
             let pin = pin.ok_or(Abort::Lost(partition))?;
             self.with_branch(|branch| branch.state = BranchState::Snapshot(pin))?;
         }
-        let version = match self.do_op(partition, Op::CatalogAtCut).await {
-            Ok(reply) => postcard::from_bytes(&reply).map_err(|_| Abort::Lost(partition))?,
-            Err(Halt::Abort(abort)) => return Err(abort),
-            Err(Halt::Error(_)) => return Err(Abort::Lost(partition)),
-        };
+        let version = reply_of(partition, self.do_op(partition, Op::CatalogAtCut).await)?;
         let hint = self.shared.state().replication.route(partition).primary.node;
         self.catalog = self.shared.catalog(version, Some(hint)).await?;
         self.with_attempt(|attempt, _| attempt.catalog = Draft::of(self.catalog.clone()))
@@ -221,6 +245,17 @@ impl Txn {
             }
             pause = POLL;
         }
+    }
+}
+
+fn reply_of<T: DeserializeOwned>(
+    partition: PartitionId,
+    reply: Result<Vec<u8>, Halt>,
+) -> Result<T, Abort> {
+    match reply {
+        Ok(reply) => postcard::from_bytes(&reply).map_err(|_| Abort::Lost(partition)),
+        Err(Halt::Abort(abort)) => Err(abort),
+        Err(Halt::Error(_)) => Err(Abort::Lost(partition)),
     }
 }
 

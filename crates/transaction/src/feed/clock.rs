@@ -1,0 +1,108 @@
+//! Commit timestamps, from a hybrid logical clock.
+//!
+//! Votes carry their nodes' clocks to whoever decides, and outcomes carry the timestamp back before
+//! any lock is freed. So of two transactions that conflict, the later has the higher timestamp,
+//! however wrong the physical clocks are. Those only keep unrelated commits near their real order.
+//!
+//! A partition logs a *ceiling* on its node's clock, from which its next primary starts.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::{PartitionId, Replication};
+use shardline_store::{Batch, Rows};
+
+use crate::ids::FEED;
+use crate::participant::primary::Primary;
+use crate::state::State;
+use crate::timeouts::TICK;
+
+/// The low bits name the partition that decided, so that timestamps are unique.
+const PARTITION_BITS: u32 = 12;
+const CEILING: &[u8] = b"ceiling";
+
+#[derive(
+    Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize,
+)]
+pub struct Timestamp(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl Timestamp {
+    fn from_micros(micros: u64) -> Timestamp {
+        Timestamp(micros.min(u64::MAX >> (PARTITION_BITS + 1)) << PARTITION_BITS)
+    }
+
+    pub(crate) fn micros(self) -> u64 {
+        self.0 >> PARTITION_BITS
+    }
+
+    pub(crate) fn stored_in(rows: &Rows, key: &[u8]) -> Option<Timestamp> {
+        let row = rows.get(FEED, key)?.try_into().expect("a timestamp is as it was written");
+        Some(Timestamp(u64::from_le_bytes(row)))
+    }
+
+    pub(crate) fn store(self, batch: &mut Batch, key: &[u8]) {
+        batch.put(FEED, key, &self.0.to_le_bytes());
+    }
+}
+
+/// One for each node, which its primaries share.
+#[derive(Clone, Default)]
+pub(crate) struct Clock(Rc<Cell<Timestamp>>);
+
+impl Clock {
+    pub fn get(&self) -> Timestamp {
+        self.0.get()
+    }
+
+    pub fn observe(&self, seen: Timestamp) {
+        self.0.set(self.get().max(seen));
+    }
+
+    /// A value that it has not had before.
+    pub fn tick(&self) -> Timestamp {
+        self.observe(Timestamp(self.get().0.saturating_add(1)));
+        self.get()
+    }
+
+    /// For a partition whose term begins. Returns its ceiling.
+    pub fn take_up(&self, rows: &Rows) -> Timestamp {
+        let ceiling = Timestamp::stored_in(rows, CEILING).unwrap_or_default();
+        self.observe(ceiling);
+        ceiling
+    }
+}
+
+impl State {
+    pub fn advance_clock(&self) {
+        self.clock.observe(Timestamp::from_micros(self.age_clock()));
+    }
+
+    /// For a decision that a partition logs now.
+    pub fn next_timestamp(&self, decider: PartitionId) -> Timestamp {
+        let next = Timestamp::from_micros(self.age_clock().max(self.clock.get().micros() + 1));
+        self.clock.observe(Timestamp(next.0 | (u64::from(decider.0) % (1 << PARTITION_BITS))));
+        self.clock.get()
+    }
+}
+
+impl Primary {
+    /// For every record. Slack saves most of these writes, but makes the next primary's clock jump
+    /// ahead of the others'. So there is none while anybody reads the feed.
+    pub fn raise_ceiling(&mut self, batch: &mut Batch) {
+        if self.clock.get() > self.ceiling {
+            let slack = if self.outbox.is_read { Duration::ZERO } else { 4 * TICK };
+            let slack = Timestamp::from_micros(slack.as_micros() as u64);
+            self.ceiling = Timestamp(self.clock.get().0.saturating_add(slack.0));
+            self.ceiling.store(batch, CEILING);
+        }
+    }
+
+    /// Once the log is durable up to its tip, no later term goes below the present clock.
+    pub fn save_clock(&mut self, replication: &mut Replication) {
+        if self.clock.get() > self.ceiling {
+            self.append(replication, Batch::new(), false);
+        }
+    }
+}

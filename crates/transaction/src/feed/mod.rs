@@ -1,0 +1,54 @@
+//! The source of a change feed: a transactional outbox in each partition, read up to a resolved
+//! timestamp.
+//!
+//! 1. Each commit has a timestamp, which is above those of all that it conflicts with ([`clock`]).
+//! 2. A job *publishes* events, which are opaque here. They are writes, so they follow savepoints,
+//!    prepares and reruns. The commit files them under its timestamp, among the partition's own
+//!    rows, where they survive failovers and moves ([`outbox`]).
+//! 3. A partition's *resolved* timestamp is one below which nothing more can commit there. A reader
+//!    that merges all partitions up to the least of those sees whole transactions in a serial order
+//!    ([`read`]).
+//!
+//! No commit ever waits for a reader. A node that holds too many events drops the oldest.
+
+pub(crate) mod clock;
+pub(crate) mod outbox;
+mod read;
+
+pub use clock::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::Row;
+
+/// An event's place in its partition's feed.
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub struct Position {
+    pub timestamp: Timestamp,
+    pub transaction: u128,
+    /// In the order published.
+    pub index: u32,
+}
+
+impl Position {
+    /// Past every event of a timestamp.
+    pub fn after(timestamp: Timestamp) -> Position {
+        Position { timestamp, transaction: u128::MAX, index: u32::MAX }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Event {
+    pub position: Position,
+    pub bytes: Vec<u8>,
+    /// For an addition: its row before and after, had all commits been applied in timestamp order.
+    pub rows: Option<(Row, Row)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Events {
+    pub events: Vec<Event>,
+    /// The partition has no others up to here, and never will.
+    pub through: Position,
+    /// Any partition with a higher number has no events up to there either.
+    pub partition_count: u32,
+}

@@ -1,0 +1,224 @@
+//! Publishing events, filing them when their transaction commits, and deleting them.
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::Replication;
+use shardline_store::{Batch, Rows, Space};
+
+use super::Timestamp;
+use crate::ids::{AttemptId, COMMITS, EVENTS, Key, Row};
+use crate::message::{Bytes, encode};
+use crate::participant::primary::Primary;
+use crate::participant::writes::{Change, Deltas, Writes};
+use crate::state::State;
+use crate::{Abort, Claim, Txn};
+
+const TRIMMED: &[u8] = b"trimmed";
+/// How many rows a partition deletes at a time.
+const SWEPT_AT_ONCE: usize = 8192;
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    /// As last worked out. Nothing more commits here at or below it.
+    pub resolved: Timestamp,
+    /// Whether somebody has read it in this term.
+    pub is_read: bool,
+}
+
+/// An event as it is written.
+#[derive(Deserialize, Serialize)]
+pub(super) struct Published {
+    pub bytes: Bytes,
+    /// The row, and all that the transaction had added to it before and after.
+    pub addition: Option<(Key, Deltas, Deltas)>,
+}
+
+/// A transaction's part in one partition's feed, filed by its timestamp and attempt.
+#[derive(Deserialize, Serialize)]
+pub(super) struct Commit {
+    /// Outcomes arrive out of order. Those that this one has overtaken are above the first of these,
+    /// and those that have overtaken it are below the second, which also gives the order of arrival.
+    pub resolved: Timestamp,
+    pub applied_at: Timestamp,
+    /// For each row of an addition: what it was when this was applied, and what was then added.
+    pub additions: Vec<(Key, Bytes, Deltas)>,
+    /// By index. A bulky transaction's are in `EVENTS` instead, where its slices have put them.
+    pub events: Vec<(u32, Bytes)>,
+}
+
+pub(super) fn commit_key(timestamp: Timestamp, transaction: u128) -> Vec<u8> {
+    [&timestamp.0.to_be_bytes()[..], &transaction.to_be_bytes()].concat()
+}
+
+pub(super) fn event_key(transaction: u128, index: u32) -> Vec<u8> {
+    [&transaction.to_be_bytes()[..], &index.to_be_bytes()].concat()
+}
+
+pub(super) fn index_in(event_key: &[u8]) -> u32 {
+    u32::from_be_bytes(*event_key.last_chunk().expect("an event's key"))
+}
+
+/// The commits from a key on, with their timestamps and transactions.
+pub(super) fn commits_from<'a>(
+    rows: &'a Rows,
+    from: &[u8],
+) -> impl Iterator<Item = (Timestamp, u128, Commit)> + use<'a> {
+    rows.tree(COMMITS).range(from, None).map(|(key, row)| {
+        let timestamp = u64::from_be_bytes(*key.first_chunk().expect("a commit's key"));
+        let transaction = u128::from_be_bytes(*key.last_chunk().expect("a commit's key"));
+        let commit = postcard::from_bytes(row).expect("a commit is as it was written");
+        (Timestamp(timestamp), transaction, commit)
+    })
+}
+
+pub(super) fn trimmed_in(rows: &Rows) -> Timestamp {
+    Timestamp::stored_in(rows, TRIMMED).unwrap_or_default()
+}
+
+impl Txn {
+    /// Adds an event to this partition's feed, if and when the transaction commits.
+    pub fn publish(&self, event: &[u8]) {
+        self.write_event(event, |_| None);
+    }
+
+    /// The same, for claims that have just been admitted. The reader gets the row's values with it.
+    /// If one addition to a row is published, so must all be that could be pending beside it.
+    pub fn publish_addition(&self, space: Space, key: &[u8], claims: &[Claim], event: &[u8]) {
+        let key = Key::new(space, key);
+        self.write_event(event, |writes| {
+            let after = writes.deltas(&key)?;
+            let undone = claims.iter().map(|claim| (claim.column, claim.delta.wrapping_neg()));
+            let before = after.iter().copied().chain(undone).collect();
+            writes.published.get_or_insert_default().insert(key.clone());
+            Some((key, before, after))
+        });
+    }
+
+    /// If the branch is gone, the job hears of it at its next read or at its commit.
+    fn write_event(
+        &self,
+        event: &[u8],
+        addition: impl FnOnce(&mut Writes) -> Option<(Key, Deltas, Deltas)>,
+    ) {
+        let _ = self.with_writes(|writes| {
+            let published = Published { bytes: Bytes(event.to_vec()), addition: addition(writes) };
+            let key = Key::new(EVENTS, &event_key(self.id(), writes.mark() as u32));
+            writes.published.get_or_insert_default();
+            writes.set(key, Change::Put(Row::from_vec(encode(&published))));
+        });
+    }
+
+    /// A timestamp that no commit which this job has seen is above.
+    pub fn clock(&self) -> Timestamp {
+        self.shared.state().clock.get()
+    }
+
+    /// How far this partition's events have been trimmed, and how many bytes it still holds.
+    pub fn outbox_extent(&self) -> Result<(Timestamp, usize), Abort> {
+        self.with_primary(|it, node| (trimmed_in(it.rows(node)), it.outbox_bytes(node)))
+    }
+
+    /// Says that nobody needs this partition's events up to a timestamp, or up to now if that is
+    /// earlier. It takes effect even if the transaction aborts.
+    pub fn trim_events(&self, through: Timestamp) -> Result<(), Abort> {
+        self.with_primary(|primary, replication| primary.trim(replication, through))
+    }
+}
+
+impl Primary {
+    /// Adds to the record that commits a branch's writes.
+    pub fn file_events(
+        &self,
+        batch: &mut Batch,
+        rows: &Rows,
+        (timestamp, attempt): (Timestamp, AttemptId),
+        writes: &Writes,
+    ) {
+        let Some(added_to) = &writes.published else { return };
+        assert!(timestamp > self.outbox.resolved, "nothing commits below the resolved timestamp");
+        let additions = added_to.iter().filter_map(|key| {
+            let row = rows.get(key.space(), key.bytes())?.to_vec();
+            Some((key.clone(), Bytes(row), writes.deltas(key).unwrap_or_default()))
+        });
+        let events = writes.events().map(|(key, row)| (index_in(key), Bytes(row.to_vec())));
+        let commit = Commit {
+            resolved: self.outbox.resolved,
+            applied_at: self.clock.tick(),
+            additions: additions.collect(),
+            events: events.collect(),
+        };
+        let key = commit_key(timestamp, u128::from_be_bytes(attempt.key()));
+        batch.put(COMMITS, &key, &encode(&commit));
+    }
+
+    /// A branch that has yet to prepare will vote with the clock as it is then.
+    pub fn resolve(&mut self) -> Timestamp {
+        let floors = self.branches.values().filter_map(|branch| branch.floor);
+        self.outbox.resolved = floors.fold(self.clock.get(), Ord::min);
+        self.outbox.resolved
+    }
+
+    fn trim(&mut self, replication: &mut Replication, through: Timestamp) {
+        let through = through.min(self.resolve());
+        if through > trimmed_in(self.rows(replication)) {
+            let mut batch = Batch::new();
+            through.store(&mut batch, TRIMMED);
+            self.append(replication, batch, false);
+        }
+    }
+
+    fn outbox_bytes(&self, replication: &Replication) -> usize {
+        [COMMITS, EVENTS].map(|space| self.rows(replication).tree(space).bytes()).iter().sum()
+    }
+
+    /// Deletes some of the trimmed commits, but none that a later one has overtaken.
+    fn sweep_outbox(&mut self, replication: &mut Replication) {
+        let (rows, mut batch) = (self.rows(replication), Batch::new());
+        let trimmed = trimmed_in(rows);
+        let (mut through, mut last) = (trimmed, Timestamp(u64::MAX));
+        for (timestamp, _, commit) in commits_from(rows, &commit_key(trimmed, u128::MAX)) {
+            if timestamp > last {
+                break;
+            } else if commit.resolved >= trimmed {
+                last = last.min(commit.applied_at);
+            }
+            through = through.min(commit.resolved);
+        }
+        let commits = rows.tree(COMMITS).range(&[], Some(&commit_key(through, u128::MAX)));
+        let garbage = commits.flat_map(|(key, _)| {
+            let transaction = u128::from_be_bytes(*key.last_chunk().expect("a commit's key"));
+            let (from, to) = (event_key(transaction, 0), event_key(transaction, u32::MAX));
+            let events = rows.tree(EVENTS).range(&from, Some(&to));
+            events.map(|(key, _)| (EVENTS, key)).chain([(COMMITS, key)])
+        });
+        garbage.take(SWEPT_AT_ONCE).for_each(|(space, key)| batch.delete(space, key));
+        if !batch.is_empty() {
+            replication.count("events_swept");
+            self.append(replication, batch, false);
+        }
+    }
+}
+
+impl State {
+    /// Over its limit, a node gives up on the readers that are furthest behind in its fullest outbox.
+    pub fn sweep_outboxes(&mut self) {
+        let replication = &mut self.replication;
+        let (mut total, mut fullest) = (0, None);
+        for (&partition, primary) in &mut self.primaries {
+            if !primary.rows(replication).tree(COMMITS).is_empty() {
+                primary.resolve();
+                primary.sweep_outbox(replication);
+                let bytes = primary.outbox_bytes(replication);
+                (total, fullest) = (total + bytes, fullest.max(Some((bytes, partition))));
+            }
+        }
+        let limit = self.event_limit / if self.memory_is_short { 16 } else { 1 };
+        if let Some((_, partition)) = fullest.filter(|_| total > limit) {
+            let primary = self.primaries.get_mut(&partition).expect("it was just seen");
+            let rows = primary.rows(replication);
+            let oldest = commits_from(rows, &[]).next().map(|(timestamp, ..)| timestamp);
+            let oldest = oldest.unwrap_or_default().0;
+            replication.count("events_dropped");
+            primary.trim(replication, Timestamp(oldest.midpoint(primary.outbox.resolved.0)));
+        }
+    }
+}

@@ -3,6 +3,7 @@
 //! The run ends with an audit: one transaction that reads every row. Each writing transaction
 //! leaves a receipt, so the audit tells which of those with an unknown outcome committed.
 
+mod feed;
 mod history;
 mod model;
 mod order;
@@ -11,6 +12,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+pub use feed::check_feed;
 pub use history::{Entry, EntryId, History, Kind, Moment, Outcome};
 use order::Claimed;
 use shardline_transaction::{Abort, Failure};

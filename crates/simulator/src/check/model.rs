@@ -35,6 +35,10 @@ impl Model {
         run.seen
     }
 
+    pub fn row(&self, (table, partition, slot): (Table, PartitionId, Slot)) -> Option<Row> {
+        self.rows.get(&Key::Row(table, partition, slot)).copied()
+    }
+
     /// Equal for equal rows, however they came about.
     pub fn digest(&self) -> u64 {
         self.digest
@@ -144,6 +148,8 @@ impl Run<'_> {
             Step::Pause
             | Step::Sleep(_)
             | Step::Freeze
+            | Step::Timestamp
+            | Step::Follow { .. }
             | Step::ExpectReadOnly
             | Step::Reserve(_) => {}
             Step::Sign(_) | Step::FileReceipt(_) | Step::CollectReceipts | Step::DropTables => {}

@@ -1,5 +1,6 @@
 //! After the trouble: the cluster must recover by itself, keep the promises and tidy up.
 
+use futures::channel::oneshot;
 use shardline_transaction::PartitionId;
 use shardline_transaction::replication::MemberState;
 
@@ -8,6 +9,7 @@ use super::{PATIENCE, Scenario};
 use crate::Violation::{self, Stuck, Wrong};
 use crate::check::{self, AUDIT, EntryId, Outcome};
 use crate::rng::{millis, seconds};
+use crate::workload::Workload;
 use crate::workload::program::{Step, Write};
 use crate::world::{Contents, HostId, World};
 
@@ -28,7 +30,35 @@ impl Scenario {
         for gateway in gateways {
             self.write_everywhere(gateway).await?;
         }
-        self.audit().await.map(drop)
+        let audit = self.audit().await?;
+        if self.workload.repertoire.feed { self.audit_feed(audit).await } else { Ok(()) }
+    }
+
+    async fn audit_feed(&self, audit: EntryId) -> Result<(), Violation> {
+        let report_of = |entry| match &self.workload.history.borrow().get(entry).outcome {
+            Outcome::Committed(report) => report.clone(),
+            other => unreachable!("it had to commit, but gave {other:?}"),
+        };
+        // The second round also trims all that the first has read.
+        for _ in 0..2 {
+            let snapshot = self.must_commit(self.any_host(), vec![Step::Timestamp]).await?;
+            let now = report_of(snapshot).timestamp.expect("it had done nothing else");
+            let (reply, replied) = oneshot::channel();
+            let workload = self.workload.clone();
+            let host = self.any_host();
+            self.world().spawn(host, move |mut session| {
+                Box::pin(async move {
+                    let behind = || workload.consumer.borrow().behind(now);
+                    while let Some(partition) = behind() {
+                        session.read_feed(partition).await;
+                    }
+                    let _ = reply.send(());
+                })
+            });
+            self.within(PATIENCE, replied).await.ok_or(Stuck("the feed has stalled".into()))?;
+        }
+        let Workload { history, consumer, .. } = &*self.workload;
+        check::check_feed(&history.borrow(), &report_of(audit), &consumer.borrow()).map_err(Wrong)
     }
 
     /// Between faults, demands that no request or lock is left stuck. The next restart would hide it.

@@ -31,8 +31,8 @@ use futures::future::{join, join_all};
 pub use outage::crowd_at_a_stranded_primary;
 use plan::Theme;
 pub use plan::{
-    FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED,
-    FIRST_TWO_DISKS_SEED, Plan,
+    FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_HOT_SEED,
+    FIRST_LAST_AGENT_SEED, FIRST_TWO_DISKS_SEED, Plan,
 };
 pub use reports::{report_orphaned, reports_during_moves};
 pub use scale::{ScaleReport, scale};

@@ -19,6 +19,8 @@ pub const FIRST_LAST_AGENT_SEED: u64 = 3_000_000_000;
 pub const FIRST_CATALOG_SEED: u64 = 4_000_000_000;
 pub const FIRST_TWO_DISKS_SEED: u64 = 5_000_000_000;
 pub const FIRST_CUT_SEED: u64 = 6_000_000_000;
+/// From here on each is like a seed of one of the kinds above, with a change feed.
+pub const FIRST_FEED_SEED: u64 = 7_000_000_000;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Theme {
@@ -64,6 +66,10 @@ impl Plan {
 
     pub fn draw(seed: u64) -> (Plan, World) {
         let rng = Rng::new(seed);
+        let has_feed = seed >= FIRST_FEED_SEED;
+        let kinds =
+            [0, 0, FIRST_HOT_SEED, FIRST_CROWDED_SEED, FIRST_LAST_AGENT_SEED, FIRST_CUT_SEED];
+        let seed = if has_feed { rng.pick(&kinds) } else { seed };
         let is_hot = (FIRST_HOT_SEED..FIRST_CROWDED_SEED).contains(&seed);
         let is_crowded =
             (FIRST_CROWDED_SEED..FIRST_TWO_DISKS_SEED).contains(&seed) || seed >= FIRST_CUT_SEED;
@@ -141,6 +147,7 @@ impl Plan {
             deferred: 0.4,
             payments: 0.0,
             catalog_work: 0.0,
+            feed: has_feed,
         };
         let most_clients = if churning { 1 } else { (12 / plan.machines.len() as u32).clamp(1, 4) };
         let mut clients = rng.within(1..=most_clients);

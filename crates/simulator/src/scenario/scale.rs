@@ -62,6 +62,7 @@ impl Scenario {
             frozen: 0.0,
             impatient: 0.0,
             onlookers: false,
+            feed: false,
         };
         // The clients stay out of the first phases, and are woken by a rush.
         let workload = Workload::new(repertoire, 1, seconds(100_000), millis(1));

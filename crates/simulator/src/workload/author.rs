@@ -52,6 +52,8 @@ pub struct Repertoire {
     pub catalog_work: f64,
     /// Whether each node has one more client, which only reads.
     pub onlookers: bool,
+    /// Whether writes are published, and each node has one more client, which reads them.
+    pub feed: bool,
 }
 
 /// A transaction, in the parts that a block sends one by one.

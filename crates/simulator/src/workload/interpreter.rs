@@ -6,12 +6,14 @@ use std::rc::Rc;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use shardline_store::{Batch, Space};
+use shardline_transaction::feed::{Event, Events, Position, Timestamp};
 use shardline_transaction::{
     Abort, Catalog, Claim, Engine, FIRST_ENGINE_SPACE, Halt, Mode, PartitionId, SchemaLocks,
     SchemaPriority, Task, Txn,
 };
 
 use super::Workload;
+use super::feed::{Page, Published};
 use super::program::*;
 
 const ACCOUNTS: Space = FIRST_ENGINE_SPACE;
@@ -30,7 +32,8 @@ impl Engine for Interpreter {
         let workload = self.0.clone();
         Box::pin(async move {
             // Often untrue, which the node must notice.
-            let is_short = matches!(steps[..], [_] | [Step::UseDefinition, _]);
+            let is_short = matches!(steps[..], [_] | [Step::UseDefinition, _])
+                && !matches!(steps[..], [Step::Follow { .. }]);
             if txn.here().is_some() && (is_short || id.0.is_multiple_of(8)) {
                 txn.expect_read_only();
             }
@@ -105,7 +108,9 @@ impl Run {
             }
             &Step::Write(slot, write) => self.write(slot, write).await?,
             Step::Purge(slots) => {
-                for (slot, _) in self.scan(Table::Lists, slots, Mode::Exclusive).await? {
+                for (slot, row) in self.scan(Table::Lists, slots, Mode::Exclusive).await? {
+                    let (table, before) = (Table::Lists, Some(row));
+                    self.publish(Published::Write { table, slot, before, after: None });
                     self.txn.delete(self.space(Table::Lists), &[slot]);
                 }
             }
@@ -144,6 +149,8 @@ impl Run {
                 self.visit(&[(to.0, vec![Step::Claim(to.1, amount)])]).await?;
             }
             Step::Freeze => self.txn.require_snapshot()?,
+            Step::Timestamp => self.report.timestamp = self.txn.snapshot_timestamp().await?,
+            &Step::Follow { after, most_bytes } => self.follow(after, most_bytes)?,
             &Step::Alter { truncate } => {
                 let dropped = truncate.then(|| self.space(Table::Lists));
                 self.alter(truncate, dropped.as_slice()).await?;
@@ -204,11 +211,12 @@ impl Run {
     async fn write(&mut self, slot: Slot, write: Write) -> Result<(), Stop> {
         let old = self.get(write.table(), slot, Mode::Exclusive).await?;
         let space = self.space(write.table());
-        match write.apply(self.id, old, &mut self.report.seen) {
-            Ok(Some(row)) => self.txn.put(space, &[slot], &encode(&row)),
-            Ok(None) => self.txn.delete(space, &[slot]),
-            Err(fact) => return Err(self.fail(fact)),
+        let new = write.apply(self.id, old, &mut self.report.seen).map_err(|it| self.fail(it))?;
+        match new {
+            Some(row) => self.txn.put(space, &[slot], &encode(&row)),
+            None => self.txn.delete(space, &[slot]),
         }
+        self.publish(Published::Write { table: write.table(), slot, before: old, after: new });
         Ok(())
     }
 
@@ -219,6 +227,9 @@ impl Run {
         ];
         let exists = self.get(Table::Accounts, slot, Mode::Escrow).await?.is_some();
         if exists && self.txn.claim(ACCOUNTS, &[slot], &claims) {
+            if self.workload.repertoire.feed {
+                self.txn.publish_addition(ACCOUNTS, &[slot], &claims, &[slot]);
+            }
             return Ok(());
         }
         self.write(slot, Write::Add(delta)).await
@@ -336,6 +347,35 @@ impl Run {
         let filed = self.workload.history.borrow_mut().moment(self.workload.agenda.now());
         let receipt = Receipt { times, filed, seen: seen.to_vec() };
         self.txn.put(RECEIPTS, &key, &encode(&receipt));
+        self.publish(Published::Receipt(self.id));
+        Ok(())
+    }
+
+    fn publish(&self, event: Published) {
+        if self.workload.repertoire.feed {
+            self.txn.publish(&encode(&event));
+        }
+    }
+
+    fn follow(&mut self, after: Position, most_bytes: usize) -> Result<(), Abort> {
+        let is_past = after == Position::after(after.timestamp);
+        self.txn.trim_events(Timestamp(after.timestamp.0.saturating_sub(u64::from(!is_past))))?;
+        let decoded = |Event { position, bytes, rows }| match rows {
+            None => (position, decode(&bytes)),
+            Some((before, after)) => {
+                let [before, after] = [before, after].map(|row| Some(decode(&row)));
+                (
+                    position,
+                    Published::Write { table: Table::Accounts, slot: bytes[0], before, after },
+                )
+            }
+        };
+        let page = |Events { events, through, partition_count }| Page {
+            events: events.into_iter().map(decoded).collect(),
+            through,
+            partition_count,
+        };
+        self.report.page = self.txn.events(after, most_bytes)?.map(page);
         Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //! rush when the scenario says so, which is mostly just before a fault.
 
 mod author;
+pub mod feed;
 mod interpreter;
 pub mod program;
 mod session;
@@ -34,6 +35,7 @@ pub struct Workload {
     /// The longest that a client waits between the steps of a block.
     pub think: Duration,
     pub history: RefCell<History>,
+    pub consumer: RefCell<feed::Consumer>,
     /// Once set, clients finish what they have begun and leave.
     pub closed: Cell<bool>,
     /// How many more transactions are sent without a rest.
@@ -51,6 +53,7 @@ impl Workload {
             rest: Cell::new(rest),
             think,
             history: RefCell::default(),
+            consumer: RefCell::default(),
             closed: Cell::new(false),
             hurried: Cell::new(0),
             resting: RefCell::default(),

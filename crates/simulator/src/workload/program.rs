@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardline_transaction::PartitionId;
+use shardline_transaction::feed::{Position, Timestamp};
 
+use super::feed::Page;
 use crate::check::Moment;
 
 /// An account without a row has this balance. Money only moves, so it is also the average.
@@ -108,6 +110,15 @@ pub enum Step {
     UseDefinition,
     /// Begins a block of one step, which may then be run on a snapshot like a whole transaction.
     ExpectReadOnly,
+
+    // The steps below are for the feed's consumer.
+    /// As `Freeze`, and reports the snapshot's timestamp.
+    Timestamp,
+    /// Trims the events before a position, and reports those after it.
+    Follow {
+        after: Position,
+        most_bytes: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -178,6 +189,8 @@ pub struct Report {
     pub seen: Vec<Seen>,
     pub reserved: Vec<Range<u64>>,
     pub receipts: Vec<(TxnId, Receipt)>,
+    pub timestamp: Option<Timestamp>,
+    pub page: Option<Page>,
 }
 
 impl Report {

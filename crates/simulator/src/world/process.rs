@@ -157,6 +157,9 @@ impl World {
         if self.workload.repertoire.onlookers {
             self.spawn(id, |session| Box::pin(session.look_on()));
         }
+        if self.workload.repertoire.feed {
+            self.spawn(id, |session| Box::pin(session.follow()));
+        }
         self.prod(id);
     }
 

@@ -28,8 +28,17 @@ pub(crate) struct Outbox {
 #[derive(Deserialize, Serialize)]
 pub(super) struct Published {
     pub bytes: Bytes,
-    /// The row, and all that the transaction had added to it before and after.
-    pub addition: Option<(Key, Deltas, Deltas)>,
+    pub addition: Option<Addition>,
+}
+
+#[derive(Deserialize, Serialize)]
+pub(super) struct Addition {
+    pub key: Key,
+    /// All that the transaction had added to the row, before and after.
+    pub before: Deltas,
+    pub after: Deltas,
+    /// If the row is lent. Only its last agent then knows what it was.
+    pub row: Option<Bytes>,
 }
 
 /// A transaction's part in one partition's feed, filed by its timestamp and attempt.
@@ -84,21 +93,21 @@ impl Txn {
     /// If one addition to a row is published, so must all be that could be pending beside it.
     pub fn publish_addition(&self, space: Space, key: &[u8], claims: &[Claim], event: &[u8]) {
         let key = Key::new(space, key);
+        let row = match self.is_shadow() {
+            true => self.with_shadow(|shadow| shadow.lent_row(&key)).ok().flatten(),
+            false => None,
+        };
         self.write_event(event, |writes| {
             let after = writes.deltas(&key)?;
             let undone = claims.iter().map(|claim| (claim.column, claim.delta.wrapping_neg()));
             let before = after.iter().copied().chain(undone).collect();
-            writes.published.get_or_insert_default().insert(key.clone());
-            Some((key, before, after))
+            writes.published.get_or_insert_default().extend(row.is_none().then(|| key.clone()));
+            Some(Addition { key, before, after, row })
         });
     }
 
     /// If the branch is gone, the job hears of it at its next read or at its commit.
-    fn write_event(
-        &self,
-        event: &[u8],
-        addition: impl FnOnce(&mut Writes) -> Option<(Key, Deltas, Deltas)>,
-    ) {
+    fn write_event(&self, event: &[u8], addition: impl FnOnce(&mut Writes) -> Option<Addition>) {
         let _ = self.with_writes(|writes| {
             let published = Published { bytes: Bytes(event.to_vec()), addition: addition(writes) };
             let key = Key::new(EVENTS, &event_key(self.id(), writes.mark() as u32));

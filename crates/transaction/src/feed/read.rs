@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use shardline_store::Rows;
 
-use super::outbox::{Commit, Published, commit_key, commits_from, event_key, index_in, trimmed_in};
+use super::outbox::{
+    Addition, Commit, Published, commit_key, commits_from, event_key, index_in, trimmed_in,
+};
 use super::{Event, Events, Position, Timestamp};
 use crate::ids::{EVENTS, Key, Row};
 use crate::{Abort, Engine, Txn};
@@ -89,8 +91,9 @@ fn read(
 
     let corrections = corrections(rows, window);
     let events = found.into_iter().map(|(position, Published { bytes, addition })| {
-        let rows = addition.map(|(key, before, after)| {
-            let (row, correction) = &corrections[&(position.transaction, key)];
+        let rows = addition.map(|Addition { key, before, after, row }| {
+            let corrected = || corrections[&(position.transaction, key)].clone();
+            let (row, correction) = row.map_or_else(corrected, |row| (row.0, Sums::new()));
             let with = |deltas| {
                 let mut sums = correction.clone();
                 add_to(&mut sums, deltas);

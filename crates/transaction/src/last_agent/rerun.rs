@@ -93,6 +93,11 @@ impl Shadow {
         Some(())
     }
 
+    pub fn lent_row(&self, key: &Key) -> Option<Bytes> {
+        self.loans.iter().find(|(lent, _)| lent == key)?;
+        self.rows.get(key.space(), key.bytes()).map(|row| Bytes(row.to_vec()))
+    }
+
     /// Brings the lent rows up to what the agent has written since the vote.
     fn catch_up(&mut self, primary: &Primary) {
         let mut batch = Batch::new();

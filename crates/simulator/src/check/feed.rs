@@ -1,0 +1,80 @@
+//! Checks the change feed: run in its order, the transactions see what their clients saw and write
+//! what it says, and each snapshot has just the commits up to its timestamp.
+
+use std::collections::BTreeMap;
+
+use shardline_transaction::feed::{Position, Timestamp};
+
+use super::model::Model;
+use super::{History, Kind, Outcome};
+use crate::workload::feed::{Consumer, Published};
+use crate::workload::program::{Report, Step, TxnId};
+
+/// The consumer has read everything up to the audit, and nothing has been written since.
+pub fn check_feed(history: &History, audit: &Report, consumer: &Consumer) -> Result<(), String> {
+    consumer.complaint.clone().map_or(Ok(()), Err)?;
+    let mut receipts: BTreeMap<_, _> = audit.receipts.iter().cloned().collect();
+    let entries = history.entries.iter().filter(|entry| entry.kind != Kind::Step);
+    let entries: BTreeMap<TxnId, _> = entries.map(|entry| (entry.job.id, entry)).collect();
+    let mut snapshots = Vec::new();
+    for entry in entries.values() {
+        if let Outcome::Committed(Report { timestamp: Some(at), seen, .. }) = &entry.outcome {
+            snapshots.push((*at, *entry, seen));
+        }
+    }
+    let mut model = Model::default();
+    let mut check_snapshots_before = |model: &mut Model, timestamp| {
+        for (at, entry, seen) in snapshots.extract_if(.., |it| it.0 < timestamp) {
+            if model.run(&entry.job) != *seen {
+                return Err(format!("a snapshot is not as of {at:?}: {entry}"));
+            }
+        }
+        Ok(())
+    };
+
+    let mut events = consumer.events.clone();
+    events.sort_by_key(|&(position, ..)| position);
+    let commit_of = |position: Position| (position.timestamp, position.transaction);
+    for events in events.chunk_by(|one, other| commit_of(one.0) == commit_of(other.0)) {
+        check_snapshots_before(&mut model, events[0].0.timestamp)?;
+        let ids = Vec::from_iter(events.iter().filter_map(|(.., event)| match event {
+            Published::Receipt(id) => Some(*id),
+            Published::Write { .. } => None,
+        }));
+        let (&[id], Some(receipt)) = (&ids[..], ids.first().and_then(|id| receipts.remove(id)))
+        else {
+            return Err(format!("the feed has no whole commit, or one twice, in {events:?}"));
+        };
+        let entry = entries[&id];
+        let mut rows = BTreeMap::new();
+        for &(_, partition, event) in events {
+            let Published::Write { table, slot, before, after } = event else { continue };
+            let key = (table, partition, slot);
+            if rows.insert(key, after).unwrap_or_else(|| model.row(key)) != before
+                && !truncates(&entry.job.steps)
+            {
+                return Err(format!("the feed has the wrong old row in {event:?}: {entry}"));
+            }
+        }
+        let seen = match (&entry.outcome, &entry.before_commit) {
+            (Outcome::Committed(report), _) | (_, Some(report)) => &report.seen,
+            (_, None) => &receipt.seen,
+        };
+        if model.run(&entry.job) != *seen {
+            return Err(format!("the feed's order does not explain {entry}"));
+        }
+        if rows.iter().any(|(&key, &row)| model.row(key) != row) && !truncates(&entry.job.steps) {
+            return Err(format!("the feed has the wrong rows in {events:?}: {entry}"));
+        }
+    }
+    check_snapshots_before(&mut model, Timestamp(u64::MAX))?;
+    receipts.keys().next().map_or(Ok(()), |id| Err(format!("the feed lacks {}", entries[id])))
+}
+
+/// No event tells of that.
+fn truncates(steps: &[Step]) -> bool {
+    steps.iter().any(|step| match step {
+        Step::Try { steps, .. } => truncates(steps),
+        step => matches!(step, Step::Alter { truncate: true }),
+    })
+}

@@ -60,7 +60,7 @@ pub(crate) struct Writes {
     /// How many slices have been taken out of the changes.
     pub slices: u32,
     /// If it has published events: the rows to which they report additions.
-    pub published: Option<Box<BTreeSet<Key>>>,
+    pub published: Option<BTreeSet<Key>>,
     /// The size of all the rows that were ever among them.
     #[serde(skip)]
     bytes: usize,

@@ -87,8 +87,11 @@ impl Context {
         *self.counts.entry(what).or_default() += 1;
     }
 
+    /// The way to a partition that is newer than this node's directory leads to the placement driver.
+    #[inline]
     pub fn route(&self, partition: PartitionId) -> Epoch {
-        self.routes[partition.index()]
+        let unknown = || Epoch::unborn(self.routes[PartitionId::SYSTEM.index()].placement());
+        self.routes.get(partition.index()).copied().unwrap_or_else(unknown)
     }
 
     pub fn replicated(&self, partition: PartitionId) -> Epoch {
@@ -123,7 +126,11 @@ impl Context {
 
     /// Tells a node which epoch this one knows to be chosen.
     pub fn redirect(&mut self, to: NodeId, partition: PartitionId) {
-        self.tell(to, partition, Topic::Chosen(Box::new(self.route(partition))));
+        match self.routes.get(partition.index()) {
+            Some(&epoch) => self.tell(to, partition, Topic::Chosen(Box::new(epoch))),
+            // It is this node that has to catch up.
+            None => self.send(to, &Message::Digest(self.directory.digest())),
+        }
     }
 
     /// Tells the placement driver and some others, this node among them, of a change to the

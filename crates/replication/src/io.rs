@@ -28,6 +28,8 @@ pub struct Config {
     pub aggregators: usize,
     /// With more nodes than this, they report to the balancer through collectors.
     pub max_direct_reporters: usize,
+    /// Partitions split when they outgrow this, or are too few for the nodes. With none, they never do.
+    pub split_bytes: Option<usize>,
 }
 
 impl Config {
@@ -45,6 +47,7 @@ impl Config {
             aggregation_threshold: 14_000,
             aggregators: 8,
             max_direct_reporters: 20,
+            split_bytes: None,
         }
     }
 }

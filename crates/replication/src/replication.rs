@@ -107,7 +107,7 @@ impl Replication {
         }
     }
 
-    fn replica(&mut self, partition: PartitionId) -> (&mut Replica, &mut Context) {
+    pub(crate) fn replica(&mut self, partition: PartitionId) -> (&mut Replica, &mut Context) {
         let cx = &mut self.cx;
         let new = || Replica::new(partition, EpochState::new(cx.replicated(partition)), cx);
         (self.replicas.entry(partition).or_insert_with(new), cx)
@@ -217,7 +217,7 @@ impl Replication {
                 self.tick_soon();
             }
             Message::About(partition, topic) if same_cluster => {
-                self.on_topic(from, partition, topic)?
+                self.on_topic(from, partition, topic)
             }
             Message::Summary { .. }
             | Message::Digest(_)
@@ -229,15 +229,10 @@ impl Replication {
         Ok(None)
     }
 
-    fn on_topic(
-        &mut self,
-        from: Peer,
-        partition: PartitionId,
-        topic: Topic,
-    ) -> Result<(), Malformed> {
+    fn on_topic(&mut self, from: Peer, partition: PartitionId, topic: Topic) {
         tracing::trace!(from = %from.node, %partition, ?topic);
         if partition.0 >= self.partition_count() {
-            return Err(Malformed);
+            return self.cx.redirect(from.node, partition);
         }
         if let Topic::Chosen(epoch)
         | Topic::Lead { epoch, .. }
@@ -267,7 +262,6 @@ impl Replication {
                 replica.handle(cx, from, topic);
             }
         }
-        Ok(())
     }
 
     pub fn link_broken(&mut self, node: NodeId) {

@@ -8,17 +8,27 @@ use crate::{Space, varint};
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
 const CLEAR: u8 = 3;
+const SWAP: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Change<'a> {
     Put(Space, &'a [u8], &'a [u8]),
     Delete(Space, &'a [u8]),
     Clear(Space),
+    /// Exchanges all the rows of two spaces.
+    Swap(Space, Space),
 }
 
 /// A list of changes, which take effect in the order they were added.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct Batch(Vec<u8>);
+
+/// From the bytes of a batch.
+impl From<Vec<u8>> for Batch {
+    fn from(bytes: Vec<u8>) -> Batch {
+        Batch(bytes)
+    }
+}
 
 impl Batch {
     pub fn new() -> Batch {
@@ -39,6 +49,11 @@ impl Batch {
 
     pub fn clear_space(&mut self, space: Space) {
         self.push(CLEAR, space, []);
+    }
+
+    pub fn swap_spaces(&mut self, one: Space, other: Space) {
+        self.push(SWAP, one, []);
+        varint::encode(other.0 as usize, |byte| self.0.push(byte));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -104,6 +119,7 @@ fn split_change(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
         }
         DELETE => split_field(rest).map(|(key, rest)| (Change::Delete(space, key), rest)),
         CLEAR => Some((Change::Clear(space), rest)),
+        SWAP => varint::decode(rest).map(|(other, rest)| (Change::Swap(space, Space(other)), rest)),
         _ => None,
     }
 }

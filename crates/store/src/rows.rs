@@ -57,7 +57,7 @@ impl Rows {
     pub fn prefetch<'a>(&self, batches: impl Iterator<Item = &'a [u8]>) {
         Tree::prefetch(batches.flat_map(changes).filter_map(|change| match change {
             Change::Put(space, key, _) => Some((self.tree(space), key)),
-            Change::Delete(..) | Change::Clear(_) => None,
+            Change::Delete(..) | Change::Clear(_) | Change::Swap(..) => None,
         }));
     }
 
@@ -80,6 +80,10 @@ impl Rows {
                     opposites.clear_space(space);
                     self.edit(space, |tree| cleared.push(std::mem::take(tree)));
                 }
+                Change::Swap(one, other) => {
+                    opposites.swap_spaces(one, other);
+                    self.apply_change(change);
+                }
             }
         }
         Undo { opposites, cleared }
@@ -94,7 +98,9 @@ impl Rows {
                 Change::Clear(space) => {
                     self.set_tree(space, cleared.next().expect("a tree for each clear").clone());
                 }
-                Change::Put(..) | Change::Delete(..) => self.apply_change(opposite),
+                Change::Put(..) | Change::Delete(..) | Change::Swap(..) => {
+                    self.apply_change(opposite)
+                }
             }
         }
     }
@@ -104,6 +110,10 @@ impl Rows {
             Change::Put(space, key, value) => self.edit(space, |tree| tree.put(key, value)),
             Change::Delete(space, key) => self.edit(space, |tree| tree.remove(key)),
             Change::Clear(space) => self.set_tree(space, Tree::new()),
+            Change::Swap(one, other) => {
+                let trees = [(one, self.tree(other).clone()), (other, self.tree(one).clone())];
+                trees.into_iter().for_each(|(space, tree)| self.set_tree(space, tree));
+            }
         }
     }
 

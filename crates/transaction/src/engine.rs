@@ -8,12 +8,15 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::PartitionId;
 use shardline_store::Space;
 
-use crate::Txn;
+use crate::{Catalog, Txn};
 
-/// Spaces numbered below this one hold the transaction layer's own state.
+/// Spaces numbered below this one hold the transaction layer's own state, as do those from 2^31 on.
 pub const FIRST_ENGINE_SPACE: Space = Space(16);
 
 pub type Task<T> = Pin<Box<dyn Future<Output = T>>>;
+
+/// Gives the hash by which a key's partition is chosen.
+pub type Distribution = Box<dyn Fn(&[u8]) -> u64>;
 
 pub trait Engine {
     /// Runs a job: a whole transaction, a step of an interactive one, or a piece that another job sent on.
@@ -26,6 +29,11 @@ pub trait Engine {
     /// Answers a [`crate::Client::rpc`], at once. It may be malformed or duplicated.
     fn respond(&self, _request: &[u8]) -> Vec<u8> {
         Vec::new()
+    }
+
+    /// For a split. It must never change for a space. With none, the space's rows stay where they are.
+    fn distribution(&self, _catalog: &Catalog, _space: Space) -> Option<Distribution> {
+        None
     }
 
     /// Reads a column that escrow claims can add to.

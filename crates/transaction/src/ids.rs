@@ -30,6 +30,8 @@ pub(crate) const FEED: Space = Space(9);
 pub(crate) const COMMITS: Space = Space(10);
 /// Events, by attempt and index.
 pub(crate) const EVENTS: Space = Space(11);
+/// In the system partition only; see `split::driver`.
+pub(crate) const DOUBLING: Space = Space(12);
 
 /// One try at a transaction. Never reused.
 #[derive(Clone, Copy, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]

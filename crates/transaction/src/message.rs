@@ -49,47 +49,6 @@ pub(crate) enum Message<'a> {
     RpcResponse(Incarnation, u64, Bytes),
 }
 
-impl Message<'_> {
-    /// The highest partition that it names, among those that the receiver may go on to send to.
-    pub fn highest_partition(&self) -> PartitionId {
-        let (Message::For(partition, _) | Message::About(_, partition, _)) = self else {
-            return PartitionId::SYSTEM;
-        };
-        let other = match self {
-            Message::For(_, ToPrimary::Outcome { coordinator, outcome, .. }) => match outcome {
-                Outcome::Replace(_, last) => {
-                    last.onward.iter().map(|(it, _)| it).fold(coordinator, Ord::max)
-                }
-                Outcome::Abort | Outcome::Commit(_) => coordinator,
-            },
-            Message::About(
-                ..,
-                ToCoordinator::Done(Done { report: Report::Speculative(it), .. }),
-            ) => &it.best.partition,
-            Message::For(_, ToPrimary::Ask { participant, .. }) => participant,
-            Message::For(_, ToPrimary::Decide(it)) => {
-                it.read_sets.iter().map(|(it, _)| it).fold(&it.coordinator, Ord::max)
-            }
-            Message::For(_, ToPrimary::Probe(_, probe))
-            | Message::About(.., ToCoordinator::Probe(probe)) => &probe.victim.partition,
-            Message::For(_, ToPrimary::Work(work))
-            | Message::About(.., ToCoordinator::Bounced(work)) => match &work.finish {
-                Finish::Prepare { coordinator, .. } | Finish::Lend { coordinator, .. } => {
-                    coordinator
-                }
-                Finish::Nothing | Finish::Confirm | Finish::Release => partition,
-            },
-            Message::About(
-                ..,
-                ToCoordinator::Done(Done { result: Err(Halt::Abort(Abort::Lost(lost))), .. })
-                | ToCoordinator::Declined(Halt::Abort(Abort::Lost(lost))),
-            ) => lost,
-            _ => partition,
-        };
-        *partition.max(other)
-    }
-}
-
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) enum ToPrimary<'a> {
     Request(Cow<'a, Request>),
@@ -323,6 +282,8 @@ pub(crate) enum Body {
         attempt: AttemptId,
     },
     RepairCatalog,
+    /// Into this child.
+    Split(PartitionId),
     /// A readiness probe: answered only when the partition can commit.
     Ready,
 }
@@ -408,12 +369,14 @@ pub(crate) enum Op {
     /// Makes a branch speculative, so that it can be the last agent, unless the partition is busy.
     Register,
     CloseCounter(u64),
+    /// Rows for a split's child.
+    Import(Option<Bytes>),
     SetCatalog(Box<CatalogChange>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct CatalogChange {
-    /// The version that it replaces. None for a repair, which replaces any.
+    /// The version that it replaces. None for a repair or a split's child, where it replaces any.
     pub base: Option<CatalogVersion>,
     pub version: CatalogVersion,
     /// Always for the system partition, which stores them. For the others only if they are small.

@@ -94,18 +94,15 @@ impl Node {
             let upper = self.shared.state().replication.receive(from, frame?)?;
             self.shared.state().take_events();
             if let Some((from, bytes)) = upper {
-                self.handle(from, postcard::from_bytes(bytes).map_err(|_| Malformed)?)?;
+                self.handle(from, postcard::from_bytes(bytes).map_err(|_| Malformed)?);
             }
         }
         Ok(())
     }
 
-    fn handle(&self, from: Peer, message: Message) -> Result<(), Malformed> {
+    fn handle(&self, from: Peer, message: Message) {
         tracing::trace!(from = %from.node, ?message);
         let mut state = self.shared.state();
-        if message.highest_partition().0 >= state.replication.partition_count() {
-            return Err(Malformed);
-        }
         match message {
             Message::For(partition, message) => {
                 drop(state);
@@ -140,7 +137,6 @@ impl Node {
                 state.on_catalog(version, base, changes.0)
             }
         }
-        Ok(())
     }
 
     fn handle_at_primary(&self, from: Peer, partition: PartitionId, message: ToPrimary) {
@@ -309,6 +305,9 @@ impl Node {
             if std::mem::take(&mut state.catalogs.may_disagree) {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_repair()));
             }
+            if state.splits_wanted() > 0 && !std::mem::replace(&mut state.is_driving_splits, true) {
+                self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().drive_splits()));
+            }
             state.primaries.values_mut().for_each(|p| p.repeat_outcomes(&mut state.replication));
             state.primaries.values_mut().for_each(|p| p.sweep_slices(&mut state.replication));
         }
@@ -371,7 +370,10 @@ impl Node {
     }
 
     pub fn status(&self) -> Status {
-        self.shared.state().replication.status()
+        let state = self.shared.state();
+        let mut status = state.replication.status();
+        status.moves_wanted.iter_mut().for_each(|moves| *moves += state.splits_wanted());
+        status
     }
 
     /// Where each partition is, as far as this node knows.
@@ -382,7 +384,7 @@ impl Node {
     /// The latest epoch of each partition that this node knows to hold.
     pub fn routes(&self) -> Vec<replication::Epoch> {
         let replication = &self.shared.state().replication;
-        (0..replication.partition_count()).map(|id| *replication.route(PartitionId(id))).collect()
+        (0..replication.partition_count()).map(|id| replication.route(PartitionId(id))).collect()
     }
 
     pub fn activity(&self) -> Vec<Activity> {

@@ -24,7 +24,7 @@ use crate::participant::branch::Branch;
 use crate::participant::primary::{Primary, Then};
 use crate::snapshot::Cuts;
 use crate::timeouts::TIDY;
-use crate::{Abort, Engine};
+use crate::{Abort, Engine, PartitionMap};
 
 pub(crate) struct State {
     pub replication: Replication,
@@ -48,6 +48,7 @@ pub(crate) struct State {
     pub rpcs: Rpcs,
     /// Partitions that wait for their transactions to finish before they move.
     pub quiescing: Vec<PartitionId>,
+    pub is_driving_splits: bool,
     pub memory_is_short: bool,
     pub driver: Option<Waker>,
     /// Long jobs that have stepped aside. One goes on each turn.
@@ -79,6 +80,7 @@ impl State {
             flow_control: Rc::default(),
             rpcs: Rpcs::default(),
             quiescing: Vec::new(),
+            is_driving_splits: false,
             memory_is_short: false,
             driver: None,
             paused: VecDeque::new(),
@@ -92,6 +94,16 @@ impl State {
 
     pub fn now(&self) -> Time {
         self.replication.now()
+    }
+
+    /// Those that it leads, but for any that await their split.
+    pub fn mapped_primaries(&self) -> impl Iterator<Item = &Primary> {
+        self.primaries.values().filter(|primary| primary.is_mapped(&self.replication))
+    }
+
+    /// By the latest catalog that this node has seen.
+    pub fn map(&self) -> PartitionMap {
+        PartitionMap::of(&self.replication, self.catalogs.latest.version)
     }
 
     /// An attempt's branch at a partition's primary, or in a snapshot.

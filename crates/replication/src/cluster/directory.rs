@@ -19,6 +19,7 @@ const CHANGES_REMEMBERED: usize = 2000;
 #[derive(Default)]
 pub(crate) struct Directory {
     cluster: Option<ClusterId>,
+    founding: Founding,
     members: BTreeMap<NodeId, Member>,
     /// The members' ids, for sampling without iterating the map.
     ids: Vec<NodeId>,
@@ -28,11 +29,19 @@ pub(crate) struct Directory {
     recent: Option<VecDeque<(u64, Change)>>,
 }
 
+/// What a cluster began with.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Founding {
+    pub partitions: u32,
+    pub nodes: u32,
+}
+
 /// Part of a directory, or the whole.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Delta {
     /// The whole also names the cluster, and lists the partitions in order.
     pub cluster: Option<ClusterId>,
+    pub founding: Founding,
     pub members: Vec<Member>,
     #[serde(with = "crate::epoch::compact")]
     pub replicated: Vec<(PartitionId, Epoch)>,
@@ -78,6 +87,10 @@ impl Directory {
         self.cluster
     }
 
+    pub fn founding(&self) -> Founding {
+        self.founding
+    }
+
     pub fn digest(&self) -> u64 {
         self.digest
     }
@@ -114,10 +127,10 @@ impl Directory {
             delta.cluster = None;
             delta.replicated.retain(|&(partition, epoch)| self.mark_replicated(partition, epoch));
         } else if delta.cluster.is_some()
-            && !delta.replicated.is_empty()
+            && (1..=delta.replicated.len()).contains(&(delta.founding.partitions as usize))
             && delta.replicated.iter().enumerate().all(|(i, (partition, _))| partition.index() == i)
         {
-            self.cluster = delta.cluster;
+            (self.cluster, self.founding) = (delta.cluster, delta.founding);
             self.replicated = delta.replicated.iter().map(|&(_, epoch)| epoch).collect();
             let prints =
                 delta.replicated.iter().map(|(id, epoch)| fingerprint((*id, epoch.number)));
@@ -147,6 +160,7 @@ impl Directory {
         let partitions: BTreeSet<_> = changes.flat_map(|(_, change)| &change.partitions).collect();
         Some(Delta {
             cluster: None,
+            founding: self.founding,
             members: members.into_iter().map(|node| self.members[node].clone()).collect(),
             replicated: partitions
                 .into_iter()
@@ -156,6 +170,11 @@ impl Directory {
     }
 
     fn mark_replicated(&mut self, partition: PartitionId, epoch: Epoch) -> bool {
+        if partition.index() == self.replicated.len() {
+            self.replicated.push(epoch);
+            self.digest = self.digest.wrapping_add(fingerprint((partition, epoch.number)));
+            return true;
+        }
         let known = self.replicated.get_mut(partition.index());
         let Some(known) = known.filter(|known| known.number < epoch.number) else { return false };
         let old = std::mem::replace(known, epoch);
@@ -198,6 +217,7 @@ impl Directory {
         });
         Delta {
             cluster: self.cluster.filter(|_| summary.replicated.is_empty()),
+            founding: self.founding,
             members: members.map(|(_, member)| member.clone()).collect(),
             replicated: replicated.collect(),
         }
@@ -205,10 +225,12 @@ impl Directory {
 
     /// Whether a directory with this summary has anything that this one lacks.
     pub fn is_behind(&self, summary: &Summary) -> bool {
-        self.replicated
-            .iter()
-            .zip(&summary.replicated)
-            .any(|(epoch, &theirs)| epoch.number < theirs)
+        self.replicated.len() < summary.replicated.len()
+            || self
+                .replicated
+                .iter()
+                .zip(&summary.replicated)
+                .any(|(epoch, &theirs)| epoch.number < theirs)
             || summary.members.iter().any(|(id, &(version, print))| {
                 self.members.get(id).is_none_or(|member| {
                     member.version <= version && print != member_fingerprint(member) as u32

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use crate::cluster::directory::{Delta, Summary};
+use crate::cluster::directory::{Delta, Founding, Summary};
 use crate::message::Message;
 use crate::timeouts::REFRESH;
 use crate::{
-    ClusterId, Epoch, EpochNumber, Hello, Host, Lsn, Member, MemberState, NodeId, PartitionId,
-    Peer, Profile, RecordId, Refusal, Replication, Time, WriteNumber, first_placements,
+    ClusterId, Epoch, EpochNumber, Event, Hello, Host, Lsn, Member, MemberState, NodeId,
+    PartitionId, Peer, Profile, RecordId, Refusal, Replication, Time, WriteNumber,
+    first_placements,
 };
 
 /// How many directory items a node hands out in a tick. Joiners that are turned away ask again, by
@@ -123,7 +124,8 @@ impl Replication {
         let replicated = (0..).map(PartitionId).zip(epochs).collect();
         let founders: Vec<NodeId> = by_id.into_keys().collect();
         let cluster = Some(ClusterId(self.cx.rng.u64(1..)));
-        self.on_delta(Delta { cluster, members, replicated });
+        let founding = Founding { partitions: partitions.max(1), nodes: founders.len() as u32 };
+        self.on_delta(Delta { cluster, founding, members, replicated });
         for node in founders {
             self.cx.send(node, &Message::Digest(self.cx.directory.digest()));
         }
@@ -175,6 +177,13 @@ impl Replication {
             self.take_up_roles();
         }
         for (partition, epoch) in new.replicated {
+            if partition.index() == self.cx.routes.len() {
+                self.cx.routes.push(epoch);
+                self.cx.events.push_back(Event::Rerouted(partition));
+                if epoch.has_copy_on(self.cx.me.node) {
+                    self.replica(partition);
+                }
+            }
             if let Some(replica) = self.replicas.get_mut(&partition) {
                 replica.epoch_state.advance_to(epoch);
             }

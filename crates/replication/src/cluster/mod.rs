@@ -2,6 +2,7 @@
 
 pub(crate) mod balancer;
 pub(crate) mod directory;
+mod growth;
 pub(crate) mod hold_down;
 pub(crate) mod member;
 pub(crate) mod membership;

@@ -112,6 +112,10 @@ impl PlacementDriver {
         pairs.filter(|((epoch, to), _)| epoch.placement() != **to).map(|(_, id)| PartitionId(id))
     }
 
+    pub fn wanted(&self, partition: PartitionId) -> Option<Placement> {
+        self.wanted.get(partition.index()).copied().filter(|_| self.planned_at.is_some())
+    }
+
     pub fn moves_wanted(&self, cx: &Context) -> Option<u32> {
         // A node that has only just started is about to report, and the plan will then change.
         let is_away = |peer: &Peer| {
@@ -150,7 +154,9 @@ impl PlacementDriver {
         let since = |peer| (peer, self.left_out.get(&peer).copied().unwrap_or(cx.now));
         self.left_out = left_out.map(since).collect();
         let due = self.planned_at.is_none_or(|at| cx.now - at >= 4 * report_interval(cx));
-        if due || hosts != self.hosts {
+        let added = &cx.routes[self.wanted.len()..];
+        self.wanted.extend(added.iter().map(Epoch::placement));
+        if due || !added.is_empty() || hosts != self.hosts {
             self.replan(cx, hosts);
         }
         self.start_moves(cx);

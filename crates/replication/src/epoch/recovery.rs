@@ -82,8 +82,10 @@ pub fn decide_recovery(
         |epoch: &Epoch| epoch.nodes().filter(is_lost).count() >= epoch.copies().count();
     let witnessed = answers.values().map(|answer| answer.epoch_state.witnessed).max();
     let is_stale = answers.values().all(|answer| answer.tip < witnessed);
-    if !loss_accepted && (is_stale || !answers.iter().any(vouches) || epochs().any(went_on_unseen))
-    {
+    // A new partition has nothing to lose, as long as none of its nodes knows of a record.
+    let is_unborn = established.number == EpochNumber(0) && witnessed == Some(RecordId::default());
+    let lacks_records = !is_unborn && (is_stale || !answers.iter().any(vouches));
+    if !loss_accepted && (lacks_records || epochs().any(went_on_unseen)) {
         return RecoveryOutcome::NoGoodCopy;
     }
 

@@ -82,7 +82,7 @@ impl StaleDiskGuard {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cluster::directory::Delta;
+    use crate::cluster::directory::{Delta, Founding};
     use crate::*;
 
     #[test]
@@ -105,6 +105,7 @@ mod tests {
         let mut directory = Directory::default();
         directory.merge(Delta {
             cluster: Some(ClusterId(1)),
+            founding: Founding { partitions: 1, nodes: 2 },
             members: ["me", "old"].map(|name| member(name, 1, MemberState::Active)).into(),
             replicated: vec![(PartitionId(0), epoch)],
         });

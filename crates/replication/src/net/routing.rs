@@ -39,8 +39,9 @@ impl Routing {
 
 impl Replication {
     /// The latest epoch known to be chosen.
-    pub fn route(&self, partition: PartitionId) -> &Epoch {
-        &self.cx.routes[partition.index()]
+    #[inline]
+    pub fn route(&self, partition: PartitionId) -> Epoch {
+        self.cx.route(partition)
     }
 
     /// Sends a message of the layer above, at most once.

@@ -174,8 +174,9 @@ impl Replica {
     fn gather_rows(&mut self, cx: &mut Context, loss_accepted: bool) -> bool {
         let recovery = self.recovery.as_mut().expect("a recovery is under way");
         let Some(history) = &self.history else {
-            assert!(loss_accepted, "a leader has a copy");
-            cx.count("partition_emptied_by_operator");
+            let is_unborn = self.epoch_state.established.number == EpochNumber(0);
+            assert!(loss_accepted || is_unborn, "a leader has a copy");
+            cx.count(if is_unborn { "partition_born" } else { "partition_emptied_by_operator" });
             self.open_empty_copy(cx, RecordId::default());
             return false;
         };

@@ -65,7 +65,7 @@ impl Catalogs {
         rows.apply(batch);
         let earlier = from.delta.as_ref().filter(|_| from.version != committed);
         let delta = [earlier.map_or(&[][..], |(_, changes)| changes), batch].concat();
-        let version = CatalogVersion { sequence: committed.sequence + 1, nonce };
+        let version = CatalogVersion { sequence: committed.sequence + 1, nonce, ..committed };
         self.keep(Catalog { version, rows, delta: Some((committed, delta)) })
     }
 
@@ -93,7 +93,7 @@ impl State {
 
     /// Gets the catalog that this node's partitions point to, before a transaction has to wait for it.
     pub fn prefetch_catalog(&mut self) {
-        let Some(primary) = self.primaries.values().next() else { return };
+        let Some(primary) = self.mapped_primaries().next() else { return };
         let version = primary.catalog.version;
         match self.find_catalog(version) {
             Some(catalog) => self.catalogs.latest = catalog,

@@ -7,12 +7,12 @@ use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 
 use super::cache::Catalogs;
 use super::read::MOST_KEYS;
-use super::{Catalog, EVERY_SPACE, Pointer, SCHEMA};
+use super::{Catalog, CatalogVersion, EVERY_SPACE, Pointer, SCHEMA};
 use crate::ids::{CATALOG, Key, Row};
 use crate::locks::Target;
 use crate::message::{Bytes, CatalogChange, HotRows, Op, Versions, encode};
 use crate::participant::writes::{Change, Writes};
-use crate::{Abort, Mode, Txn};
+use crate::{Abort, Mode, PartitionMap, Txn};
 
 /// A delta of up to this size goes to every partition, so that no node need fetch it.
 const SMALL_DELTA: usize = 1024;
@@ -27,12 +27,14 @@ pub(crate) struct Draft {
     altered: Vec<Space>,
     dropped: Vec<Space>,
     retired: Vec<Space>,
+    /// In how many partitions it has been locked for the commit.
+    locked_in: u32,
 }
 
 impl Draft {
     pub fn of(base: Rc<Catalog>) -> Draft {
-        let (altered, dropped, retired) = Default::default();
-        Draft { current: base.clone(), base, altered, dropped, retired }
+        let (altered, dropped, retired, locked_in) = Default::default();
+        Draft { current: base.clone(), base, altered, dropped, retired, locked_in }
     }
 
     pub fn is_changed(&self) -> bool {
@@ -71,7 +73,8 @@ impl Draft {
                 }
                 BatchChange::Put(space, ..)
                 | BatchChange::Delete(space, _)
-                | BatchChange::Clear(space) => {
+                | BatchChange::Clear(space)
+                | BatchChange::Swap(space, _) => {
                     spaces.extend(Some(space).filter(|space| spaces.last() != Some(space)));
                 }
             }
@@ -163,30 +166,68 @@ impl Txn {
 
     /// Before a commit: locks what the draft changes, in every partition.
     pub(crate) async fn lock_catalog_changes(&self) -> Result<(), Abort> {
-        let targets = self.with_attempt(|attempt, _| attempt.catalog.targets())?;
-        self.shared.state().replication.count("catalog_commit_begun");
+        let count = self.partition_count();
+        let targets = self.with_attempt(|attempt, replication| {
+            replication.count("catalog_commit_begun");
+            attempt.catalog.locked_in = count;
+            attempt.catalog.targets()
+        })?;
         self.lock_everywhere(Op::Exclude(targets)).await
     }
 
-    /// After that: makes the draft the next version, and queues it for every partition.
-    pub(crate) async fn publish_catalog(&self) -> Result<(), Abort> {
-        // This lock puts all changes in one order. Its holder waits for no other transaction's rows.
+    /// This lock puts all changes in one order. Its holder seldom waits for another transaction's rows.
+    async fn lock_latest_version(&self) -> Result<CatalogVersion, Abort> {
         let name = vec![Target::Key(Key::catalog_name())];
-        let version = self.lock_in(PartitionId::SYSTEM, name, Mode::Exclusive).await?;
-        let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
-        self.rebase(self.shared.catalog(version, Some(system)).await?)?;
-        let Draft { base, current, altered, dropped, retired } =
-            self.with_attempt(|it, _| it.catalog.clone())?;
-        let delta = current.delta.as_ref().map(|(_, delta)| Bytes(delta.clone()));
-        let (base, version) = (Some(base.version), current.version);
-        self.queue_everywhere(CatalogChange { base, version, delta, altered, dropped, retired })
+        self.lock_in(PartitionId::SYSTEM, name, Mode::Exclusive).await
     }
 
-    pub(super) fn queue_everywhere(&self, mut change: CatalogChange) -> Result<(), Abort> {
+    /// After `lock_catalog_changes`: makes the draft the next version, and queues it for every partition.
+    pub(crate) async fn publish_catalog(&self) -> Result<(), Abort> {
+        let version = self.lock_latest_version().await?;
+        let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
+        self.rebase(self.shared.catalog(version, Some(system)).await?)?;
+        let draft = self.with_attempt(|it, _| it.catalog.clone())?;
+        for split_off in (draft.locked_in..self.partition_count()).map(PartitionId) {
+            self.do_op(split_off, Op::Exclude(draft.targets())).done().await?;
+        }
+        let Draft { base, current, altered, dropped, retired, .. } = draft;
+        let delta = current.delta.as_ref().map(|(_, delta)| Bytes(delta.clone()));
+        let (base, version) = (Some(base.version), current.version);
+        let change = CatalogChange { base, version, delta, altered, dropped, retired };
+        self.queue_everywhere(change, |_, _| {})
+    }
+
+    /// At a split's parent: queues a version that differs only by its map. Whoever was planned for an
+    /// earlier one can no longer use the parent.
+    pub(crate) async fn publish_split(&self, after: PartitionMap) -> Result<(), Abort> {
+        let base = self.lock_latest_version().await?;
+        let (nonce, next) = self.with_attempt(|_, replication| {
+            (replication.random(), PartitionMap::of(replication, base).next_split())
+        })?;
+        let (parent, child, _) =
+            Some(next).filter(|it| it.2 == after).ok_or(Abort::StaleCatalog)?;
+        let version =
+            CatalogVersion { sequence: base.sequence + 1, nonce, splits: base.splits + 1 };
+        let (base, delta, (altered, dropped, retired)) =
+            (Some(base), Some(Bytes::default()), Default::default());
+        let change = CatalogChange { base, version, delta, altered, dropped, retired };
+        self.queue_everywhere(change, |partition, change| {
+            change.altered.extend((partition == parent).then_some(EVERY_SPACE));
+            change.base.take_if(|_| partition == child);
+        })
+    }
+
+    pub(super) fn queue_everywhere(
+        &self,
+        mut change: CatalogChange,
+        adapt: impl Fn(PartitionId, &mut CatalogChange),
+    ) -> Result<(), Abort> {
         self.with_attempt(|attempt, replication| {
             replication.count("catalog_published");
-            for partition in (0..replication.partition_count()).map(PartitionId) {
-                attempt.queue(partition, Op::SetCatalog(Box::new(change.clone())));
+            for partition in PartitionMap::of(replication, change.version).partitions() {
+                let mut own = Box::new(change.clone());
+                adapt(partition, &mut own);
+                attempt.queue(partition, Op::SetCatalog(own));
                 change.delta.take_if(|delta| delta.0.len() > SMALL_DELTA);
             }
         })
@@ -230,6 +271,7 @@ fn store(writes: &mut Writes, rows: &Rows, batch: &[u8]) {
                 writes.set(stored(space, key), Change::Put(Row::from_slice(row)));
             }
             BatchChange::Delete(space, key) => writes.set(stored(space, key), Change::Delete),
+            BatchChange::Swap(..) => {}
             BatchChange::Clear(space) => {
                 let prefix = space.0.to_be_bytes();
                 let old = rows.tree(CATALOG).range(&prefix, None).map(|(key, _)| key);

@@ -44,6 +44,8 @@ pub struct CatalogVersion {
     /// Tells drafts apart.
     #[serde(with = "postcard::fixint::le")]
     nonce: u64,
+    /// How many partitions have been split, which gives the map.
+    pub(crate) splits: u32,
 }
 
 /// One version's rows. Its spaces are apart from those of the partitions.

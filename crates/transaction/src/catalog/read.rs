@@ -38,7 +38,10 @@ impl Txn {
     /// At a coordinator: starts from its partition's catalog, once no change of schema is in doubt.
     pub(crate) async fn start_from_current_catalog(&mut self) -> Result<(), Abort> {
         self.wait_for_writer(Key::schema_commit()).await?;
-        if self.with_primary(|primary, _| primary.catalog.version)? != self.catalog.version {
+        let version = self.with_primary(|primary, replication| {
+            primary.is_mapped(replication).then_some(primary.catalog.version)
+        })?;
+        if version.ok_or(Abort::Lost(self.partition()))? != self.catalog.version {
             self.catalog = Box::pin(self.partitions_catalog()).await?;
             self.with_attempt(|attempt, _| {
                 attempt.catalog = super::change::Draft::of(self.catalog.clone())
@@ -65,7 +68,7 @@ impl Txn {
     }
 
     /// No lock keeps a version current, so it may be replaced and forgotten before it has come.
-    async fn partitions_catalog(&self) -> Result<Rc<Catalog>, Abort> {
+    pub(crate) async fn partitions_catalog(&self) -> Result<Rc<Catalog>, Abort> {
         for ask in 0..super::cache::ASKS {
             let version = self.with_primary(|primary, _| primary.catalog.version)?;
             if let Some(catalog) = self.shared.ask_for_catalog(version, ask, None).await {

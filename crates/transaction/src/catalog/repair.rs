@@ -4,7 +4,7 @@
 //! and refuses their work. A repair locks every pointer. Under those locks they differ only if rows
 //! were lost, so a needless repair is harmless.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use shardline_replication::PartitionId;
 use shardline_store::{Batch, Image};
@@ -14,7 +14,7 @@ use crate::ids::Key;
 use crate::locks::Target;
 use crate::message::{Body, Bytes, CatalogChange, Op};
 use crate::state::Shared;
-use crate::{Abort, Halt, Mode, Txn};
+use crate::{Abort, Halt, Mode, PartitionMap, Txn};
 
 impl Shared {
     /// A transaction that stays within the damaged partition would never notice, and would go by
@@ -31,20 +31,23 @@ impl Txn {
     pub(crate) async fn repair_catalog(&self) -> Result<Vec<u8>, Halt> {
         let name = || vec![Target::Key(Key::catalog_name())];
         let own = self.lock_in(PartitionId::SYSTEM, name(), Mode::Exclusive).await?;
-        let others = (1..self.partition_count()).map(PartitionId);
+        let others = (1..self.shared.state().replication.partition_count()).map(PartitionId);
         let calls: Vec<_> =
             others.map(|p| self.do_op(p, Op::Lock(name(), Mode::Exclusive, None))).collect();
-        let mut votes = BTreeMap::from([(own, 1)]);
+        let mut votes = vec![own];
         for call in calls {
-            let named = postcard::from_bytes(&call.await?).map_err(|_| Abort::StaleCatalog)?;
-            *votes.entry(named).or_default() += 1;
+            votes.push(postcard::from_bytes(&call.await?).map_err(|_| Abort::StaleCatalog)?);
         }
+        let splits = votes.iter().fold(0, |most, version| version.splits.max(most));
+        let map = PartitionMap::new(self.shared.state().replication.founding_partitions(), splits);
+        votes.truncate(map.count() as usize);
+        let votes = BTreeSet::from_iter(votes);
         if votes.len() == 1 {
             return Ok(Vec::new());
         }
 
         // The latest of which some node still has the content.
-        let mut ranked: Vec<CatalogVersion> = votes.into_keys().collect();
+        let mut ranked: Vec<CatalogVersion> = votes.into_iter().collect();
         let sequence = ranked.last().map_or(0, |latest| latest.sequence) + 1;
         let mut chosen = None;
         while chosen.is_none()
@@ -62,9 +65,12 @@ impl Txn {
         stored.rows.spaces().for_each(|space| changes.clear_space(space));
         let content = Image::new(chosen.rows.clone()).next_chunk(usize::MAX);
         let delta = Some(Bytes([changes.as_bytes(), &content].concat()));
-        let version = CatalogVersion { sequence, nonce };
+        let version = CatalogVersion { sequence, nonce, splits };
         let (base, altered, dropped, retired) = Default::default();
-        self.queue_everywhere(CatalogChange { base, version, delta, altered, dropped, retired })?;
+        self.queue_everywhere(
+            CatalogChange { base, version, delta, altered, dropped, retired },
+            |_, _| {},
+        )?;
         Ok(Vec::new())
     }
 }

@@ -36,6 +36,14 @@ pub(crate) struct RequestContext {
     first_epoch: Option<EpochNumber>,
 }
 
+/// What a request's attempts do.
+#[derive(Clone, Copy)]
+enum Job<'a> {
+    Engine(&'a [u8]),
+    RepairCatalog,
+    Split(PartitionId),
+}
+
 impl Shared {
     /// Takes a request, and returns the context for a task to run it if it is not running already.
     pub fn on_request(
@@ -122,9 +130,14 @@ impl RequestContext {
             (Saved::Forgotten, _) => {
                 self.ending(Err(Failure::Unknown { partition: self.here }), false)?
             }
-            (Saved::Nothing, Body::Run(job)) => self.run_job(Some(&job.0)).await?,
+            (Saved::Nothing, Body::Run(job)) => self.run_job(Job::Engine(&job.0)).await?,
             (Saved::Nothing, Body::Ready) => self.ending(Ok(Vec::new()), false)?,
-            (Saved::Nothing, Body::RepairCatalog) => Box::pin(self.run_job(None)).await?,
+            (Saved::Nothing, Body::RepairCatalog) => {
+                Box::pin(self.run_job(Job::RepairCatalog)).await?
+            }
+            (Saved::Nothing, Body::Split(child)) => {
+                Box::pin(self.run_job(Job::Split(child))).await?
+            }
             (Saved::Nothing, Body::Commit(handoff)) => {
                 Box::pin(self.commit_interactive(*handoff)).await?
             }
@@ -175,10 +188,9 @@ impl RequestContext {
         })?
     }
 
-    /// Runs an engine's job, or else repairs the catalog.
-    async fn run_job(&self, job: Option<&[u8]>) -> Option<Ending> {
+    async fn run_job(&self, job: Job<'_>) -> Option<Ending> {
         let mut retries = Retries::new(self.age);
-        if job.is_none_or(|job| job.len() > MOST_BYTES) {
+        if !matches!(job, Job::Engine(job) if job.len() <= MOST_BYTES) {
             retries.hot_rows = HotRows::Lock;
         }
         loop {
@@ -199,7 +211,7 @@ impl RequestContext {
     async fn attempt(
         &self,
         id: AttemptId,
-        job: Option<&[u8]>,
+        job: Job<'_>,
         retries: &Retries,
     ) -> Result<Ending, Abort> {
         let mut txn = Txn::new(&self.shared, id, Some(self.here), true);
@@ -221,7 +233,7 @@ impl RequestContext {
         self.shared.state().attempts.insert(id, Box::new(attempt));
 
         let result = match job {
-            Some(job) => {
+            Job::Engine(job) => {
                 if let Some(locks) = &retries.schema_locks {
                     Box::pin(txn.lock_before_planning(locks)).await?;
                 }
@@ -232,7 +244,8 @@ impl RequestContext {
                 let engine = self.shared.state().engine.clone();
                 engine.run(txn.clone(), job.to_vec()).await
             }
-            None => Box::pin(txn.repair_catalog()).await,
+            Job::RepairCatalog => Box::pin(txn.repair_catalog()).await,
+            Job::Split(child) => Box::pin(txn.split(child)).await,
         };
         let result = match result {
             Ok(reply) => Ok(reply),
@@ -243,7 +256,7 @@ impl RequestContext {
             }
             Err(Halt::Error(error)) => Err(error),
         };
-        txn.complete(result, job.unwrap_or_default(), self.id).await
+        txn.complete(result, if let Job::Engine(job) = job { job } else { &[] }, self.id).await
     }
 
     /// Coordinates the commit of a transaction that its gateway has run.
@@ -253,11 +266,11 @@ impl RequestContext {
         let began =
             Time(self.shared.state().now().0.saturating_sub(handoff.ran_for.as_micros() as u64));
         let mut attempt = Attempt::new(id, self.age, Some(self.here), txn.catalog.clone(), began);
-        let (mut steps_here, partitions) = (0, txn.partition_count());
+        let mut steps_here = 0;
         for (partition, steps, unsent) in handoff.participants {
             if partition == self.here {
                 (steps_here, attempt.deferred_here) = (steps, unsent);
-            } else if partition.0 < partitions {
+            } else {
                 attempt.participants.insert(partition, Participant::resumed(steps, unsent));
             }
         }

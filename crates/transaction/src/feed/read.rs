@@ -123,7 +123,7 @@ impl Txn {
             primary.save_clock(replication);
             primary.branch(self.attempt).seen = primary.tip;
             let (rows, partition_count) =
-                (primary.rows(replication), replication.partition_count());
+                (primary.rows(replication), primary.map(replication).count());
             (after >= Position::after(trimmed_in(rows)) || trimmed_in(rows).0 == 0).then(|| {
                 let (events, through) = read(rows, (after, resolved), most_bytes, &*engine);
                 Events { events, through, partition_count }

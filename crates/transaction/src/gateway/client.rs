@@ -8,7 +8,7 @@ use shardline_replication::PartitionId;
 use crate::ids::{Age, Key};
 use crate::message::{Body, Bytes, Finish};
 use crate::state::{Shared, State};
-use crate::{Catalog, Failure, Interactive, Request};
+use crate::{Catalog, Failure, Interactive, PartitionMap, Request};
 
 /// Its futures work in any executor on the node's thread.
 #[derive(Clone)]
@@ -17,16 +17,26 @@ pub struct Client(pub(crate) Shared);
 impl State {
     pub fn nearby(&mut self) -> PartitionId {
         let random = self.replication.random() as usize;
-        let led = self.primaries.keys().nth(random % self.primaries.len().clamp(1, 16));
-        let anywhere = PartitionId(random as u32 % self.replication.partition_count().max(1));
-        led.copied().filter(|&led| self.replication.accepts_work(led)).unwrap_or(anywhere)
+        let led = self.mapped_primaries().nth(random % self.primaries.len().clamp(1, 16));
+        let led = led.or_else(|| self.mapped_primaries().next()).map(|primary| primary.partition);
+        let anywhere = PartitionId(random as u32 % self.map().count().max(1));
+        led.filter(|&led| self.replication.accepts_work(led)).unwrap_or(anywhere)
     }
 }
 
 impl Client {
     /// 0 until the node belongs to a cluster.
     pub fn partition_count(&self) -> u32 {
-        self.0.state().replication.partition_count()
+        self.partition_map().count()
+    }
+
+    /// That of [`Client::catalog`], so it may be stale.
+    pub fn partition_map(&self) -> PartitionMap {
+        self.0.state().map()
+    }
+
+    pub fn partition_map_of(&self, catalog: &Catalog) -> PartitionMap {
+        PartitionMap::of(&self.0.state().replication, catalog.version)
     }
 
     /// A good coordinator for a job that has no better one: a partition on this node, if it has any.
@@ -36,7 +46,7 @@ impl Client {
 
     /// The partitions whose primary is on this node.
     pub fn led_partitions(&self) -> Vec<PartitionId> {
-        self.0.state().primaries.keys().copied().collect()
+        self.0.state().mapped_primaries().map(|primary| primary.partition).collect()
     }
 
     /// The latest catalog that this node has seen. Good for choosing a coordinator, but it may be stale.
@@ -48,7 +58,7 @@ impl Client {
     /// no round trip, and is stale only if this node has been deposed and does not know it yet.
     pub fn settled_catalog(&self) -> Option<Rc<Catalog>> {
         let state = self.0.state();
-        let primary = state.primaries.values().next()?;
+        let primary = state.mapped_primaries().next()?;
         let is_changing = primary.locks.writer_of(&Key::schema_commit()).is_some();
         state.catalogs.get(primary.catalog.version).filter(|_| !is_changing)
     }

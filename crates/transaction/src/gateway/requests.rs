@@ -204,7 +204,7 @@ impl State {
             outcome: None,
             waker: None,
         };
-        if coordinator.0 < self.replication.partition_count() {
+        if self.replication.partition_count() > 0 {
             pending.send(&mut self.replication);
         } else {
             pending

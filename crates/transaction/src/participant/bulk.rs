@@ -134,7 +134,7 @@ impl Primary {
                     batch.delete(space, key);
                     (space, key)
                 }
-                Change::Clear(_) => unreachable!("a slice has only rows"),
+                Change::Clear(_) | Change::Swap(..) => unreachable!("a slice has only rows"),
             };
             keys.push(Key::new(space, key));
         }

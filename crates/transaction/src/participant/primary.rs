@@ -35,6 +35,7 @@ use crate::locks::{Grant, LockMode, LockTable, Owner, Target};
 use crate::message::{Message, encode};
 use crate::snapshot::Stamp;
 use crate::snapshot::pin::Pin;
+use crate::split::copy::Tail;
 use crate::{Abort, Claim, Engine};
 
 const MOST_WAITING: usize = 50_000;
@@ -61,6 +62,7 @@ pub(crate) struct Primary {
     pub key_times: KeyTimes,
     /// Those that may yet have to take in a commit.
     pub pins: Vec<Weak<RefCell<Pin>>>,
+    pub tail: Weak<Tail>,
     pub waiting_move: Option<WaitingMove>,
     waiting: Vec<(Barrier, Then)>,
 }
@@ -131,6 +133,7 @@ impl Primary {
             borrowed: Borrowed::default(),
             key_times: KeyTimes::default(),
             pins: Vec::new(),
+            tail: Weak::new(),
             waiting_move: None,
             waiting: Vec::new(),
         };
@@ -166,6 +169,9 @@ impl Primary {
     pub fn append(&mut self, node: &mut Replication, mut batch: Batch, awaited: bool) -> Barrier {
         self.decisions.forget_into(&mut batch);
         self.raise_ceiling(&mut batch);
+        if let Some(tail) = self.tail.upgrade() {
+            tail.borrow_mut().extend(batch.as_bytes());
+        }
         let barrier = match awaited {
             true => node.append(self.partition, batch),
             false => node.append_lazily(self.partition, batch),

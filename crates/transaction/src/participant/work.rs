@@ -244,6 +244,7 @@ impl Txn {
             | Op::Exclude(_)
             | Op::LockSchema(_)
             | Op::CloseCounter(_)
+            | Op::Import(_)
             | Op::SetCatalog(_)
                 if self.with_branch(|branch| branch.pin().is_some())? =>
             {
@@ -281,6 +282,7 @@ impl Txn {
             Op::CloseCounter(counter) => {
                 return Ok(Box::pin(self.close_counter_here(counter)).await?);
             }
+            Op::Import(batch) => Box::pin(self.import_here(batch)).await?,
             Op::SetCatalog(change) => Box::pin(self.set_catalog(*change)).await?,
         }
         Ok(Vec::new())

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use crate::ids::{EVENTS, Key, Row, as_bytes};
 use crate::snapshot::pin::Effect;
+use crate::split::copy::shadow_of;
 use crate::{Claim, CommandId, Engine, FIRST_ENGINE_SPACE, Overwritten};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -57,6 +58,8 @@ pub(crate) struct Writes {
     changes: Vec<Written>,
     /// Emptied at commit, after the changes.
     pub dropped: Vec<Space>,
+    /// Replaced at commit by their shadows; see `split`.
+    pub shadowed: Vec<Space>,
     /// How many slices have been taken out of the changes.
     pub slices: u32,
     /// If it has published events: the rows to which they report additions.
@@ -287,10 +290,10 @@ impl Writes {
     }
 
     pub fn effects(&self) -> impl Iterator<Item = Effect> {
-        let mut dropped = Batch::new();
-        self.dropped.iter().for_each(|&space| dropped.clear_space(space));
+        let mut spaces = Batch::new();
+        self.commit_spaces_into(&mut spaces);
         let changes = self.latest().map(|it| Effect::Change(it.key.clone(), it.change.clone()));
-        changes.chain([Effect::Batch(dropped.into_bytes())])
+        changes.chain([Effect::Batch(spaces.into_bytes())])
     }
 
     /// Adds the writes to a commit record, but for the events.
@@ -307,6 +310,14 @@ impl Writes {
                 }
             }
         }
+        self.commit_spaces_into(batch);
+    }
+
+    fn commit_spaces_into(&self, batch: &mut Batch) {
         self.dropped.iter().for_each(|&space| batch.clear_space(space));
+        for &space in &self.shadowed {
+            batch.swap_spaces(space, shadow_of(space));
+            batch.clear_space(shadow_of(space));
+        }
     }
 }

@@ -149,10 +149,9 @@ impl State {
     }
 
     fn lacks_a_partition(&self, scope: &Scope, pins: &[(Peer, Vec<PartitionId>)]) -> bool {
-        let all = (0..self.replication.partition_count()).map(PartitionId);
-        let up =
-            all.filter(|&it| scope.contains(it) && !self.replication.is_primary_unreachable(it));
-        pins.iter().map(|(_, pinned)| pinned.len()).sum::<usize>() < up.count()
+        let (map, is_up) = (self.map(), |it| !self.replication.is_primary_unreachable(it));
+        let pinned = pins.iter().flat_map(|(_, pinned)| pinned).filter(|&&it| map.contains(it));
+        pinned.count() < map.partitions().filter(|&it| scope.contains(it) && is_up(it)).count()
     }
 }
 

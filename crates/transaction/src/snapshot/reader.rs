@@ -20,7 +20,7 @@ use crate::message::{Op, ToPrimary};
 use crate::participant::branch::BranchState;
 use crate::state::{State, tell};
 use crate::timeouts::{GIVE_UP, POLL, TICK};
-use crate::{Abort, Halt, Txn};
+use crate::{Abort, Halt, PartitionMap, Txn};
 
 /// From a participant to its coordinator, and on to a last agent.
 const MOST_HOPS: u8 = 2;
@@ -214,7 +214,10 @@ impl Txn {
         let pin = self.with_branch(|branch| branch.pin())?.ok_or(Abort::Canceled)?;
         self.read_pin(&pin, Target::Key(Key::catalog_name())).await?;
         let engine = self.shared.state().engine.clone();
-        Ok(Pointer::stored_in(pin.borrow_mut().rows(&*engine)).version)
+        let (version, here) =
+            (Pointer::stored_in(pin.borrow_mut().rows(&*engine)).version, self.partition());
+        let map = PartitionMap::of(&self.shared.state().replication, version);
+        map.contains(here).then_some(version).ok_or(Abort::Lost(here))
     }
 
     /// Returns a tree that is as of the cut within the target.

@@ -20,6 +20,16 @@ enum Called {
     There(Txn, PartitionId, u32),
 }
 
+impl Call {
+    /// For an op that has no reply, and no error of the engine's.
+    pub(crate) async fn done(self) -> Result<(), Abort> {
+        match self.await {
+            Err(Halt::Abort(abort)) => Err(abort),
+            Ok(_) | Err(Halt::Error(_)) => Ok(()),
+        }
+    }
+}
+
 impl Future for Call {
     type Output = Result<Vec<u8>, Halt>;
 

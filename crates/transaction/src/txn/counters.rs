@@ -35,7 +35,7 @@ impl Counter {
 
 impl Txn {
     fn partition_of_counter(&self, counter: u64) -> PartitionId {
-        PartitionId((counter % u64::from(self.partition_count())) as u32)
+        self.partition_map().permanent_partition_of(counter)
     }
 
     /// Takes `count` numbers from a counter that starts at 0, and returns the first.

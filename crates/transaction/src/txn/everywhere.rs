@@ -6,11 +6,9 @@
 
 use std::time::Duration;
 
-use shardline_replication::PartitionId;
-
 use crate::message::{Finish, HotRows, Op};
 use crate::timeouts::{FAILOVER, POLL, commit_time, fan_out};
-use crate::{Abort, Halt, Txn};
+use crate::{Abort, Txn};
 
 impl Txn {
     /// Does an op that `Op::Unlock` undoes.
@@ -21,15 +19,10 @@ impl Txn {
             POLL + commit_time(replication) + fan_out(replication.partition_count() as usize) / 2
         })?;
         loop {
-            // Locking what can be reached, only to wait for the rest, would stall everybody.
-            self.with_attempt(|_, replication| {
-                let mut all = (0..replication.partition_count()).map(PartitionId);
-                all.find(|&it| replication.is_primary_unreachable(it))
-                    .map_or(Ok(()), |it| Err(Abort::Lost(it)))
-            })??;
+            self.check_all_reachable()?;
             if self.here().is_some() {
                 self.with_branch(|branch| branch.policy.is_cheap_to_retry = false)?;
-                self.do_here(op.clone()).await?;
+                self.do_op(self.partition(), op.clone()).done().await?;
             }
             self.send_everywhere(&op, Finish::Nothing)?;
             let is_complete =
@@ -48,25 +41,25 @@ impl Txn {
         }
     }
 
+    /// Locking what can be reached, only to wait for the rest, would stall everybody.
+    pub(crate) fn check_all_reachable(&self) -> Result<(), Abort> {
+        let mut all = self.partition_map().partitions();
+        let lost = self.with_attempt(|_, node| all.find(|&it| node.is_primary_unreachable(it)))?;
+        lost.map_or(Ok(()), |it| Err(Abort::Lost(it)))
+    }
+
     /// Each partition's unlocking is queued behind its locking, and so follows it at once.
     async fn unlock_everywhere(&self) -> Result<(), Abort> {
         if self.here().is_some() {
-            self.do_here(Op::Unlock).await?;
+            self.do_op(self.partition(), Op::Unlock).done().await?;
         }
         self.send_everywhere(&Op::Unlock, Finish::Nothing)?;
         self.all_answered().await
     }
 
-    async fn do_here(&self, op: Op) -> Result<(), Abort> {
-        match self.do_op(self.partition(), op).await {
-            Err(Halt::Abort(abort)) => Err(abort),
-            Ok(_) | Err(Halt::Error(_)) => Ok(()),
-        }
-    }
-
     fn send_everywhere(&self, op: &Op, finish: Finish) -> Result<(), Abort> {
+        let all = self.partition_map().partitions();
         self.with_attempt(|attempt, replication| {
-            let all = (0..replication.partition_count()).map(PartitionId);
             all.filter(|&it| Some(it) != self.here()).for_each(|it| attempt.queue(it, op.clone()));
             attempt.send_to(replication, finish, |_, _| true);
         })

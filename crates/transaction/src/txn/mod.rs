@@ -24,7 +24,7 @@ use crate::participant::primary::Primary;
 use crate::participant::writes::Writes;
 use crate::state::{Shared, State};
 use crate::timeouts::POLL;
-use crate::{Abort, Activity, CommandId, Engine, Halt, Task};
+use crate::{Abort, Activity, CommandId, Engine, Halt, PartitionMap, Task};
 
 /// A job's handle on its transaction. Cheap to clone.
 #[derive(Clone)]
@@ -69,8 +69,14 @@ impl Txn {
         self.here.expect("an interactive transaction reaches rows only by calls")
     }
 
+    /// That of the catalog which this job was planned for.
+    pub fn partition_map(&self) -> PartitionMap {
+        let version = self.catalog().version;
+        PartitionMap::of(&self.shared.state().replication, version)
+    }
+
     pub fn partition_count(&self) -> u32 {
-        self.shared.state().replication.partition_count()
+        self.partition_map().count()
     }
 
     /// Limits each of this job's later waits for a lock, and returns the limit so far. A job that it

@@ -1,0 +1,74 @@
+//! Adding empty partitions, into which the layer above can split the others.
+//!
+//! A new partition starts in epoch 0, which names three nodes but no incarnation. So it is stalled
+//! from birth, and cold-start recovery gives it its first real epoch, with no rows. All must agree on
+//! those three nodes, and it is for the layer above to see to that.
+
+use crate::cluster::directory::Delta;
+use crate::{
+    Epoch, EpochNumber, Incarnation, MemberState, PartitionId, Peer, Placement, RecordId,
+    Replication,
+};
+
+/// So that a node with one partition more than another has little more to do.
+const PARTITIONS_PER_NODE: usize = 4;
+const MOST_PARTITIONS: usize = 1 << 16;
+
+impl Epoch {
+    pub(crate) fn unborn(at: Placement) -> Epoch {
+        let peer = |node| Peer { node, incarnation: Incarnation::default() };
+        Epoch {
+            number: EpochNumber::default(),
+            primary: peer(at.primary),
+            backup: at.backup.map(peer),
+            arbiter: at.arbiter.map(peer),
+            inherits: RecordId::default(),
+        }
+    }
+}
+
+impl Replication {
+    /// How many partitions the cluster began with.
+    pub fn founding_partitions(&self) -> u32 {
+        self.cx.directory.founding().partitions
+    }
+
+    /// Whether the partitions are too few for the nodes that have been added, or too large. Size goes
+    /// by this node's median, since a split would not help a partition that one key has filled.
+    pub fn wants_more_partitions(&self) -> bool {
+        let (Some(most_bytes), directory) = (self.cx.config.split_bytes, &self.cx.directory) else {
+            return false;
+        };
+        let nodes = directory.members().values().filter(|member| member.is_active()).count();
+        let are_few = nodes > directory.founding().nodes as usize
+            && self.cx.routes.len() < PARTITIONS_PER_NODE * nodes;
+        let copies = self.replicas.values().filter_map(|replica| replica.history.as_ref()?.rows());
+        let mut sizes = Vec::from_iter(copies.map(|rows| rows.bytes()));
+        sizes.sort_unstable();
+        let are_large = sizes.get(sizes.len().saturating_sub(1) / 2) > Some(&most_bytes);
+        (are_few || are_large) && 2 * self.cx.routes.len() <= MOST_PARTITIONS
+    }
+
+    /// Where as many partitions again could start: each beside one that there is. None while any of
+    /// those nodes is leaving.
+    pub fn placements_for_doubling(&self) -> Option<Vec<Placement>> {
+        let mut nodes = self.cx.routes.iter().flat_map(Epoch::nodes);
+        nodes
+            .all(|node| self.cx.directory.state_of(node) == MemberState::Active)
+            .then(|| self.placements())
+    }
+
+    /// It may be repeated, on any node, but only ever with the same placements for the same numbers.
+    pub fn add_partitions(&mut self, first: PartitionId, placements: &[Placement]) {
+        let epochs = placements.iter().copied().map(Epoch::unborn);
+        let replicated = (first.0..).map(PartitionId).zip(epochs).collect();
+        self.on_delta(Delta { replicated, ..Delta::default() });
+    }
+
+    /// On the placement driver's node: whether a partition is whole, and where it is wanted.
+    pub fn is_at_rest(&self, partition: PartitionId) -> bool {
+        let epoch = self.cx.replicated(partition);
+        let wanted = self.driver.as_ref().and_then(|driver| driver.wanted(partition));
+        epoch.number > EpochNumber::default() && wanted == Some(epoch.placement())
+    }
+}

@@ -1,0 +1,93 @@
+//! Deciding on splits, at the system partition's primary.
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::{PartitionId, Placement};
+use shardline_store::Batch;
+
+use crate::ids::DOUBLING;
+use crate::message::{Body, encode};
+use crate::state::{Shared, State};
+use crate::timeouts::{FAILOVER, TICK};
+
+/// The latest partitions to be added. It is logged before any node hears of them, so that a later
+/// primary cannot give them other first nodes.
+#[derive(Deserialize, Serialize)]
+struct Doubling {
+    first: PartitionId,
+    placements: Vec<Placement>,
+}
+
+impl State {
+    /// At least 1 if any are due. Only the system partition's primary knows.
+    pub fn splits_wanted(&self) -> u32 {
+        let Some(system) = self.primaries.get(&PartitionId::SYSTEM) else { return 0 };
+        let (count, mapped) = (self.replication.partition_count(), system.map(&self.replication));
+        let is_due =
+            || self.unfinished_doubling().is_some() || self.replication.wants_more_partitions();
+        match count.saturating_sub(mapped.count()) {
+            0 => is_due().into(),
+            empty => empty,
+        }
+    }
+
+    /// One that is logged, but not yet in this node's directory.
+    fn unfinished_doubling(&self) -> Option<Doubling> {
+        let row = self.replication.rows(PartitionId::SYSTEM)?.get(DOUBLING, &[])?;
+        let (first, _) = postcard::take_from_bytes::<PartitionId>(row).ok()?;
+        let is_added = self.replication.partition_count() >= first.0.saturating_mul(2);
+        (!is_added).then(|| postcard::from_bytes(row).ok())?
+    }
+}
+
+impl Shared {
+    /// A task that ends when there is nothing to do for now.
+    pub async fn drive_splits(self) {
+        while self.split_next().await.is_some() {
+            self.sleep(TICK).await;
+        }
+        self.state().is_driving_splits = false;
+    }
+
+    async fn split_next(&self) -> Option<()> {
+        let (parent, child) = {
+            let state = self.state();
+            let replication = &state.replication;
+            let map = state.primaries.get(&PartitionId::SYSTEM)?.map(replication);
+            let (parent, child, _) = map.next_split();
+            let is_added = child.0 < replication.partition_count();
+            // Rows are best copied once, to where the child will stay.
+            if is_added && !(replication.is_at_rest(parent) && replication.is_at_rest(child)) {
+                return None;
+            }
+            (is_added.then_some(parent), child)
+        };
+        let Some(parent) = parent else { return self.double(child).await };
+        if self.request(parent, Body::Split(child)).await.is_err() {
+            self.sleep(5 * FAILOVER).await;
+        }
+        Some(())
+    }
+
+    async fn double(&self, first: PartitionId) -> Option<()> {
+        let (doubling, barrier) = {
+            let state = &mut *self.state();
+            let (logged, replication) = (state.unfinished_doubling(), &mut state.replication);
+            let system = state.primaries.get_mut(&PartitionId::SYSTEM)?;
+            let doubling = logged.or_else(|| {
+                let is_due =
+                    first.0 == replication.partition_count() && replication.wants_more_partitions();
+                let placements = is_due.then(|| replication.placements_for_doubling())??;
+                Some(Doubling { first, placements })
+            })?;
+            let mut batch = Batch::new();
+            batch.put(DOUBLING, &[], &encode(&doubling));
+            (doubling, system.append(replication, batch, true))
+        };
+        self.passed(PartitionId::SYSTEM, barrier).await.ok()?;
+        let replication = &mut self.state().replication;
+        tracing::info!(partitions = 2 * doubling.first.0, "splitting the partitions");
+        replication.count("partitions_doubled");
+        replication.add_partitions(doubling.first, &doubling.placements);
+        None
+    }
+}

@@ -5,8 +5,8 @@ use std::num::NonZero;
 
 use shardline_simulator::{
     Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED,
-    FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_TWO_DISKS_SEED, crowd_at_a_stranded_primary,
-    report_orphaned, reports_during_moves, scale,
+    FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_SPLIT_SEED, FIRST_TWO_DISKS_SEED,
+    crowd_at_a_stranded_primary, report_orphaned, reports_during_moves, scale,
 };
 
 const LEAST_SEEDS: u64 = 2000;
@@ -129,6 +129,11 @@ fn a_snapshot_survives_a_fault_at_every_step() {
 #[test]
 fn the_feed_has_every_commit_once_in_a_serial_order() {
     run_theme(FIRST_FEED_SEED, 200, &["events_swept", "slice_applied", "commit_by_last_agent"]);
+}
+
+#[test]
+fn a_split_survives_a_fault_at_every_step() {
+    run_theme(FIRST_SPLIT_SEED, 100, &["step interrupted", "partition_born", "split_finished"]);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::feed::Timestamp;
 use crate::ids::{Age, AttemptId, Key};
 use crate::locks::{Borrower, Owner, Target};
 use crate::snapshot::{CutId, CutMessage, Question, Stamp};
-use crate::{Abort, Failure, Halt, Mode};
+use crate::{Failure, Halt, Mode};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) enum Message<'a> {

@@ -47,8 +47,10 @@ pub fn check_feed(history: &History, audit: &Report, consumer: &Consumer) -> Res
         };
         let entry = entries[&id];
         let mut rows = BTreeMap::new();
-        for &(_, partition, event) in events {
-            let Published::Write { table, slot, before, after } = event else { continue };
+        for &(_, event) in events {
+            let Published::Write { table, partition, slot, before, after } = event else {
+                continue;
+            };
             let key = (table, partition, slot);
             if rows.insert(key, after).unwrap_or_else(|| model.row(key)) != before
                 && !truncates(&entry.job.steps)

@@ -40,6 +40,16 @@ pub const CATALOG: &[&str] = &[
     "step_run_again",
 ];
 
+const SPLIT: &[&str] = &[
+    "partitions_doubled",
+    "partition_born",
+    "split_begun",
+    "split_finished",
+    "split_finished",
+    "catalog_pointer_written",
+    "commit_across_partitions",
+];
+
 const ROUNDS: u32 = 6;
 /// Longer than a failover takes.
 const OUTAGE: Duration = millis(900);
@@ -65,17 +75,35 @@ impl Scenario {
             self.world().rush(40);
             // Rows take a while to turn hot.
             self.sleep_between(self.moment(), 6 * self.moment()).await;
-            let (step, blow) = (self.rng.pick(steps), self.rng.pick(Blow::VARIANTS));
-            if let Some(host) = self.await_step(step).await {
-                // Another node may be the other end of the step.
-                let victim = if self.rng.chance(0.75) { host } else { self.any_host() };
-                tracing::info!("fault: {blow:?} of {victim}, after {step} on {host}");
-                self.count("step interrupted");
-                self.strike(victim, blow).await;
+            self.strike_at_one_of(steps).await;
+            self.recover().await?;
+        }
+        Ok(())
+    }
+
+    /// A new node sets off a series of splits, which several faults meet.
+    pub(super) async fn interrupt_splits(&self) -> Result<(), Violation> {
+        for _ in 0..2 {
+            self.copy_disks();
+            self.add_node();
+            for _ in 0..ROUNDS {
+                self.world().rush(100);
+                self.strike_at_one_of(SPLIT).await;
             }
             self.recover().await?;
         }
         Ok(())
+    }
+
+    async fn strike_at_one_of(&self, steps: &[&'static str]) {
+        let (step, blow) = (self.rng.pick(steps), self.rng.pick(Blow::VARIANTS));
+        if let Some(host) = self.await_step(step).await {
+            // Another node may be the other end of the step.
+            let victim = if self.rng.chance(0.75) { host } else { self.any_host() };
+            tracing::info!("fault: {blow:?} of {victim}, after {step} on {host}");
+            self.count("step interrupted");
+            self.strike(victim, blow).await;
+        }
     }
 
     /// A coordinator is deposed while its request to decide is held up. The agent has no reason to

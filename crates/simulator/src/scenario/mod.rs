@@ -32,7 +32,7 @@ pub use outage::crowd_at_a_stranded_primary;
 use plan::Theme;
 pub use plan::{
     FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_HOT_SEED,
-    FIRST_LAST_AGENT_SEED, FIRST_TWO_DISKS_SEED, Plan,
+    FIRST_LAST_AGENT_SEED, FIRST_SPLIT_SEED, FIRST_TWO_DISKS_SEED, Plan,
 };
 pub use reports::{report_orphaned, reports_during_moves};
 pub use scale::{ScaleReport, scale};
@@ -42,8 +42,8 @@ use shardline_transaction::replication::{MemberState, Status};
 use crate::Violation::{self, Stuck};
 use crate::check::EntryId;
 use crate::rng::{Rng, millis, seconds};
-use crate::workload::Workload;
 use crate::workload::program::Step;
+use crate::workload::{Repertoire, Workload};
 use crate::world::{Contents, Flag, HostId, Ledger, World};
 
 /// How long a cluster with no fault left may take to do what it must.
@@ -128,6 +128,7 @@ impl Scenario {
             }
             Theme::Catalog => self.interrupt(commit_steps::CATALOG).await?,
             Theme::Cuts => self.interrupt_cuts().await?,
+            Theme::Splits => self.interrupt_splits().await?,
             Theme::TwoDisks => return self.lose_two_disks().await,
             Theme::Storm | Theme::Churn => {
                 let saboteurs = join_all((0..plan.saboteurs).map(|_| self.sabotage(plan)));
@@ -154,7 +155,8 @@ impl Scenario {
             (greeted < hosts.len()).then(|| format!("{greeted} nodes have greeted the founder"))
         };
         self.wait_out(PATIENCE, greeted).await?;
-        let partitions = self.workload.repertoire.partitions;
+        let Repertoire { partitions, founded_with, .. } = self.workload.repertoire;
+        let partitions = founded_with.unwrap_or(partitions);
         let founded = self.world().command(hosts[0], |node| node.bootstrap(partitions));
         founded.expect("the founder is running").map_err(|refusal| Stuck(refusal.to_string()))?;
         self.until_whole(PATIENCE).await

@@ -21,6 +21,8 @@ pub const FIRST_TWO_DISKS_SEED: u64 = 5_000_000_000;
 pub const FIRST_CUT_SEED: u64 = 6_000_000_000;
 /// From here on each is like a seed of one of the kinds above, with a change feed.
 pub const FIRST_FEED_SEED: u64 = 7_000_000_000;
+/// The same, but the cluster begins with few partitions and splits them. Half have a feed.
+pub const FIRST_SPLIT_SEED: u64 = 8_000_000_000;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Theme {
@@ -40,6 +42,8 @@ pub enum Theme {
     TwoDisks,
     /// One fault or move at a time, each aimed at a step of making a cut or of reading at it.
     Cuts,
+    /// Nodes are added, and faults aimed at the steps of the splits that follow.
+    Splits,
 }
 
 #[derive(Debug)]
@@ -66,18 +70,22 @@ impl Plan {
 
     pub fn draw(seed: u64) -> (Plan, World) {
         let rng = Rng::new(seed);
-        let has_feed = seed >= FIRST_FEED_SEED;
+        let (is_derived, splits) = (seed >= FIRST_FEED_SEED, seed >= FIRST_SPLIT_SEED);
+        let has_feed = is_derived && (!splits || rng.chance(0.5));
         let kinds =
             [0, 0, FIRST_HOT_SEED, FIRST_CROWDED_SEED, FIRST_LAST_AGENT_SEED, FIRST_CUT_SEED];
-        let seed = if has_feed { rng.pick(&kinds) } else { seed };
+        let seed = if is_derived { rng.pick(&kinds) } else { seed };
         let is_hot = (FIRST_HOT_SEED..FIRST_CROWDED_SEED).contains(&seed);
         let is_crowded =
             (FIRST_CROWDED_SEED..FIRST_TWO_DISKS_SEED).contains(&seed) || seed >= FIRST_CUT_SEED;
         let theme = match rng.below(10) {
+            _ if splits && seed > FIRST_CROWDED_SEED => Theme::Splits,
+            0..=2 if splits => Theme::Splits,
             _ if seed >= FIRST_CUT_SEED => Theme::Cuts,
             _ if seed >= FIRST_TWO_DISKS_SEED => Theme::TwoDisks,
             _ if seed >= FIRST_CATALOG_SEED => Theme::Catalog,
             _ if seed >= FIRST_LAST_AGENT_SEED => Theme::LastAgent,
+            3 if splits => Theme::Calm,
             0 => Theme::Calm,
             1 | 2 => Theme::OneFault,
             3..=6 => Theme::Storm,
@@ -88,6 +96,7 @@ impl Plan {
         let count = match theme {
             Theme::OneFault | Theme::TwoDisks => rng.pick(&[3, 4, 4, 5, 6]),
             Theme::LastAgent | Theme::Catalog | Theme::Cuts => rng.pick(&[3, 4, 4, 5]),
+            Theme::Splits => rng.pick(&[2, 3, 3]),
             Theme::Churn => rng.pick(&[3, 4, 4, 4, 5]),
             Theme::Calm | Theme::Storm => rng.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6]),
         };
@@ -117,6 +126,7 @@ impl Plan {
                 | Theme::LastAgent
                 | Theme::Catalog
                 | Theme::TwoDisks
+                | Theme::Splits
                 | Theme::Cuts => 0,
                 Theme::Storm | Theme::Churn => rng.pick(&[0, 0, 1, 2, 4]) + u32::from(count == 1),
             },
@@ -132,6 +142,7 @@ impl Plan {
             chunk_bytes: rng.pick(&[40, 200, 200, 2000]),
             crowd: rng.pick(&[1, 2, 30]),
             aggregation_threshold: rng.pick(&[10, 14_000]),
+            split_bytes: splits.then(|| rng.pick(&[5000, 1 << 30])),
             // So few that much can happen between the waking of a task and its running.
             polls_per_turn: if is_crowded && stormy { rng.pick(&[1, 3, 2048]) } else { 2048 },
         };
@@ -148,6 +159,7 @@ impl Plan {
             payments: 0.0,
             catalog_work: 0.0,
             feed: has_feed,
+            founded_with: splits.then(|| rng.within(1..=3)),
         };
         let most_clients = if churning { 1 } else { (12 / plan.machines.len() as u32).clamp(1, 4) };
         let mut clients = rng.within(1..=most_clients);
@@ -162,10 +174,13 @@ impl Plan {
             repertoire = spread(repertoire, theme, &rng);
             (parameters.crowd, parameters.polls_per_turn) = (1, rng.pick(&[1, 3, 2048]));
         }
-        if theme == Theme::Cuts {
+        if seed == FIRST_CUT_SEED && splits || theme == Theme::Cuts {
             repertoire = photograph(repertoire, &rng);
             (parameters.crowd, parameters.polls_per_turn) =
                 (rng.pick(&[1, 1, 30]), rng.pick(&[3, 2048]));
+        }
+        if splits {
+            repertoire.partitions = rng.pick(&[4, 8, 16]);
         }
         let rest = millis(rng.pick(&[200, 600]) * u64::from(clients));
         let think = millis(rng.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));

@@ -49,6 +49,7 @@ impl Scenario {
             crowd: 30,
             aggregation_threshold: 14_000,
             polls_per_turn: 2048,
+            split_bytes: None,
         };
         let repertoire = Repertoire {
             partitions: nodes as u32 * PARTITIONS_PER_NODE,
@@ -63,6 +64,7 @@ impl Scenario {
             impatient: 0.0,
             onlookers: false,
             feed: false,
+            founded_with: None,
         };
         // The clients stay out of the first phases, and are woken by a rush.
         let workload = Workload::new(repertoire, 1, seconds(100_000), millis(1));

@@ -54,6 +54,8 @@ pub struct Repertoire {
     pub onlookers: bool,
     /// Whether writes are published, and each node has one more client, which reads them.
     pub feed: bool,
+    /// If the cluster splits its partitions. What programs call a partition is then a hash.
+    pub founded_with: Option<u32>,
 }
 
 /// A transaction, in the parts that a block sends one by one.

@@ -12,7 +12,13 @@ use crate::rng::millis;
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub enum Published {
     Receipt(TxnId),
-    Write { table: Table, slot: Slot, before: Option<Row>, after: Option<Row> },
+    Write {
+        table: Table,
+        partition: PartitionId,
+        slot: Slot,
+        before: Option<Row>,
+        after: Option<Row>,
+    },
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -25,7 +31,7 @@ pub struct Page {
 #[derive(Default)]
 pub struct Consumer {
     positions: Vec<Position>,
-    pub events: Vec<(Position, PartitionId, Published)>,
+    pub events: Vec<(Position, Published)>,
     pub complaint: Option<String>,
 }
 
@@ -49,7 +55,7 @@ impl Consumer {
                 let count = self.positions.len().max(partition_count as usize);
                 self.positions.resize(count, Position::default());
                 self.positions[partition.index()] = through;
-                self.events.extend(events.into_iter().map(|(at, event)| (at, partition, event)));
+                self.events.extend(events);
             }
         }
     }

@@ -8,8 +8,8 @@ use futures::future::LocalBoxFuture;
 use shardline_store::{Batch, Space};
 use shardline_transaction::feed::{Event, Events, Position, Timestamp};
 use shardline_transaction::{
-    Abort, Catalog, Claim, Engine, FIRST_ENGINE_SPACE, Halt, Mode, PartitionId, SchemaLocks,
-    SchemaPriority, Task, Txn,
+    Abort, Catalog, Claim, Distribution, Engine, FIRST_ENGINE_SPACE, Halt, Mode, PartitionId,
+    SchemaLocks, SchemaPriority, Task, Txn,
 };
 
 use super::Workload;
@@ -37,13 +37,18 @@ impl Engine for Interpreter {
             if txn.here().is_some() && (is_short || id.0.is_multiple_of(8)) {
                 txn.expect_read_only();
             }
-            let mut run = Run { txn, id, workload, report: Report::default(), tries: 0 };
+            let (report, at) = (Report::default(), txn.here().unwrap_or_default());
+            let mut run = Run { txn, id, at, workload, report, tries: 0 };
             match run.steps(&steps).await {
                 Ok(()) => Ok(encode(&run.report)),
                 Err(Stop::Error) => Err(Halt::Error(encode(&run.report))),
                 Err(Stop::Abort(abort)) => Err(Halt::Abort(abort)),
             }
         })
+    }
+
+    fn distribution(&self, _: &Catalog, _: Space) -> Option<Distribution> {
+        Some(Box::new(|key| key[0].into()))
     }
 
     fn counter(&self, row: &[u8], column: u16) -> Option<i128> {
@@ -77,6 +82,8 @@ impl From<Abort> for Stop {
 struct Run {
     txn: Txn,
     id: TxnId,
+    /// The partition that the program has named for these steps.
+    at: PartitionId,
     workload: Rc<Workload>,
     report: Report,
     /// How many `Step::Try` enclose the current step.
@@ -109,9 +116,8 @@ impl Run {
             &Step::Write(slot, write) => self.write(slot, write).await?,
             Step::Purge(slots) => {
                 for (slot, row) in self.scan(Table::Lists, slots, Mode::Exclusive).await? {
-                    let (table, before) = (Table::Lists, Some(row));
-                    self.publish(Published::Write { table, slot, before, after: None });
-                    self.txn.delete(self.space(Table::Lists), &[slot]);
+                    self.publish_write(Table::Lists, slot, Some(row), None);
+                    self.txn.delete(self.space(Table::Lists), &self.key(&[slot]));
                 }
             }
             &Step::Claim(slot, delta) => self.claim(slot, delta).await?,
@@ -164,8 +170,10 @@ impl Run {
             }
             Step::FileReceipt(seen) => self.file_receipt(seen).await?,
             Step::CollectReceipts => {
-                let tree = self.txn.scan(RECEIPTS, &[], None, Mode::Shared).await?;
-                let receipts = tree.range(&[], None).map(|(id, row)| (decode(id), decode(row)));
+                let (from, to) = self.bounds(&(0..Slot::MAX));
+                let tree = self.txn.scan(RECEIPTS, &from, to.as_deref(), Mode::Shared).await?;
+                let receipts = tree.range(&from, to.as_deref());
+                let receipts = receipts.map(|(id, row)| (decode(&id[from.len()..]), decode(row)));
                 self.report.receipts.extend(receipts);
             }
             Step::DropTables => self.alter(true, &self.spaces()).await?,
@@ -180,6 +188,21 @@ impl Run {
         }
     }
 
+    fn splits(&self) -> bool {
+        self.workload.repertoire.founded_with.is_some()
+    }
+
+    /// Where partitions split, several of the program's share one, and keys begin with their hash.
+    fn key(&self, own: &[u8]) -> Vec<u8> {
+        self.splits().then_some(self.at.0 as u8).into_iter().chain(own.iter().copied()).collect()
+    }
+
+    fn bounds(&self, slots: &Range<Slot>) -> (Vec<u8>, Option<Vec<u8>>) {
+        let from = self.key((slots.start > 0).then_some(slots.start).as_slice());
+        let end = self.splits().then(|| vec![self.at.0 as u8 + 1]);
+        (from, (slots.end < Slot::MAX).then(|| self.key(&[slots.end])).or(end))
+    }
+
     fn spaces(&self) -> [Space; 3] {
         [ACCOUNTS, RECEIPTS, self.space(Table::Lists)]
     }
@@ -190,7 +213,7 @@ impl Run {
     }
 
     async fn get(&self, table: Table, slot: Slot, mode: Mode) -> Result<Option<Row>, Abort> {
-        Ok(self.txn.get(self.space(table), &[slot], mode).await?.map(|row| decode(&row)))
+        Ok(self.txn.get(self.space(table), &self.key(&[slot]), mode).await?.map(|row| decode(&row)))
     }
 
     async fn scan(
@@ -199,11 +222,10 @@ impl Run {
         slots: &Range<Slot>,
         mode: Mode,
     ) -> Result<Vec<(Slot, Row)>, Abort> {
-        let (from, to) = ([slots.start], [slots.end]);
-        let from = if slots.start == 0 { &[][..] } else { &from };
-        let to = (slots.end < Slot::MAX).then_some(&to[..]);
-        let tree = self.txn.scan(self.space(table), from, to, mode).await?;
-        let rows: Vec<_> = tree.range(from, to).map(|(key, row)| (key[0], decode(row))).collect();
+        let (from, to) = self.bounds(slots);
+        let tree = self.txn.scan(self.space(table), &from, to.as_deref(), mode).await?;
+        let rows = tree.range(&from, to.as_deref());
+        let rows: Vec<_> = rows.map(|(key, row)| (key[key.len() - 1], decode(row))).collect();
         self.report.seen.push(Seen::Rows(rows.clone()));
         Ok(rows)
     }
@@ -213,10 +235,10 @@ impl Run {
         let space = self.space(write.table());
         let new = write.apply(self.id, old, &mut self.report.seen).map_err(|it| self.fail(it))?;
         match new {
-            Some(row) => self.txn.put(space, &[slot], &encode(&row)),
-            None => self.txn.delete(space, &[slot]),
+            Some(row) => self.txn.put(space, &self.key(&[slot]), &encode(&row)),
+            None => self.txn.delete(space, &self.key(&[slot])),
         }
-        self.publish(Published::Write { table: write.table(), slot, before: old, after: new });
+        self.publish_write(write.table(), slot, old, new);
         Ok(())
     }
 
@@ -226,9 +248,14 @@ impl Run {
             Claim { column: 1, delta: 1, min: 0, max: i64::MAX.into() },
         ];
         let exists = self.get(Table::Accounts, slot, Mode::Escrow).await?.is_some();
-        if exists && self.txn.claim(ACCOUNTS, &[slot], &claims) {
+        if exists && self.txn.claim(ACCOUNTS, &self.key(&[slot]), &claims) {
             if self.workload.repertoire.feed {
-                self.txn.publish_addition(ACCOUNTS, &[slot], &claims, &[slot]);
+                self.txn.publish_addition(
+                    ACCOUNTS,
+                    &self.key(&[slot]),
+                    &claims,
+                    &encode(&(self.at, slot)),
+                );
             }
             return Ok(());
         }
@@ -243,7 +270,7 @@ impl Run {
         let mut row = self.get(Table::Accounts, slot, weak).await?;
         let pin = |Row(balance, _)| {
             let claim = Claim { column: 0, delta: 0, min: balance.into(), max: balance.into() };
-            self.txn.claim(ACCOUNTS, &[slot], &[claim])
+            self.txn.claim(ACCOUNTS, &self.key(&[slot]), &[claim])
         };
         if !row.is_some_and(pin) {
             row = self.get(Table::Accounts, slot, strong).await?;
@@ -265,24 +292,30 @@ impl Run {
         Ok(())
     }
 
-    fn job(&self, steps: &[Step]) -> Vec<u8> {
-        encode(&Job { id: self.id, steps: steps.to_vec() })
+    /// The job that runs steps in one of the program's partitions, and where to send it.
+    fn job(&self, at: PartitionId, steps: &[Step]) -> (PartitionId, Vec<u8>) {
+        let steps = match self.splits() {
+            true => vec![Step::Visit(vec![(at, steps.to_vec())])],
+            false => steps.to_vec(),
+        };
+        (self.txn.partition_map().partition_of(at.0.into()), encode(&Job { id: self.id, steps }))
     }
 
     async fn visit(&mut self, visits: &[(PartitionId, Vec<Step>)]) -> Result<(), Stop> {
-        let send = |(partition, steps): &(PartitionId, Vec<Step>)| {
-            (Some(*partition) != self.txn.here()).then(|| {
+        let send = |(at, steps): &(PartitionId, Vec<Step>)| {
+            let (partition, job) = self.job(*at, steps);
+            (Some(partition) != self.txn.here()).then(|| {
                 // Calling it the last is only a guess, which must do no harm when it is wrong.
-                let job = self.job(steps);
                 match job.len().is_multiple_of(4) {
-                    true => self.txn.call_last(*partition, job),
-                    false => self.txn.call(*partition, job),
+                    true => self.txn.call_last(partition, job),
+                    false => self.txn.call(partition, job),
                 }
             })
         };
         let mut calls = visits.iter().map(send).collect::<Vec<_>>().into_iter();
         let mut result = Ok(());
-        for (_, steps) in visits {
+        for (at, steps) in visits {
+            self.at = *at;
             result = match calls.next().flatten() {
                 Some(call) => self.absorb(call.await),
                 None => self.steps(steps).await,
@@ -314,7 +347,8 @@ impl Run {
 
     async fn defer(&mut self, partition: PartitionId, steps: &[Step]) -> Result<(), Stop> {
         if self.txn.may_defer() && self.tries == 0 {
-            self.txn.defer(partition, self.job(steps));
+            let (partition, job) = self.job(partition, steps);
+            self.txn.defer(partition, job);
             return Ok(());
         }
         let seen = self.report.seen.len();
@@ -341,7 +375,7 @@ impl Run {
     }
 
     async fn file_receipt(&self, seen: &[Seen]) -> Result<(), Abort> {
-        let key = encode(&self.id);
+        let key = self.key(&encode(&self.id));
         let earlier = self.txn.get(RECEIPTS, &key, Mode::Exclusive).await?;
         let times = earlier.map_or(0, |row| decode::<Receipt>(&row).times) + 1;
         let filed = self.workload.history.borrow_mut().moment(self.workload.agenda.now());
@@ -349,6 +383,10 @@ impl Run {
         self.txn.put(RECEIPTS, &key, &encode(&receipt));
         self.publish(Published::Receipt(self.id));
         Ok(())
+    }
+
+    fn publish_write(&self, table: Table, slot: Slot, before: Option<Row>, after: Option<Row>) {
+        self.publish(Published::Write { table, partition: self.at, slot, before, after });
     }
 
     fn publish(&self, event: Published) {
@@ -364,10 +402,8 @@ impl Run {
             None => (position, decode(&bytes)),
             Some((before, after)) => {
                 let [before, after] = [before, after].map(|row| Some(decode(&row)));
-                (
-                    position,
-                    Published::Write { table: Table::Accounts, slot: bytes[0], before, after },
-                )
+                let (table, (partition, slot)) = (Table::Accounts, decode(&bytes));
+                (position, Published::Write { table, partition, slot, before, after })
             }
         };
         let page = |Events { events, through, partition_count }| Page {

@@ -72,6 +72,7 @@ impl Session {
         patience: Option<Duration>,
     ) -> EntryId {
         let job = Job { id: self.workload.new_id(), steps };
+        let home = self.client.partition_map().partition_of(home.0.into());
         let mut request = pin!(self.client.submit(home, encode(&job)));
         let entry = self.begin(Kind::Whole, job);
         let result = match self.within(patience, &mut request).await {

@@ -22,7 +22,7 @@ pub(super) struct Recovery {
     asked: BTreeSet<NodeId>,
     answers: BTreeMap<NodeId, DiskState>,
     /// The epochs in which answerers expect to serve.
-    serving: BTreeMap<NodeId, EpochNumber>,
+    serving: BTreeMap<NodeId, Option<EpochNumber>>,
     /// This node's proposal, and who has yet to accept it.
     proposed: Option<(Epoch, BTreeSet<NodeId>)>,
     started_at: Time,
@@ -141,14 +141,14 @@ impl Replica {
             [(from.node, answer, serving), (cx.me.node, own, own_serving)]
         {
             recovery.answers.insert(node, answer);
-            recovery.serving.insert(node, serving.unwrap_or_default());
+            recovery.serving.insert(node, serving);
         }
         let members = cx.directory.members().keys().copied();
         let outcome =
             decide_recovery(&recovery.answers, members, |node| cx.directory.state_of(node));
         recovery.missing.clear();
         let highest = recovery.answers.values().map(|answer| answer.epoch_state.highest()).max();
-        let needless = recovery.serving.values().copied().max() >= highest;
+        let needless = recovery.serving.values().copied().max().flatten() >= highest;
         match outcome {
             RecoveryOutcome::Missing(nodes) => {
                 for &node in nodes.iter().filter(|&&node| recovery.asked.insert(node)) {

@@ -16,7 +16,7 @@ impl World {
         let Some(routes) = self.node(host).map(|node| node.routes()) else { return };
         let Some(Ledger(mut seen)) = self.ledger.take() else { return };
         for (partition, epoch) in routes.into_iter().enumerate() {
-            let parent = seen.get(&(partition, EpochNumber(epoch.number.0 - 1)));
+            let parent = seen.get(&(partition, EpochNumber(epoch.number.0.wrapping_sub(1))));
             if !seen.contains_key(&(partition, epoch.number))
                 && parent.and_then(|it| self.has_copies_apart(it)) == Some(true)
                 && self.has_copies_apart(&epoch) == Some(false)

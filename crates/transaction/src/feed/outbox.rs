@@ -83,6 +83,20 @@ pub(super) fn trimmed_in(rows: &Rows) -> Timestamp {
     Timestamp::stored_in(rows, TRIMMED).unwrap_or_default()
 }
 
+/// Spares the commits that later ones may have overtaken, since their values depend on them.
+fn trimmable(rows: &Rows, delivered: Timestamp) -> Timestamp {
+    let (mut through, mut last) = (delivered, Timestamp(u64::MAX));
+    for (timestamp, _, commit) in commits_from(rows, &commit_key(delivered, u128::MAX)) {
+        if timestamp > last {
+            break;
+        } else if commit.resolved >= delivered {
+            last = last.min(commit.applied_at);
+        }
+        through = through.min(commit.resolved);
+    }
+    through
+}
+
 impl Txn {
     /// Adds an event to this partition's feed, if and when the transaction commits.
     pub fn publish(&self, event: &[u8]) {
@@ -129,7 +143,11 @@ impl Txn {
     /// Says that nobody needs this partition's events up to a timestamp, or up to now if that is
     /// earlier. It takes effect even if the transaction aborts.
     pub fn trim_events(&self, through: Timestamp) -> Result<(), Abort> {
-        self.with_primary(|primary, replication| primary.trim(replication, through))
+        self.with_primary(|primary, replication| {
+            let through = through.min(primary.resolve());
+            let through = trimmable(primary.rows(replication), through);
+            primary.trim(replication, through)
+        })
     }
 }
 
@@ -167,7 +185,6 @@ impl Primary {
     }
 
     fn trim(&mut self, replication: &mut Replication, through: Timestamp) {
-        let through = through.min(self.resolve());
         if through > trimmed_in(self.rows(replication)) {
             let mut batch = Batch::new();
             through.store(&mut batch, TRIMMED);
@@ -179,19 +196,10 @@ impl Primary {
         [COMMITS, EVENTS].map(|space| self.rows(replication).tree(space).bytes()).iter().sum()
     }
 
-    /// Deletes some of the trimmed commits, but none that a later one has overtaken.
+    /// Deletes some of the trimmed commits.
     fn sweep_outbox(&mut self, replication: &mut Replication) {
         let (rows, mut batch) = (self.rows(replication), Batch::new());
-        let trimmed = trimmed_in(rows);
-        let (mut through, mut last) = (trimmed, Timestamp(u64::MAX));
-        for (timestamp, _, commit) in commits_from(rows, &commit_key(trimmed, u128::MAX)) {
-            if timestamp > last {
-                break;
-            } else if commit.resolved >= trimmed {
-                last = last.min(commit.applied_at);
-            }
-            through = through.min(commit.resolved);
-        }
+        let through = trimmed_in(rows);
         let commits = rows.tree(COMMITS).range(&[], Some(&commit_key(through, u128::MAX)));
         let garbage = commits.flat_map(|(key, _)| {
             let transaction = u128::from_be_bytes(*key.last_chunk().expect("a commit's key"));
@@ -227,7 +235,8 @@ impl State {
             let oldest = commits_from(rows, &[]).next().map(|(timestamp, ..)| timestamp);
             let oldest = oldest.unwrap_or_default().0;
             replication.count("events_dropped");
-            primary.trim(replication, Timestamp(oldest.midpoint(primary.outbox.resolved.0)));
+            // Even past the resolved timestamp, which one branch in doubt can hold back for long.
+            primary.trim(replication, Timestamp(oldest.midpoint(primary.clock.get().0)));
         }
     }
 }

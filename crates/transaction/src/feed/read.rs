@@ -56,13 +56,15 @@ fn corrections(rows: &Rows, (from, to): (Timestamp, Timestamp)) -> Corrections {
     corrections
 }
 
-/// Returns how far it has got.
+/// Returns the events and how far it has got, unless it needs some that have been trimmed.
 fn read(
     rows: &Rows,
     (after, resolved): (Position, Timestamp),
     mut room: usize,
     engine: &dyn Engine,
-) -> (Vec<Event>, Position) {
+) -> Option<(Vec<Event>, Position)> {
+    let trimmed = trimmed_in(rows);
+    (after >= Position::after(trimmed) || trimmed == Timestamp(0)).then_some(())?;
     let (mut found, mut through) = (Vec::new(), Position::after(resolved).max(after));
     let mut window = (Timestamp(u64::MAX), Timestamp(0));
     let commits = commits_from(rows, &commit_key(after.timestamp, after.transaction));
@@ -89,6 +91,7 @@ fn read(
         }
     }
 
+    (window.0 >= trimmed).then_some(())?;
     let corrections = corrections(rows, window);
     let events = found.into_iter().map(|(position, Published { bytes, addition })| {
         let rows = addition.map(|Addition { key, before, after, row }| {
@@ -104,7 +107,7 @@ fn read(
         });
         Event { position, bytes: bytes.0, rows }
     });
-    (events.collect(), through)
+    Some((events.collect(), through))
 }
 
 impl Txn {
@@ -124,10 +127,8 @@ impl Txn {
             primary.branch(self.attempt).seen = primary.tip;
             let (rows, partition_count) =
                 (primary.rows(replication), primary.map(replication).count());
-            (after >= Position::after(trimmed_in(rows)) || trimmed_in(rows).0 == 0).then(|| {
-                let (events, through) = read(rows, (after, resolved), most_bytes, &*engine);
-                Events { events, through, partition_count }
-            })
+            let (events, through) = read(rows, (after, resolved), most_bytes, &*engine)?;
+            Some(Events { events, through, partition_count })
         })
     }
 }

@@ -43,6 +43,8 @@ pub(crate) enum Message<'a> {
         version: CatalogVersion,
         base: CatalogVersion,
         changes: Bytes,
+        /// Its own, if the changes are the whole. A draft's must be known wherever it is used.
+        delta: Option<(CatalogVersion, Bytes)>,
     },
     /// For the node's engine; see `rpc`.
     Rpc(u64, Bytes),

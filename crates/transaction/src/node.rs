@@ -133,8 +133,8 @@ impl Node {
             Message::WantCatalog { version, have } => {
                 state.on_want_catalog(from.node, version, have)
             }
-            Message::Catalog { version, base, changes } => {
-                state.on_catalog(version, base, changes.0)
+            Message::Catalog { version, base, changes, delta } => {
+                state.on_catalog(version, (base, changes), delta)
             }
         }
     }

@@ -53,6 +53,10 @@ impl Replica {
             (Some(shared), Some(history)) if shared != history.tip() => cx.count("log_truncated"),
             (Some(shared), _) if shared < commit_point => cx.count("caught_up_from_log"),
             (Some(_), _) => {}
+            // A new partition has no rows to fetch, and perhaps nobody to fetch them from.
+            (None, _) if commit_point == RecordId::default() => {
+                self.open_empty_copy(cx, commit_point)
+            }
             // Nothing is lost: two complete replicas hold all up to the commit point, and this has
             // no more.
             (None, _) => self.open_copy(cx, commit_point),

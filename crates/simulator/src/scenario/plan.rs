@@ -142,7 +142,7 @@ impl Plan {
             chunk_bytes: rng.pick(&[40, 200, 200, 2000]),
             crowd: rng.pick(&[1, 2, 30]),
             aggregation_threshold: rng.pick(&[10, 14_000]),
-            split_bytes: splits.then(|| rng.pick(&[5000, 1 << 30])),
+            split_bytes: splits.then(|| rng.pick(&[if stormy { 20_000 } else { 5000 }, 1 << 30])),
             // So few that much can happen between the waking of a task and its running.
             polls_per_turn: if is_crowded && stormy { rng.pick(&[1, 3, 2048]) } else { 2048 },
         };

@@ -70,12 +70,17 @@ impl Catalogs {
     }
 
     /// Keeps a version that is given by its difference from another, if that one is known.
-    pub fn learn(&mut self, version: CatalogVersion, base: CatalogVersion, changes: &[u8]) {
+    pub fn learn(
+        &mut self,
+        version: CatalogVersion,
+        (base, changes): (CatalogVersion, &[u8]),
+        delta: Option<(CatalogVersion, Vec<u8>)>,
+    ) {
         if let Some(earlier) = self.get(base).filter(|_| self.get(version).is_none()) {
             let mut rows = earlier.rows.clone();
             rows.apply(changes);
-            let delta = (base != CatalogVersion::default()).then(|| (base, changes.to_vec()));
-            self.keep(Catalog { version, rows, delta });
+            let given = || (base != CatalogVersion::default()).then(|| (base, changes.to_vec()));
+            self.keep(Catalog { version, rows, delta: delta.or_else(given) });
         }
     }
 }
@@ -106,19 +111,29 @@ impl State {
 
     pub fn on_want_catalog(&mut self, from: NodeId, version: CatalogVersion, have: CatalogVersion) {
         let Some(catalog) = self.find_catalog(version) else { return };
-        let (base, changes) = match &catalog.delta {
-            Some((base, changes)) if *base == have => (have, changes.clone()),
-            _ => {
-                (CatalogVersion::default(), Image::new(catalog.rows.clone()).next_chunk(usize::MAX))
+        let delta = catalog.delta.clone().map(|(base, changes)| (base, Bytes(changes)));
+        let (base, changes, delta) = match delta {
+            Some((base, changes)) if base == have && base != CatalogVersion::default() => {
+                (base, changes, None)
+            }
+            delta => {
+                let whole = Image::new(catalog.rows.clone()).next_chunk(usize::MAX);
+                (CatalogVersion::default(), Bytes(whole), delta)
             }
         };
-        self.send(from, &Message::Catalog { version, base, changes: Bytes(changes) });
+        self.send(from, &Message::Catalog { version, base, changes, delta });
     }
 
-    pub fn on_catalog(&mut self, version: CatalogVersion, base: CatalogVersion, changes: Vec<u8>) {
+    pub fn on_catalog(
+        &mut self,
+        version: CatalogVersion,
+        (base, Bytes(changes)): (CatalogVersion, Bytes),
+        delta: Option<(CatalogVersion, Bytes)>,
+    ) {
+        let delta = delta.map(|(base, Bytes(own))| (base, own)).filter(|(_, own)| is_valid(own));
         if self.catalogs.wanted.contains_key(&version) && is_valid(&changes) {
             self.replication.count("catalog_fetched");
-            self.catalogs.learn(version, base, &changes);
+            self.catalogs.learn(version, (base, &changes), delta);
         }
     }
 

@@ -242,7 +242,7 @@ impl Txn {
         }
         let delta = delta.filter(|delta| shardline_store::is_valid(&delta.0));
         if let (Some(base), Some(delta)) = (base, &delta) {
-            self.shared.state().catalogs.learn(version, base, &delta.0);
+            self.shared.state().catalogs.learn(version, (base, &delta.0), None);
         }
         self.with_primary(|primary, replication| {
             replication.count("catalog_pointer_written");

@@ -1,9 +1,10 @@
 //! The transaction that splits one partition.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use futures_util::future::try_join;
 use shardline_replication::PartitionId;
 use shardline_store::{Batch, Change, Image, Rows, Space, changes, is_valid};
 
@@ -11,13 +12,13 @@ use super::map::PartitionMap;
 use crate::ids::{CATALOG_NAME, Key};
 use crate::locks::Target;
 use crate::message::{Bytes, Op};
-use crate::timeouts::{FAILOVER, commit_time};
+use crate::timeouts::{GIVE_UP, POLL};
 use crate::{Abort, Distribution, FIRST_ENGINE_SPACE, Halt, Mode, Txn};
 
 /// The engine's spaces are below this, and each has its shadow so far above it.
 const SHADOWS: u32 = 1 << 31;
-/// How often it tries for the parent's lock, and how many rounds it has to catch up before each.
-const TRIES: u32 = 8;
+/// Of catching up, before it asks for the parent's lock.
+const MOST_ROUNDS: u32 = 8;
 
 /// The records that a parent has logged, while a split wants them.
 pub(crate) type Tail = RefCell<Vec<u8>>;
@@ -114,25 +115,34 @@ impl Split<'_> {
         })
     }
 
-    /// All of the parent's transactions wait behind this, so it soon gives way and tries again.
+    /// Keeps catching up while it waits, so that little is left to do under the lock.
     async fn lock_parent(&mut self) -> Result<(), Abort> {
-        let txn = self.txn;
-        let mut limit = txn.with_primary(|_, replication| 2 * commit_time(replication))?;
-        for _ in 0..TRIES {
-            for _ in 0..TRIES {
-                self.catch_up().await?;
-                if self.tail.borrow().len() <= self.chunk_bytes {
-                    break;
-                }
+        let (txn, is_waiting) = (self.txn, Cell::new(true));
+        for _ in 0..MOST_ROUNDS {
+            self.catch_up().await?;
+            if self.tail.borrow().len() <= self.chunk_bytes {
+                break;
             }
-            txn.check_all_reachable()?;
-            match txn.lock(all_rows(), Mode::Exclusive, Some(limit)).await {
-                Err(Abort::LockTimeout) => txn.sleep(4 * limit).await?,
-                locked => return locked,
-            }
-            limit = (2 * limit).min(FAILOVER / 4);
         }
-        Err(Abort::LockTimeout)
+        txn.check_all_reachable()?;
+        let lock = async {
+            let locked = txn.lock(all_rows(), Mode::Exclusive, Some(3 * GIVE_UP)).await;
+            is_waiting.set(false);
+            locked
+        };
+        let follow = async {
+            while is_waiting.get() {
+                self.catch_up().await?;
+                txn.shared.within(POLL, |_, _| (!is_waiting.get()).then_some(())).await;
+            }
+            Ok(())
+        };
+        try_join(lock, follow).await.map(drop)
+    }
+
+    /// Larger the more has been logged meanwhile, or it might never catch up.
+    fn step_bytes(&self) -> usize {
+        (self.tail.borrow().len() / 4).clamp(self.chunk_bytes, 32 * self.chunk_bytes)
     }
 
     /// Brings the copies up to the moment at which it has the parent's catalog.
@@ -155,7 +165,7 @@ impl Split<'_> {
         self.copied.extend(distributions);
         let mut image = Image::new(fresh);
         while !image.is_finished() {
-            self.sort(&image.next_chunk(self.chunk_bytes)).await?;
+            self.sort(&image.next_chunk(self.step_bytes())).await?;
         }
         Ok(())
     }
@@ -182,7 +192,7 @@ impl Split<'_> {
                 }
                 Change::Clear(_) | Change::Swap(..) => {}
             }
-            if kept.as_bytes().len() + moved.as_bytes().len() > self.chunk_bytes {
+            if kept.as_bytes().len() + moved.as_bytes().len() > self.step_bytes() {
                 self.write(std::mem::take(&mut kept), std::mem::take(&mut moved)).await?;
             }
         }

@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use shardline_sql::{Cursors, Registration, Scopes, Sequences, Settings, State, Statement};
-use shardline_transaction::Age;
+use shardline_transaction::{Age, Interactive};
 use shardline_value::{SqlError, SqlState};
 
 use crate::Frontend;
@@ -43,6 +43,10 @@ pub struct Connection<'a> {
     pub transaction: Transaction,
     /// The age of the last block, if it was aborted. The next inherits it, so cannot starve.
     pub inherited_age: Option<Age>,
+    /// Whether it also takes the commands of replication.
+    is_replication: bool,
+    /// The transaction that keeps the snapshot of its new slot.
+    pub exported: Option<Box<Interactive>>,
     /// After an error in the extended protocol, all up to the next Sync is ignored.
     skipping: bool,
     flush_wanted: bool,
@@ -75,6 +79,7 @@ impl<'a> Connection<'a> {
         link: &'a mut Link,
         alarm: &'a Alarm,
         settings: Rc<Settings>,
+        is_replication: bool,
         addresses: [SocketAddr; 2],
     ) -> Connection<'a> {
         Connection {
@@ -93,6 +98,8 @@ impl<'a> Connection<'a> {
             batch: Batch::default(),
             transaction: Transaction::default(),
             inherited_age: None,
+            is_replication,
+            exported: None,
             skipping: false,
             flush_wanted: true,
         }
@@ -173,6 +180,9 @@ impl<'a> Connection<'a> {
     async fn query(&mut self, text: &str) -> Handled {
         self.backend.report_query(text);
         self.forget_unnamed();
+        if self.is_replication && Box::pin(self.replication_command(text)).await? {
+            return Ok(());
+        }
         let statements = self.timed(|| self.frontend.engine.parse_simple(text))?;
         if statements.is_empty() {
             self.link.output.signal(Signal::EmptyQuery);

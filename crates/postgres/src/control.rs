@@ -45,6 +45,7 @@ impl Connection<'_> {
             Control::Release(name) => self.release(name).map(|()| "RELEASE")?,
             Control::RollbackTo(name) => self.roll_back_to(name).map(|()| "ROLLBACK")?,
             Control::SetTransaction(modes) => self.set_modes(modes).map(|()| "SET")?,
+            Control::SetSnapshot(name) => self.import_snapshot(name).await.map(|()| "SET")?,
             Control::SetSessionCharacteristics(modes) => {
                 self.set_defaults(modes).map(|()| "SET")?
             }

@@ -24,6 +24,7 @@ mod extended;
 mod link;
 mod metrics;
 mod refusal;
+mod replication;
 mod results;
 mod retained;
 mod scram;
@@ -42,6 +43,7 @@ use link::Link;
 pub use metrics::{Histogram, Metrics};
 use shardline_sql::{Sessions, SqlEngine};
 use shardline_transaction::Client;
+use startup::Login;
 use tokio::net::TcpStream;
 use tokio::task::spawn_local;
 use wire::Closed;
@@ -119,9 +121,11 @@ async fn converse(stream: TcpStream, frontend: Rc<Frontend>, alarm: Rc<Alarm>) {
     let Ok(own) = stream.local_addr() else { return };
     let mut link = Link::new(stream);
     let closed = match Box::pin(startup::log_in(&frontend, &mut link, peer)).await {
-        Ok(settings) => {
+        Ok(Login { settings, is_replication }) => {
             let settings = frontend.engine.share_settings(settings);
-            Connection::new(&frontend, &mut link, &alarm, settings, [peer, own]).serve().await
+            Connection::new(&frontend, &mut link, &alarm, settings, is_replication, [peer, own])
+                .serve()
+                .await
         }
         Err(closed) => closed,
     };

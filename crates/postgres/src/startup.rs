@@ -12,6 +12,7 @@ use bytes::Bytes;
 use ring::hmac;
 use shardline_sql::{
     Assignment, DATABASE, Identity, MOST_SESSIONS, Role, SUPERUSER, Scopes, Settings, Verifier,
+    boolean,
 };
 use shardline_transaction::Catalog;
 use shardline_value::{Context, SqlError, SqlState, utf8};
@@ -28,11 +29,17 @@ const CANCEL_REQUEST: u32 = 80877102;
 const TLS_REQUEST: u32 = 80877103;
 const GSS_REQUEST: u32 = 80877104;
 
+pub struct Login {
+    pub settings: Rc<Settings>,
+    /// With `replication=database`.
+    pub is_replication: bool,
+}
+
 pub async fn log_in(
     frontend: &Frontend,
     link: &mut Link,
     peer: SocketAddr,
-) -> Result<Rc<Settings>, Closed> {
+) -> Result<Login, Closed> {
     let startup = Startup { frontend, link, peer, encrypted: false };
     within(Some(LOGIN_TIME_MAX), Box::pin(startup.run())).await.ok_or(Closed::Gone)?
 }
@@ -45,18 +52,28 @@ struct Startup<'a> {
 }
 
 impl Startup<'_> {
-    async fn run(mut self) -> Result<Rc<Settings>, Closed> {
+    async fn run(mut self) -> Result<Login, Closed> {
         let packet = self.negotiate().await?;
         let mut parameters = self.read_parameters(&packet)?;
         let mut take = |name| parameters.extract_if(.., |(key, _)| key == name).last();
         let (_, role) = take("user").ok_or_else(|| forbidden("no user name in startup packet"))?;
         let database = take("database").map(|(_, name)| name).filter(|name| !name.is_empty());
+        let is_replication = match take("replication") {
+            Some((_, mode)) if mode == "database" => true,
+            Some((name, mode)) if boolean(&name, &mode)? => {
+                Err(SqlError::unsupported("physical replication"))?
+            }
+            _ => false,
+        };
         self.check_room()?;
 
         let (catalog, entry) = self.authenticate(&role).await?;
         let mut settings = Settings::new(Identity::new(&role, &entry));
         let database = database.as_deref().unwrap_or(DATABASE);
         let shared = self.frontend.engine.enter(&catalog, &mut settings, database)?;
+        if is_replication {
+            self.frontend.engine.require_replication(&catalog, &settings)?;
+        }
         settings.state_fact("max_connections", &self.frontend.options.max_connections.to_string());
         let all = shared.iter().chain(&entry.settings).chain(&parameters);
         let (roles, others): (Vec<_>, Vec<_>) =
@@ -69,7 +86,7 @@ impl Startup<'_> {
             scopes.assign(&assignment, true)?;
         }
         self.link.output.authentication(Authentication::Ok, "");
-        Ok(scopes.current)
+        Ok(Login { settings: scopes.current, is_replication })
     }
 
     /// Answers special requests until the startup message comes.
@@ -107,8 +124,6 @@ impl Startup<'_> {
             }
             match (name, fields.string()?) {
                 ("options", options) => parameters.extend(parse_options(options)?),
-                ("replication", "false" | "off" | "no" | "0") => {}
-                ("replication", _) => return Err(SqlError::unsupported("streaming replication")),
                 _ if name.starts_with("_pq_.") => extensions.push(name),
                 (_, value) => parameters.push((name.to_owned(), value.to_owned())),
             }

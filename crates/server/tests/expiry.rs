@@ -4,20 +4,8 @@ mod harness;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use harness::{Cluster, Payments, eventually};
-use postgres::{Client, SimpleQueryMessage};
-
-/// The first value of the answer, or else the error's code.
-fn ask(client: &mut Client, sql: &str) -> String {
-    let first = |message| match message {
-        SimpleQueryMessage::Row(row) => row.get(0).map(String::from),
-        _ => None,
-    };
-    match client.simple_query(sql) {
-        Ok(messages) => messages.into_iter().find_map(first).unwrap_or_default(),
-        Err(error) => error.code().map_or("lost", |code| code.code()).into(),
-    }
-}
+use harness::{Cluster, Payments, ask, eventually};
+use postgres::Client;
 
 #[track_caller]
 fn comes_to(client: &mut Client, sql: &str, expected: &str) {

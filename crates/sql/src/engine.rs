@@ -16,8 +16,8 @@ use crate::plan::Expr;
 use crate::plan::Stake;
 use crate::script::Entry;
 use crate::{
-    Assignment, Prepared, Query, Reply, Role, Script, Sessions, Settings, Statement, Sweeps, job,
-    parse,
+    Assignment, FeedMetrics, Prepared, Query, Reply, Role, Script, Sessions, Settings, Statement,
+    Sweeps, job, parse,
 };
 
 /// How many schemas keep their plans. Each open change of the schema has its own.
@@ -43,6 +43,7 @@ struct Caches {
     sequence_blocks: SequenceBlocks,
     upgrades: Upgrades,
     sweeps: Sweeps,
+    feed_metrics: Cell<FeedMetrics>,
     settings: Cache<Rc<Settings>>,
     sessions: RefCell<Weak<Sessions>>,
 }
@@ -211,6 +212,15 @@ impl SqlEngine {
         Ok(self.database(catalog, DATABASE_ID)?.schema.access.roles.get(name).cloned())
     }
 
+    pub fn database_name(&self, catalog: &Catalog, settings: &Settings) -> Result<String> {
+        Ok(self.database(catalog, settings.database)?.schema.database_name().into())
+    }
+
+    /// Fails unless a session may use slots.
+    pub fn require_replication(&self, catalog: &Catalog, settings: &Settings) -> Result<()> {
+        self.database(catalog, DATABASE_ID)?.schema.access.require_replication(settings.user().id)
+    }
+
     /// The table or index that a locked key belongs to, and the key as a condition: `id = 7`.
     pub fn describe_key(
         &self,
@@ -301,6 +311,10 @@ impl SqlEngine {
 
     pub fn sweeps(&self) -> &Sweeps {
         &self.0.sweeps
+    }
+
+    pub fn feed_metrics(&self) -> &Cell<FeedMetrics> {
+        &self.0.feed_metrics
     }
 
     pub(crate) fn upgrades(&self) -> &Upgrades {

@@ -17,7 +17,7 @@ use crate::catalog::Oid;
 use crate::execute::Access;
 use crate::expiry::ExpiryStep;
 use crate::session::Operation;
-use crate::{Backfill, BackfillStep, Sequences, TransactionModes};
+use crate::{Backfill, BackfillStep, Sequences, Settings, TransactionModes, feed};
 
 /// What every job needs of the session that it runs in.
 #[derive(Deserialize, Serialize)]
@@ -35,6 +35,8 @@ pub struct Header<'a> {
     pub is_nowait: bool,
     /// A digest of the statement that it is part of, if that is a step of an open transaction.
     pub open_statement: Option<u32>,
+    /// What its events are ordered by, if the database has publications. See [`feed::Order`].
+    pub order: Option<CommandId>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -68,6 +70,27 @@ pub enum Job<'a> {
     },
     /// Work on the rows of advisory locks and notifications.
     Session(Box<Operation>),
+    /// Work on a partition's outbox.
+    Feed(Cow<'a, feed::Operation>),
+}
+
+impl Job<'_> {
+    /// Encodes a job that belongs to no session.
+    pub fn alone(&self) -> Vec<u8> {
+        let settings = Settings::default();
+        let header = Header {
+            context: Cow::Owned(Context::default()),
+            settings: settings.bytes(),
+            acting: None,
+            modes: TransactionModes::default(),
+            command: Default::default(),
+            is_assumed: false,
+            is_nowait: false,
+            open_statement: None,
+            order: None,
+        };
+        encode(&(header, self))
+    }
 }
 
 #[derive(Deserialize, Serialize)]

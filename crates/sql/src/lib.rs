@@ -19,6 +19,7 @@ mod ddl;
 mod engine;
 mod execute;
 mod expiry;
+mod feed;
 mod job;
 mod parse;
 mod plan;
@@ -32,14 +33,20 @@ pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use ddl::{Backfill, BackfillStep};
 pub use engine::{Coordinator, SqlEngine};
 pub use expiry::{ExpiryMetrics, Sweeps, sweep_for_ever};
+pub use feed::{
+    FeedBatch, FeedColumn, FeedMessage, FeedMetrics, FeedRelation, FeedStream, feed_clock,
+    retain_for_ever, snapshot_job, snapshot_position, time_of,
+};
 pub use job::CopyPiece;
-pub use parse::{Control, Copy, CursorCommand, Modes, Query, Statement};
+pub use parse::{
+    Control, Copy, CursorCommand, Modes, Query, ReplicationCommand, SlotSnapshot, Statement,
+};
 pub use reply::{Notice, Outcome, Reply, Severity, Tag};
 pub use script::{Origin, Prepared, Script};
 pub use session::{
-    Assigned, Assignment, Backend, Commit, Cursor, CursorOptions, Cursors, Direction, Identity,
-    MOST_SESSIONS, Notification, Registration, Scopes, Sequences, Session, Sessions, Settings,
-    State, TransactionModes, boolean, on_or_off,
+    Assigned, Assignment, Backend, Commit, Cursor, CursorOptions, Cursors, Direction, HeldSlot,
+    Identity, MOST_SESSIONS, Notification, Registration, Scopes, Sequences, Session, Sessions,
+    Settings, State, TransactionModes, boolean, on_or_off,
 };
 pub use shardline_value::Column;
 

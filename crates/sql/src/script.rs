@@ -169,6 +169,7 @@ impl Script {
             is_assumed: false,
             is_nowait: false,
             open_statement: None,
+            order: None,
         };
         let sequences = Cow::Borrowed(sequences);
         job::encode(&(

@@ -355,6 +355,13 @@ impl Node {
         self.shared.state().memory_is_short = short;
     }
 
+    /// Keeps commit timestamps near the time of day, in microseconds since any fixed date. No answer
+    /// depends on it. Call it right after a turn.
+    pub fn set_wall_clock(&self, micros: u64) {
+        let state = &mut *self.shared.state();
+        state.wall_offset = Some(micros.wrapping_sub(state.now().0));
+    }
+
     /// How many bytes of events its primaries may hold for the feed's readers.
     pub fn set_event_limit(&self, bytes: usize) {
         self.shared.state().event_limit = bytes;

@@ -35,6 +35,8 @@ pub(crate) struct State {
     pub snapshots: FxHashMap<(PartitionId, AttemptId), Branch>,
     pub cuts: Cuts,
     pub clock: Clock,
+    /// What to add to this node's own time to get the wall clock's, if it has been told.
+    pub wall_offset: Option<u64>,
     /// How many bytes of events its primaries may hold.
     pub event_limit: usize,
     /// The attempts that this node runs, as their coordinator or as the gateway of an interactive transaction.
@@ -72,6 +74,7 @@ impl State {
             snapshots: FxHashMap::default(),
             cuts: Cuts::default(),
             clock: Clock::default(),
+            wall_offset: None,
             event_limit: 1 << 30,
             attempts: FxHashMap::default(),
             gateway: Gateway::default(),

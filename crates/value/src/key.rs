@@ -160,7 +160,7 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
         return Value::Null;
     }
     match of.kind() {
-        Kind::Int2 | Kind::Int4 | Kind::Int8 => Value::Int(decode_int(key)),
+        Kind::Int2 | Kind::Int4 | Kind::Int8 | Kind::Xid8 => Value::Int(decode_int(key)),
         Kind::Oid
         | Kind::RegClass
         | Kind::RegType
@@ -178,6 +178,7 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
         | Kind::VarBit
         | Kind::Void
         | Kind::JsonPath
+        | Kind::PgLsn
         | Kind::AnyElement
         | Kind::AnyCompatible
         | Kind::Unknown => decode_text(key).into(),

@@ -23,6 +23,7 @@ mod inet;
 mod json;
 pub mod key;
 mod layout;
+mod lsn;
 mod numeric;
 mod overload;
 mod postgres;
@@ -47,6 +48,7 @@ pub use function::{
 };
 pub use inet::Inet;
 pub use layout::{Label, Layout};
+pub use lsn::Lsn;
 pub use numeric::Numeric;
 pub use overload::{NoOverload, Resolved, choose_overload, common_type};
 pub use postgres::PostgresRoutine;

@@ -134,6 +134,8 @@ scalars! {
     TstzRange    TSTZRANGE    "tstzrange"    "tstzrange"                   3910 3911 (-1) Range
     Citext       CITEXT       "citext"       "citext"                      13100 13101 (-1) String
     JsonPath     JSONPATH     "jsonpath"     "jsonpath"                    4072 4073 (-1) Other
+    PgLsn        PG_LSN       "pg_lsn"       "pg_lsn"                      3220 3221 (8)  Other
+    Xid8         XID8         "xid8"         "xid8"                        5069 271  (8)  Other
 }
 
 const NO_MODIFIER: i32 = -1;

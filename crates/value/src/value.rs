@@ -81,7 +81,7 @@ impl Value {
                 Some(inner @ Self::Array(_)) => inner.is_of(ty),
                 first => first.zip(ty.element()).is_none_or(|(first, ty)| first.is_of(ty)),
             },
-            (Self::Int(_), _) => ty.is_integer() || ty.is_oid(),
+            (Self::Int(_), _) => ty.is_integer() || ty.is_oid() || ty == Type::XID8,
             (Self::Range(_), _) => ty.subtype().is_some(),
             (Self::Null, _)
             | (Self::Bool(_), Bool)
@@ -90,7 +90,8 @@ impl Value {
             | (Self::Numeric(_), Numeric)
             | (
                 Self::Text(_),
-                Text | Varchar | Name | Char | RefCursor | Bit | VarBit | Void | Unknown | JsonPath,
+                Text | Varchar | Name | Char | RefCursor | Bit | VarBit | Void | Unknown | JsonPath
+                | PgLsn,
             )
             | (Self::Char(_), Bpchar)
             | (Self::Citext(_), Citext)

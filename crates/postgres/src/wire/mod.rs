@@ -8,5 +8,7 @@ mod output;
 mod socket;
 
 pub use input::{Bind, Fields, Format, Formats, Frame, Message, Target, violation};
-pub use output::{Authentication, Direction, Mark, Output, Signal, Status, tuple};
+pub use output::{
+    Authentication, Direction, Mark, Output, Signal, Status, string, tuple, with_length,
+};
 pub use socket::{Closed, Socket};

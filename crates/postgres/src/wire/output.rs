@@ -53,6 +53,7 @@ pub enum Authentication {
 pub enum Direction {
     In = b'G' as isize,
     Out = b'H' as isize,
+    Both = b'W' as isize,
 }
 
 /// A buffer that has grown beyond this is given back.
@@ -66,6 +67,11 @@ impl Output {
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.bytes.shrink_to(KEPT_CAPACITY);
+    }
+
+    /// Drops the first bytes, which have been sent.
+    pub fn forget(&mut self, sent: usize) {
+        self.bytes.drain(..sent);
     }
 
     pub fn mark(&self) -> Mark {
@@ -235,7 +241,7 @@ pub fn tuple(
 }
 
 /// Puts before what is written its length, plus `extra`.
-fn with_length(bytes: &mut Vec<u8>, extra: usize, write: impl FnOnce(&mut Vec<u8>)) {
+pub fn with_length(bytes: &mut Vec<u8>, extra: usize, write: impl FnOnce(&mut Vec<u8>)) {
     bytes.put_u32(0);
     let start = bytes.len();
     write(bytes);
@@ -244,7 +250,7 @@ fn with_length(bytes: &mut Vec<u8>, extra: usize, write: impl FnOnce(&mut Vec<u8
 }
 
 /// A zero byte inside the text would end it early, and so is left out.
-fn string(body: &mut Vec<u8>, text: &str) {
+pub fn string(body: &mut Vec<u8>, text: &str) {
     body.extend(text.bytes().filter(|&byte| byte != 0));
     body.put_u8(0);
 }

@@ -165,6 +165,20 @@ impl Socket {
         if self.ended { Poll::Ready(()) } else { Poll::Pending }
     }
 
+    /// Sends from an offset, which it advances. Unlike `send`, it leaves the socket free to be read.
+    pub fn poll_send(
+        &mut self,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+        sent: &mut usize,
+    ) -> Poll<io::Result<()>> {
+        while *sent < bytes.len() {
+            let part = &bytes[*sent..bytes.len().min(*sent + WRITE_SIZE)];
+            *sent += ready!(Pin::new(&mut self.stream).poll_write(cx, part))?;
+        }
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
     pub async fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
         // A client that reads as fast as we write would never make us wait.
         for part in bytes.chunks(WRITE_SIZE) {

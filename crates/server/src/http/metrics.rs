@@ -40,6 +40,7 @@ impl Snapshot {
         let (sql, peers) = (server.frontend.metrics(), server.peers.traffic());
         let (disk, memory) = (server.disk.progress(), &server.memory);
         let expiry = server.engine.sweeps().metrics();
+        let feed = server.engine.feed_metrics().get();
         let status = server.driver.node.status();
         let read = |number: &AtomicU64| number.load(Ordering::Relaxed);
         let row_bytes = status.copies.iter().map(|copy| copy.bytes).sum();
@@ -69,6 +70,9 @@ impl Snapshot {
             (Counter, "expiry_rows_deleted_total", "Rows deleted because they had expired", expiry.deleted),
             (Counter, "expiry_rows_failed_total", "Failures to test or delete a row", expiry.failed),
             (Gauge, "expiry_lag_seconds", "Since the start of the last sweep that ended", expiry.lag.as_secs()),
+            (Gauge, "feed_slots", "Replication slots, as counted by one node for the cluster", feed.slots as u64),
+            (Gauge, "feed_slots_lost", "Those of them that have been invalidated", feed.lost_slots as u64),
+            (Gauge, "feed_lag_seconds", "Age of the oldest position that a valid slot has acknowledged", feed.lag.as_secs()),
             (Gauge, "memory_resident_bytes", "Memory in use", memory.resident().unwrap_or(0)),
             (Gauge, "memory_limit_bytes", "The --memory-limit", memory.limit),
             (Gauge, "memory_limit_reached", "1 while adding data is refused", memory.is_short().into()),

@@ -61,6 +61,10 @@ pub struct Args {
     /// Above this, writes that add data are refused [default: 80% of the machine's memory]
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]
     pub memory_limit: Option<ByteSize>,
+    /// The changes that this node's primaries keep for replication slots. Beyond it the oldest are
+    /// dropped, and the slots that still needed them are invalidated.
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", help_heading = "Limits")]
+    pub max_feed_bytes: ByteSize,
     /// The most SQL connections at once.
     #[arg(long, value_name = "COUNT", default_value_t = 10_000, help_heading = "Limits")]
     pub max_connections: usize,

@@ -122,6 +122,7 @@ impl Driver {
                 next_maintenance = instant + peers::MAINTENANCE_INTERVAL;
                 peers.maintain(instant);
                 memory.check(node, synced);
+                node.set_wall_clock(shardline_sql::feed_clock());
             }
 
             let pause: Duration = (next_turn - now).min(next_maintenance - instant);

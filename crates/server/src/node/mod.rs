@@ -131,7 +131,9 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     });
     affinity::pin_to(cpus.node);
     args.join.into_iter().for_each(|address| server.peers.join(address));
-    spawn_local(expire_rows(server.engine.clone(), server.driver.node.client()));
+    server.driver.node.set_event_limit(args.max_feed_bytes.as_u64() as usize);
+    spawn_local(keep_running(server.clone(), shardline_sql::sweep_for_ever));
+    spawn_local(keep_running(server.clone(), shardline_sql::retain_for_ever));
     spawn_local(accept_clients(sql_listener, server.frontend.clone()));
     http::start(http_listener, Handle::start(server.clone()), credentials, args.certs.as_deref())?;
 
@@ -161,14 +163,16 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     Ok(spawn_local(turns).await?)
 }
 
-async fn expire_rows(engine: SqlEngine, client: Client) {
+/// Runs background work on a fiber, and again if it panics.
+async fn keep_running<F: Future + 'static>(server: Rc<Server>, work: fn(SqlEngine, Client) -> F) {
+    let client = server.driver.node.client();
     loop {
-        let sweeps = Box::pin(shardline_sql::sweep_for_ever(engine.clone(), client.clone()));
+        let task = Box::pin(work(server.engine.clone(), client.clone()));
         let pause = async |rest| {
             client.rest(rest).await;
             None
         };
-        _ = shardline_fiber::run(sweeps, pause).await;
+        _ = shardline_fiber::run(task, pause).await;
         warn!("the sweep for expired rows has failed, and starts again");
     }
 }

@@ -137,3 +137,8 @@ SELECT table_name, check_option, is_updatable, is_trigger_deletable FROM informa
 SELECT column_name, is_updatable FROM information_schema.columns WHERE table_name = 'named' ORDER BY 1;
 SELECT trigger_name, event_manipulation, action_timing FROM information_schema.triggers ORDER BY 1, 2;
 \dft app.*
+SELECT * FROM pg_publication_tables WHERE pubname <> 'everything' ORDER BY 1, 2, 3;
+SELECT count(*) FROM pg_publication_tables;
+\dRp
+\dRp+ some_rows
+\d app.journal

@@ -106,3 +106,12 @@ CREATE EXTENSION citext SCHEMA crypto;
 CREATE TABLE app.stays (guest crypto.citext PRIMARY KEY, room int, during daterange,
     EXCLUDE USING gist (room WITH =, during WITH &&) WHERE (room > 0));
 INSERT INTO app.stays VALUES ('Ann', 1, '[2024-01-01,)');
+CREATE TABLE app.journal (id int NOT NULL, note text, secret text);
+CREATE UNIQUE INDEX journal_id ON app.journal (id);
+ALTER TABLE app.journal REPLICA IDENTITY USING INDEX journal_id;
+ALTER TABLE sealed REPLICA IDENTITY FULL;
+CREATE PUBLICATION everything FOR ALL TABLES WITH (publish = 'insert, truncate');
+CREATE PUBLICATION some_rows FOR TABLE app.journal (id, note) WHERE (id > 0), readings
+    WITH (publish_via_partition_root);
+CREATE PUBLICATION by_schema FOR TABLES IN SCHEMA app WITH (publish = 'insert');
+COMMENT ON PUBLICATION by_schema IS 'For the archive';

@@ -165,6 +165,18 @@ pub fn connect(port: u16) -> postgres::Client {
     postgres::Client::connect(&config, postgres::NoTls).expect("could not connect")
 }
 
+/// The first value of the answer, or else the error's code.
+pub fn ask(client: &mut postgres::Client, sql: &str) -> String {
+    let first = |message| match message {
+        postgres::SimpleQueryMessage::Row(row) => row.get(0).map(String::from),
+        _ => None,
+    };
+    match client.simple_query(sql) {
+        Ok(messages) => messages.into_iter().find_map(first).unwrap_or_default(),
+        Err(error) => error.code().map_or("lost", |code| code.code()).into(),
+    }
+}
+
 impl Drop for Cluster {
     fn drop(&mut self) {
         if std::thread::panicking() {

@@ -43,6 +43,8 @@ pub struct Access {
     pub default_grants: BTreeSet<DefaultGrant>,
     /// The tables with row-level security. There are no policies, so only their owners may use them.
     pub secured: BTreeSet<Oid>,
+    /// The roles with the attribute `REPLICATION`, which may use slots and so read all that is published.
+    pub replicators: BTreeSet<Oid>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -125,6 +127,7 @@ impl Default for Access {
             owners: BTreeMap::new(),
             default_grants: BTreeSet::new(),
             secured: BTreeSet::new(),
+            replicators: BTreeSet::new(),
         }
     }
 }
@@ -184,6 +187,17 @@ impl Access {
 
     pub fn is_superuser(&self, id: Oid) -> bool {
         self.role(id).is_some_and(|(_, role)| role.superuser)
+    }
+
+    pub fn may_replicate(&self, id: Oid) -> bool {
+        self.is_superuser(id) || self.replicators.contains(&id)
+    }
+
+    pub fn require_replication(&self, id: Oid) -> Result<()> {
+        let message = "must be superuser or replication role to use replication slots";
+        self.may_replicate(id)
+            .then_some(())
+            .ok_or_else(|| error!(INSUFFICIENT_PRIVILEGE, "{message}"))
     }
 
     /// A role that has been dropped while it was connected has none.

@@ -87,6 +87,9 @@ impl<'a> Binder<'a> {
             around.is_on_view = true;
             return self.instead_of(target, input, &write, &instead);
         }
+        for &operation in write.operations() {
+            self.database.schema.check_publishable_write(target, operation)?;
+        }
         if target.partitioning.is_some() {
             self.route(target, &mut write)?;
         } else if !write.triggers.before.is_empty() {

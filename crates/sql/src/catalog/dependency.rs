@@ -189,6 +189,13 @@ impl Schema {
             trigger.columns.iter().for_each(|&it| edges.uses(object, Column(trigger.relation, it)));
             trigger.condition.iter().for_each(|condition| edges.is_defined_by(object, condition));
         }
+        for (&id, member) in &self.feed.members {
+            edges.belongs_to(Whole(id), Whole(member.publication));
+            edges.belongs_to(Whole(id), Whole(member.object));
+            let columns = member.columns.iter().flatten();
+            columns.for_each(|&it| edges.uses(Whole(id), Column(member.object, it)));
+            member.filter.iter().for_each(|filter| edges.is_defined_by(Whole(id), filter));
+        }
         edges.0
     }
 
@@ -239,6 +246,11 @@ impl Schema {
             Object::Whole(_) if let Some(cast) = self.casts.get(&id) => {
                 ("cast", self.name_types(&format!("from {} to {}", cast.from, cast.to)))
             }
+            Object::Whole(_) if let Some(member) = self.feed.members.get(&id) => {
+                let [object, publication] =
+                    [member.object, member.publication].map(|it| self.describe(Object::Whole(it)));
+                ("publication of", format!("{} in {}", object?, publication?))
+            }
             Object::Whole(_) => match (self.constraint(id), self.kind_and_name(id)) {
                 (Some((table, name)), _) => {
                     ("constraint", format!("{name} on table {}", self.show(table.id)))
@@ -280,6 +292,7 @@ impl Schema {
             _ if let Some(ty) = self.types.get(&id) => ("type", &ty.name),
             _ if let Some(trigger) = self.triggers.get(&id) => ("trigger", &trigger.name),
             _ if self.casts.contains_key(&id) => ("cast", ""),
+            _ if let Some(it) = self.feed.publications.get(&id) => ("publication", &it.name),
             _ if self.is_materialized(id) => relation("materialized view"),
             _ if self.tables.contains_key(&id) => relation("table"),
             _ if self.views.contains_key(&id) => relation("view"),

@@ -14,7 +14,7 @@ use shardline_transaction::{Mode, SchemaLocks, SchemaPriority};
 use shardline_value::Result;
 
 use super::rows::{CLUSTER, Part, RowChange, split_key};
-use super::{Object, Oid, Schema, TypeBody};
+use super::{Member, Object, Oid, Schema, TypeBody};
 use crate::access::{DefaultGrant, Grant, Role};
 use crate::job;
 
@@ -30,6 +30,8 @@ enum Lock {
     Name(Oid, Names, String),
     /// One row of the catalog.
     Row(Vec<u8>),
+    /// What is published. Every change relies on it, since it may make a table or an event.
+    Publications,
 }
 
 /// The kinds of name that cannot clash with each other.
@@ -40,6 +42,7 @@ enum Names {
     Triggers,
     Extensions,
     Casts,
+    Publications,
 }
 
 #[derive(Default)]
@@ -122,6 +125,10 @@ impl Locker<'_> {
     fn add_row(&mut self, row: &RowChange) -> Result<()> {
         let ((database, part), key) = split_key(&row.key)?;
         self.object(database, Mode::Shared);
+        let publications = self.locks.0.entry(Lock::Publications).or_insert(Mode::Shared);
+        if matches!(part, Part::Publication | Part::PublicationMember) && row.new.is_some() {
+            *publications = Mode::Exclusive;
+        }
         match part {
             Part::Table
             | Part::View
@@ -134,7 +141,15 @@ impl Locker<'_> {
             | Part::Temporary
             | Part::Inherited
             | Part::Rewritten
+            | Part::Publication
+            | Part::ReplicaIdentity
             | Part::Secured => self.object(job::decode(key)?, Mode::Exclusive),
+            Part::PublicationMember => {
+                for member in row.old.iter().chain(&row.new) {
+                    self.object(job::decode::<Member>(member)?.publication, Mode::Exclusive);
+                }
+            }
+            Part::Replicator => _ = self.locks.0.insert(Lock::Roles, Mode::Exclusive),
             Part::Owner => {
                 self.object(job::decode(key)?, Mode::Exclusive);
                 if let Some(owner) = &row.new {
@@ -168,6 +183,8 @@ impl Locker<'_> {
             }
             // Its range was locked before the statement began.
             Part::Used => {}
+            // `Lock::Publications` covers it.
+            Part::History => {}
         }
         Ok(())
     }
@@ -223,6 +240,8 @@ impl Schema {
         names.extend(
             casts.map(|it| (self.database, Names::Casts, format!("{:?}", (it.from, it.to)))),
         );
+        let publications = self.feed.publications.values();
+        names.extend(publications.map(|it| (self.database, Names::Publications, it.name.clone())));
         names
     }
 }

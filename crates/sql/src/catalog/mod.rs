@@ -13,6 +13,7 @@ mod ids;
 mod locks;
 mod namespace;
 mod partition;
+mod publication;
 mod relation;
 mod routine;
 mod rows;
@@ -33,8 +34,10 @@ pub use ids::IdRange;
 pub use locks::Locks;
 pub use namespace::*;
 pub use partition::*;
+pub use publication::*;
 pub use relation::Relation;
 pub use routine::{FunctionId, Language, Parameter, Returns, Routine, Support, UserAggregate};
+pub use rows::{RowChange, SCHEMA_SPACE, SchemaRows};
 pub use scope::{DEFAULT_SEARCH_PATH, Scope, Temporary, names_in};
 use serde::{Deserialize, Serialize};
 use shardline_store::Space;
@@ -89,6 +92,7 @@ pub struct Schema {
     /// For each index, constraint or trigger that a partition has from its parent, the parent's own.
     pub inherited: BTreeMap<Oid, Oid>,
     pub access: Access,
+    pub feed: Feed,
     /// The tables whose rows are being copied to a new layout, and so are not all there.
     pub being_rewritten: BTreeSet<Oid>,
     /// The other databases.
@@ -163,9 +167,18 @@ impl Schema {
     }
 
     pub fn tables_altered_by(&self, later: &Schema) -> Vec<Oid> {
-        let mut altered = Vec::new();
+        let (mut altered, is_feed_altered) = (Vec::new(), !self.feed.is_same_as(&later.feed));
         for id in self.tables.keys().chain(later.tables.keys()) {
             let versions = [self, later].map(|schema| schema.tables.get(id));
+            let published = |schema: &Schema| {
+                let all =
+                    schema.tables.get(id).into_iter().flat_map(|it| schema.publications_of(it));
+                let all = Vec::from_iter(all.map(|it| (&it.publication.operations, it.member)));
+                job::encode(&(all, schema.replica_identity(*id)))
+            };
+            if is_feed_altered && published(self) != published(later) {
+                altered.push(*id);
+            }
             if job::encode(&versions[0]) != job::encode(&versions[1]) {
                 altered.push(*id);
             }
@@ -228,6 +241,7 @@ impl Schema {
         redefined.any(|id| !self.is_temporary(id))
             || disowned.any(|id| !is_dropped(id) && !self.is_temporary(id))
             || self.namespaces.0.iter().any(has_moved)
+            || !self.feed.is_same_as(&later.feed)
             || access.roles.iter().any(|(name, role)| {
                 later_access.roles.get(name).is_none_or(|later| rights(later) != rights(role))
             })

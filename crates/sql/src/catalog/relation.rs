@@ -9,7 +9,7 @@ use std::cell::RefCell;
 
 use shardline_value::{Result, Type, Value, key, row};
 
-use super::{Check, Database, Definition, Index, Oid, PartitionLevel, Presence, Table};
+use super::{Check, Database, Definition, Index, Oid, Operation, PartitionLevel, Presence, Table};
 use crate::bind;
 use crate::execute::Frame;
 use crate::plan::{Expr, Scan, Write};
@@ -30,6 +30,8 @@ pub struct Relation {
     pub leaves: Vec<Oid>,
     /// Whether any foreign key points at it.
     pub is_referenced: bool,
+    /// The writes that go to the change feed.
+    pub published: Vec<Operation>,
     /// The columns that this node has added to under escrow locks.
     pub escrowed: RefCell<Vec<usize>>,
 }
@@ -87,6 +89,7 @@ impl Relation {
             checks,
             not_null: positions.filter(|&column| table.columns[column].not_null).collect(),
             is_referenced: database.schema.references_to(table.id).next().is_some(),
+            published: database.schema.published_operations(table),
             escrowed: RefCell::default(),
         })
     }

@@ -13,11 +13,11 @@ use shardline_store::{Batch, Space, Tree};
 use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
 use shardline_value::{Result, SqlError};
 
-use super::{Oid, Schema, Scope};
+use super::{Feed, Oid, Schema, Scope};
 use crate::access::Access;
 use crate::{bail, job};
 
-pub(super) const SCHEMA_SPACE: Space = FIRST_ENGINE_SPACE;
+pub const SCHEMA_SPACE: Space = FIRST_ENGINE_SPACE;
 /// Stands for the database in the keys of what all databases share.
 pub(super) const CLUSTER: Oid = Oid(0);
 
@@ -47,9 +47,15 @@ pub(super) enum Part {
     DefaultGrant,
     Secured,
     Used,
+    Publication,
+    PublicationMember,
+    ReplicaIdentity,
+    History,
+    Replicator,
 }
 
 /// A row that differs between two schemas.
+#[derive(Deserialize, Serialize)]
 pub struct RowChange {
     pub(super) key: Vec<u8>,
     pub(super) old: Option<Vec<u8>>,
@@ -63,9 +69,10 @@ macro_rules! parts {
         let Schema {
             path: _, barred: _, is_replica: _, temporary: _, locked_range: _, others: _,
             database, namespaces, temporaries, tables, views, sequences, routines, triggers, types,
-            casts, extensions, comments, inherited, being_rewritten, access, used,
+            casts, extensions, comments, inherited, being_rewritten, access, used, feed,
         } = $schema;
-        let Access { roles, databases, database_settings, grants, owners, default_grants, secured } = access;
+        let Access { roles, databases, database_settings, grants, owners, default_grants, secured, replicators } = access;
+        let Feed { publications, members, identities, history } = feed;
         let (own, super::Namespaces(namespaces)) = (*database, namespaces);
         [
             (own, Part::Namespace, namespaces as $entries),
@@ -81,6 +88,11 @@ macro_rules! parts {
             (own, Part::Comment, comments),
             (own, Part::Inherited, inherited),
             (own, Part::Rewritten, being_rewritten),
+            (own, Part::Publication, publications),
+            (own, Part::PublicationMember, members),
+            (own, Part::ReplicaIdentity, identities),
+            (CLUSTER, Part::History, history),
+            (CLUSTER, Part::Replicator, replicators),
             (CLUSTER, Part::Role, roles),
             (CLUSTER, Part::Database, databases),
             (CLUSTER, Part::DatabaseSettings, database_settings),
@@ -135,6 +147,38 @@ pub(super) fn split_key(key: &[u8]) -> Result<((Oid, Part), &[u8])> {
     postcard::take_from_bytes(key).map_err(|_| SqlError::internal("malformed key in the catalog"))
 }
 
+/// The whole cluster's schema, in a form that can be taken back and forth through its changes.
+pub struct SchemaRows(Rows);
+
+impl SchemaRows {
+    pub fn of(catalog: &Catalog) -> SchemaRows {
+        let mut rows = SchemaRows(Schema::initial().to_rows());
+        for (key, row) in Schema::stored_in(catalog).range(&[], None) {
+            rows.set(key.to_vec(), (!row.is_empty()).then(|| row.to_vec()));
+        }
+        rows
+    }
+
+    pub fn undo(&mut self, change: RowChange) {
+        self.set(change.key, change.old);
+    }
+
+    pub fn redo(&mut self, change: RowChange) {
+        self.set(change.key, change.new);
+    }
+
+    fn set(&mut self, key: Vec<u8>, row: Option<Vec<u8>>) {
+        match row {
+            Some(row) => self.0.insert(key, row),
+            None => self.0.remove(&key),
+        };
+    }
+
+    pub fn schema(&self, database: Oid) -> Result<Schema> {
+        Ok(Schema::from_rows(self.0.clone(), database)?.in_scope(&Scope::default()))
+    }
+}
+
 impl Schema {
     /// The stored form of the whole cluster's schema.
     pub fn stored_in(catalog: &Catalog) -> &Tree {
@@ -142,14 +186,7 @@ impl Schema {
     }
 
     pub fn load(catalog: &Catalog, database: Oid) -> Result<Schema> {
-        let mut rows = Schema::initial().to_rows();
-        for (key, row) in Schema::stored_in(catalog).range(&[], None) {
-            match row {
-                [] => rows.remove(key),
-                _ => rows.insert(key.to_vec(), row.to_vec()),
-            };
-        }
-        Ok(Schema::from_rows(rows, database)?.in_scope(&Scope::default()))
+        Ok(Schema::from_rows(SchemaRows::of(catalog).0, database)?.in_scope(&Scope::default()))
     }
 
     pub(super) fn from_rows(rows: Rows, database: Oid) -> Result<Schema> {

@@ -166,6 +166,9 @@ impl Editor<'_> {
             (Command::AT_SetOptions | Command::AT_ResetOptions, options) => {
                 self.set_column_options(id, column?, options)?
             }
+            (Command::AT_ReplicaIdentity, Node::ReplicaIdentityStmt(set)) => {
+                self.set_replica_identity(id, set)?
+            }
             (Command::AT_EnableRowSecurity, _) => _ = self.schema.access.secured.insert(id),
             (Command::AT_DisableRowSecurity, _) => _ = self.schema.access.secured.remove(&id),
             (Command::AT_NoForceRowSecurity, _) => {}

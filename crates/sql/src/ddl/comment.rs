@@ -33,7 +33,8 @@ impl Editor<'_> {
                 (id, None)
             }
         };
-        match statement.comment().filter(|text| !text.is_empty()) {
+        let text = statement.comment().map(|text| self.follow_publication_note(subject.0, text));
+        match text.filter(|text| !text.is_empty()) {
             Some(text) => self.schema.comments.insert(subject, text.into()),
             None => self.schema.comments.remove(&subject),
         };

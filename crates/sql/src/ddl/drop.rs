@@ -13,6 +13,7 @@ use crate::catalog::{
     TypeBody, named_by,
 };
 use crate::execute::Flow;
+use crate::feed::Event;
 use crate::parse::tree;
 use crate::plan::StatementTriggers;
 use crate::{Severity, Tag, bail, error, refuse};
@@ -157,6 +158,7 @@ impl Editor<'_> {
                 schema.triggers.remove(&id);
                 schema.types.remove(&id);
                 schema.casts.remove(&id);
+                schema.feed.forget(id);
                 schema.extensions.remove(&id);
                 self.dropped.extend(schema.tables.remove(&id).iter().flat_map(|it| it.spaces()));
                 for table in schema.tables.values_mut() {
@@ -214,6 +216,15 @@ impl Editor<'_> {
             editor.lock_ids().await?;
             editor.empty_all(&tables, statement)?;
             editor.finish().await?;
+            let schema = &editor.schema;
+            if tables
+                .iter()
+                .filter_map(|id| schema.tables.get(id))
+                .any(|it| schema.is_published(it))
+            {
+                let (tables, restarts_sequences) = (tables.clone(), statement.restart_seqs);
+                run.publish(&Event::Truncate { tables, restarts_sequences }).await?;
+            }
             for triggers in &triggers {
                 run.after_statement(triggers).await?;
             }

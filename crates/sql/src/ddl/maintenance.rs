@@ -49,8 +49,7 @@ impl Editor<'_> {
             | Command::AT_SetUnLogged
             | Command::AT_DropOids
             | Command::AT_ClusterOn
-            | Command::AT_DropCluster
-            | Command::AT_ReplicaIdentity => {}
+            | Command::AT_DropCluster => {}
             _ => return Ok(false),
         }
         Ok(true)

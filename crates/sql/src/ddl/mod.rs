@@ -30,6 +30,7 @@ mod object;
 mod online;
 mod owner;
 mod partition;
+mod publication;
 mod query;
 mod rename;
 mod retype;
@@ -53,6 +54,7 @@ pub(crate) use online::BackfillKind;
 pub use online::{Backfill, BackfillStep};
 use pg_raw_parse::Node;
 use pg_raw_parse::raw::{DiscardMode, ObjectType};
+pub use publication::publication_comment;
 pub use sequence::set_sequence;
 use shardline_store::Space;
 use shardline_transaction::SchemaPriority;
@@ -172,6 +174,12 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             }
             Node::CreateTrigStmt(create) => {
                 editor.create_trigger(create).map(|()| "CREATE TRIGGER")?
+            }
+            Node::CreatePublicationStmt(it) => {
+                editor.create_publication(it).map(|()| "CREATE PUBLICATION")?
+            }
+            Node::AlterPublicationStmt(it) => {
+                editor.alter_publication(it).map(|()| "ALTER PUBLICATION")?
             }
             Node::ViewStmt(create) => editor.create_view(create).map(|()| "CREATE VIEW")?,
             Node::CreateSeqStmt(create) => {

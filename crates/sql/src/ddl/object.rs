@@ -41,6 +41,7 @@ static KINDS: &[ObjectKind] = kinds! {
     OBJECT_DOMAIN "type" "DOMAIN",
     OBJECT_CAST "cast" "CAST",
     OBJECT_TRIGGER "trigger" "TRIGGER",
+    OBJECT_PUBLICATION "publication" "PUBLICATION",
     OBJECT_SCHEMA "schema" "SCHEMA",
     OBJECT_DATABASE "database" "DATABASE",
 };
@@ -61,6 +62,9 @@ impl Editor<'_> {
                 let name = name.sval().unwrap_or_default();
                 let missing = || error!(UNDEFINED_OBJECT, "extension \"{name}\" does not exist");
                 self.schema.find_extension(name).ok_or_else(missing)
+            }
+            Node::String(name) if kind.ty == OBJECT_PUBLICATION => {
+                Ok(self.schema.publication_named(name.sval().unwrap_or_default())?.id)
             }
             Node::String(name) if kind.ty == OBJECT_DATABASE => {
                 self.schema.access.database_named(name.sval().unwrap_or_default())

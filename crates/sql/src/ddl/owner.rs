@@ -58,6 +58,8 @@ pub fn checks_own_rights(statement: Node) -> bool {
             | AlterRoleSetStmt(_)
             | DropRoleStmt(_)
             | GrantRoleStmt(_)
+            | CreatePublicationStmt(_)
+            | AlterPublicationStmt(_)
             | CreatedbStmt(_)
             | DropdbStmt(_)
             | AlterDatabaseSetStmt(_)

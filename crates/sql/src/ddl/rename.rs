@@ -39,6 +39,7 @@ impl Editor<'_> {
             (Err(error), _) => self.object(error, rename.missing_ok)?,
             (Ok(id), OBJECT_COLUMN) => self.rename_column(id, part, new)?,
             (Ok(id), OBJECT_TABCONSTRAINT) => self.rename_constraint(id, part, new)?,
+            (Ok(id), OBJECT_PUBLICATION) => self.rename_publication(id, new)?,
             (Ok(id), OBJECT_SCHEMA) => self.rename_namespace(id, new)?,
             (Ok(id), OBJECT_DATABASE) => self.rename_database(id, new)?,
             (Ok(id), _) => self.relocate(id, None, Some(new))?,

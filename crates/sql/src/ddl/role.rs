@@ -66,6 +66,16 @@ impl Editor<'_> {
                 bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to make superusers")
             }
             "superuser" => self.role(name).superuser = tree::option_is_on(option)?,
+            "isreplication" => {
+                let id = self.role(name).id;
+                if !tree::option_is_on(option)? {
+                    self.schema.access.replicators.remove(&id);
+                } else if self.schema.access.is_superuser(self.caller) {
+                    self.schema.access.replicators.insert(id);
+                } else {
+                    bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to make replication roles")
+                }
+            }
             "createrole" => self.role(name).creates_roles = tree::option_is_on(option)?,
             "password" => {
                 let password = tree::scalar_text(option.arg()).filter(|text| !text.is_empty());
@@ -91,7 +101,7 @@ impl Editor<'_> {
             }
             // These say what is so anyway.
             "connectionlimit" if tree::scalar_text(option.arg()).as_deref() == Some("-1") => {}
-            "isreplication" | "bypassrls" if !tree::option_is_on(option)? => {}
+            "bypassrls" if !tree::option_is_on(option)? => {}
             other => refuse!("the role option {other}"),
         }
         Ok(())
@@ -134,7 +144,7 @@ impl Editor<'_> {
             )
             .with_hint("Use REASSIGN OWNED and DROP OWNED first."));
         }
-        access.roles.remove(name);
+        access.roles.remove(name).into_iter().for_each(|it| _ = access.replicators.remove(&it.id));
         access.roles.values_mut().for_each(|role| _ = role.member_of.remove(name));
         Ok(())
     }
@@ -159,17 +169,21 @@ impl Editor<'_> {
     }
 
     /// Fails unless the caller may change a role and its members. Whoever may can become that role, so
-    /// unlike in PostgreSQL 15 it must not even be a member of a superuser.
+    /// unlike in PostgreSQL 15 it must not even be a member of a superuser or a replication role.
     pub(super) fn administered(&self, name: &str) -> Result<()> {
         self.require_creator_of_roles()?;
         let access = &self.schema.access;
-        let is_superuser = |group: &&str| access.roles.get(*group).is_some_and(|it| it.superuser);
+        let is_privileged =
+            |group: &&str| access.roles.get(*group).is_some_and(|it| access.may_replicate(it.id));
         if name == MONITOR {
             bail!(RESERVED_NAME, "role name \"{name}\" is reserved");
         } else if !access.is_superuser(self.caller)
-            && access.groups_of(name).iter().any(is_superuser)
+            && access.groups_of(name).iter().any(is_privileged)
         {
-            bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to alter superusers");
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "must be superuser to alter superusers or replication roles"
+            );
         }
         Ok(())
     }

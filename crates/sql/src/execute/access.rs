@@ -113,6 +113,8 @@ pub enum Verb {
     Delete,
     /// Leaves the key as it is if it holds anything else.
     DeleteIf(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Puts an event in the outbox. It has no key.
+    Publish(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -323,6 +325,11 @@ impl Run {
                 Verb::Size => {
                     let tree = self.lock_range(space, &[0xFF], &[0xFF, 0], Mode::Shared).await?;
                     answers.push(Answer::Size(tree.bytes()));
+                    continue;
+                }
+                Verb::Publish(event) => {
+                    self.txn.publish(event);
+                    answers.push(Answer::Done);
                     continue;
                 }
                 Verb::Get(mode) | Verb::Read(mode) | Verb::Require(mode) => *mode,

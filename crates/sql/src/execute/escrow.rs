@@ -8,7 +8,7 @@ use shardline_value::{Kind, Type, Value};
 use smallvec::SmallVec;
 
 use super::{Flow, Frame, Run, nulls};
-use crate::catalog::Relation;
+use crate::catalog::{Operation, Relation};
 use crate::plan::{Comparison, Escrow, Expr, Limit, Scan, Step, Sum};
 
 /// Counters and amounts stay within this, so that sums of many of them fit in 128 bits.
@@ -45,7 +45,12 @@ impl Run {
         };
         relation.decode(key, &stored, wanted, row);
         Ok(match (Claimant { frame, relation, row }).claims(escrow, guards) {
-            Some(claims) if self.txn.claim(space, key, &claims) => Tried::Done,
+            Some(claims) if self.txn.claim(space, key, &claims) => {
+                if relation.published.contains(&Operation::Update) {
+                    self.publish_addition(relation, key, &claims)?;
+                }
+                Tried::Done
+            }
             _ => Tried::Refused,
         })
     }

@@ -429,6 +429,7 @@ impl Run {
                 modes: self.modes,
                 command: self.txn.command(),
                 is_assumed,
+                order: self.order_for_job(),
                 open_statement: self.open_statement.get(),
                 is_nowait: self.txn.lock_timeout() == Some(Duration::ZERO),
             },

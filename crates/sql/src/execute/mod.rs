@@ -29,6 +29,7 @@ mod operators;
 mod order;
 mod page;
 mod partition;
+mod publish;
 mod rights;
 mod scan;
 mod schema;
@@ -66,6 +67,7 @@ pub use upgrades::Upgrades;
 pub use write::Change;
 
 use crate::catalog::{BucketWidth, Database, Oid, Relation};
+use crate::feed::Order;
 use crate::plan::{Credit, Operator, Plan};
 use crate::{
     Assigned, Backend, Backfill, Cursors, Notice, Sequences, Severity, SqlEngine, TransactionModes,
@@ -138,6 +140,8 @@ pub struct Run {
     only_reads: Cell<bool>,
     /// See [`crate::job::Header::open_statement`].
     open_statement: Cell<Option<u32>>,
+    /// That of its latest event for the change feed.
+    order: Cell<Order>,
     context: RefCell<Context>,
     assigned: RefCell<Assigned>,
     pub engine: SqlEngine,

@@ -6,6 +6,7 @@ use shardline_transaction::SchemaPriority;
 use super::{Flow, Run};
 use crate::bail;
 use crate::catalog::{IdRange, Locks, Oid, Schema};
+use crate::feed::Event;
 
 impl Run {
     /// For a statement that may make objects.
@@ -78,6 +79,10 @@ impl Run {
         // The space may have been a reference table's.
         dropped.iter().for_each(|&space| changes.clear_space(space));
         self.txn.change_schema(changes, dropped)?;
-        Ok(self.reload_schema()?)
+        self.reload_schema()?;
+        if !schema.feed.history.is_empty() {
+            self.publish(&Event::Schema(rows)).await?;
+        }
+        Ok(())
     }
 }

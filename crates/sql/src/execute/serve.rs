@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use super::access::Answer;
 use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::{Binder, Planned};
+use crate::feed::Order;
 use crate::job::{self, CopyPiece, Header, Job, Step};
 use crate::{Assigned, Outcome, Reply, Sequences, SqlEngine, Tag, bail, ddl, error};
 
@@ -41,6 +42,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         needs_gateway: Cell::default(),
         only_reads: Cell::default(),
         open_statement: Cell::new(header.open_statement),
+        order: Cell::new(Order(header.order.unwrap_or_default(), 0)),
         here: txn.here(),
         modes: header.modes,
         context: RefCell::new(header.context.into_owned()),
@@ -87,6 +89,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
             return reply;
         }
         Job::Session(operation) => Box::pin(operation.run(&run.txn)).await,
+        Job::Feed(operation) => Box::pin(operation.run(&run.txn)).await,
         Job::Piece { piece, values, must_find_one } => {
             run.piece(piece, values, must_find_one).await
         }

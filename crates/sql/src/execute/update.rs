@@ -10,7 +10,7 @@ use super::access::{ROWS_AN_ACCESS, check_size};
 use super::escrow::Tried;
 use super::scan::append_key;
 use super::{Change, Flow, Frame, Run, Sink, breathe, nulls};
-use crate::catalog::Relation;
+use crate::catalog::{Operation, Relation};
 use crate::plan::{Scan, Write};
 
 impl Run {
@@ -108,6 +108,9 @@ impl Run {
             self.check_row(frame, relation, &relation.decode_whole(key, updated))?;
         }
         self.txn.put(space, key, updated);
+        if relation.published.contains(&Operation::Update) {
+            self.publish_put(relation, key, Some(&stored), updated)?;
+        }
         if let Some(old) = old {
             Box::pin(self.after_update(write, relation, &old, &row)).await?;
         }

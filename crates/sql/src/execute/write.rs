@@ -11,7 +11,7 @@ use super::event::Cause;
 use super::operators::Seen;
 use super::{Buffer, Bulk, Flow, Frame, Row, Run, ShortRow, Sink, breathe};
 use crate::access::Privilege;
-use crate::catalog::{ForeignKey, Index, Oid, Relation};
+use crate::catalog::{ForeignKey, Index, Oid, Operation, Relation};
 use crate::error;
 use crate::plan::{Action, Credit, Expr, Plan, Write};
 
@@ -248,6 +248,9 @@ impl Run {
             return Err(self.duplicate(&relation, &row, None).into());
         }
         self.txn.put(table.space, key, stored);
+        if relation.published.contains(&Operation::Insert) {
+            self.publish_put(&relation, key, None, stored)?;
+        }
         self.scratch.set(bytes);
         Ok(sink(&row)?)
     }
@@ -278,6 +281,10 @@ impl Run {
             !relation.table.ignores_foreign_keys && !self.assigned.borrow().current.is_replica;
         for key in relation.table.foreign_keys.iter().filter(|_| keeps_references) {
             self.require_parents(relation, key, changes, &mut edits).await?;
+        }
+        if !relation.published.is_empty() {
+            // These cannot fail, so they need no purposes.
+            edits.accesses.extend(Box::pin(self.events_for(relation, changes)).await?);
         }
         self.carry_out(relation, edits, credit).await?;
         if relation.is_referenced && keeps_references {

@@ -4,18 +4,23 @@
 //! One reads some rows without locks and names those that have expired. The other locks the named
 //! rows, checks them again, and deletes them as any `DELETE` would. So constraints, cascades,
 //! triggers, failovers and moves need nothing special, and it is harmless if two nodes sweep at once.
+//!
+//! If slots read a table, its expired rows are held from one sweep to a later one. They are deleted
+//! once those slots have passed the time at which they were found, unless they have changed since.
 
 mod sweeper;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_transaction::Mode;
-use shardline_value::{Result, SqlError, Value};
+use shardline_value::{Lsn, Result, SqlError, Value};
 pub(crate) use sweeper::Progress;
 pub use sweeper::{ExpiryMetrics, Sweeps, sweep_for_ever};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::catalog::{Oid, Relation};
 use crate::execute::{Flow, Frame, Run, breathe};
+use crate::feed::{Event, position_after};
 use crate::plan::Expr;
 use crate::{Outcome, Reply, bail, bind, job};
 
@@ -36,12 +41,21 @@ enum Work {
     /// From this key on. Answered by [`Found`].
     Find(ByteBuf),
     /// Answered by how many rows it has deleted.
-    Delete(Vec<ByteBuf>),
+    Delete { rows: Vec<Candidate>, must_be_unchanged: bool },
+}
+
+/// A row that has been found to have expired.
+#[derive(Clone, Deserialize, Serialize)]
+struct Candidate {
+    key: ByteBuf,
+    digest: u64,
 }
 
 #[derive(Default, Deserialize, Serialize)]
 struct Found {
-    expired: Vec<ByteBuf>,
+    expired: Vec<Candidate>,
+    /// A position of the change feed that is after their latest changes.
+    written_before: Lsn,
     /// `None` at the end of the partition.
     next: Option<ByteBuf>,
     /// How many rows made the expression fail, and the first one's error.
@@ -87,7 +101,9 @@ impl ExpiryStep {
         };
         let answer = match self.work {
             Work::Find(from) => job::encode(&find(run, test, &from).await?),
-            Work::Delete(keys) => job::encode(&delete(run, test, &keys).await?),
+            Work::Delete { rows, must_be_unchanged } => {
+                job::encode(&delete(run, test, &rows, must_be_unchanged).await?)
+            }
         };
         let rows = vec![vec![Value::Bytes(answer.into())]];
         Ok(Outcome { tag: "".into(), columns: None, rows, notices: Vec::new() })
@@ -106,6 +122,7 @@ impl ExpiryStep {
 async fn find(run: &Run, mut test: Test<'_>, from: &[u8]) -> Flow<Found> {
     let tree = run.txn.scan_unlocked(test.relation.table.space, from, None).await?;
     let (mut found, mut bytes) = (Found::default(), 0);
+    found.written_before = position_after(run.txn.clock());
     for (count, (key, row)) in tree.range(from, None).enumerate() {
         if count == SCANNED_ROWS || found.expired.len() == DELETED_ROWS || bytes >= DELETED_BYTES {
             found.next = Some(ByteBuf::from(key));
@@ -113,7 +130,7 @@ async fn find(run: &Run, mut test: Test<'_>, from: &[u8]) -> Flow<Found> {
         }
         match test.has_expired(key, row) {
             Ok(true) => {
-                found.expired.push(ByteBuf::from(key));
+                found.expired.push(Candidate { key: ByteBuf::from(key), digest: xxh3_64(row) });
                 bytes += key.len() + row.len();
             }
             Ok(false) => {}
@@ -124,13 +141,19 @@ async fn find(run: &Run, mut test: Test<'_>, from: &[u8]) -> Flow<Found> {
     Ok(found)
 }
 
-async fn delete(run: &Run, mut test: Test<'_>, keys: &[ByteBuf]) -> Flow<u64> {
+async fn delete(
+    run: &Run,
+    mut test: Test<'_>,
+    candidates: &[Candidate],
+    must_be_unchanged: bool,
+) -> Flow<u64> {
     let (relation, mut rows) = (test.relation, Vec::new());
     let space = relation.table.space;
-    for key in keys {
+    for Candidate { key, digest } in candidates {
         // A row that is in use is left for the next sweep, so that nobody queues behind this one.
         if !run.txn.is_locked(space, key, Mode::Exclusive)?
             && let Some(row) = run.txn.get(space, key, Mode::Exclusive).await?
+            && (!must_be_unchanged || xxh3_64(&row) == *digest)
             && test.has_expired(key, &row)?
         {
             rows.push(Value::Array(relation.decode_whole(key, &row).into()));
@@ -139,6 +162,9 @@ async fn delete(run: &Run, mut test: Test<'_>, keys: &[ByteBuf]) -> Flow<u64> {
     }
     if rows.is_empty() {
         return Ok(0);
+    }
+    if !run.database().schema.feed.publications.is_empty() {
+        run.publish(&Event::Expiry).await?;
     }
     let plan = bind::delete_rows(&run.database(), &relation.table)?;
     run.perform(&run.frame(vec![Value::Array(rows.into())]), &plan, true).await

@@ -16,11 +16,12 @@ use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
 use shardline_fiber::guard;
 use shardline_transaction::{Client, Failure, PartitionId};
-use shardline_value::{Context, Result, SqlError};
+use shardline_value::{Context, Lsn, Result, SqlError};
 
-use super::{ExpiryStep, Found, Work};
+use super::{Candidate, ExpiryStep, Found, Work};
 use crate::access::DATABASE_ID;
 use crate::catalog::Oid;
+use crate::session::Slots;
 use crate::{Identity, Reply, Script, Session, Settings, SqlEngine, error};
 
 /// From the start of one sweep to that of the next, unless it takes longer or the work changes.
@@ -36,6 +37,8 @@ const LOCK_TIMEOUT: &str = "100ms";
 const LONGEST_TRANSACTION: Duration = Duration::from_secs(5);
 /// After so many rows that cannot be deleted, the rest of the partition waits for the next sweep.
 const MOST_FAILURES: u64 = 32;
+/// How many rows of one table in one partition may wait for the slots. The rest are found later.
+const MOST_HELD: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ExpiryMetrics {
@@ -49,6 +52,7 @@ pub struct ExpiryMetrics {
 pub struct Sweeps {
     /// By table and partition.
     pub(crate) progress: RefCell<BTreeMap<(Oid, PartitionId), Progress>>,
+    held: RefCell<BTreeMap<(Oid, PartitionId), Held>>,
     totals: Cell<ExpiryMetrics>,
     caught_up_at: Cell<Option<Instant>>,
 }
@@ -65,11 +69,22 @@ pub(crate) struct Progress {
     from: ByteBuf,
 }
 
+/// Batches of expired rows that wait for the slots.
+#[derive(Default)]
+struct Held {
+    batches: Vec<Vec<Candidate>>,
+    until: Lsn,
+    /// Whether a sweep has had to pass them over.
+    is_late: bool,
+}
+
 /// A table with an expiry, and the session that its rows are deleted in.
 struct Expiring {
     table: Oid,
     expiry: Oid,
     settings: Rc<Settings>,
+    /// The least position of the slots that may read it, if there are any.
+    delivered: Option<Lsn>,
 }
 
 /// One table's rows in one partition, during one sweep.
@@ -80,6 +95,9 @@ struct Sweep<'a> {
     partition: PartitionId,
     began: Instant,
     progress: Progress,
+    held: Held,
+    /// How many rows it has failed to delete.
+    undeleted: u64,
 }
 
 impl Sweeps {
@@ -95,27 +113,60 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
     let (mut swept, mut due) = (Default::default(), Instant::now());
     loop {
         client.rest(IDLE_POLL).await;
-        let Ok(Ok(tables)) = guard(|| expiring_tables(&engine, &client)) else { continue };
+        let Ok(Ok(mut tables)) = guard(|| expiring_tables(&engine, &client)) else { continue };
         let (began, client, partitions) = (Instant::now(), &client, client.led_partitions());
         let work = (Vec::from_iter(tables.iter().map(|it| it.expiry)), partitions.clone());
         if began < due && work == swept {
             continue;
         }
-        (swept, due) = (work, began + PERIOD);
         sweeps.caught_up_at.update(|at| at.or(Some(began)));
-        sweeps.progress.borrow_mut().retain(|(table, partition), _| {
+        if find_delivered(&engine, client, &mut tables).await.is_err() {
+            continue;
+        }
+        (swept, due) = (work, began + PERIOD);
+        let is_swept = |(table, partition): &(Oid, PartitionId)| {
             partitions.contains(partition) && tables.iter().any(|it| it.table == *table)
-        });
+        };
+        sweeps.progress.borrow_mut().retain(|key, _| is_swept(key));
+        sweeps.held.borrow_mut().retain(|key, _| is_swept(key));
         let all = tables.iter().flat_map(|table| partitions.iter().map(move |&it| (table, it)));
         let each =
             stream::iter(all).for_each_concurrent(PARTITIONS_AT_ONCE, |(expiring, partition)| {
                 let known = sweeps.progress.borrow().get(&(expiring.table, partition)).cloned();
                 let progress = Progress { failed: 0, error: None, ..known.unwrap_or_default() };
-                Sweep { client, sweeps, expiring, partition, began, progress }.run()
+                let held = sweeps
+                    .held
+                    .borrow_mut()
+                    .remove(&(expiring.table, partition))
+                    .unwrap_or_default();
+                Sweep { client, sweeps, expiring, partition, began, progress, held, undeleted: 0 }
+                    .run()
             });
         each.await;
-        sweeps.caught_up_at.set((!tables.is_empty()).then_some(began));
+        if !sweeps.held.borrow().values().any(|it| it.is_late) {
+            sweeps.caught_up_at.set((!tables.is_empty()).then_some(began));
+        }
     }
+}
+
+async fn find_delivered(
+    engine: &SqlEngine,
+    client: &Client,
+    tables: &mut [Expiring],
+) -> Result<()> {
+    let Some(sessions) = engine.sessions().filter(|_| !tables.is_empty()) else { return Ok(()) };
+    let catalog = client.fresh_catalog().await.map_err(|_| error!(QUERY_CANCELED, "no catalog"))?;
+    let mut slots = None;
+    for expiring in tables {
+        let database = guard(|| engine.database(&catalog, expiring.settings.database))??;
+        let (schema, table) = (&database.schema, database.schema.table(expiring.table)?);
+        if schema.is_published(table) && slots.is_none() {
+            slots = Some(Slots::new(&sessions, None).list().await?);
+        }
+        let readers = slots.iter().flatten().filter(|it| it.may_deliver(schema, table));
+        expiring.delivered = readers.map(|it| it.position.unwrap_or_default()).min();
+    }
+    Ok(())
 }
 
 fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>> {
@@ -133,6 +184,7 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
                     table: table.id,
                     expiry: expiry.id,
                     settings: settings.into(),
+                    delivered: None,
                 });
             }
         }
@@ -146,41 +198,68 @@ impl Sweep<'_> {
         if self.go_through().await.is_some() {
             self.progress.swept_at = Some(began_at);
         }
-        self.sweeps
-            .progress
-            .borrow_mut()
-            .insert((self.expiring.table, self.partition), self.progress);
+        let key = (self.expiring.table, self.partition);
+        self.sweeps.progress.borrow_mut().insert(key, self.progress);
+        if !self.held.batches.is_empty() {
+            self.sweeps.held.borrow_mut().insert(key, self.held);
+        }
     }
 
     /// `None` if it gives up before the end.
     async fn go_through(&mut self) -> Option<()> {
-        let (mut next, mut undeleted) = (Some(std::mem::take(&mut self.progress.from)), 0);
+        let delivered = self.expiring.delivered;
+        if delivered.is_some_and(|it| it < self.held.until) {
+            self.held.is_late = true;
+            return None;
+        }
+        for batch in std::mem::take(&mut self.held).batches {
+            self.delete(&batch).await?;
+        }
+        let (mut next, mut held) = (Some(std::mem::take(&mut self.progress.from)), 0);
         while let Some(from) = next {
+            if held >= MOST_HELD {
+                self.progress.from = from;
+                return None;
+            }
             let found = self.submit::<Found>(Work::Find(from)).await?;
             let found = found.map_err(|error| self.fail(0, error)).ok()?;
             found.failed.into_iter().for_each(|(rows, error)| self.fail(rows, error));
-            // A batch that fails is halved until the rows at fault are alone.
-            let mut batches = vec![&found.expired[..]];
-            while let Some(keys) = batches.pop().filter(|keys| !keys.is_empty()) {
-                if undeleted == MOST_FAILURES {
-                    self.progress.from = keys[0].clone();
-                    return None;
-                }
-                match self.submit::<u64>(Work::Delete(keys.to_vec())).await? {
-                    Ok(rows) => {
-                        self.progress.deleted += rows;
-                        self.sweeps
-                            .totals
-                            .update(|it| ExpiryMetrics { deleted: it.deleted + rows, ..it });
-                    }
-                    Err(error) if keys.len() == 1 => {
-                        self.fail(1, error);
-                        undeleted += 1;
-                    }
-                    Err(_) => batches.extend([&keys[keys.len() / 2..], &keys[..keys.len() / 2]]),
-                }
+            if delivered.is_none() {
+                self.delete(&found.expired).await?;
+            } else if !found.expired.is_empty() {
+                held += found.expired.len();
+                self.held.batches.push(found.expired);
+                self.held.until = self.held.until.max(found.written_before);
             }
             next = found.next;
+        }
+        Some(())
+    }
+
+    /// A batch that fails is halved until the rows at fault are alone.
+    async fn delete(&mut self, batch: &[Candidate]) -> Option<()> {
+        let (mut batches, must_be_unchanged) = (vec![batch], self.expiring.delivered.is_some());
+        while let Some(rows) = batches.pop().filter(|rows| !rows.is_empty()) {
+            if self.undeleted == MOST_FAILURES {
+                self.progress.from = rows[0].key.clone();
+                return None;
+            }
+            match self
+                .submit::<u64>(Work::Delete { rows: rows.to_vec(), must_be_unchanged })
+                .await?
+            {
+                Ok(count) => {
+                    self.progress.deleted += count;
+                    self.sweeps
+                        .totals
+                        .update(|it| ExpiryMetrics { deleted: it.deleted + count, ..it });
+                }
+                Err(error) if rows.len() == 1 => {
+                    self.fail(1, error);
+                    self.undeleted += 1;
+                }
+                Err(_) => batches.extend([&rows[rows.len() / 2..], &rows[..rows.len() / 2]]),
+            }
         }
         Some(())
     }

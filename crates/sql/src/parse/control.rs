@@ -29,6 +29,7 @@ pub enum Control {
     RollbackTo(String),
     SetTransaction(Modes),
     SetSessionCharacteristics(Modes),
+    SetSnapshot(String),
     Set {
         /// In lower case.
         name: String,
@@ -116,7 +117,9 @@ impl Control {
             (VAR_SET_MULTI, "session characteristics") => {
                 Control::SetSessionCharacteristics(modes(statement.args())?)
             }
-            (VAR_SET_MULTI, _) => refuse!("SET TRANSACTION SNAPSHOT"),
+            (VAR_SET_MULTI, _) => Control::SetSnapshot(
+                statement.args().iter().find_map(scalar_text).unwrap_or_default(),
+            ),
             (VAR_RESET, _) => Control::Reset(Some(name)),
             (VAR_RESET_ALL, _) => Control::Reset(None),
             _ => refuse!("SET FROM CURRENT"),

@@ -9,6 +9,7 @@ mod cursor;
 pub(crate) mod lexer;
 mod literals;
 mod name;
+mod replication;
 pub(crate) mod tree;
 
 use std::rc::Rc;
@@ -20,6 +21,7 @@ use lexer::{Kind, Lexer};
 pub(crate) use literals::lift_literals;
 pub(crate) use name::QualifiedName;
 use pg_raw_parse::Node;
+pub use replication::{ReplicationCommand, SlotSnapshot};
 use shardline_value::{Result, Type, Value};
 use tree::Tree;
 

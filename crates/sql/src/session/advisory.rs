@@ -135,6 +135,10 @@ impl Backend {
         Ok(true)
     }
 
+    pub(super) fn entry_for(&self, lock: Lock) -> Option<Entry> {
+        self.claims.borrow().held.get(&lock).map(|held| held.entry)
+    }
+
     /// Returns whether the session had the lock.
     pub(crate) fn unlock(&self, lock: Lock) -> bool {
         self.claims.borrow_mut().recount(lock, |count| count.checked_sub(1)).is_some()
@@ -249,7 +253,7 @@ impl Backend {
 }
 
 impl Sessions {
-    async fn probe(self: &Rc<Self>, entry: Entry) -> Result<Option<Holder>> {
+    pub(super) async fn probe(self: &Rc<Self>, entry: Entry) -> Result<Option<Holder>> {
         Ok(self.ask_holder(entry.lease, &Request::Probe(entry)).await?.flatten())
     }
 

@@ -28,6 +28,8 @@ pub struct Backend {
     pub(super) claims: RefCell<Claims>,
     pub(super) inbox: RefCell<Inbox>,
     pub(super) transaction: RefCell<Transaction>,
+    /// The name of the snapshot that it has exported, and what an importer needs.
+    pub(super) exported: RefCell<Option<(String, Vec<u8>)>>,
 }
 
 /// What the current transaction has done besides reading and writing rows.
@@ -156,6 +158,7 @@ impl Backend {
             claims,
             inbox,
             transaction,
+            exported: RefCell::default(),
         };
         backend.report_settings(settings);
         backend

@@ -14,6 +14,7 @@ mod queue;
 mod registry;
 mod rows;
 mod settings;
+mod slots;
 
 use std::rc::Rc;
 
@@ -29,6 +30,8 @@ pub(crate) use rows::Operation;
 use serde::{Deserialize, Serialize};
 pub use settings::{Assignment, Identity, Scopes, Settings};
 use shardline_value::Context;
+pub use slots::HeldSlot;
+pub(crate) use slots::{PLUGIN, Slot, Slots};
 
 use crate::catalog::Oid;
 

@@ -98,6 +98,7 @@ pub const MEANINGFUL: &[Parameter] = &[
     quiet("transaction_isolation", "serializable", Kind::Limited(isolation)),
     quiet("transaction_read_only", "off", Kind::Boolean),
     quiet("transform_null_equals", "off", Kind::Limited(only_off)),
+    quiet("wal_sender_timeout", "1min", Kind::Timeout),
 ];
 
 /// Facts about the server that clients ask for.
@@ -105,8 +106,9 @@ const FIXED: &str = "
     autovacuum=off autovacuum_naptime=1min autovacuum_vacuum_scale_factor=0.2
     autovacuum_vacuum_threshold=50 block_size=8192 fsync=on hot_standby=off lc_collate=C lc_ctype=C.UTF-8 max_connections=10000
     max_function_args=100 max_identifier_length=63 max_index_keys=32 max_prepared_transactions=0
-    max_replication_slots=0 max_wal_senders=0 server_version_num=150000 shared_preload_libraries=
-    track_activity_query_size=1kB track_commit_timestamp=off";
+    max_replication_slots=256 max_wal_senders=256 server_version_num=150000 shared_preload_libraries=
+    track_activity_query_size=1kB track_commit_timestamp=off data_directory_mode=0700
+    wal_level=logical wal_segment_size=16MB";
 
 /// These tune parts of PostgreSQL that have no counterpart here.
 const WITHOUT_EFFECT: &str = "
@@ -138,7 +140,7 @@ const WITHOUT_EFFECT: &str = "
     vacuum_cost_page_dirty=20 vacuum_cost_page_hit=1 vacuum_cost_page_miss=2
     vacuum_failsafe_age=1600000000 vacuum_freeze_min_age=50000000 vacuum_freeze_table_age=150000000
     vacuum_multixact_failsafe_age=1600000000 vacuum_multixact_freeze_min_age=5000000
-    vacuum_multixact_freeze_table_age=150000000 wal_sender_timeout=1min wal_skip_threshold=2MB
+    vacuum_multixact_freeze_table_age=150000000 wal_skip_threshold=2MB
     work_mem=4MB xmlbinary=base64 xmloption=content";
 
 /// All the others. A name that ends in `_` stands for those that it begins.
@@ -329,7 +331,7 @@ mod tests {
     #[test]
     fn what_cannot_be_honoured_is_refused() {
         assert_eq!(set("DateStyle", "German"), "0A000");
-        assert_eq!(set("wal_level", "logical"), "0A000");
+        assert_eq!(set("wal_compression", "on"), "0A000");
         assert_eq!(set("statement_timeout", "-1"), "22023");
         assert_eq!(set("is_superuser", "on"), "55P02");
         assert_eq!(set("no_such_thing", "1"), "42704");

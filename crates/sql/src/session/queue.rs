@@ -18,6 +18,8 @@ pub enum KeyKind {
     /// Two integers, in the halves of the number.
     Pair,
     Relation,
+    /// A replication slot, by the hash of its name.
+    Slot,
 }
 
 /// One of PostgreSQL's eight modes, by its number.

@@ -11,12 +11,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_transaction::replication::NodeId;
 use shardline_transaction::{Client, Task};
+use shardline_value::Result;
 
 use super::backend::{Activity, now};
 use super::lease::{Keeper, Lease};
 use super::queue::Entry;
 use super::{Backend, Settings};
-use crate::{Query, Script, Session, SqlEngine, job};
+use crate::catalog::Oid;
+use crate::{Query, Script, Session, SqlEngine, error, job};
 
 /// A pid is a hash of its node's id above this many bits that the node counts. So any node can tell
 /// where to look for a session, and a login needs no message.
@@ -56,6 +58,12 @@ pub(crate) enum Request {
     Wake(u32),
     /// There are notifications to fetch. Answered by whether the lease is the node's current one.
     Fetch(Lease),
+    /// Answered by the snapshot that a session of this database has exported under this name.
+    Snapshot {
+        pid: u32,
+        database: Oid,
+        name: String,
+    },
 }
 
 fn tag_of(node: NodeId) -> u32 {
@@ -192,6 +200,11 @@ impl Sessions {
             Request::Probe(entry) => {
                 return job::encode(&self.find(entry.pid).and_then(|it| it.answer_probe(entry)));
             }
+            Request::Snapshot { pid, database, name } => {
+                let backend = self.find(pid).filter(|it| it.database == database);
+                let exported = backend.and_then(|it| it.exported.borrow().clone());
+                return job::encode(&exported.filter(|(own, _)| *own == name).map(|(_, it)| it));
+            }
             Request::Fetch(lease) => return job::encode(&self.fetch_for(lease)),
             Request::Signal { pid, terminates: true } => {
                 self.find(pid).inspect(|backend| backend.terminate_for_administrator())
@@ -203,6 +216,26 @@ impl Sessions {
             Request::Wake(pid) => self.find(pid).inspect(|backend| backend.recheck_lock()),
         };
         Vec::new()
+    }
+}
+
+impl Backend {
+    /// Replaces the one that it has exported. Returns its name.
+    pub fn export_snapshot(&self, snapshot: Option<Vec<u8>>) -> String {
+        let name = format!("{:08X}-{:016X}-1", self.pid, rand::random::<u64>());
+        self.exported.replace(snapshot.map(|it| (name.clone(), it)));
+        name
+    }
+
+    pub async fn find_snapshot(&self, name: &str) -> Result<Vec<u8>> {
+        let pid = name.get(..8).and_then(|it| u32::from_str_radix(it, 16).ok()).unwrap_or_default();
+        let request = Request::Snapshot { pid, database: self.database, name: name.into() };
+        let nodes = self.sessions.nodes_for(Some(pid));
+        let answers = self.sessions.ask_all::<Option<Vec<u8>>>(nodes, &request).await;
+        let found = answers.into_iter().flatten().flatten().next();
+        found.ok_or_else(|| {
+            error!(INVALID_PARAMETER_VALUE, "invalid snapshot identifier: \"{name}\"")
+        })
     }
 }
 

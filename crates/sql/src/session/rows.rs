@@ -1,10 +1,9 @@
-//! The rows behind advisory locks and notifications, and the jobs that read and write them.
+//! The rows behind advisory locks, notifications and slots, and the jobs that read and write them.
 //!
 //! They are ordinary rows in a space that no table has, so they are replicated, locked and moved
 //! like any others. A lock's queue is in the partition of its key. The rest is in the system
 //! partition, so that a lease goes in one transaction with all that depends on it.
 
-use std::borrow::Cow;
 use std::rc::Rc;
 
 use serde::de::DeserializeOwned;
@@ -12,14 +11,14 @@ use serde::{Deserialize, Serialize};
 use shardline_store::Space;
 use shardline_transaction::replication::NodeId;
 use shardline_transaction::{FIRST_ENGINE_SPACE, Failure, Mode, PartitionId, Txn};
-use shardline_value::{Context, Result};
+use shardline_value::Result;
 
 use super::lease::Lease;
 use super::notify::Notification;
 use super::queue::{self, Entry, LockKey};
-use super::{Sessions, Settings, TransactionModes};
+use super::{Sessions, Slot};
 use crate::execute::Flow;
-use crate::job::{self, Header, Job};
+use crate::job::{self, Job};
 use crate::{Reply, error};
 
 /// Its number is the schema's in the catalog, whose spaces are apart from the partitions'.
@@ -35,6 +34,8 @@ enum Key<'a> {
     Listeners(&'a str),
     /// Followed by a time and a pid.
     Mailbox(NodeId),
+    /// Followed by a name.
+    Slots,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -63,6 +64,9 @@ pub enum Operation {
         time: i64,
         pid: u32,
     },
+    ListSlots,
+    /// Replaces the first by the second. Answered by whether the slot was the first.
+    SwapSlot(String, Box<[Option<Slot>; 2]>),
 }
 
 #[derive(Deserialize, Serialize)]
@@ -82,19 +86,7 @@ pub type Mail = Vec<(Vec<u8>, Vec<Notification>)>;
 
 impl Operation {
     pub fn into_job(self) -> Vec<u8> {
-        let (context, settings) = (Cow::Owned(Context::default()), Settings::default());
-        let modes = TransactionModes::default();
-        let header = Header {
-            context,
-            settings: settings.bytes(),
-            acting: None,
-            modes,
-            command: Default::default(),
-            is_assumed: false,
-            is_nowait: false,
-            open_statement: None,
-        };
-        job::encode(&(header, Job::Session(Box::new(self))))
+        Job::Session(Box::new(self)).alone()
     }
 
     fn partition(&self, partition_count: u32) -> PartitionId {
@@ -124,6 +116,18 @@ impl Operation {
             }
             Operation::Sync(sync) => job::encode(&rows.sync(sync).await?),
             Operation::Check(lease) => job::encode(&rows.stands(lease, Mode::Shared).await?),
+            Operation::ListSlots => {
+                let all = rows.list::<Slot>(&job::encode(&Key::Slots), usize::MAX).await?;
+                job::encode(&Vec::from_iter(all.into_iter().map(|(_, slot)| slot)))
+            }
+            Operation::SwapSlot(name, versions) => {
+                let (key, [old, new]) = (job::encode(&(Key::Slots, name)), *versions);
+                let is_as_expected = rows.get(&key, Mode::Exclusive).await? == old;
+                if is_as_expected {
+                    rows.set(&key, new.as_ref()).await?;
+                }
+                job::encode(&is_as_expected)
+            }
             Operation::Revoke(lease) => {
                 if rows.stands(lease, Mode::Exclusive).await? {
                     rows.forget(lease.node).await?;
@@ -157,7 +161,7 @@ impl Sessions {
             Err(_) => {
                 Err(error!(SERIALIZATION_FAILURE, "partition {} is unavailable", partition.0)
                     .with_detail(
-                        "It holds advisory locks or notifications that the statement needs.",
+                        "It holds advisory locks, notifications or slots that the statement needs.",
                     ))
             }
         }

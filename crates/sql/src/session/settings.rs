@@ -62,6 +62,7 @@ pub struct Parsed {
     pub deadlock_timeout: Duration,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub idle_session_timeout: Option<Duration>,
+    pub wal_sender_timeout: Option<Duration>,
     pub default_modes: TransactionModes,
 }
 
@@ -325,6 +326,7 @@ impl Settings {
             deadlock_timeout: timeout("deadlock_timeout").unwrap_or_default(),
             idle_in_transaction_timeout: timeout("idle_in_transaction_session_timeout"),
             idle_session_timeout: timeout("idle_session_timeout"),
+            wal_sender_timeout: timeout("wal_sender_timeout"),
             default_modes: TransactionModes {
                 read_only: self.get("default_transaction_read_only") == "on",
                 may_write_later: false,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shardline_value::{Type, Value};
 
 use super::lookup::{self, Call, Lookup};
-use super::session;
+use super::{replication, session};
 use crate::access::Privilege;
 use crate::catalog::Oid;
 use crate::ddl;
@@ -37,6 +37,7 @@ pub enum Builtin {
     CreateReferenceTable,
     DumpSequence,
     TransactionId,
+    Replication(replication::Function),
 }
 
 #[derive(Clone, Copy)]
@@ -75,6 +76,7 @@ static SIGNATURES: &[Signature] = signatures! {
     pg_database_size(OID) -> INT8 = Size(Extent::Database);
     pg_database_size(NAME) -> INT8 = Size(Extent::Database);
     txid_current() -> INT8 = TransactionId;
+    pg_current_xact_id() -> XID8 = TransactionId;
     pg_trigger_depth() -> INT4 = TriggerDepth;
     pg_sleep(FLOAT8) -> VOID = Sleep;
     create_distributed_table(REGCLASS, TEXT) -> VOID = CreateDistributedTable;
@@ -91,12 +93,14 @@ impl Builtin {
             Signature { name, builtin: Builtin::Lookup(position), arguments, result }
         });
         let all = SIGNATURES.iter().copied().chain(lookups);
-        all.filter(|signature| signature.name == name).chain(session::signatures(name)).collect()
+        let named = all.filter(|signature| signature.name == name);
+        named.chain(session::signatures(name)).chain(replication::signatures(name)).collect()
     }
 
     pub fn needs_session(self) -> bool {
         use session::Function::{ClearSnapshot, Pid};
         matches!(self, Builtin::Session(function) if function != Pid && function != ClearSnapshot)
+            || matches!(self, Builtin::Replication(_))
     }
 
     /// Whether it changes something, or sees what the same statement has changed.
@@ -154,6 +158,7 @@ impl Builtin {
                 }
             }
             Builtin::Session(function) => Box::pin(function.call(run, arguments)).await?,
+            Builtin::Replication(function) => Box::pin(function.call(run, arguments)).await?,
             Builtin::CurrentUser => run.role_name(run.current_role())?.into(),
             Builtin::SessionUser => run.role_name(run.settings().user().id)?.into(),
             Builtin::CurrentSetting => match run.settings().show(text(0), run.modes) {

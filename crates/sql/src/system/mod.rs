@@ -8,6 +8,7 @@ mod dump;
 mod lookup;
 mod pg_catalog;
 mod postgres;
+mod replication;
 mod session;
 mod table;
 
@@ -33,6 +34,7 @@ pub static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
         let all = [
             cluster::tables(),
             session::tables(),
+            replication::tables(),
             pg_catalog::tables(),
             views(include_str!("pg_catalog/views.sql")),
             views(include_str!("information_schema.sql")),

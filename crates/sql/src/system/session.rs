@@ -326,21 +326,23 @@ fn index_progress(run: &Run, session: &Activity) -> Option<Record> {
 }
 
 fn locks(session: &Activity) -> impl Iterator<Item = Record> {
-    session.locks.iter().map(|&(lock, is_granted)| {
-        let LockKey { database, number, kind } = lock.key;
-        let mut record = match kind {
-            KeyKind::Relation => record! { locktype: "relation", relation: number },
-            KeyKind::Number | KeyKind::Pair => record! {
-                locktype: "advisory", classid: (number >> 32) as u32, objid: number as u32,
-                objsubid: if kind == KeyKind::Pair { 2 } else { 1 },
-            },
-        };
-        record.extend(record! {
+    session.locks.iter().filter(|(lock, _)| lock.key.kind != KeyKind::Slot).map(
+        |&(lock, is_granted)| {
+            let LockKey { database, number, kind } = lock.key;
+            let mut record = match kind {
+                KeyKind::Relation => record! { locktype: "relation", relation: number },
+                KeyKind::Number | KeyKind::Pair | KeyKind::Slot => record! {
+                    locktype: "advisory", classid: (number >> 32) as u32, objid: number as u32,
+                    objsubid: if kind == KeyKind::Pair { 2 } else { 1 },
+                },
+            };
+            record.extend(record! {
             database: database, virtualtransaction: format!("{}/0", session.pid), pid: session.pid,
             mode: lock.mode.name(), granted: is_granted,
         });
-        record
-    })
+            record
+        },
+    )
 }
 
 fn settings(run: &Run) -> Vec<Record> {

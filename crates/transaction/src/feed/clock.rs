@@ -75,13 +75,17 @@ impl Clock {
 }
 
 impl State {
+    fn physical_clock(&self) -> u64 {
+        self.wall_offset.map_or(self.age_clock(), |offset| self.now().0.wrapping_add(offset))
+    }
+
     pub fn advance_clock(&self) {
-        self.clock.observe(Timestamp::from_micros(self.age_clock()));
+        self.clock.observe(Timestamp::from_micros(self.physical_clock()));
     }
 
     /// For a decision that a partition logs now.
     pub fn next_timestamp(&self, decider: PartitionId) -> Timestamp {
-        let next = Timestamp::from_micros(self.age_clock().max(self.clock.get().micros() + 1));
+        let next = Timestamp::from_micros(self.physical_clock().max(self.clock.get().micros() + 1));
         self.clock.observe(Timestamp(next.0 | (u64::from(decider.0) % (1 << PARTITION_BITS))));
         self.clock.get()
     }

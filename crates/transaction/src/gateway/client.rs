@@ -39,6 +39,11 @@ impl Client {
         PartitionMap::of(&self.0.state().replication, catalog.version)
     }
 
+    /// 0 until the node belongs to a cluster.
+    pub fn cluster_id(&self) -> u64 {
+        self.0.state().replication.hello().cluster.map_or(0, |id| id.0)
+    }
+
     /// A good coordinator for a job that has no better one: a partition on this node, if it has any.
     pub fn nearby(&self) -> PartitionId {
         self.0.state().nearby()

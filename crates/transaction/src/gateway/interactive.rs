@@ -11,7 +11,7 @@ use shardline_replication::PartitionId;
 use crate::coordinator::attempt::{Attempt, Phase};
 use crate::coordinator::retry::{REPAIR_AFTER, Retries};
 use crate::ids::{Age, AttemptId};
-use crate::message::{Body, Finish};
+use crate::message::{Body, Finish, encode};
 use crate::state::Shared;
 use crate::{Abort, Catalog, Failure, Halt, Savepoint, Txn};
 
@@ -123,6 +123,23 @@ impl Interactive {
         attempt.policy.is_cheap_to_retry = retries.policy().is_cheap_to_retry;
         self.shared.state().attempts.insert(id, Box::new(attempt));
         txn
+    }
+
+    /// What another transaction needs to read the same snapshot, for as long as this one has it.
+    pub fn export_snapshot(&self) -> Option<Vec<u8>> {
+        self.txn.as_ref()?.with_attempt(|attempt, _| attempt.cut.as_deref().map(encode)).ok()?
+    }
+
+    /// In place of a first step.
+    pub async fn import_snapshot(&mut self, exported: &[u8]) -> Result<(), Failure> {
+        let cut = postcard::from_bytes(exported).map_err(|_| Failure::Aborted(Abort::Canceled))?;
+        let txn = self.open(&Retries::new(self.age));
+        self.stepping = true;
+        let txn = self.txn.insert(txn);
+        txn.join_snapshot(cut).await.map_err(Failure::Aborted)?;
+        txn.with_attempt(|attempt, _| attempt.phase = Phase::Idle).map_err(Failure::Aborted)?;
+        (self.stepping, self.has_shown) = (false, true);
+        Ok(())
     }
 
     /// The catalog of its latest step, with its own changes.

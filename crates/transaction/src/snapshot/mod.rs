@@ -135,6 +135,8 @@ pub(crate) enum CutMessage {
         is_leaving: bool,
     },
     Release(CutId),
+    /// From one more reader of a cut that has been exported.
+    Join(CutId),
 }
 
 /// Asks whether a prepared writer is still undecided. It is passed on towards whoever decides.
@@ -182,6 +184,7 @@ impl State {
                     .inspect(|pin| pin.borrow_mut().settle(attempt));
             }
             CutMessage::IsReading { cut, is_leaving } => self.on_is_reading(from, cut, is_leaving),
+            CutMessage::Join(cut) => self.cuts.member.join(cut, from),
             CutMessage::Release(cut) => self.cuts.member.release(cut, from),
         }
         false

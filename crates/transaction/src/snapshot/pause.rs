@@ -58,6 +58,12 @@ impl Member {
         self.held.get(&cut)?.pins.get(&partition)
     }
 
+    pub fn join(&mut self, cut: CutId, reader: Peer) {
+        if let Some(held) = self.held.get_mut(&cut).filter(|it| !it.readers.contains(&reader)) {
+            held.readers.push(reader);
+        }
+    }
+
     pub fn release(&mut self, cut: CutId, reader: Peer) {
         let Some(held) = self.held.get_mut(&cut) else { return };
         held.readers.retain(|&it| it != reader);

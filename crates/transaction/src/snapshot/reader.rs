@@ -5,6 +5,7 @@ use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, Peer};
 use shardline_store::Tree;
 
@@ -32,6 +33,7 @@ pub(crate) struct Reader {
     cuts: Vec<Rc<Cut>>,
 }
 
+#[derive(Deserialize, Serialize)]
 pub(crate) struct Cut {
     pub id: CutId,
     holders: Vec<Peer>,
@@ -160,6 +162,30 @@ impl Txn {
     /// Before its job starts: gives an attempt a cut, and the catalog as of that.
     pub(crate) async fn begin_snapshot(&mut self, scope: &Scope) -> Result<(), Abort> {
         let cut = self.request_cut(scope).await?;
+        self.read_cut(cut, scope).await
+    }
+
+    /// The same with a cut that another attempt, on any node, still has. This one can then outlive that.
+    pub(crate) async fn join_snapshot(&mut self, cut: Cut) -> Result<(), Abort> {
+        let (cut, partitions) = {
+            let state = &mut *self.shared.state();
+            cut.holders.iter().for_each(|it| state.send_cut(it.node, CutMessage::Join(cut.id)));
+            let (cuts, partitions) =
+                (&mut state.cuts.reader.cuts, Vec::from_iter(cut.pins.keys().copied()));
+            let at = cuts.iter().position(|it| it.id == cut.id).unwrap_or(cuts.len());
+            cuts.extend((at == cuts.len()).then(|| Rc::new(cut)));
+            (cuts[at].clone(), partitions)
+        };
+        self.read_cut(cut, &Scope::All).await?;
+        // These follow the joins, so those have arrived before the other can let go.
+        let calls = partitions.into_iter().map(|it| (it, self.do_op(it, Op::CatalogAtCut)));
+        for (partition, call) in Vec::from_iter(calls) {
+            reply_of::<CatalogVersion>(partition, call.await)?;
+        }
+        Ok(())
+    }
+
+    async fn read_cut(&mut self, cut: Rc<Cut>, scope: &Scope) -> Result<(), Abort> {
         let partition = self.here().unwrap_or_else(|| self.shared.state().nearby());
         let pin = self.shared.state().cuts.member.pin(cut.id, partition).cloned();
         self.with_attempt(|attempt, replication| {

@@ -5,7 +5,7 @@ use crate::overload::Parameter;
 use crate::{Type, Value};
 
 /// Any two types of a family can be compared. The wider come later.
-const FAMILIES: [&[Type]; 19] = [
+const FAMILIES: [&[Type]; 21] = [
     &[Type::INT2, Type::INT4, Type::INT8],
     &[Type::FLOAT4, Type::FLOAT8],
     &[Type::NAME, Type::TEXT],
@@ -25,6 +25,8 @@ const FAMILIES: [&[Type]; 19] = [
     &[Type::BIT],
     &[Type::VARBIT],
     &[Type::CITEXT],
+    &[Type::PG_LSN],
+    &[Type::XID8],
 ];
 
 const COMPARISONS: [(&str, Body); 6] = [

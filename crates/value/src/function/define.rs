@@ -72,7 +72,7 @@ pub(super) mod sql {
     use super::SqlType;
     use crate::json::Json;
     use crate::overload::Parameter::{self, Of};
-    use crate::{Inet, Interval, Numeric, Range, Record, Type, Value};
+    use crate::{Inet, Interval, Lsn, Numeric, Range, Record, Type, Value};
 
     macro_rules! sql_types {
         ($($name:ident = $parameter:expr, $pattern:pat => $unwrapped:expr, $rust:ty;)*) => {$(
@@ -104,6 +104,7 @@ pub(super) mod sql {
         float8 = Of(Type::FLOAT8), Value::Float(x) => *x, f64;
         text = Of(Type::TEXT), Value::Text(x) => x, &'a str;
         jsonpath = Of(Type::JSONPATH), Value::Text(x) => x, &'a str;
+        pg_lsn = Of(Type::PG_LSN), Value::Text(x) => x.parse::<Lsn>().ok()?.0, u64;
         citext = Of(Type::CITEXT), Value::Citext(x) => x, &'a str;
         int4range = Of(Type::INT4RANGE), Value::Range(x) => x, &'a Range;
         int8range = Of(Type::INT8RANGE), Value::Range(x) => x, &'a Range;

@@ -6,7 +6,7 @@ use shardline_fiber::step;
 
 use super::define::Table;
 use crate::value::unpadded;
-use crate::{Type, Value};
+use crate::{SqlError, Type, Value, key};
 
 pub(super) fn define(table: &mut Table) {
     functions! {
@@ -17,6 +17,10 @@ pub(super) fn define(table: &mut Table) {
         "hashtextextended"(s: text, seed: int8) -> int8 = hash(s.as_bytes(), seed);
         "hashint4extended"(n: int4, seed: int8) -> int8 = hash(&folded(n), seed);
         "hashint8extended"(n: int8, seed: int8) -> int8 = hash(&folded(n), seed);
+        "shardline_share"(value: any, shares: int4) -> int4 = match u32::try_from(shares) {
+            Ok(shares @ 1..) => i64::from(key::distribution_hash(value) as u32 % shares),
+            _ => Err(SqlError::invalid_parameter("the number of shares must be positive"))?,
+        };
     }
 }
 

@@ -22,6 +22,7 @@ pub(super) fn define(table: &mut Table) {
     define_numerics(table);
     functions! {
         table, _, _;
+        "-" | "pg_wal_lsn_diff"(a: pg_lsn, b: pg_lsn) -> numeric = Numeric::new(i128::from(a) - i128::from(b), 0);
         "gcd"(a: int4, b: int4) -> int4 = narrow(gcd(a, b).try_into().ok(), Type::INT4)?;
         "gcd"(a: int8, b: int8) -> int8 = narrow(gcd(a, b).try_into().ok(), Type::INT8)?;
         "lcm"(a: int4, b: int4) -> int4 = narrow(lcm(a, b), Type::INT4)?;

@@ -8,7 +8,7 @@ use crate::numeric::{Digits, Rounding};
 use crate::range::any_range;
 use crate::work::{VALUE_STEPS, weight};
 use crate::{
-    Column, Context, Inet, Interval, Kind, Numeric, Range, Record, Result, SqlError, SqlState,
+    Column, Context, Inet, Interval, Kind, Lsn, Numeric, Range, Record, Result, SqlError, SqlState,
     Type, Value, array, bits, time,
 };
 
@@ -34,7 +34,7 @@ impl Value {
         let value = match of.kind() {
             Kind::Int2 => Self::Int(i16::from_be_bytes(take(input)?).into()),
             Kind::Int4 => i32::from_be_bytes(take(input)?).into(),
-            Kind::Int8 => i64::from_be_bytes(take(input)?).into(),
+            Kind::Int8 | Kind::Xid8 => i64::from_be_bytes(take(input)?).into(),
             Kind::Oid
             | Kind::RegClass
             | Kind::RegType
@@ -43,6 +43,7 @@ impl Value {
             | Kind::RegOperator
             | Kind::RegNamespace
             | Kind::RegRole => u32::from_be_bytes(take(input)?).into(),
+            Kind::PgLsn => Lsn(u64::from_be_bytes(take(input)?)).into(),
             Kind::Char => super::single_byte(u8::from_be_bytes(take(input)?)),
             Kind::Text | Kind::Varchar | Kind::Bpchar | Kind::Name | Kind::RefCursor => {
                 return Self::from_text(utf8(input)?, of, context);
@@ -102,6 +103,9 @@ impl Value {
             Self::Text(text) if of.is_bit_string() => bits::write_binary(text, out),
             Self::Text(text) if of == Type::JSONPATH => {
                 out.extend([JSONB_VERSION].iter().chain(text.as_bytes()))
+            }
+            Self::Text(text) if of == Type::PG_LSN => {
+                out.extend(text.parse::<Lsn>().unwrap_or_default().0.to_be_bytes())
             }
             Self::Text(text) if of == Type::CHAR => out.push(super::parse_single_byte(text)),
             Self::Range(range) => write_range(range, of.subtype().unwrap_or(of), out),

@@ -25,6 +25,8 @@ impl Value {
             Kind::Int2 | Kind::Int4 | Kind::Int8 => return parse_int(text, of),
             Kind::Text | Kind::Varchar | Kind::RefCursor | Kind::Unknown => text.into(),
             Kind::JsonPath => json::path::Path::parse(text)?.to_string().into(),
+            Kind::Xid8 => return parse_int(text, Type::INT8),
+            Kind::PgLsn => text.parse::<crate::Lsn>()?.into(),
             Kind::Citext => Self::Citext(text.into()),
             any_range!() => Range::parse(text, of.subtype().unwrap_or(of), context)?.into(),
             Kind::Bpchar => Self::Char(text.into()),

@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use shardline_value::{Result, Type, Value};
 
 use super::definition;
-use super::pg_catalog::object_in;
+use super::pg_catalog::{object_in, tables_of_publication};
 use crate::Column;
 use crate::catalog::{Database, Oid, Routine, Schema};
 
@@ -47,7 +47,7 @@ mod types {
     macro_rules! scalars {
         ($($name:ident)*) => {$(pub const $name: super::Type = super::Type::$name;)*};
     }
-    scalars!(BOOL CHAR INT2 INT4 INT8 NAME NUMERIC OID OIDVECTOR TEXT);
+    scalars!(BOOL CHAR INT2 INT4 INT8 NAME NUMERIC OID OIDVECTOR PG_LSN TEXT);
     scalars!(REGCLASS REGNAMESPACE REGPROC REGPROCEDURE REGROLE REGTYPE);
 }
 
@@ -59,7 +59,13 @@ static LOOKUPS: &[Lookup] = lookups! {
     current_schemas(BOOL) -> NAMES = call.current_schemas();
     pg_encoding_to_char(INT4) | pg_client_encoding() | getdatabaseencoding() -> NAME = "UTF8";
     pg_char_to_encoding(NAME) -> INT4 = if call.text(0).eq_ignore_ascii_case("utf8") { 6 } else { -1 };
-    pg_is_in_recovery() | pg_relation_is_publishable(OID) -> BOOL = false;
+    pg_is_in_recovery() -> BOOL = false;
+    pg_relation_is_publishable(OID) -> BOOL =
+        call.schema().tables.get(&call.oid()).is_some_and(|it| call.schema().is_publishable(it));
+    pg_last_wal_receive_lsn() | pg_last_wal_replay_lsn() -> PG_LSN = Value::Null;
+    pg_get_replica_identity_index(REGCLASS) -> REGCLASS =
+        call.schema().tables.get(&call.oid()).and_then(|it| Some(call.schema().identity_index(it)?.id));
+    pg_get_publication_tables(TEXT) -> ROWS = tables_of_publication(call.schema(), call.text(0))?;
     pg_is_other_temp_schema(OID) -> BOOL =
         call.schema().temporaries.contains_key(&call.oid()) && call.schema().temporary != Some(call.oid());
     pg_my_temp_schema() -> OID = call.schema().temporary.unwrap_or_default();
@@ -170,6 +176,11 @@ pub fn set_columns(name: &str) -> Option<Vec<Column>> {
         "pg_partition_tree" => {
             &[("relid", REGCLASS), ("parentrelid", REGCLASS), ("isleaf", BOOL), ("level", INT4)]
         }
+        "pg_get_publication_tables" => {
+            &[("relid", OID), ("attrs", Type::INT2VECTOR), ("qual", TEXT)]
+        }
+        "pg_create_logical_replication_slot" => &[("slot_name", NAME), ("lsn", Type::PG_LSN)],
+        "pg_replication_slot_advance" => &[("slot_name", NAME), ("end_lsn", Type::PG_LSN)],
         "pg_partition_ancestors" => &[("relid", REGCLASS)],
         "aclexplode" => {
             &[("grantor", OID), ("grantee", OID), ("privilege_type", TEXT), ("is_grantable", BOOL)]

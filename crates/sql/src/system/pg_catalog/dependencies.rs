@@ -18,6 +18,7 @@ const PG_DATABASE: Oid = Oid(1262);
 const PG_EXTENSION: Oid = Oid(3079);
 const PG_NAMESPACE: Oid = Oid(2615);
 const PG_PROC: Oid = Oid(1255);
+const PG_PUBLICATION: Oid = Oid(6104);
 const PG_REWRITE: Oid = Oid(2618);
 const PG_TRIGGER: Oid = Oid(2620);
 const PG_TYPE: Oid = Oid(1247);
@@ -33,6 +34,7 @@ fn classes(schema: &Schema) -> BTreeMap<Oid, Oid> {
     classes.extend(schema.routines.keys().map(|&id| (id, PG_PROC)));
     classes.extend(schema.triggers.keys().map(|&id| (id, PG_TRIGGER)));
     classes.extend(schema.casts.keys().map(|&id| (id, PG_CAST)));
+    classes.extend(schema.feed.publications.keys().map(|&id| (id, PG_PUBLICATION)));
     classes.extend(schema.types.keys().map(|&id| (id, PG_TYPE)));
     classes.extend(schema.all_extensions().map(|(id, ..)| (id, PG_EXTENSION)));
     classes.extend(domain_checks(schema).map(|(_, check)| (check.id, PG_CONSTRAINT)));
@@ -146,6 +148,10 @@ pub fn descriptions(schema: &Schema) -> Vec<Record> {
     // `pg_dump` would write out its absence.
     if let Some(public) = schema.find_namespace("public") {
         comments.entry((public, None)).or_insert("standard public schema".into());
+    }
+    for publication in schema.feed.publications.values() {
+        let comment = crate::ddl::publication_comment(schema, publication);
+        comments.extend(comment.map(|text| ((publication.id, None), text)));
     }
     let rows = comments.iter().filter_map(|(&(id, column), text)| {
         let object = column.map_or(Object::Whole(id), |position| Object::Column(id, position));

@@ -7,6 +7,7 @@
 
 mod dependencies;
 mod partitions;
+mod publications;
 mod relations;
 mod roles;
 mod routines;
@@ -14,6 +15,7 @@ mod triggers;
 mod types;
 
 pub use dependencies::object_in;
+pub use publications::tables_of_publication;
 pub use relations::{column_at, column_number, columns_of};
 pub use roles::default_acl;
 
@@ -81,6 +83,10 @@ pub fn tables() -> Vec<SystemTable> {
         ),
         catalog("pg_partitioned_table", "", partitions::partitioned_tables),
         catalog("pg_proc", routines::DEFAULTS, routines::routines),
+        catalog("pg_publication", "", publications::publications),
+        catalog("pg_publication_namespace", "", publications::listed_namespaces),
+        catalog("pg_publication_rel", "", publications::listed_tables),
+        catalog("pg_publication_tables", "", publications::publication_tables),
         catalog("pg_range", "", types::ranges),
         catalog("pg_rewrite", "ev_type=1 ev_enabled=O is_instead=t", relations::view_rules),
         catalog("pg_roles", roles::ROLE_DEFAULTS, roles::roles),
@@ -107,8 +113,6 @@ pub fn tables() -> Vec<SystemTable> {
 const EMPTY_VIEWS: &[&str] = &[
     "pg_policies",
     "pg_prepared_xacts",
-    "pg_publication_tables",
-    "pg_replication_slots",
     "pg_rules",
     "pg_seclabels",
     "pg_stat_progress_analyze",

@@ -7,8 +7,8 @@ use super::types::{Layout, collation_of, operator_class_of};
 use super::{BTREE, HEAP, INDEX_METHODS, partitions};
 use crate::access::GrantKind;
 use crate::catalog::{
-    Attribute, Deferral, Distribution, Identity, Index, IndexKind, Oid, Presence, Reaction, Schema,
-    Table, TypeBody,
+    Attribute, Deferral, Distribution, Identity, Index, IndexKind, Oid, Presence, Reaction,
+    ReplicaIdentity, Schema, Table, TypeBody,
 };
 use crate::ddl::{distribution_hint, expiry_hint};
 use crate::system::definition::{self, Constraint, constraints};
@@ -92,7 +92,7 @@ pub fn classes(schema: &Schema) -> Vec<Record> {
             record! {
                 relkind: if table.materialized.is_some() { "m" } else { "r" },
                 relispopulated: table.materialized.as_ref().is_none_or(|it| it.is_populated),
-                relhasrules: table.materialized.is_some(), reltype: id, relam: HEAP, relfilenode: id, relreplident: "d",
+                relhasrules: table.materialized.is_some(), reltype: id, relam: HEAP, relfilenode: id, relreplident: schema.replica_identity(id).letter(),
                 relchecks: table.checks.len(), relhasindex: table.all_indexes().count() > 0,
                 relhastriggers: has_keys || has_triggers, relrowsecurity: schema.access.secured.contains(&id),
             }
@@ -230,6 +230,7 @@ fn index_row(schema: &Schema, table: &Table, index: &Index) -> Record {
         indnkeyatts: keys.len(), indisunique: index.kind != IndexKind::Plain, indimmediate: !index.is_deferrable(),
         indisexclusion: index.excludes(), indnullsnotdistinct: index.clashing_nulls > 0,
         indisvalid: index.is_valid && partitions::is_complete(schema, table, index.id),
+        indisreplident: schema.replica_identity(table.id) == ReplicaIdentity::Index(index.id),
         indisprimary: index.kind == IndexKind::PrimaryKey, indkey: numbers,
         indcollation: collations, indclass: classes, indoption: flags,
         indexprs: keys.iter().filter_map(expression).reduce(|a, b| format!("{a}, {b}")),

@@ -11,6 +11,8 @@
 //! Each object is made after those that it depends on. Defaults and the bodies of functions
 //! may name anything, so they are added last.
 
+mod publications;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardline_value::{Context, Value, quote_identifier as name, quote_literal as literal};
@@ -72,6 +74,7 @@ pub fn rows(run: &Run) -> Vec<Record> {
             rows.push(row("after", attempt(&refresh, "OTHERS")));
         }
     }
+    rows.extend(publications::statements(schema).into_iter().map(|sql| row("after", sql)));
     // No row may expire before all of its constraints and triggers are there.
     for (table, expiry) in schema.tables.values().filter_map(|it| Some((it, it.expiry.as_ref()?))) {
         let (table, text) = (schema.show(table.id), literal(&expiry.expression.expression(schema)));
@@ -210,7 +213,9 @@ fn before(schema: &Schema) -> (Vec<String>, Vec<Oid>) {
         ));
     }
     // Sorted, because a restore gives the subjects other numbers.
-    let comments = schema.comments.iter().filter(|((id, _), _)| !schema.triggers.contains_key(id));
+    let comments = schema.comments.iter().filter(|((id, _), _)| {
+        !schema.triggers.contains_key(id) && !schema.feed.publications.contains_key(id)
+    });
     let comments = comments.map(|(&subject, text)| comment(schema, subject, text));
     sql.extend(comments.collect::<BTreeSet<_>>());
     if schema.database == DATABASE_ID {
@@ -372,6 +377,9 @@ fn roles(schema: &Schema, sql: &mut Vec<String>) {
         .filter(|(role_name, _)| ![SUPERUSER, MONITOR].contains(&role_name.as_str()));
     sql.extend(others.map(|(role_name, other)| role("CREATE", role_name, other)));
     for (member, role) in &schema.access.roles {
+        if schema.access.replicators.contains(&role.id) {
+            sql.push(format!("ALTER ROLE {} REPLICATION", name(member)));
+        }
         let groups = role.member_of.iter();
         sql.extend(groups.map(|group| format!("GRANT {} TO {}", name(group), name(member))));
         sql.extend(

@@ -1,0 +1,200 @@
+//! Streaming changes to a consumer. Three things go on at once, so that none holds up another:
+//! reading the feed and sending it, hearing the consumer, and saving what it has acknowledged.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+use futures_util::{Stream, StreamExt, stream};
+use shardline_sql::{FeedBatch, FeedStream, HeldSlot};
+use shardline_value::{Lsn, Result, SqlError, SqlState};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use super::pgoutput::Encoder;
+use super::take_snapshot;
+use crate::connection::{Connection, Handled, Stop};
+use crate::link::{Link, unless_terminated};
+use crate::refusal;
+use crate::wire::{Closed, Direction, Format, Message, Signal, violation};
+
+/// How often an acknowledged position is saved, and an idle consumer told how far the feed is.
+const TICK: Duration = Duration::from_millis(250);
+/// How often a slot is looked at though nothing is acknowledged, in case it has been invalidated.
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A consumer is asked for its position after this long, so that the outboxes stay short.
+const REPLY_INTERVAL: Duration = Duration::from_secs(1);
+const MOST_UNSENT_BYTES: usize = 1 << 20;
+
+struct Sender<'a> {
+    link: &'a mut Link,
+    encoder: Encoder,
+    /// How much of the output the socket has taken.
+    written: usize,
+    /// All before this position is in the output or has gone.
+    position: Lsn,
+    acknowledged: &'a Cell<Lsn>,
+    heard_at: Instant,
+    /// `wal_sender_timeout`.
+    timeout: Option<Duration>,
+}
+
+impl Connection<'_> {
+    pub(super) async fn stream_changes(
+        &mut self,
+        slot: &str,
+        wanted: Lsn,
+        publications: Vec<String>,
+        is_binary: bool,
+    ) -> Handled {
+        let (client, settings) = (&self.frontend.client, &self.settings.current);
+        let slot = self.backend.hold_slot(slot, false, settings).await?;
+        let position = slot.claim(Some(&publications)).await.map_err(SqlError::from)?.max(wanted);
+        // It could only be another cluster's, and reading from there would set the clocks forward.
+        if wanted > take_snapshot(&mut client.begin(None)).await? {
+            let message = format!("requested starting point {wanted} is ahead of this cluster");
+            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message).into());
+        }
+        let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
+        let feed = FeedStream::new(client, &catalog, settings, publications, position).await?;
+        let batches = stream::unfold(feed, async |mut feed| Some((feed.next_batch().await, feed)));
+
+        self.link.output.copy_response(Direction::Both, Format::Text, 0);
+        let acknowledged = Cell::default();
+        let mut sender = Sender {
+            encoder: Encoder::new(self.display_context(), is_binary),
+            link: self.link,
+            written: 0,
+            position,
+            acknowledged: &acknowledged,
+            heard_at: Instant::now(),
+            timeout: settings.wal_sender_timeout,
+        };
+        let ended = {
+            let both = async {
+                tokio::select! {
+                    ended = sender.run(batches) => ended,
+                    error = save_positions(&slot, &acknowledged) => Err(error.into()),
+                }
+            };
+            let ended = unless_terminated(&self.backend, pin!(both)).await;
+            ended.unwrap_or_else(|why| Err(Closed::Fatal(why).into()))
+        };
+        sender.link.output.forget(sender.written);
+        // A consumer that starts again at once must not be sent what it has acknowledged.
+        let saved = slot.advance(acknowledged.get()).await;
+        ended.and(saved.map_err(|stop| SqlError::from(stop).into()))
+    }
+}
+
+/// Returns why the slot can no longer be used.
+async fn save_positions(slot: &HeldSlot<'_>, acknowledged: &Cell<Lsn>) -> SqlError {
+    let (mut saved, mut saved_at) = (Lsn::default(), Instant::now());
+    loop {
+        sleep(TICK).await;
+        let position = acknowledged.get();
+        if position > saved || saved_at.elapsed() > CHECK_INTERVAL {
+            match slot.advance(position).await.map_err(SqlError::from) {
+                Ok(()) => (saved, saved_at) = (position, Instant::now()),
+                Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => {}
+                Err(error) => return error,
+            }
+        }
+    }
+}
+
+impl Sender<'_> {
+    /// Until the consumer ends the stream.
+    async fn run(&mut self, batches: impl Stream<Item = Result<FeedBatch>>) -> Handled {
+        let (mut batches, mut ticks) = (pin!(batches), interval(TICK));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        poll_fn(|cx| {
+            let is_gone = self.link.socket.poll_ended(cx).is_ready();
+            if self.hear()? {
+                self.link.output.signal(Signal::CopyDone);
+                return Poll::Ready(Ok(()));
+            } else if is_gone {
+                return Poll::Ready(Err(Closed::Gone.into()));
+            }
+            while ticks.poll_tick(cx).is_ready() {
+                self.tick()?;
+            }
+            if self.poll_send(cx)?.is_ready()
+                && let Poll::Ready(Some(batch)) = batches.poll_next_unpin(cx)
+            {
+                self.write(batch?)?;
+                // The node's other work has a turn after each batch.
+                cx.waker().wake_by_ref();
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<Handled> {
+        let Link { socket, output } = self.link;
+        std::task::ready!(socket.poll_send(cx, output.bytes(), &mut self.written))
+            .map_err(Closed::from)?;
+        output.clear();
+        self.written = 0;
+        Poll::Ready(Ok(()))
+    }
+
+    fn write(&mut self, FeedBatch { messages, position }: FeedBatch) -> Handled {
+        let (output, encoder) = (&mut self.link.output, &mut self.encoder);
+        let mark = output.mark();
+        let write = || messages.iter().for_each(|(lsn, it)| encoder.write(output, *lsn, it));
+        shardline_fiber::guard(write).map_err(|failure| {
+            self.link.output.truncate(mark);
+            Stop::Error(failure.into())
+        })?;
+        self.position = position;
+        Ok(())
+    }
+
+    /// Returns whether the consumer has ended the stream.
+    fn hear(&mut self) -> Handled<bool> {
+        while let Some(frame) = self.link.socket.take_frame()? {
+            self.heard_at = Instant::now();
+            match frame.decode()? {
+                Message::CopyData([b'r', status @ .., wants_reply]) if status.len() == 32 => {
+                    let flushed = Lsn((&status[8..]).get_u64());
+                    self.acknowledged.update(|known| known.max(flushed.min(self.position)));
+                    if *wants_reply != 0 {
+                        self.keep_alive(false);
+                    }
+                }
+                // It is about vacuuming.
+                Message::CopyData([b'h', ..]) => {}
+                Message::CopyDone => return Ok(true),
+                Message::Terminate => Err(Closed::Gone)?,
+                _ => Err(Closed::Fatal(violation("invalid standby message")))?,
+            }
+        }
+        Ok(false)
+    }
+
+    fn tick(&mut self) -> Handled {
+        let silence = self.heard_at.elapsed();
+        if self.timeout.is_some_and(|timeout| silence > timeout) {
+            tracing::warn!("closing a replication connection whose consumer is silent");
+            return Err(Closed::Gone.into());
+        }
+        self.keep_alive(silence > REPLY_INTERVAL.min(self.timeout.unwrap_or(Duration::MAX) / 2));
+        Ok(())
+    }
+
+    /// They do not pile up for a consumer that is not reading.
+    fn keep_alive(&mut self, wants_reply: bool) {
+        if self.link.output.bytes().len() < MOST_UNSENT_BYTES {
+            self.link.output.copy_data(|body| {
+                body.put_u8(b'k');
+                body.put_u64(self.position.0);
+                body.put_i64(shardline_value::Context::default().clock());
+                body.put_u8(wants_reply.into());
+            });
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The consumers of PostgreSQL's logical replication, reading the change feed while nodes fail.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+
+use shardline_oracle::Reference;
+
+use crate::harness::{Cluster, Payments, eventually, succeed};
+use crate::java;
+
+const BOOKS: &str = "SELECT (SELECT (count(*), sum(id))::text FROM ledger)
+    || (SELECT array_agg(balance ORDER BY id)::text FROM accounts)";
+const ROLE: &str = "CREATE USER reader REPLICATION PASSWORD 'secret';
+    GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader";
+
+fn ask(client: &mut postgres::Client, sql: &str) -> String {
+    client.query_one(sql, &[]).unwrap().get::<_, Option<String>>(0).unwrap_or_default()
+}
+
+/// A connection string that tries these nodes in turn.
+fn publisher(cluster: &Cluster, nodes: &[u16]) -> String {
+    let ports = Vec::from_iter(nodes.iter().map(|&node| cluster.sql_port(node).to_string()));
+    let (hosts, ports) = (vec!["127.0.0.1"; nodes.len()].join(","), ports.join(","));
+    format!("host={hosts} port={ports} user=reader password=secret dbname=shardline")
+}
+
+#[test]
+#[ignore = "run by make test-applications"]
+fn postgresql_subscribes() {
+    const TABLES: &str = "
+        CREATE TYPE mood AS ENUM ('calm', 'cross');
+        CREATE TABLE things (id int PRIMARY KEY, name text UNIQUE, price numeric(8, 2), tags text[],
+            extra jsonb, mood mood, at timestamptz, twice int GENERATED ALWAYS AS (2 * id) STORED);
+        CREATE TABLE fares (id int PRIMARY KEY, fare int);
+        CREATE TABLE shared (id int PRIMARY KEY, n int);
+        CREATE TABLE heap (n int); ALTER TABLE heap REPLICA IDENTITY FULL;";
+    const CONTENTS: &str = "SELECT concat((SELECT array_agg(t ORDER BY id) FROM things t),
+        (SELECT array_agg(f ORDER BY id) FROM fares f), (SELECT array_agg(n ORDER BY n) FROM heap),
+        (SELECT array_agg(s ORDER BY id) FROM shared s), (SELECT array_agg(d ORDER BY id) FROM days d))";
+    let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    let (ours, theirs) = (&mut cluster.connect(0), &mut postgres.connect().unwrap());
+    Payments::create_tables(&cluster);
+    ours.batch_execute(TABLES).unwrap();
+    ours.batch_execute(
+        "SELECT create_reference_table('fares');
+         CREATE TABLE days (id int PRIMARY KEY) PARTITION BY RANGE (id);
+         CREATE TABLE early PARTITION OF days FOR VALUES FROM (0) TO (10);
+         CREATE TABLE late PARTITION OF days DEFAULT;
+         INSERT INTO things SELECT n, 'thing ' || n, n / 4.0, ARRAY['a', n::text], '{\"a\": 1}', 'calm', '2026-01-01'
+             FROM generate_series(1, 50) n;
+         INSERT INTO fares VALUES (1, 150); INSERT INTO days VALUES (1), (11);
+         INSERT INTO shared SELECT n, 0 FROM generate_series(1, 50) n;
+         CREATE PUBLICATION whole FOR TABLE accounts, ledger, things, fares, heap, days
+             WITH (publish_via_partition_root);
+         CREATE PUBLICATION half_0 FOR TABLE shared WHERE (shardline_share(id, 2) = 0);
+         CREATE PUBLICATION half_1 FOR TABLE shared WHERE (shardline_share(id, 2) = 1)",
+    )
+    .unwrap();
+    ours.batch_execute(ROLE).unwrap();
+    theirs.batch_execute(TABLES).unwrap();
+    theirs
+        .batch_execute(
+            "CREATE TABLE days (id int PRIMARY KEY); CREATE TABLE ledger (id bigint PRIMARY KEY);
+             CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL)",
+        )
+        .unwrap();
+    for tuning in
+        ["ALTER SYSTEM SET wal_retrieve_retry_interval = '200ms'", "SELECT pg_reload_conf()"]
+    {
+        theirs.batch_execute(tuning).unwrap();
+    }
+
+    let payments = Payments::start(&cluster, &[0, 1]);
+    let source = publisher(&cluster, &[3, 2]);
+    for (name, binary) in [("whole", false), ("half_0", true), ("half_1", false)] {
+        let subscribe = format!(
+            "CREATE SUBSCRIPTION {name} CONNECTION '{source}' PUBLICATION {name} WITH (binary = {binary})"
+        );
+        theirs.batch_execute(&subscribe).unwrap();
+        let copying = "SELECT count(*)::text FROM pg_subscription_rel WHERE srsubstate <> 'r'";
+        eventually("the tables are copied", || ask(theirs, copying) == "0");
+    }
+    let sum = "SELECT sum(balance)::text FROM accounts";
+    assert_eq!(ask(theirs, sum), "0");
+    cluster.kill(3);
+    payments.await_more();
+    cluster.restart(3);
+    payments.finish().check(&cluster, 0);
+
+    theirs.batch_execute("ALTER TABLE things ADD note text").unwrap();
+    for change in [
+        "UPDATE things SET id = id + 1",
+        "UPDATE things SET name = 'spare' WHERE id = 2; UPDATE things SET name = 'thing 1' WHERE id = 3;
+         UPDATE things SET name = 'thing 2' WHERE id = 2",
+        "ALTER TABLE things ADD note text; UPDATE things SET note = 'new', mood = 'cross' WHERE id < 9",
+        "ALTER TABLE things ALTER name TYPE varchar(20); DELETE FROM things WHERE id > 40",
+        "INSERT INTO fares VALUES (2, 300); UPDATE fares SET fare = fare + 1",
+        "INSERT INTO heap VALUES (1); TRUNCATE heap; INSERT INTO heap VALUES (2), (2), (3); DELETE FROM heap WHERE n = 3",
+        "UPDATE days SET id = 12 WHERE id = 1; INSERT INTO days VALUES (2)",
+        "UPDATE shared SET n = n + id; UPDATE shared SET id = id + 100 WHERE id < 20",
+    ] {
+        ours.batch_execute(change).unwrap();
+    }
+    for query in [BOOKS, CONTENTS] {
+        let expected = ask(ours, query);
+        eventually("the subscriber has caught up", || ask(theirs, query) == expected);
+    }
+    for name in ["whole", "half_0", "half_1"] {
+        theirs.batch_execute(&format!("DROP SUBSCRIPTION {name}")).unwrap();
+    }
+    assert_eq!(ask(ours, "SELECT count(*)::text FROM pg_replication_slots"), "0");
+}
+
+#[test]
+#[ignore = "run by make test-applications"]
+fn pg_recvlogical_receives() {
+    let cluster = Cluster::start(3);
+    let client = &mut cluster.connect(0);
+    client
+        .batch_execute("CREATE TABLE notes (note text); CREATE PUBLICATION notes FOR TABLE notes")
+        .unwrap();
+    client.batch_execute(ROLE).unwrap();
+    let receive = |node, arguments: &[&str]| {
+        let mut command = Command::new("/usr/lib/postgresql/15/bin/pg_recvlogical");
+        command.args(["--dbname", &publisher(&cluster, &[node]), "--slot", "notes", "--no-loop"]);
+        succeed(command.args(arguments))
+    };
+    receive(0, &["--create-slot", "--plugin", "pgoutput"]);
+    for (node, note, earlier) in
+        [(1, "first note", "second note"), (2, "second note", "first note")]
+    {
+        client.execute("INSERT INTO notes VALUES ($1)", &[&note]).unwrap();
+        let end = ask(client, "SELECT pg_current_wal_lsn()::text");
+        let options = ["-o", "proto_version=1", "-o", "publication_names=notes"];
+        let received =
+            receive(node, &[&["--start", "--file", "-", "--endpos", &end], &options[..]].concat());
+        assert!(received.contains(note) && !received.contains(earlier), "{received:?}");
+    }
+    receive(0, &["--drop-slot"]);
+}
+
+#[test]
+#[ignore = "run by make test-applications"]
+fn debezium_follows() {
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    let client = &mut cluster.connect(0);
+    Payments::create_tables(&cluster);
+    client.batch_execute("CREATE PUBLICATION dbz_publication FOR ALL TABLES").unwrap();
+    client.batch_execute(ROLE).unwrap();
+    let payments = Payments::start(&cluster, &[0, 1]);
+    let mut program = java("ChangeEvents");
+    program.arg(cluster.sql_port(2).to_string()).arg(cluster.dir().join("offsets"));
+    let mut debezium = program.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut orders = debezium.stdin.take().unwrap();
+    let mut answers = BufReader::new(debezium.stdout.take().unwrap()).lines();
+    let mut order = |line: &str| {
+        writeln!(orders, "{line}").unwrap();
+        answers.next().expect("Debezium has ended").unwrap()
+    };
+
+    order("await 500");
+    cluster.kill(3);
+    // The engine is to stop in the middle of this.
+    client.batch_execute("CREATE TABLE big AS SELECT generate_series(1, 9000) n").unwrap();
+    order("restart within big");
+    cluster.restart(3);
+    payments.finish().check(&cluster, 0);
+    let expected = ask(client, BOOKS) + "9000";
+    eventually("Debezium has caught up", || order("report") == expected);
+    drop(orders);
+    assert!(debezium.wait().unwrap().success());
+}

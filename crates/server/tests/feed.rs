@@ -1,0 +1,370 @@
+//! The change feed has every committed change once, in a serial order, whatever fails meanwhile.
+
+mod harness;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use harness::{Cluster, Payments, ask, eventually};
+use shardline_client::feed::{Change, Consumer, Event, ServerError, Transaction, Tuple};
+use tokio::runtime::{Builder, Runtime};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A replication connection. Its errors are SQLSTATEs, or `lost`.
+struct Reader(Runtime, Consumer);
+
+fn code(error: anyhow::Error) -> String {
+    error.downcast_ref::<ServerError>().map_or("lost".into(), |it| it.code.clone())
+}
+
+impl Reader {
+    fn connect(cluster: &Cluster, node: u16) -> Reader {
+        let (runtime, address) = (
+            Builder::new_current_thread().enable_all().build().unwrap(),
+            cluster.sql_address(node),
+        );
+        let consumer = runtime.block_on(Consumer::connect(&address, "shardline", "shardline"));
+        Reader(runtime, consumer.unwrap())
+    }
+
+    /// Waits until the slot is free. It reads the publication of its own name.
+    fn of(cluster: &Cluster, node: u16, slot: &str, position: u64) -> Reader {
+        let mut reader = Reader::connect(cluster, node);
+        eventually("the slot is free", || match reader.start(slot, position) {
+            Err(code) if code == "55006" || code == "40001" => false,
+            started => started.map(|()| true).unwrap(),
+        });
+        reader
+    }
+
+    fn query(&mut self, text: &str) -> Result<Vec<Tuple>, String> {
+        self.0.block_on(self.1.query(text)).map_err(code)
+    }
+
+    fn start(&mut self, slot: &str, position: u64) -> Result<(), String> {
+        self.0.block_on(self.1.start(slot, slot, position)).map_err(code)
+    }
+
+    fn event(&mut self) -> Result<Event, String> {
+        self.0.block_on(self.1.next()).map_err(code)
+    }
+
+    fn next(&mut self) -> Result<Transaction, String> {
+        let began = std::time::Instant::now();
+        loop {
+            assert!(began.elapsed() < PATIENCE, "no transaction has come");
+            self.acknowledge(0);
+            if let Event::Transaction(transaction) = self.event()? {
+                return Ok(transaction);
+            }
+        }
+    }
+
+    fn acknowledge(&mut self, position: u64) {
+        _ = self.0.block_on(self.1.acknowledge(position));
+    }
+
+    /// The next transaction in words: `t(id=1)`, `t(id=1)>(id=2)`, `-t(id=2)` or `t truncated`.
+    fn next_text(&mut self) -> String {
+        let text = |Change { relation, old, new }: &Change| {
+            let row = |row: &Tuple| {
+                let pairs = relation.columns.iter().zip(row);
+                let pairs = pairs.filter_map(|(name, it)| Some(format!("{name}={}", it.as_ref()?)));
+                format!("({})", Vec::from_iter(pairs).join(","))
+            };
+            match (&relation.name, old.as_ref().map(row), new.as_ref().map(row)) {
+                (table, None, None) => format!("{table} truncated"),
+                (table, None, Some(new)) => format!("{table}{new}"),
+                (table, Some(old), None) => format!("-{table}{old}"),
+                (table, Some(old), Some(new)) => format!("{table}{old}>{new}"),
+            }
+        };
+        Vec::from_iter(self.next().unwrap().changes.iter().map(text)).join(" ")
+    }
+}
+
+fn create_slot(client: &mut postgres::Client, name: &str) {
+    let create =
+        format!("SELECT slot_name FROM pg_create_logical_replication_slot('{name}', 'pgoutput')");
+    assert_eq!(ask(client, &create), name);
+}
+
+#[test]
+fn each_kind_of_write_arrives_as_it_was_made() {
+    let cluster = Cluster::start_with(3, &["--partitions", "5"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (2 * id) STORED);
+        CREATE TABLE child (id int PRIMARY KEY, t int REFERENCES t ON DELETE CASCADE);
+        CREATE TABLE fares (id int PRIMARY KEY, n int); SELECT create_reference_table('fares');
+        CREATE TABLE heap (n int); CREATE TABLE private (id int);
+        CREATE TABLE some_of (id int PRIMARY KEY, n int, secret int);
+        CREATE TABLE days (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF days FOR VALUES FROM (0) TO (10);
+        CREATE TABLE late PARTITION OF days DEFAULT;
+        CREATE PUBLICATION p FOR TABLE t, child, fares, heap, days, some_of (id, n) WHERE (n > 0)";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    let steps = [
+        ("INSERT INTO t VALUES (3, 0), (1, 0), (2, 0)", "t(id=3,n=0) t(id=1,n=0) t(id=2,n=0)"),
+        ("INSERT INTO private VALUES (1); BEGIN; INSERT INTO t VALUES (9, 9); ROLLBACK", ""),
+        (
+            "UPDATE t SET n = n + 5 WHERE id = 2; UPDATE t SET n = 7 WHERE id = 1; UPDATE t SET n = n + 1 WHERE id = 2",
+            "t(id=2,n=5) t(id=1,n=7) t(id=2,n=6)",
+        ),
+        (
+            "BEGIN; INSERT INTO child VALUES (4, 3); SAVEPOINT s; DELETE FROM t; ROLLBACK TO s;
+             INSERT INTO t VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET n = t.n + 1; COMMIT",
+            "child(id=4,t=3) t(id=3,n=1)",
+        ),
+        ("DELETE FROM t WHERE id = 3", "-t(id=3) -child(id=4)"),
+        ("UPDATE t SET id = 5 WHERE id = 2", "t(id=2)>(id=5,n=6)"),
+        (
+            "INSERT INTO fares VALUES (1, 1); UPDATE fares SET n = 2",
+            "fares(id=1,n=1) fares(id=1,n=2)",
+        ),
+        ("INSERT INTO heap VALUES (1)", "heap(n=1)"),
+        ("ALTER TABLE heap REPLICA IDENTITY FULL; UPDATE heap SET n = 2", "heap(n=1)>(n=2)"),
+        (
+            "INSERT INTO heap VALUES (3); TRUNCATE heap, private; ALTER TABLE heap RENAME n TO m; INSERT INTO heap VALUES (4)",
+            "heap(n=3) heap truncated heap(m=4)",
+        ),
+        (
+            "ALTER TABLE heap ALTER m TYPE text USING m || '!', ADD extra int DEFAULT 1; DELETE FROM heap",
+            "-heap(m=4!,extra=1)",
+        ),
+        ("INSERT INTO some_of VALUES (1, 0, 0); UPDATE some_of SET n = 1", "some_of(id=1,n=1)"),
+        ("UPDATE some_of SET n = 0", "-some_of(id=1)"),
+        (
+            "INSERT INTO days VALUES (1); UPDATE days SET id = 11",
+            "early(id=1) -early(id=1) late(id=11)",
+        ),
+        ("ALTER PUBLICATION p SET (publish_via_partition_root); DELETE FROM days", "-days(id=11)"),
+        ("TRUNCATE days", "days truncated"),
+        ("ALTER PUBLICATION p ADD TABLE private; INSERT INTO private VALUES (2)", "private(id=2)"),
+        ("ALTER PUBLICATION p SET (publish = 'insert'); DELETE FROM private; DROP TABLE heap", ""),
+        ("INSERT INTO private VALUES (3)", "private(id=3)"),
+    ];
+    // One reads as the writes are made, and the other once the schema is no longer what it was.
+    let mut early = Reader::of(&cluster, 1, "p", 0);
+    for (sql, expected) in steps {
+        client.batch_execute(sql).unwrap();
+        if !expected.is_empty() {
+            assert_eq!(early.next_text(), expected, "{sql}");
+        }
+    }
+    drop(early);
+    let mut late = Reader::of(&cluster, 2, "p", 0);
+    for (sql, expected) in steps.into_iter().filter(|(_, expected)| !expected.is_empty()) {
+        assert_eq!(late.next_text(), expected, "{sql}");
+    }
+}
+
+/// A copy of the tables of [`Payments`], which checks each transaction against what it has.
+#[derive(Default)]
+struct Books {
+    balances: BTreeMap<i64, i64>,
+    ledger: BTreeSet<i64>,
+    position: u64,
+}
+
+fn number(row: &Tuple, column: usize) -> i64 {
+    row[column].as_ref().unwrap().parse().unwrap()
+}
+
+impl Books {
+    fn apply(&mut self, transaction: Transaction) {
+        assert!(transaction.end > self.position, "a transaction has come twice");
+        self.position = transaction.end;
+        let [entry, debit, credit] = &transaction.changes[..] else { panic!("{transaction:?}") };
+        assert!(self.ledger.insert(number(entry.new.as_ref().unwrap(), 0)));
+        for (change, amount) in [(debit, -1), (credit, 1)] {
+            let (old, new) = (change.old.as_ref().unwrap(), change.new.as_ref().unwrap());
+            assert_eq!(self.balances.insert(number(new, 0), number(new, 1)), Some(number(old, 1)));
+            assert_eq!(number(new, 1), number(old, 1) + amount);
+        }
+    }
+
+    fn follow(&mut self, reader: &mut Reader, count: usize) {
+        (0..count).for_each(|_| self.apply(reader.next().unwrap()));
+    }
+}
+
+#[test]
+fn nothing_is_lost_or_repeated_through_failovers_moves_and_restarts() {
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    Payments::create_tables(&cluster);
+    let schema = "ALTER TABLE accounts REPLICA IDENTITY FULL; CREATE PUBLICATION p FOR ALL TABLES";
+    cluster.connect(0).batch_execute(schema).unwrap();
+    let payments = Payments::start(&cluster, &[0, 1]);
+
+    let (mut reader, mut books) = (Reader::connect(&cluster, 3), Books::default());
+    let slot = reader.query("CREATE_REPLICATION_SLOT p LOGICAL pgoutput").unwrap().remove(0);
+    payments.await_more();
+    let mut copier = Reader::connect(&cluster, 2);
+    copier
+        .query(&format!("BEGIN; SET TRANSACTION SNAPSHOT '{}'", slot[2].as_ref().unwrap()))
+        .unwrap();
+    books.ledger.extend(copier.query("TABLE ledger").unwrap().iter().map(|it| number(it, 0)));
+    reader.start("p", 0).unwrap();
+    let accounts = copier.query("TABLE accounts").unwrap();
+    books.balances.extend(accounts.iter().map(|it| (number(it, 0), number(it, 1))));
+    drop(copier);
+
+    books.follow(&mut reader, 500);
+    cluster.kill(2);
+    payments.await_more();
+    cluster.restart(2);
+    books.follow(&mut reader, 500);
+    cluster.wait();
+    // The consumer's own node dies, and it says where it was.
+    reader.acknowledge(books.position);
+    cluster.kill(3);
+    let mut reader = Reader::of(&cluster, 2, "p", books.position);
+    cluster.restart(3);
+    books.follow(&mut reader, 500);
+    // The consumer dies, and relies on the slot.
+    reader.acknowledge(books.position);
+    let saved = format!(
+        "SELECT confirmed_flush_lsn - '0/0' = {} FROM pg_replication_slots",
+        books.position
+    );
+    eventually("the position is saved", || ask(&mut cluster.connect(0), &saved) == "t");
+    drop(reader);
+    payments.finish().check(&cluster, 0);
+    cluster.wait();
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.run(&["start"]);
+
+    let client = &mut cluster.connect(1);
+    let count: usize = ask(client, "SELECT count(*) FROM ledger").parse().unwrap();
+    books.follow(&mut Reader::of(&cluster, 0, "p", 0), count - books.ledger.len());
+    let balances = client.query("TABLE accounts", &[]).unwrap();
+    assert_eq!(books.balances, balances.iter().map(|it| (it.get(0), it.get(1))).collect());
+}
+
+#[test]
+fn a_slot_has_one_user_who_has_the_right() {
+    let cluster = Cluster::start_with(3, &["--partitions", "4"]);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (n int); CREATE ROLE plain CREATEROLE").unwrap();
+    let (mut one, mut other) = (Reader::connect(&cluster, 1), Reader::connect(&cluster, 2));
+    one.query("CREATE_REPLICATION_SLOT p LOGICAL pgoutput (SNAPSHOT 'nothing')").unwrap();
+    assert_eq!(one.start("p", 0).unwrap_err(), "42704");
+    client.batch_execute("CREATE PUBLICATION p FOR TABLE t; INSERT INTO t VALUES (1)").unwrap();
+    assert_eq!(one.start("p", u64::MAX).unwrap_err(), "22023");
+    one.start("p", 0).unwrap();
+    assert_eq!(one.next_text(), "t(n=1)");
+    assert_eq!(other.start("p", 0).unwrap_err(), "55006");
+    other.query("CREATE_REPLICATION_SLOT brief TEMPORARY LOGICAL pgoutput").unwrap();
+    let slots = "SELECT string_agg(concat(slot_name, active, temporary), ' ' ORDER BY slot_name)
+        FROM pg_replication_slots";
+    let steps = [
+        (slots, "brieftt ptf"),
+        ("DELETE FROM t", "55000"),
+        ("SELECT pg_drop_replication_slot('p')", "55006"),
+        ("SELECT pg_drop_replication_slot('none')", "42704"),
+        ("SELECT pg_create_logical_replication_slot('Q', 'pgoutput')", "42602"),
+        ("SELECT pg_create_logical_replication_slot('q', 'wal2json')", "0A000"),
+        ("SET ROLE plain; SELECT pg_create_logical_replication_slot('q', 'pgoutput')", "42501"),
+        ("SET ROLE plain; CREATE ROLE reader REPLICATION", "42501"),
+        ("SET ROLE plain; CREATE PUBLICATION q", "42501"),
+        ("SET ROLE plain; DROP PUBLICATION p", "42501"),
+        (
+            "SELECT pg_terminate_backend(active_pid, 9000) FROM pg_replication_slots WHERE temporary",
+            "t",
+        ),
+        (slots, "ptf"),
+    ];
+    for (sql, expected) in steps {
+        assert_eq!(ask(client, sql), expected, "{sql}");
+    }
+    create_slot(client, "brief");
+    assert_eq!(
+        ask(client, "SELECT pg_create_logical_replication_slot('brief', 'pgoutput')"),
+        "42710"
+    );
+    drop(one);
+    Reader::connect(&cluster, 2).query("DROP_REPLICATION_SLOT p WAIT").unwrap();
+    assert_eq!(ask(client, slots), "briefff");
+}
+
+#[test]
+fn slots_share_a_table() {
+    let cluster = Cluster::start_with(2, &["--partitions", "4"]);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    for share in 0..3 {
+        let filter = format!("shardline_share(id, 3) = {share}");
+        client
+            .batch_execute(&format!("CREATE PUBLICATION p{share} FOR TABLE t WHERE ({filter})"))
+            .unwrap();
+        create_slot(client, &format!("p{share}"));
+    }
+    client.batch_execute("INSERT INTO t SELECT generate_series(1, 9000)").unwrap();
+    let all = (0..3).map(|share| Reader::of(&cluster, 1, &format!("p{share}"), 0).next().unwrap());
+    let mut ids =
+        Vec::from_iter(all.flat_map(|it| it.changes).map(|it| number(&it.new.unwrap(), 0)));
+    ids.sort_unstable();
+    assert_eq!(ids, Vec::from_iter(1..=9000));
+}
+
+#[test]
+fn a_stalled_consumer_loses_its_slot_and_holds_up_nobody() {
+    let cluster =
+        Cluster::start_with(2, &["--partitions", "2", "--", "--max-feed-bytes", "200KiB"]);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (note text); CREATE PUBLICATION p FOR TABLE t").unwrap();
+    create_slot(client, "p");
+    let mut stalled = Reader::of(&cluster, 1, "p", 0);
+    eventually("the slot is lost", || {
+        client.batch_execute("INSERT INTO t VALUES (random() || repeat('x', 10000))").unwrap();
+        ask(client, "SELECT wal_status FROM pg_replication_slots") == "lost"
+    });
+    assert_eq!(std::iter::repeat_with(|| stalled.next()).find_map(Result::err).unwrap(), "55000");
+    drop(stalled);
+    let mut again = Reader::connect(&cluster, 0);
+    eventually("the slot is refused", || again.start("p", 0).unwrap_err() == "55000");
+    again.query("DROP_REPLICATION_SLOT p").unwrap();
+}
+
+#[test]
+fn rows_expire_only_once_they_are_delivered() {
+    let cluster = Cluster::start_with(2, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, at date); CREATE TABLE private (LIKE t);
+        CREATE PUBLICATION archive FOR TABLE t WITH (publish_expiry = false);
+        CREATE PUBLICATION mirror FOR TABLE t";
+    client.batch_execute(schema).unwrap();
+    ["archive", "mirror"].into_iter().for_each(|name| create_slot(client, name));
+    client.batch_execute("INSERT INTO t VALUES (1, '2020-01-01'), (2, NULL)").unwrap();
+    // Setting the expression starts a sweep at once, and an unpublished row shows that it has run.
+    let sweep = |client: &mut postgres::Client| {
+        let restart = "INSERT INTO private VALUES (1, '2020-01-01');
+            ALTER TABLE private SET (ttl_expiration_expression = 'at')";
+        client.batch_execute(restart).unwrap();
+        eventually("a sweep has run", || ask(client, "SELECT count(*) FROM private") == "0");
+        ask(client, "SELECT count(*) FROM t")
+    };
+    client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
+    let advance =
+        |slot| format!("SELECT pg_replication_slot_advance('{slot}', pg_current_wal_lsn())");
+    for _ in 0..2 {
+        assert_eq!(sweep(client), "2");
+        client.batch_execute(&advance("mirror")).unwrap();
+    }
+    assert_eq!(sweep(client), "2");
+    let mut archive = Reader::of(&cluster, 1, "archive", 0);
+    assert_eq!(archive.next_text(), "t(id=1,at=2020-01-01) t(id=2)");
+    eventually("the row has expired", || {
+        if let Event::Keepalive(position) = archive.event().unwrap() {
+            archive.acknowledge(position);
+        }
+        ask(client, "SELECT count(*) FROM t") == "1"
+    });
+    client.batch_execute("DELETE FROM t").unwrap();
+    assert_eq!(archive.next_text(), "-t(id=2)");
+    assert_eq!(Reader::of(&cluster, 1, "mirror", 0).next_text(), "-t(id=1)");
+}

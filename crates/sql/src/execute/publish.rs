@@ -1,0 +1,139 @@
+//! Putting a transaction's changes in the outboxes, for the change feed.
+
+use std::collections::BTreeSet;
+
+use serde_bytes::Bytes;
+use shardline_transaction::{Claim, CommandId, PartitionId};
+use shardline_value::{Value, key};
+
+use super::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb};
+use super::{Change, Flow, Run, breathe};
+use crate::catalog::{IndexKind, Operation, Relation, SCHEMA_SPACE};
+use crate::feed::{self, Event, Order};
+use crate::job;
+
+impl Run {
+    /// For a job that is sent on: where its events come among the transaction's.
+    pub(super) fn order_for_job(&self) -> Option<CommandId> {
+        let may_publish = !self.database.borrow().schema.feed.publications.is_empty();
+        may_publish.then(|| self.txn.new_command().ok()).flatten()
+    }
+
+    fn encode_event(&self, event: &Event) -> Flow<Vec<u8>> {
+        let Order(command, number) = self.order.get();
+        self.order.set(match self.is_coordinator {
+            true => Order(self.txn.new_command()?, 0),
+            false => Order(command, number + 1),
+        });
+        Ok(job::encode(&(self.order.get(), event)))
+    }
+
+    /// For an event that is no row's. It goes to the system partition, unless any will do.
+    pub async fn publish(&self, event: &Event<'_>) -> Flow<()> {
+        let anywhere = self.here.filter(|_| matches!(event, Event::Expiry));
+        let place = Place::Partition(anywhere.unwrap_or(PartitionId::SYSTEM));
+        let access = Access::publish(self.encode_event(event)?);
+        self.exchange(vec![(place, access)]).await.map(drop)
+    }
+
+    fn row_event(&self, relation: &Relation, key: &[u8], change: feed::Change) -> Flow<Vec<u8>> {
+        let hash = relation.distribution_value(key).map(|it| key::distribution_hash(&it) as u32);
+        let is_moved = matches!(change, feed::Change::Update((old, _), (new, _)) if old != new);
+        let hash = hash.filter(|_| !is_moved);
+        self.encode_event(&Event::Row { table: relation.table.id, hash, change })
+    }
+
+    /// For a row of this partition: an insert, or with the row as it was, an update.
+    #[cold]
+    pub(super) fn publish_put(
+        &self,
+        relation: &Relation,
+        key: &[u8],
+        old: Option<&[u8]>,
+        new: &[u8],
+    ) -> Flow<()> {
+        let stored = |row| (Bytes::new(key), Bytes::new(row));
+        let change = match old {
+            Some(old) => feed::Change::Update(stored(old), stored(new)),
+            None => feed::Change::Insert(stored(new)),
+        };
+        self.txn.publish(&self.row_event(relation, key, change)?);
+        Ok(())
+    }
+
+    #[cold]
+    pub(super) fn publish_addition(
+        &self,
+        relation: &Relation,
+        key: &[u8],
+        claims: &[Claim],
+    ) -> Flow<()> {
+        let event = self.row_event(relation, key, feed::Change::Addition(Bytes::new(key)))?;
+        self.txn.publish_addition(relation.table.space, key, claims, &event);
+        Ok(())
+    }
+
+    /// The accesses that publish a batch of changes, each beside its row.
+    pub(super) async fn events_for(
+        &self,
+        relation: &Relation,
+        changes: &[Change<'_>],
+    ) -> Flow<Vec<(Place, Access)>> {
+        let (mut accesses, is_split) = (Vec::new(), passes_keys_on(relation, changes));
+        let deletes = changes.iter().filter(|_| is_split).map(|it| Change { new: None, ..*it });
+        let rest = changes.iter().map(|it| Change { old: it.old.filter(|_| !is_split), ..*it });
+        for change in deletes.chain(rest) {
+            let [old, new] = [change.old, change.new].map(|values| {
+                let (spot, mut row) = (Spot::of_row(self, relation, values?), Vec::new());
+                relation.append_row(values?, &mut row);
+                Some((spot, row))
+            });
+            let [before, after] = [&old, &new]
+                .map(|it| it.as_ref().map(|(spot, row)| (Bytes::new(&spot.key), Bytes::new(row))));
+            let (operation, change) = match (before, after) {
+                (None, Some(new)) => (Operation::Insert, feed::Change::Insert(new)),
+                (Some(old), Some(new)) => (Operation::Update, feed::Change::Update(old, new)),
+                (Some(old), None) => (Operation::Delete, feed::Change::Delete(old)),
+                (None, None) => continue,
+            };
+            if let Some((spot, _)) = new.as_ref().or(old.as_ref())
+                && relation.published.contains(&operation)
+            {
+                let place = match spot.place {
+                    Place::Catalog => Place::Partition(PartitionId::SYSTEM),
+                    place => place,
+                };
+                accesses
+                    .push((place, Access::publish(self.row_event(relation, &spot.key, change)?)));
+            }
+            breathe!(self, ROWS_AN_ACCESS);
+        }
+        Ok(accesses)
+    }
+}
+
+impl Access {
+    fn publish(event: Vec<u8>) -> Access {
+        Access { space: SCHEMA_SPACE, key: Vec::new(), verb: Verb::Publish(event) }
+    }
+}
+
+/// Whether one row takes a unique value that another gives up, as in `SET id = id + 1`. A subscriber
+/// checks each row as it comes, so it is sent such a batch as deletes and then inserts.
+fn passes_keys_on(relation: &Relation, changes: &[Change]) -> bool {
+    let can_split =
+        [Operation::Insert, Operation::Delete].iter().all(|it| relation.published.contains(it));
+    let mut unique = relation.table.indexes.iter().filter(|index| index.kind != IndexKind::Plain);
+    can_split
+        && changes.len() > 1
+        && unique.any(|index| {
+            let altered = changes.iter().filter(|it| it.alters(&index.columns));
+            let value = |row: Option<&[Value]>| {
+                let row = row.filter(|row| index.columns.iter().all(|&it| !row[it].is_null()))?;
+                Some(relation.index_prefix(index, row))
+            };
+            let freed = BTreeSet::from_iter(altered.clone().filter_map(|it| value(it.old)));
+            !freed.is_empty()
+                && altered.filter_map(|it| value(it.new)).any(|it| freed.contains(&it))
+        })
+}

@@ -1,0 +1,230 @@
+//! What some publications make of events, under one version of the schema.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use shardline_value::{Context, Lsn, Result, SqlError, Type};
+
+use super::outbox::{Selection, Share};
+use crate::catalog::{Database, Oid, Operation, Published, Relation, Table};
+use crate::execute::{Frame, Row};
+use crate::plan::{Expr, Op};
+use crate::{bind, refuse};
+
+/// What a subscriber is told, as in `pgoutput`.
+pub enum FeedMessage {
+    /// With the LSN of the commit.
+    Begin(Lsn),
+    Commit(Lsn),
+    /// An insert has no `old`, and a delete no `new`.
+    Row {
+        relation: Rc<FeedRelation>,
+        old: Option<Row>,
+        new: Option<Row>,
+    },
+    Truncate {
+        relations: Vec<Rc<FeedRelation>>,
+        restarts_sequences: bool,
+    },
+}
+
+#[derive(PartialEq)]
+pub struct FeedRelation {
+    pub id: u32,
+    pub namespace: String,
+    pub name: String,
+    /// As in `pg_class.relreplident`.
+    pub identity: u8,
+    pub columns: Vec<FeedColumn>,
+}
+
+#[derive(PartialEq)]
+pub struct FeedColumn {
+    pub name: String,
+    pub ty: Type,
+    pub is_identity: bool,
+    /// For a type that is not built in, the namespace and the name of that or of a domain's base.
+    pub type_name: Option<(String, String)>,
+}
+
+pub struct Decoder {
+    /// By the table that holds the rows.
+    tables: BTreeMap<Oid, Sent>,
+}
+
+/// How the rows of one table are sent.
+struct Sent {
+    stored: Rc<Relation>,
+    shown: Rc<FeedRelation>,
+    /// The stored column for each shown one.
+    columns: Vec<usize>,
+    /// A row is sent if any of them takes it.
+    rules: Vec<Rule>,
+}
+
+/// One publication's.
+struct Rule {
+    operations: Vec<Operation>,
+    has_expiry: bool,
+    /// Over the stored row.
+    filter: Option<Expr>,
+}
+
+impl Decoder {
+    /// A publication that does not exist in this version of the schema has no tables.
+    pub fn new(database: &Database, publications: &[String]) -> Result<Decoder> {
+        let (schema, mut tables) = (&database.schema, BTreeMap::new());
+        for table in schema.tables.values() {
+            let all = schema.publications_of(table);
+            let mut all =
+                Vec::from_iter(all.filter(|it| publications.contains(&it.publication.name)));
+            // As in PostgreSQL, the publications that go by the highest table decide.
+            let depth = |it: &Published| schema.ancestry(it.shown_as).count();
+            let Some(least) = all.iter().map(depth).min() else { continue };
+            all.retain(|it| depth(it) == least);
+            tables.insert(table.id, Sent::new(database, table, &all)?);
+        }
+        Ok(Decoder { tables })
+    }
+
+    pub fn selection(&self) -> Selection {
+        Selection(self.tables.iter().map(|(&id, sent)| (id, sent.share())).collect())
+    }
+
+    /// Takes the stored key and row from before a change, and from after.
+    pub fn row(
+        &self,
+        table: Oid,
+        versions: [Option<(&[u8], &[u8])>; 2],
+        is_expiry: bool,
+    ) -> Result<Option<FeedMessage>> {
+        let Some(sent) = self.tables.get(&table) else { return Ok(None) };
+        let operation = match versions {
+            [None, _] => Operation::Insert,
+            [_, None] => Operation::Delete,
+            _ => Operation::Update,
+        };
+        // An update that takes a row into the filter is an insert, and one that takes it out a delete.
+        let is_expired = is_expiry && operation == Operation::Delete;
+        let [old, new] = versions.map(|it| {
+            it.map_or(Ok(None), |(key, row)| sent.values(operation, is_expired, key, row))
+        });
+        let (old, new, relation) = (old?, new?, sent.shown.clone());
+        Ok((old.is_some() || new.is_some()).then_some(FeedMessage::Row { relation, old, new }))
+    }
+
+    pub fn truncate(&self, tables: &[Oid], restarts_sequences: bool) -> Option<FeedMessage> {
+        let sent =
+            tables.iter().filter_map(|id| self.tables.get(id).filter(|it| it.shown.id == id.0));
+        let sent = sent
+            .filter(|it| it.rules.iter().any(|it| it.operations.contains(&Operation::Truncate)));
+        let relations = Vec::from_iter(sent.map(|it| it.shown.clone()));
+        (!relations.is_empty()).then_some(FeedMessage::Truncate { relations, restarts_sequences })
+    }
+}
+
+impl Sent {
+    fn new(database: &Database, table: &Table, all: &[Published]) -> Result<Sent> {
+        let (schema, shown) = (&database.schema, all[0].shown_as);
+        let listed = shown.published_columns(all[0].member);
+        if all.iter().any(|it| shown.published_columns(it.member) != listed) {
+            refuse!("using different column lists for table \"{}\"", shown.name);
+        }
+        let stored_as = |column: usize| table.find_column(&shown.columns[column].name);
+        let rule = |it: &Published| {
+            let filter = it.member.and_then(|member| member.filter.as_ref());
+            let filter = filter.map(|it| bind::row_filter(database, shown, it)).transpose()?;
+            let moved = |column| stored_as(column).map_or(Expr::NULL, Expr::Column);
+            Ok(Rule {
+                operations: it.publication.operations.clone(),
+                has_expiry: it.publication.has_expiry,
+                filter: filter.map(|it| it.with_columns(moved)),
+            })
+        };
+        // A partitioned table without an identity of its own goes by that of each partition.
+        let keyed = if schema.identity_columns(shown).is_empty() { table } else { shown };
+        let identity = schema.identity_columns(keyed);
+        let columns = listed.iter().map(|&column| {
+            let (name, ty) = (shown.columns[column].name.clone(), shown.columns[column].ty);
+            let is_identity = keyed.column_names(&identity).contains(&&*name);
+            FeedColumn { name, ty, is_identity, type_name: type_name(database, ty) }
+        });
+        let relation = FeedRelation {
+            id: shown.id.0,
+            namespace: schema.namespace_name(shown.namespace).into(),
+            name: shown.name.clone(),
+            identity: schema.replica_identity(keyed.id).letter().as_bytes()[0],
+            columns: columns.collect(),
+        };
+        let columns = listed.into_iter().map(stored_as).collect::<Option<_>>();
+        Ok(Sent {
+            stored: database.relation(table.id)?,
+            shown: Rc::new(relation),
+            columns: columns.ok_or_else(|| SqlError::internal("a partition lacks a column"))?,
+            rules: all.iter().map(rule).collect::<Result<_>>()?,
+        })
+    }
+
+    /// `None` if no publication takes the row.
+    fn values(
+        &self,
+        operation: Operation,
+        is_expired: bool,
+        key: &[u8],
+        row: &[u8],
+    ) -> Result<Option<Row>> {
+        let mut values = self.stored.decode_whole(key, row);
+        for rule in &self.rules {
+            let passes = |filter| {
+                let context = RefCell::new(Context::default());
+                Frame::new(&context, Vec::new()).holds(std::slice::from_ref(filter), &values)
+            };
+            if rule.operations.contains(&operation)
+                && (rule.has_expiry || !is_expired)
+                && rule.filter.as_ref().map_or(Ok(true), passes)?
+            {
+                let shown = self.columns.iter().map(|&column| std::mem::take(&mut values[column]));
+                return Ok(Some(shown.collect()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The share that its filter confines it to.
+    fn share(&self) -> Option<Share> {
+        let [Rule { filter: Some(filter), .. }] = &self.rules[..] else { return None };
+        let [share, number] = arguments(filter, "=")? else { return None };
+        let [column, count] = arguments(share, "shardline_share")? else { return None };
+        let constant = |it: &Expr| match it {
+            Expr::Constant(value) => u32::try_from(value.as_int()?).ok(),
+            _ => None,
+        };
+        let is_placed_by = column.as_column()? == self.stored.table.distribution_column()?;
+        is_placed_by.then_some(Share { number: constant(number)?, count: constant(count)? })
+    }
+}
+
+fn arguments<'a>(call: &'a Expr, name: &str) -> Option<&'a [Expr]> {
+    match call {
+        Expr::Apply(Op::Function(function), arguments) if function.name() == name => {
+            Some(arguments)
+        }
+        _ => None,
+    }
+}
+
+fn type_name(database: &Database, ty: Type) -> Option<(String, String)> {
+    /// PostgreSQL's subscribers know the types below this OID.
+    const FIRST_UNKNOWN: u32 = 10_000;
+    let (schema, element) = (&database.schema, ty.element().unwrap_or(ty));
+    let (namespace, name) = match schema.types.get(&Oid(element.oid())) {
+        _ if ty.declared_oid() < FIRST_UNKNOWN => return None,
+        Some(it) => (schema.namespace_name(it.namespace), &*it.name),
+        None if let Some(table) = schema.tables.get(&Oid(element.oid())) => {
+            (schema.namespace_name(table.namespace), &*table.name)
+        }
+        None => ("", element.name()),
+    };
+    Some((namespace.into(), if ty == element { name.into() } else { format!("_{name}") }))
+}

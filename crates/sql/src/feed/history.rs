@@ -1,0 +1,65 @@
+//! The schema as of a position in the feed.
+//!
+//! No old schema is stored. Each change of the schema is an event with the catalog's rows before and
+//! after, so a reader undoes those since its position, and then redoes them as it comes to them.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use shardline_transaction::feed::{Position, Timestamp};
+use shardline_transaction::{Catalog, Client, PartitionId};
+use shardline_value::Result;
+
+use super::merge::invalidated;
+use super::outbox::{Page, Selection};
+use super::{Event, Operation};
+use crate::catalog::{Database, Oid, RowChange, Schema, SchemaRows};
+
+const PAGE_BYTES: usize = 1 << 20;
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+pub struct History {
+    rows: SchemaRows,
+    database: Oid,
+}
+
+impl History {
+    /// `catalog` must be at least as new as `start`.
+    pub async fn at(
+        client: &Client,
+        catalog: &Catalog,
+        database: Oid,
+        start: Timestamp,
+    ) -> Result<History> {
+        let end = Position::after(Operation::now(client).await?);
+        let (mut after, mut later) = (Position::after(start), Vec::new());
+        while after < end {
+            let selection = Selection::default();
+            let read = Operation::Read { after, most_bytes: PAGE_BYTES, selection };
+            let page = read.submit::<Option<Page>>(client, PartitionId::SYSTEM).await?;
+            let page = page.map(|it| it.ok_or_else(invalidated)).transpose()?;
+            for entry in page.iter().flat_map(|page| &page.entries) {
+                if let Event::Schema(changes) = entry.event()? {
+                    later.extend(changes);
+                }
+            }
+            after = page.as_ref().map_or(after, |page| page.through);
+            if after < end && page.is_none_or(|page| !page.is_full) {
+                client.rest(RETRY_INTERVAL).await;
+            }
+        }
+        // It does not matter which of these the catalog has, since each row ends as the first found it.
+        let mut rows = SchemaRows::of(catalog);
+        later.into_iter().rev().for_each(|change| rows.undo(change));
+        Ok(History { rows, database })
+    }
+
+    pub fn redo(&mut self, changes: Vec<RowChange>) {
+        changes.into_iter().for_each(|change| self.rows.redo(change));
+    }
+
+    pub fn database(&self) -> Result<Rc<Database>> {
+        let schema: Schema = self.rows.schema(self.database)?;
+        Ok(Rc::new(Database::new(Default::default(), schema)))
+    }
+}

@@ -1,0 +1,71 @@
+//! Commit timestamps as PostgreSQL's log sequence numbers.
+//!
+//! Consumers expect each row of a transaction to have an LSN of its own, below that of the commit:
+//! Debezium resumes in the middle of a transaction by them. So each microsecond has two blocks of
+//! LSNs, the first for rows and the second for commits.
+
+use shardline_transaction::feed::Timestamp;
+use shardline_value::{Context, Lsn};
+
+/// A timestamp is microseconds since [`EPOCH`], above this many bits that break ties.
+const TIE_BITS: u32 = 12;
+const BLOCK: u64 = 1 << TIE_BITS;
+/// The start of 2025, as in a `timestamptz`. It keeps LSNs positive for Java's consumers for 30 years.
+const EPOCH: i64 = 789_004_800_000_000;
+
+/// The time of day as timestamps count it. They never go back, so a clock that is beyond the range
+/// of LSNs is ignored.
+pub fn feed_clock() -> u64 {
+    let micros = u64::try_from(Context::default().clock() - EPOCH).ok();
+    micros.filter(|&it| it < i64::MAX as u64 / (2 * BLOCK) / 8 * 7).unwrap_or(0)
+}
+
+pub fn of_commit(Timestamp(timestamp): Timestamp) -> Lsn {
+    Lsn((timestamp / BLOCK * 2 + 1) * BLOCK + timestamp % BLOCK)
+}
+
+/// A transaction with more rows than fit in its block borrows those of earlier microseconds.
+pub fn of_row(commit: Timestamp, number: u64) -> Lsn {
+    let block = (of_commit(commit).0 / BLOCK - 1).saturating_sub(number / (BLOCK - 1) * 2);
+    Lsn(block * BLOCK + 1 + number % (BLOCK - 1))
+}
+
+/// The position of a consumer that has all the commits up to a timestamp.
+pub fn position_after(timestamp: Timestamp) -> Lsn {
+    Lsn(of_commit(timestamp).0 + 1)
+}
+
+/// The last timestamp whose commits are before a position.
+pub fn timestamp_before(Lsn(position): Lsn) -> Timestamp {
+    let ties = (position % (2 * BLOCK)).saturating_sub(BLOCK);
+    Timestamp((position / (2 * BLOCK) * BLOCK + ties).saturating_sub(1))
+}
+
+/// Below the LSN of any row that is yet to be sent from a position, as consumers expect of `restart_lsn`.
+pub fn restart_position(Lsn(position): Lsn) -> Lsn {
+    const MOST_BORROWED_BLOCKS: u64 = 1 << 18;
+    Lsn(position.saturating_sub(MOST_BORROWED_BLOCKS * BLOCK))
+}
+
+/// As in a `timestamptz`.
+pub fn time_of(Lsn(position): Lsn) -> i64 {
+    (position / (2 * BLOCK)) as i64 + EPOCH
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_transaction_is_sent_again_from_any_of_its_rows_but_not_from_its_end() {
+        for tie in [0, 1, BLOCK - 1] {
+            let commit = Timestamp(1000 * BLOCK + tie);
+            assert_eq!(timestamp_before(position_after(commit)), commit);
+            let rows = Vec::from_iter((0..3 * BLOCK).map(|number| of_row(commit, number)));
+            assert!(
+                rows.iter().chain([&of_commit(commit)]).all(|&it| timestamp_before(it) < commit)
+            );
+            assert_eq!(std::collections::BTreeSet::from_iter(&rows).len(), rows.len());
+        }
+    }
+}

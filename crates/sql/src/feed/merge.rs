@@ -1,0 +1,152 @@
+//! One stream of events out of every partition's, in the order of their timestamps.
+//!
+//! The next event is the least of those that have been fetched, provided that every partition with
+//! none fetched is known to have nothing before it. So a transaction need not fit in memory.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use shardline_transaction::feed::{Position, Timestamp};
+use shardline_transaction::{Client, PartitionId};
+use shardline_value::{Result, SqlError};
+
+use super::outbox::{Entry, Key, Operation, Page, Selection};
+use crate::error;
+
+/// Between polls of a partition that had nothing more. It grows with the number of partitions.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL_A_PARTITION: Duration = Duration::from_micros(100);
+const PARTITIONS_AT_ONCE: usize = 256;
+/// The pages of all partitions together, and the limits for each.
+const ROUND_BYTES: usize = 16 << 20;
+const PAGE_BYTES: (usize, usize) = (16 << 10, 256 << 10);
+
+pub struct Merge {
+    client: Client,
+    selection: Selection,
+    /// By partition.
+    sources: Vec<Source>,
+    /// The first event of each source that has any.
+    heads: BinaryHeap<Reverse<(Key, usize)>>,
+    /// The sources without events have nothing more up to here.
+    resolved: Timestamp,
+    /// The last event that it has given.
+    last: Option<Key>,
+    /// After a change of selection, the events up to this one are fetched again and left out.
+    skipped: Option<Key>,
+}
+
+struct Source {
+    entries: VecDeque<Entry>,
+    through: Position,
+    has_more: bool,
+}
+
+impl Source {
+    fn after(timestamp: Timestamp) -> Source {
+        Source { entries: VecDeque::new(), through: Position::after(timestamp), has_more: true }
+    }
+
+    fn is_short(&self, page_bytes: usize) -> bool {
+        self.entries.iter().map(Entry::bytes).sum::<usize>() < page_bytes / 2
+    }
+
+    /// The last timestamp of which it has fetched every event.
+    fn resolved(&self) -> Timestamp {
+        let timestamp = self.through.timestamp;
+        Timestamp(timestamp.0 - u64::from(self.through < Position::after(timestamp)))
+    }
+}
+
+pub fn invalidated() -> SqlError {
+    error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "can no longer get changes from this replication slot")
+        .with_detail("It has been invalidated, because a node had to drop changes that it had not acknowledged.")
+        .with_hint("Drop the slot, and copy the tables again. See the node option --max-feed-bytes.")
+}
+
+impl Merge {
+    pub fn new(client: &Client, start: Timestamp, selection: Selection) -> Merge {
+        Merge {
+            client: client.clone(),
+            selection,
+            sources: (0..client.partition_count()).map(|_| Source::after(start)).collect(),
+            heads: BinaryHeap::new(),
+            resolved: start,
+            last: None,
+            skipped: None,
+        }
+    }
+
+    /// Takes effect from the next event on.
+    pub fn select(&mut self, selection: Selection) {
+        if selection != self.selection {
+            let start = self.last.map_or(self.resolved, |(last, ..)| Timestamp(last.0 - 1));
+            *self = Merge {
+                last: self.last,
+                skipped: self.last,
+                ..Merge::new(&self.client, start, selection)
+            };
+        }
+    }
+
+    /// Every event up to this timestamp has been given.
+    pub fn given_through(&self) -> Timestamp {
+        let before_next = self.heads.peek().map(|Reverse(((next, ..), _))| Timestamp(next.0 - 1));
+        before_next.map_or(self.resolved, |it| it.min(self.resolved))
+    }
+
+    /// `None` if it must `fetch` first.
+    pub fn next(&mut self) -> Option<Entry> {
+        loop {
+            self.heads.peek().filter(|Reverse(((next, ..), _))| *next <= self.resolved)?;
+            let Reverse((_, at)) = self.heads.pop()?;
+            let source = &mut self.sources[at];
+            let entry = source.entries.pop_front()?;
+            match source.entries.front() {
+                Some(next) => self.heads.push(Reverse((next.key, at))),
+                None => self.resolved = self.resolved.min(source.resolved()),
+            }
+            if self.skipped.is_none_or(|skipped| entry.key > skipped) {
+                self.last = Some(entry.key);
+                return Some(entry);
+            }
+        }
+    }
+
+    /// Polls the partitions once. One that is unavailable holds the feed up, and no more.
+    pub async fn fetch(&mut self) -> Result<()> {
+        let (count, given) = (self.sources.len(), self.given_through());
+        if !self.sources.iter().any(|it| it.has_more && it.entries.is_empty()) {
+            self.client.rest(POLL_INTERVAL + POLL_INTERVAL_A_PARTITION * count as u32).await;
+        }
+        let most_bytes = (ROUND_BYTES / count.max(1)).clamp(PAGE_BYTES.0, PAGE_BYTES.1);
+        let due = self.sources.iter().enumerate().filter(|(_, it)| it.is_short(most_bytes));
+        let reads = Vec::from_iter(due.map(|(at, source)| (at, source.through)));
+        let (client, selection) = (&self.client, &self.selection);
+        let pages = stream::iter(reads).map(async |(at, after)| {
+            let read = Operation::Read { after, most_bytes, selection: selection.clone() };
+            (at, read.submit::<Option<Page>>(client, PartitionId(at as u32)).await)
+        });
+        let mut pages = pages.buffer_unordered(PARTITIONS_AT_ONCE);
+        while let Some((at, page)) = pages.next().await {
+            self.sources[at].has_more = false;
+            let Some(page) = page? else { continue };
+            let Page { entries, through, is_full, partition_count } =
+                page.ok_or_else(invalidated)?;
+            let source = &mut self.sources[at];
+            source.entries.extend(entries);
+            (source.through, source.has_more) = (through.max(source.through), is_full);
+            while self.sources.len() < partition_count as usize {
+                self.sources.push(Source::after(given));
+            }
+        }
+        let sources = self.sources.iter().zip(0..);
+        self.heads =
+            sources.filter_map(|(it, at)| Some(Reverse((it.entries.front()?.key, at)))).collect();
+        let empty = self.sources.iter().filter(|it| it.entries.is_empty());
+        self.resolved = empty.map(Source::resolved).min().unwrap_or(Timestamp(u64::MAX));
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! The change feed: from a statement's writes to the messages that a subscriber is sent.
+//!
+//! 1. A write to a published table also puts an [`Event`] in its partition's outbox, which commits
+//!    with it, under the transaction's timestamp (`execute::publish`).
+//! 2. A consumer's node polls every partition (`outbox`), and merges their events by timestamp (`merge`).
+//! 3. It decodes each by the schema as it was then (`history`), as its publications say (`decode`).
+//! 4. What the consumer acknowledges is saved in its slot (`session::slots`). One node trims the
+//!    outboxes up to the oldest slot, and invalidates those that a partition has given up on (`retention`).
+
+mod decode;
+mod history;
+mod lsn;
+mod merge;
+mod outbox;
+mod retention;
+mod stream;
+
+pub use decode::{FeedColumn, FeedMessage, FeedRelation};
+pub use lsn::{feed_clock, time_of};
+pub(crate) use lsn::{position_after, restart_position};
+pub(crate) use merge::invalidated;
+pub(crate) use outbox::Operation;
+pub use outbox::{snapshot_job, snapshot_position};
+pub use retention::{FeedMetrics, retain_for_ever};
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
+use shardline_transaction::CommandId;
+pub use stream::{FeedBatch, FeedStream};
+
+use crate::catalog::{Oid, RowChange};
+
+/// Orders a transaction's events across partitions. The coordinator draws a new command for each
+/// write that it makes and each job that it sends on, and the events under one are numbered.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Order(pub CommandId, pub u32);
+
+/// A key and a row, as they are stored.
+pub type Stored<'a> = (&'a Bytes, &'a Bytes);
+
+/// In an outbox, each follows its [`Order`].
+#[derive(Deserialize, Serialize)]
+pub enum Event<'a> {
+    Row {
+        table: Oid,
+        /// Of its distribution column, as `shardline_share` takes it. `None` if it has none, or two.
+        hash: Option<u32>,
+        #[serde(borrow)]
+        change: Change<'a>,
+    },
+    Truncate {
+        tables: Vec<Oid>,
+        restarts_sequences: bool,
+    },
+    /// Only in the system partition.
+    Schema(Vec<RowChange>),
+    /// The first of a transaction that deletes expired rows.
+    Expiry,
+}
+
+#[derive(Deserialize, Serialize)]
+pub enum Change<'a> {
+    Insert(#[serde(borrow)] Stored<'a>),
+    Update(Stored<'a>, Stored<'a>),
+    Delete(Stored<'a>),
+    /// An update under an escrow lock, by its key. Its values are known only as it commits.
+    Addition(&'a Bytes),
+}

@@ -1,0 +1,150 @@
+//! The jobs that read and trim one partition's outbox.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use shardline_transaction::feed::{Position, Timestamp};
+use shardline_transaction::{Client, Failure, PartitionId, Txn};
+use shardline_value::{Lsn, Result};
+
+use super::{Event, Order, position_after};
+use crate::catalog::Oid;
+use crate::execute::Flow;
+use crate::job::{self, Job};
+use crate::{Reply, error};
+
+#[derive(Clone, Deserialize, Serialize)]
+pub enum Operation {
+    /// Answered by a [`Page`], or by nothing if events after that position have been dropped.
+    Read { after: Position, most_bytes: usize, selection: Selection },
+    /// Answered by how far it is trimmed, which is further if it has been over its limit.
+    Trim(Timestamp),
+    /// Answered by the timestamp of the transaction's snapshot, if it is not too late to take one.
+    Snapshot,
+}
+
+/// The tables whose rows a reader wants. The partitions leave out the rest, so that several
+/// consumers can share a rate that one node could not take in.
+#[derive(Clone, Default, Deserialize, PartialEq, Serialize)]
+pub struct Selection(pub BTreeMap<Oid, Option<Share>>);
+
+/// The rows for which `shardline_share(distribution column, count) = number`.
+#[derive(Clone, Copy, Deserialize, PartialEq, Serialize)]
+pub struct Share {
+    pub number: u32,
+    pub count: u32,
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct Page {
+    pub entries: Vec<Entry>,
+    pub through: Position,
+    /// Whether more may be ready at once.
+    pub is_full: bool,
+    pub partition_count: u32,
+}
+
+/// An event's place in the whole feed.
+pub type Key = (Timestamp, u128, Order);
+
+#[derive(Deserialize, Serialize)]
+pub struct Entry {
+    pub key: Key,
+    bytes: ByteBuf,
+    /// For an addition, the row before and after.
+    pub rows: Option<(ByteBuf, ByteBuf)>,
+}
+
+impl Entry {
+    pub fn bytes(&self) -> usize {
+        self.bytes.len() + self.rows.as_ref().map_or(0, |(old, new)| old.len() + new.len())
+    }
+
+    pub fn event(&self) -> Result<Event<'_>> {
+        job::decode::<(Order, Event)>(&self.bytes).map(|(_, event)| event)
+    }
+}
+
+impl Selection {
+    fn has(&self, event: &Event) -> bool {
+        let Event::Row { table, hash, .. } = event else { return true };
+        self.0.get(table).is_some_and(|share| {
+            share.zip(*hash).is_none_or(|(it, hash)| hash.checked_rem(it.count) == Some(it.number))
+        })
+    }
+}
+
+impl Operation {
+    fn to_job(&self) -> Vec<u8> {
+        Job::Feed(Cow::Borrowed(self)).alone()
+    }
+
+    /// Runs it as a transaction of its own. `None` if the partition is unavailable for now.
+    pub async fn submit<T: DeserializeOwned>(
+        &self,
+        client: &Client,
+        partition: PartitionId,
+    ) -> Result<Option<T>> {
+        match client.submit(partition, self.to_job()).await {
+            Ok(reply) => job::decode(&reply).map(Some),
+            Err(Failure::Error(reply)) => Reply::decode(&reply).error.map_or(Ok(None), Err),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// A timestamp above that of every transaction that has committed, and below any that is yet to begin.
+    pub async fn now(client: &Client) -> Result<Timestamp> {
+        let timestamp = Operation::Snapshot.submit(client, client.nearby()).await?.flatten();
+        timestamp.ok_or_else(|| error!(SERIALIZATION_FAILURE, "could not take a snapshot"))
+    }
+
+    pub async fn run(&self, txn: &Txn) -> Flow<Vec<u8>> {
+        Ok(match self {
+            Operation::Read { after, most_bytes, selection } => {
+                job::encode_big(&read(txn, *after, *most_bytes, selection)?, *most_bytes)
+            }
+            Operation::Trim(through) => {
+                txn.trim_events(*through)?;
+                job::encode(&txn.outbox_extent()?.0)
+            }
+            Operation::Snapshot => job::encode(&txn.snapshot_timestamp().await?),
+        })
+    }
+}
+
+/// As the first step of a block, this gives it a snapshot. Its reply is for [`snapshot_position`].
+pub fn snapshot_job() -> Vec<u8> {
+    Operation::Snapshot.to_job()
+}
+
+/// Where the feed goes on from the snapshot.
+pub fn snapshot_position(reply: &[u8]) -> Result<Lsn> {
+    let late = || error!(ACTIVE_SQL_TRANSACTION, "a snapshot must be taken before any query");
+    job::decode::<Option<Timestamp>>(reply)?.map(position_after).ok_or_else(late)
+}
+
+fn read(
+    txn: &Txn,
+    after: Position,
+    most_bytes: usize,
+    selection: &Selection,
+) -> Flow<Option<Page>> {
+    let Some(found) = txn.events(after, most_bytes)? else { return Ok(None) };
+    let (mut entries, mut bytes) = (Vec::new(), 0);
+    for event in found.events {
+        bytes += event.bytes.len() + size_of::<Position>();
+        let (order, decoded) = job::decode(&event.bytes)?;
+        if selection.has(&decoded) {
+            entries.push(Entry {
+                key: (event.position.timestamp, event.position.transaction, order),
+                bytes: ByteBuf::from(event.bytes),
+                rows: event.rows.map(|(old, new)| (old.into_vec().into(), new.into_vec().into())),
+            });
+        }
+    }
+    let (through, partition_count) = (found.through, found.partition_count);
+    Ok(Some(Page { entries, through, is_full: bytes >= most_bytes / 4, partition_count }))
+}

@@ -1,0 +1,90 @@
+//! Trimming the outboxes. The primary of the system partition does it for the whole cluster, and it
+//! is harmless if two nodes both think that they are that.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use shardline_fiber::guard;
+use shardline_transaction::feed::Timestamp;
+use shardline_transaction::{Client, PartitionId};
+use shardline_value::{Context, Result};
+
+use super::{Operation, lsn};
+use crate::access::DATABASE_ID;
+use crate::catalog::Schema;
+use crate::session::{Slot, Slots};
+use crate::{Sessions, SqlEngine};
+
+const PERIOD: Duration = Duration::from_secs(2);
+/// While there is no slot. Such a round takes a snapshot, which holds up commits for an instant.
+const IDLE_PERIOD: Duration = Duration::from_secs(6);
+const PARTITIONS_AT_ONCE: usize = 64;
+
+/// Of the whole cluster, on the node that trims. Elsewhere they are zero.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FeedMetrics {
+    pub slots: usize,
+    pub lost_slots: usize,
+    /// The age of the oldest position that a valid slot has acknowledged.
+    pub lag: Duration,
+}
+
+/// Run it on a fiber.
+pub async fn retain_for_ever(engine: SqlEngine, client: Client) {
+    loop {
+        let has_slots = engine.feed_metrics().get().slots > 0;
+        client.rest(if has_slots { PERIOD } else { IDLE_PERIOD }).await;
+        let leads = client.led_partitions().contains(&PartitionId::SYSTEM);
+        match engine.sessions().filter(|_| leads) {
+            // What fails is tried again in the next round.
+            Some(sessions) => _ = retain(&engine, &client, &sessions).await,
+            None => engine.feed_metrics().set(FeedMetrics::default()),
+        }
+    }
+}
+
+async fn retain(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) -> Result<()> {
+    let first = guard(|| engine.database(&client.catalog(), DATABASE_ID))??;
+    if first.schema.feed.history.is_empty() {
+        return Ok(());
+    }
+    let slots = Slots::new(sessions, None);
+    let mut all = slots.list().await?;
+    let mut spare = None;
+    if all.iter().all(|it| it.is_lost) {
+        // A slot that is made after the list is read again begins after this.
+        spare = Some(Operation::now(client).await?);
+        all = slots.list().await?;
+    }
+    for slot in &all {
+        let has_database = |schema: &Schema| {
+            schema.is_newer(slot.database)
+                || schema.access.databases.values().any(|&it| it == slot.database)
+        };
+        if !has_database(&first.schema) || slots.is_abandoned(slot).await? {
+            slots.swap(&slot.name, Some(slot), None).await?;
+        }
+    }
+    let mut valid = Vec::from_iter(all.iter().filter(|it| !it.is_lost));
+    valid.sort_by_key(|it| it.position);
+    let oldest = valid.iter().find_map(|it| it.position).map(lsn::time_of);
+    let lag = oldest.map_or(0, |it| (Context::default().clock() - it).max(0) as u64);
+    let (lost_slots, lag) = (all.len() - valid.len(), Duration::from_micros(lag));
+    engine.feed_metrics().set(FeedMetrics { slots: all.len(), lost_slots, lag });
+
+    // A slot that is being made has no position yet, and may need anything.
+    let needs = |slot: &Slot| slot.position.map(lsn::timestamp_before);
+    let Some(through) = valid.first().map_or(spare, |it| needs(it)) else { return Ok(()) };
+    let trim = Operation::Trim(through);
+    let partitions = stream::iter(0..client.partition_count()).map(PartitionId);
+    let answers = partitions.map(|it| trim.submit::<Timestamp>(client, it));
+    let answers = answers.buffer_unordered(PARTITIONS_AT_ONCE);
+    let trimmed = answers.fold(None, async |most, it| most.max(it.ok().flatten())).await;
+    for &slot in valid.iter().filter(|it| needs(it) < trimmed) {
+        if slots.swap(&slot.name, Some(slot), Some(slot.invalidated())).await? {
+            tracing::warn!(slot = slot.name, "a replication slot has been invalidated");
+        }
+    }
+    Ok(())
+}

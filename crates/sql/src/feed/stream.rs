@@ -1,0 +1,138 @@
+//! One consumer's stream of messages.
+
+use shardline_fiber::guard;
+use shardline_transaction::feed::Timestamp;
+use shardline_transaction::{Catalog, Client};
+use shardline_value::{Lsn, Result, SqlError};
+
+use super::decode::Decoder;
+use super::history::History;
+use super::merge::Merge;
+use super::outbox::Entry;
+use super::{Change, Event, FeedMessage, Stored, lsn};
+use crate::Settings;
+use crate::catalog::Schema;
+
+/// A batch ends after about so many bytes of events.
+const BATCH_BYTES: usize = 64 << 10;
+
+pub struct FeedStream {
+    merge: Merge,
+    history: History,
+    publications: Vec<String>,
+    decoder: Decoder,
+    open: Option<Open>,
+    /// The transaction that has last said that it is row expiry's.
+    expiry: Option<u128>,
+    /// All that is before this position has been given.
+    position: Lsn,
+}
+
+pub struct FeedBatch {
+    pub messages: Vec<(Lsn, FeedMessage)>,
+    /// That of a consumer who has dealt with them.
+    pub position: Lsn,
+}
+
+/// The transaction that is being sent. It is begun only by its first row, so none is empty.
+struct Open {
+    timestamp: Timestamp,
+    rows: u64,
+}
+
+impl FeedStream {
+    /// `catalog` must have been current after the start was.
+    pub async fn new(
+        client: &Client,
+        catalog: &Catalog,
+        settings: &Settings,
+        publications: Vec<String>,
+        position: Lsn,
+    ) -> Result<FeedStream> {
+        let start = lsn::timestamp_before(position);
+        let history = History::at(client, catalog, settings.database, start).await?;
+        let decoder = guard(|| {
+            let (then, now) = (history.database()?, Schema::load(catalog, settings.database)?);
+            for name in &publications {
+                then.schema.publication_named(name).or(now.publication_named(name))?;
+            }
+            Decoder::new(&then, &publications)
+        })??;
+        let merge = Merge::new(client, start, decoder.selection());
+        Ok(FeedStream { merge, history, publications, decoder, open: None, expiry: None, position })
+    }
+
+    /// It may have no messages.
+    pub async fn next_batch(&mut self) -> Result<FeedBatch> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH_BYTES
+            && let Some(entry) = self.merge.next()
+        {
+            bytes += entry.bytes();
+            self.end_before(entry.key.0, &mut batch);
+            if let Some(message) = guard(|| self.decode(&entry))?? {
+                self.send(entry.key.0, message, &mut batch);
+            }
+        }
+        if bytes == 0 {
+            self.merge.fetch().await?;
+        }
+        let given = self.merge.given_through();
+        self.end_before(Timestamp(given.0 + 1), &mut batch);
+        self.position = self.position.max(lsn::position_after(given));
+        Ok(FeedBatch { messages: batch, position: self.position })
+    }
+
+    fn send(
+        &mut self,
+        timestamp: Timestamp,
+        message: FeedMessage,
+        batch: &mut Vec<(Lsn, FeedMessage)>,
+    ) {
+        let open = self.open.get_or_insert_with(|| {
+            batch.push((lsn::of_row(timestamp, 0), FeedMessage::Begin(lsn::of_commit(timestamp))));
+            Open { timestamp, rows: 0 }
+        });
+        open.rows += 1;
+        batch.push((lsn::of_row(timestamp, open.rows), message));
+    }
+
+    fn end_before(&mut self, next: Timestamp, batch: &mut Vec<(Lsn, FeedMessage)>) {
+        if let Some(Open { timestamp, .. }) = self.open.take_if(|open| open.timestamp < next) {
+            let commit = FeedMessage::Commit(lsn::of_commit(timestamp));
+            batch.push((lsn::position_after(timestamp), commit));
+        }
+    }
+
+    fn decode<'e>(&mut self, entry: &'e Entry) -> Result<Option<FeedMessage>> {
+        let transaction = Some(entry.key.1);
+        match entry.event()? {
+            Event::Row { table, change, .. } => {
+                let stored = |(key, row): Stored<'e>| Some((&key[..], &row[..]));
+                let versions = match change {
+                    Change::Insert(new) => [None, stored(new)],
+                    Change::Update(old, new) => [stored(old), stored(new)],
+                    Change::Delete(old) => [stored(old), None],
+                    Change::Addition(key) => {
+                        let (old, new) = entry
+                            .rows
+                            .as_ref()
+                            .ok_or_else(|| SqlError::internal("an addition has no values"))?;
+                        [old, new].map(|row| Some((&key[..], &row[..])))
+                    }
+                };
+                return self.decoder.row(table, versions, self.expiry == transaction);
+            }
+            Event::Truncate { tables, restarts_sequences } => {
+                return Ok(self.decoder.truncate(&tables, restarts_sequences));
+            }
+            Event::Schema(changes) => {
+                self.history.redo(changes);
+                self.decoder = Decoder::new(&*self.history.database()?, &self.publications)?;
+                self.merge.select(self.decoder.selection());
+            }
+            Event::Expiry => self.expiry = transaction,
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,258 @@
+//! Replication slots.
+//!
+//! A slot is a row in the system partition. Whoever uses or changes one holds an advisory lock on its
+//! name, so it has one consumer at a time in the cluster, and is free again when that one's session
+//! or node is gone. The row names its latest holder, which fences off any earlier one.
+
+use std::rc::Rc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardline_transaction::Txn;
+use shardline_value::{Lsn, Result, SqlError};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::queue::Entry;
+use super::rows::Operation;
+use super::{Backend, KeyKind, Lock, LockKey, LockMode, Sessions, Settings};
+use crate::catalog::{Oid, Schema, Table};
+use crate::execute::{Flow, Stop};
+use crate::{bail, error, feed, job};
+
+/// As `max_replication_slots` says.
+const MOST_SLOTS: usize = 256;
+pub const PLUGIN: &str = "pgoutput";
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Slot {
+    pub name: String,
+    pub database: Oid,
+    pub is_temporary: bool,
+    holder: Entry,
+    /// All before it has been acknowledged. `None` until the slot is made.
+    pub position: Option<Lsn>,
+    pub is_lost: bool,
+    /// Those that it was last read with.
+    publications: Option<Vec<String>>,
+}
+
+impl Slot {
+    pub fn lock(name: &str) -> Lock {
+        let number = xxh3_64(name.as_bytes()) as i64;
+        let key = LockKey { database: Oid::default(), number, kind: KeyKind::Slot };
+        Lock { key, mode: LockMode::EXCLUSIVE }
+    }
+
+    pub fn invalidated(&self) -> Slot {
+        Slot { is_lost: true, ..self.clone() }
+    }
+
+    /// Whether it goes with the session that made it.
+    pub fn is_transient(&self) -> bool {
+        self.is_temporary || self.position.is_none()
+    }
+
+    /// One that has never been read may be meant for any publication.
+    pub fn may_deliver(&self, schema: &Schema, table: &Table) -> bool {
+        let is_read = |name| self.publications.as_ref().is_none_or(|all| all.contains(name));
+        self.database == schema.database
+            && !self.is_lost
+            && schema.publications_of(table).any(|it| is_read(&it.publication.name))
+    }
+}
+
+/// The cluster's slots, within a transaction, or else each call by itself.
+#[derive(Clone, Copy)]
+pub struct Slots<'a> {
+    sessions: &'a Rc<Sessions>,
+    txn: Option<&'a Txn>,
+}
+
+impl<'a> Slots<'a> {
+    pub(crate) fn new(sessions: &'a Rc<Sessions>, txn: Option<&'a Txn>) -> Slots<'a> {
+        Slots { sessions, txn }
+    }
+
+    async fn run<T: DeserializeOwned>(self, operation: Operation) -> Flow<T> {
+        match self.txn {
+            Some(txn) => Ok(job::decode(&operation.run(txn).await?)?),
+            None => Ok(self.sessions.submit(operation).await?),
+        }
+    }
+
+    pub(crate) async fn list(self) -> Flow<Vec<Slot>> {
+        self.run(Operation::ListSlots).await
+    }
+
+    /// Returns whether the slot was as expected, and so has been replaced.
+    pub(crate) async fn swap(
+        self,
+        name: &str,
+        old: Option<&Slot>,
+        new: Option<Slot>,
+    ) -> Flow<bool> {
+        self.run(Operation::SwapSlot(name.into(), Box::new([old.cloned(), new]))).await
+    }
+
+    pub(crate) async fn is_abandoned(self, slot: &Slot) -> Result<bool> {
+        Ok(slot.is_transient() && self.sessions.probe(slot.holder).await?.is_none())
+    }
+
+    async fn find(self, name: &str) -> Flow<Option<Slot>> {
+        Ok(self.list().await?.into_iter().find(|it| it.name == name))
+    }
+}
+
+/// A slot whose lock a session has, until this is dropped or its transaction ends.
+pub struct HeldSlot<'a> {
+    slots: Slots<'a>,
+    backend: &'a Backend,
+    name: String,
+    holder: Entry,
+}
+
+impl Drop for HeldSlot<'_> {
+    fn drop(&mut self) {
+        if self.slots.txn.is_none() {
+            self.backend.unlock(self.holder.lock);
+            self.backend.end_step();
+        }
+    }
+}
+
+impl Backend {
+    pub(crate) async fn hold_slot_in<'a>(
+        &'a self,
+        txn: Option<&'a Txn>,
+        name: &str,
+        may_wait: bool,
+        settings: &Settings,
+    ) -> Flow<HeldSlot<'a>> {
+        let is_allowed = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_';
+        if !(1..64).contains(&name.len()) || !name.chars().all(is_allowed) {
+            return Err(error!(INVALID_NAME, "invalid replication slot name \"{name}\"")
+                .with_hint("Use up to 63 lower case letters, digits and underscores.")
+                .into());
+        }
+        let lock = Slot::lock(name);
+        let is_locked = self.lock(lock, txn.is_some(), may_wait, settings).await?;
+        let Some(holder) = self.entry_for(lock).filter(|_| is_locked) else {
+            bail!(OBJECT_IN_USE, "replication slot \"{name}\" is active for another session")
+        };
+        Ok(HeldSlot {
+            slots: Slots::new(&self.sessions, txn),
+            backend: self,
+            name: name.into(),
+            holder,
+        })
+    }
+
+    pub async fn hold_slot(
+        &self,
+        name: &str,
+        may_wait: bool,
+        settings: &Settings,
+    ) -> Result<HeldSlot<'_>> {
+        Ok(self.hold_slot_in(None, name, may_wait, settings).await?)
+    }
+}
+
+impl HeldSlot<'_> {
+    /// One that an earlier session has left behind is as good as gone.
+    fn is_there(&self, slot: &Slot) -> bool {
+        !slot.is_transient() || slot.holder == self.holder
+    }
+
+    /// Keeps every event from now on, until the slot is given a position by [`HeldSlot::advance`].
+    pub async fn create(&self, plugin: &str, is_temporary: bool, settings: &Settings) -> Flow<()> {
+        let (name, all) = (&self.name, self.slots.list().await?);
+        let old = all.iter().find(|it| it.name == *name);
+        if plugin != PLUGIN {
+            let error = SqlError::unsupported(format!("the output plugin {plugin}"));
+            return Err(error.with_hint(format!("Use {PLUGIN}.")).into());
+        } else if all.len() >= MOST_SLOTS {
+            bail!(CONFIGURATION_LIMIT_EXCEEDED, "all replication slots are in use");
+        }
+        let slot = Slot {
+            name: name.clone(),
+            database: self.backend.database,
+            is_temporary,
+            holder: self.holder,
+            position: None,
+            is_lost: false,
+            publications: None,
+        };
+        // The one that was left behind may be cleared away meanwhile.
+        if old.is_some_and(|it| self.is_there(it))
+            || !self.slots.swap(name, old, Some(slot.clone())).await?
+                && !self.slots.swap(name, None, Some(slot)).await?
+        {
+            bail!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists");
+        }
+        if is_temporary {
+            self.backend.lock(self.holder.lock, false, false, settings).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn remove(&self) -> Flow<()> {
+        if self.edit(|_| Ok(None)).await?.is_temporary {
+            self.backend.unlock(self.holder.lock);
+        }
+        Ok(())
+    }
+
+    /// Takes it over for reading. Returns its position.
+    pub async fn claim(&self, publications: Option<&[String]>) -> Flow<Lsn> {
+        let claimed = self.edit(|slot| {
+            if slot.database != self.backend.database {
+                bail!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "replication slot \"{}\" was not created in this database",
+                    slot.name
+                );
+            }
+            let publications = publications.map(Vec::from).or(slot.publications.clone());
+            Ok(Some(Slot { holder: self.holder, publications, ..usable(slot)? }))
+        });
+        Ok(claimed.await?.position.unwrap_or_default())
+    }
+
+    /// For one that it has made or claimed. A position never goes back.
+    pub async fn advance(&self, position: Lsn) -> Flow<()> {
+        let advanced = self.edit(|slot| {
+            if slot.holder != self.holder {
+                bail!(OBJECT_IN_USE, "replication slot \"{}\" has been taken over", slot.name);
+            }
+            Ok(Some(Slot { position: slot.position.max(Some(position)), ..usable(slot)? }))
+        });
+        advanced.await.map(drop)
+    }
+
+    /// Returns the slot as it was.
+    async fn edit(&self, change: impl Fn(&Slot) -> Result<Option<Slot>>) -> Flow<Slot> {
+        loop {
+            let Some(old) = self.slots.find(&self.name).await?.filter(|it| self.is_there(it))
+            else {
+                bail!(UNDEFINED_OBJECT, "replication slot \"{}\" does not exist", self.name)
+            };
+            if self.slots.swap(&self.name, Some(&old), change(&old)?).await? {
+                return Ok(old);
+            }
+        }
+    }
+}
+
+fn usable(slot: &Slot) -> Result<Slot> {
+    if slot.is_lost { Err(feed::invalidated()) } else { Ok(slot.clone()) }
+}
+
+/// For work that is outside any transaction, and so is never aborted.
+impl From<Stop> for SqlError {
+    fn from(stop: Stop) -> SqlError {
+        match stop {
+            Stop::Error(error) => error,
+            Stop::Abort(why) => error!(SERIALIZATION_FAILURE, "could not complete: {why:?}"),
+        }
+    }
+}

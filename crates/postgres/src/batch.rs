@@ -19,6 +19,7 @@ use crate::connection::{Connection, Handled};
 use crate::link::Watch;
 use crate::refusal;
 use crate::results::Sink;
+use crate::transaction::Transaction;
 use crate::wire::{Mark, Output, Status};
 
 /// A transaction that is bigger than this runs in several steps.
@@ -106,18 +107,19 @@ impl Connection<'_> {
         };
         script.commits = then == Then::Commit;
         script.may_leave_backfill = script.commits && !self.transaction.has_run;
+        let Transaction { status, has_several, .. } = self.transaction;
+        let is_alone = script.may_leave_backfill && script.len() == 1 && !has_several;
+        self.backend.procedure.is_alone.set(is_alone && status == Status::Idle);
         let mut reply = self.run_transaction(&script, then).await;
+        if self.backend.procedure.goes_on(reply.error.is_none()) {
+            reply = Box::pin(self.finish_procedure(&mut script, reply)).await;
+        }
         if let Some(backfill) = reply.backfill.filter(|_| reply.error.is_none()) {
             reply.error = Box::pin(self.backfill(backfill)).await.err();
         }
         self.backend.end_step();
         self.transaction.has_deferred_events |= reply.has_deferred_events;
-        if let Some(sequences) = reply.sequences.take() {
-            self.sequences = sequences;
-        }
-        if let Some(assigned) = reply.assigned.take() {
-            self.change_settings().adopt(assigned);
-        }
+        self.adopt_session(&mut reply);
         if !reply.cursors.is_empty() && then == Then::Continue && reply.error.is_none() {
             reply.error = self.retained.check_room().err();
             reply.outcomes.truncate(script.len() - usize::from(reply.error.is_some()));
@@ -133,6 +135,16 @@ impl Connection<'_> {
             reply.outcomes.truncate(script.len().saturating_sub(1));
         }
         self.answer(reply).await
+    }
+
+    #[inline]
+    pub fn adopt_session(&mut self, reply: &mut Reply) {
+        if let Some(sequences) = reply.sequences.take() {
+            self.sequences = sequences;
+        }
+        if let Some(assigned) = reply.assigned.take() {
+            self.change_settings().adopt(assigned);
+        }
     }
 
     /// Runs a script, and commits if that is what follows.
@@ -161,6 +173,7 @@ impl Connection<'_> {
 
     async fn run_script(&mut self, script: &Script, then: Then) -> Result<Reply, SqlError> {
         let frontend = self.frontend;
+        self.backend.procedure.begin_attempt();
         // The statements cannot be timed apart, so they share what they would have had together.
         let limit =
             self.settings.current.statement_timeout.map(|each| each * script.len().max(1) as u32);
@@ -171,11 +184,13 @@ impl Connection<'_> {
         let (client, is_whole) = (&frontend.client, first && then == Then::Commit);
         let find_coordinator =
             || frontend.engine.coordinator(&client.catalog(), client.partition_count(), script);
-        let coordinator = match is_whole && !self.backend.holds_locks() {
-            true => self.alarm.during(limit, find_coordinator),
-            // The advisory locks of a session are checked by its own node, as it commits.
-            false => Coordinator::Gateway,
-        };
+        let coordinator =
+            match is_whole && !self.backend.holds_locks() && !self.backend.procedure.is_suspended()
+            {
+                true => self.alarm.during(limit, find_coordinator),
+                // The advisory locks of a session are checked by its own node, as it commits.
+                false => Coordinator::Gateway,
+            };
         let (is_sent, coordinator) = (coordinator != Coordinator::Gateway, coordinator.partition());
         let queue = coordinator.map(|coordinator| frontend.partition_queues.queue(coordinator));
         let mut slots = [None, None];

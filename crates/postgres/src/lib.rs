@@ -23,6 +23,7 @@ mod cursors;
 mod extended;
 mod link;
 mod metrics;
+mod procedure;
 mod refusal;
 mod replication;
 mod results;

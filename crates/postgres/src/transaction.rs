@@ -144,6 +144,14 @@ impl Connection<'_> {
         }
     }
 
+    /// Follows a commit in the middle of a statement, which keeps its portal.
+    pub fn begin_next(&mut self) {
+        self.backend.end_step();
+        self.backend.end_transaction();
+        self.settings.leave_transaction();
+        self.transaction = Transaction { committing: true, ..Transaction::default() };
+    }
+
     fn end(&mut self) -> Transaction {
         self.portals.clear();
         self.backend.end_transaction();

@@ -75,7 +75,7 @@ pub struct Script {
     pub commits: bool,
     /// Whether it is a whole transaction whose sender would do a [`crate::Reply::backfill`].
     pub may_leave_backfill: bool,
-    pub(crate) session: Session,
+    pub session: Session,
     pub(crate) entries: SmallVec<[Entry; 1]>,
 }
 

@@ -133,6 +133,8 @@ pub struct Run {
     /// Whether its statement is alone in its transaction, and its sender would do a `backfill`.
     pub may_leave_backfill: Cell<bool>,
     pub backfill: Cell<Option<Backfill>>,
+    /// Whether a procedure that starts now is the one that the client's statement calls.
+    pub awaits_procedure: Cell<bool>,
     /// Present in a script that runs on its session's node.
     backend: Option<Rc<Backend>>,
     needs_gateway: Cell<bool>,

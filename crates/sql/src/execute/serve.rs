@@ -38,6 +38,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         pid,
         may_leave_backfill: Cell::new(matches!(job, Job::Script { may_leave_backfill: true, .. })),
         backfill: Cell::default(),
+        awaits_procedure: Cell::default(),
         backend: txn.here().is_none().then(|| engine.sessions()?.find(pid)).flatten(),
         needs_gateway: Cell::default(),
         only_reads: Cell::default(),
@@ -302,7 +303,20 @@ impl Run {
         if let Some(piece) = piece {
             return Box::pin(self.copy_in(&planned, values, piece)).await.map(outcome);
         }
-        let mut outcome = self.execute_within(&planned, values, size).await?;
+        let may_call = matches!(planned.tag, Tag::Other(_));
+        self.awaits_procedure.set(may_call);
+        let resumed = match self.backend.as_ref().filter(|_| may_call) {
+            Some(backend) => Box::pin(backend.procedure.resume(self)).await?,
+            None => None,
+        };
+        let mut outcome = match resumed {
+            None => self.execute_within(&planned, values, size).await?,
+            Some(_) if planned.plan.is_none() => outcome("DO".into()),
+            Some(result) => {
+                let rows = Vec::from_iter(result.as_array().map(<[_]>::to_vec));
+                Outcome { rows, ..outcome(planned.tag.clone()) }
+            }
+        };
         outcome.columns = planned.columns.clone().filter(|_| shape.is_none());
         Ok(outcome)
     }

@@ -8,6 +8,7 @@ use shardline_value::{Result, SqlError, Value};
 use smallvec::SmallVec;
 
 use super::ahead::Ahead;
+use super::commit::{Place, Suspended};
 use super::compile::{Function, Unit};
 use super::program::*;
 use super::raise::error_items;
@@ -18,7 +19,7 @@ use crate::plan::{Expr, Plan, Slot};
 use crate::{Tag, bail, ddl, error};
 
 /// A statement costs about as much as reading this many rows.
-const ROWS_A_STATEMENT: usize = 8;
+pub(super) const ROWS_A_STATEMENT: usize = 8;
 
 pub(super) struct Interpreter<'a> {
     pub run: &'a Run,
@@ -33,22 +34,51 @@ pub(super) struct Interpreter<'a> {
     /// The rows of a function that returns a set.
     pub results: RefCell<Buffer>,
     /// The errors that are being handled, the innermost last.
-    handling: RefCell<Vec<SqlError>>,
+    pub handling: RefCell<Vec<SqlError>>,
+    /// Empty, except while the call is being suspended or resumed.
+    pub path: RefCell<Vec<Place>>,
+    /// How many blocks with handlers it is in.
+    pub subtransactions: Cell<u32>,
+    /// Whether it is the call that a client's `CALL` or `DO` makes.
+    pub is_outermost: bool,
 }
 
 /// Where to go after a statement.
-enum Next<'a> {
+pub(super) enum Next<'a> {
     Onward,
-    Exit { label: &'a Option<String>, continues: bool },
+    Exit {
+        label: &'a Option<String>,
+        continues: bool,
+    },
     Return(Option<Value>),
+    /// Out of the transaction. Each statement on the way notes its place in the path.
+    Suspend {
+        commits: bool,
+    },
 }
 
 type FewValues = SmallVec<[Value; 2]>;
 
 /// The frame holds the arguments.
-pub async fn invoke(run: &Run, function: Rc<Function>, frame: &Frame<'_>) -> Flow<Value> {
+pub fn invoke<'a>(
+    run: &'a Run,
+    function: Rc<Function>,
+    frame: &'a Frame<'_>,
+) -> impl Future<Output = Flow<Value>> {
+    interpret(run, function, frame, None)
+}
+
+pub(super) async fn interpret(
+    run: &Run,
+    function: Rc<Function>,
+    frame: &Frame<'_>,
+    suspended: Option<&Suspended>,
+) -> Flow<Value> {
     shardline_fiber::step(ITEM_STEPS);
     frame.fill(&function.initial_values);
+    let is_outermost = run.awaits_procedure.take();
+    // A function among the procedure's arguments comes before it.
+    scopeguard::defer!(run.awaits_procedure.set(is_outermost));
     let interpreter = Interpreter {
         run,
         frame,
@@ -59,9 +89,20 @@ pub async fn invoke(run: &Run, function: Rc<Function>, frame: &Frame<'_>) -> Flo
         ahead: Ahead::default(),
         results: RefCell::new(Buffer::default()),
         handling: RefCell::default(),
+        path: RefCell::default(),
+        subtransactions: Cell::new(0),
+        is_outermost,
     };
     let routine = &function.routine;
-    interpreter.ahead.send(run, frame, &function)?;
+    let start = (is_outermost && function.program.has_rollback).then(|| Box::new(run.attempt()));
+    match suspended {
+        None => interpreter.ahead.send(run, frame, &function)?,
+        Some(Suspended { path, handling, .. }) => {
+            interpreter.path.replace(path.clone());
+            interpreter.handling.replace(handling.clone());
+            interpreter.follow_types(&function);
+        }
+    }
     let outcome = interpreter.statements(&function.program.body).await;
     if !interpreter.ahead.is_empty() && !matches!(outcome, Err(Stop::Abort(_))) {
         Box::pin(interpreter.ahead.abandon(run)).await?;
@@ -69,6 +110,10 @@ pub async fn invoke(run: &Run, function: Rc<Function>, frame: &Frame<'_>) -> Flo
     let returned = match outcome {
         Ok(Next::Return(value)) => value,
         Ok(Next::Onward | Next::Exit { .. }) => None,
+        Ok(Next::Suspend { commits }) => {
+            start.filter(|_| !commits).map_or(Ok(()), |start| start.undo())?;
+            return interpreter.suspend().map(|()| Value::Null);
+        }
         Err(Stop::Error(error)) => return Err(interpreter.locate(error).into()),
         Err(abort) => return Err(abort),
     };
@@ -88,18 +133,39 @@ pub async fn invoke(run: &Run, function: Rc<Function>, frame: &Frame<'_>) -> Flo
 }
 
 impl Interpreter<'_> {
-    fn statements<'a>(&'a self, statements: &'a [Statement]) -> Boxed<'a, Next<'a>> {
+    pub(super) fn statements<'a>(&'a self, statements: &'a [Statement]) -> Boxed<'a, Next<'a>> {
         Box::pin(async move {
-            for statement in statements {
+            let mut first = 0;
+            let place = self.path.borrow_mut().pop();
+            if let Some(Place::Statement(at)) = place {
+                // The last step of the path is the `COMMIT` itself.
+                first = at + usize::from(self.path.borrow().is_empty());
+            }
+            for (at, statement) in statements.iter().enumerate().skip(first) {
                 self.line.set(statement.line);
                 breathe!(self.run, ROWS_A_STATEMENT);
                 match self.statement(&statement.kind).await? {
                     Next::Onward => {}
-                    elsewhere => return Ok(elsewhere),
+                    elsewhere => return Ok(self.leaving(Place::Statement(at), elsewhere)),
                 }
             }
             Ok(Next::Onward)
         })
+    }
+
+    #[inline]
+    fn leaving<'a>(&self, place: Place, next: Next<'a>) -> Next<'a> {
+        if let Next::Suspend { .. } = next {
+            self.path.borrow_mut().push(place);
+        }
+        next
+    }
+
+    /// The branch that a call which is being resumed had taken.
+    #[inline]
+    fn resumed_branch(&self) -> Option<Option<usize>> {
+        let Place::Branch(branch) = self.path.borrow_mut().pop()? else { return None };
+        Some(branch)
     }
 
     /// The rarer statements are boxed, which keeps the future of the common ones small.
@@ -121,15 +187,17 @@ impl Interpreter<'_> {
                 }
             }
             Kind::If { branches, otherwise } => {
-                let mut taken = otherwise;
-                for (condition, body) in branches {
-                    if self.value(*condition).await?.as_bool() == Some(true) {
-                        taken = body;
+                let resumed = self.resumed_branch();
+                let mut taken = resumed.flatten();
+                for (at, (condition, _)) in branches.iter().enumerate() {
+                    if resumed.is_none() && self.value(*condition).await?.as_bool() == Some(true) {
+                        taken = Some(at);
                         break;
                     }
                 }
-                if !taken.is_empty() {
-                    return self.statements(taken).await;
+                let body = taken.map_or(otherwise, |at| &branches[at].1);
+                if !body.is_empty() {
+                    return Ok(self.leaving(Place::Branch(taken), self.statements(body).await?));
                 }
             }
             Kind::Loop { label, iteration, body } => {
@@ -181,6 +249,10 @@ impl Interpreter<'_> {
                 check_count(count, *is_strict)?;
                 self.store(&unit.stores, &row).await?;
                 self.count(count);
+            }
+            Kind::EndTransaction { commits } => {
+                self.check_may_end_transaction()?;
+                return Ok(Next::Suspend { commits: *commits });
             }
             Kind::Execute(execute) => Box::pin(self.execute(execute)).await?,
         }
@@ -358,16 +430,32 @@ impl Interpreter<'_> {
     }
 
     async fn block<'a>(&'a self, block: &'a Block) -> Flow<Next<'a>> {
-        let attempt = (!block.handlers.is_empty()).then(|| self.run.attempt());
-        let (error, attempt) = match (self.statements(&block.body).await, attempt) {
-            (Ok(Next::Exit { label: label @ Some(_), .. }), _) if *label == block.label => {
-                return Ok(Next::Onward);
-            }
-            (Err(Stop::Error(error)), Some(attempt)) => (error, attempt),
-            (outcome, _) => return outcome,
+        let handler = match self.resumed_branch() {
+            Some(Some(handler)) => handler,
+            Some(None) | None => match self.try_body(block).await? {
+                Ok(next) => return Ok(self.leaving(Place::Branch(None), next)),
+                Err(handler) => handler,
+            },
         };
-        let Some(handler) = block.handlers.iter().find(|handler| handler.catches(error.code))
-        else {
+        let outcome = self.statements(&block.handlers[handler].body).await;
+        if !matches!(outcome, Ok(Next::Suspend { .. })) {
+            self.handling.borrow_mut().pop();
+        }
+        Ok(self.leaving(Place::Branch(Some(handler)), block.left_by(outcome?)))
+    }
+
+    /// If an error is caught, undoes the body and says which handler is to run.
+    async fn try_body<'a>(&'a self, block: &'a Block) -> Flow<Result<Next<'a>, usize>> {
+        let attempt = (!block.handlers.is_empty()).then(|| self.run.attempt());
+        let outer = self.subtransactions.get();
+        self.subtransactions.set(outer + u32::from(attempt.is_some()));
+        let outcome = self.statements(&block.body).await;
+        self.subtransactions.set(outer);
+        let (error, attempt) = match (outcome, attempt) {
+            (Err(Stop::Error(error)), Some(attempt)) => (error, attempt),
+            (outcome, _) => return Ok(Ok(block.left_by(outcome?))),
+        };
+        let Some(handler) = block.handlers.iter().position(|it| it.catches(error.code)) else {
             return Err(error.into());
         };
         attempt.undo()?;
@@ -376,110 +464,7 @@ impl Interpreter<'_> {
             .zip(error_items(&self.locate(error.clone())))
             .for_each(|(slot, item)| self.frame.set(slot, item));
         self.handling.borrow_mut().push(error);
-        let outcome = self.statements(&handler.body).await;
-        self.handling.borrow_mut().pop();
-        outcome
-    }
-
-    async fn repeat<'a>(
-        &'a self,
-        own_label: &Option<String>,
-        iteration: &Iteration,
-        body: &'a [Statement],
-    ) -> Flow<Next<'a>> {
-        let function = self.current()?;
-        let (mut portal, mut received, mut range) = (None, None, (0, 0, 0));
-        match iteration {
-            Iteration::Rows(query) | Iteration::Elements(query) => {
-                let (unit, plan) = self.planned(&function, *query)?;
-                portal = Some((self.run.open_portal(self.frame, plan).await?, unit));
-            }
-            Iteration::Dynamic { source, into } => {
-                let (columns, rows) = self.rows(source).await?;
-                let stores = self.stores(*into, &columns)?;
-                if rows.is_empty() {
-                    self.store(&stores, &vec![Value::Null; columns.len()]).await?;
-                }
-                received = Some((rows.into_iter(), stores));
-            }
-            Iteration::Range { from, to, step, is_reversed, .. } => {
-                range = self.range([*from, *to, *step], *is_reversed).await?;
-            }
-            Iteration::Forever | Iteration::While(_) => {}
-        }
-        let (mut rounds, (first, last, step)) = (0, range);
-        let next = loop {
-            breathe!(self.run, ROWS_A_STATEMENT);
-            match iteration {
-                Iteration::Forever => {}
-                Iteration::While(condition)
-                    if self.value(*condition).await?.as_bool() == Some(true) => {}
-                Iteration::Range { counter, .. }
-                    if (last - first - rounds * step) * step.signum() >= 0 =>
-                {
-                    self.frame.set(*counter, Value::Int(first + rounds * step));
-                }
-                Iteration::Rows(_) | Iteration::Elements(_) => {
-                    let Some((portal, unit)) = &mut portal else { break Next::Onward };
-                    let Some(row) = portal.fetch(self.prefetch(rounds)).await? else {
-                        if rounds == 0 && matches!(iteration, Iteration::Rows(_)) {
-                            self.store(&unit.stores, &vec![Value::Null; unit.columns.len()])
-                                .await?;
-                        }
-                        break Next::Onward;
-                    };
-                    self.store(&unit.stores, &row).await?;
-                }
-                Iteration::Dynamic { .. } => {
-                    let Some((rows, stores)) = &mut received else { break Next::Onward };
-                    let Some(row) = rows.next() else { break Next::Onward };
-                    self.store(stores, &row).await?;
-                }
-                _ => break Next::Onward,
-            }
-            rounds += 1;
-            match self.statements(body).await? {
-                Next::Onward => {}
-                Next::Exit { label, continues } if label.is_none() || label == own_label => {
-                    if !continues {
-                        break Next::Onward;
-                    }
-                }
-                elsewhere => break elsewhere,
-            }
-        };
-        if let Some((found, _)) = self.program.counters
-            && !matches!(iteration, Iteration::Forever | Iteration::While(_))
-        {
-            self.frame.set(found, (rounds > 0).into());
-        }
-        Ok(next)
-    }
-
-    /// How many rows PostgreSQL reads ahead for a loop: none where the code might commit.
-    fn prefetch(&self, rounds: i64) -> usize {
-        let is_procedure = self.function.borrow().routine.is_procedure;
-        match rounds {
-            _ if is_procedure && self.run.txn.here().is_some() => 1,
-            0 => 10,
-            _ => 50,
-        }
-    }
-
-    /// The first value of a counter, its last, and its step.
-    async fn range(&self, bounds: [FragmentId; 3], is_reversed: bool) -> Flow<(i64, i64, i64)> {
-        let mut values = [0; 3];
-        for ((value, bound), name) in
-            values.iter_mut().zip(bounds).zip(["lower bound", "upper bound", "BY value"])
-        {
-            let null = || error!(NULL_VALUE_NOT_ALLOWED, "{name} of FOR loop cannot be null");
-            *value = self.value(bound).await?.as_int().ok_or_else(null)?;
-        }
-        let [first, last, step] = values;
-        if step <= 0 {
-            bail!(INVALID_PARAMETER_VALUE, "BY value of FOR loop must be greater than zero");
-        }
-        Ok((first, last, if is_reversed { -step } else { step }))
+        Ok(Err(handler))
     }
 
     async fn return_next(&self, value: Option<FragmentId>) -> Flow<()> {
@@ -516,6 +501,15 @@ impl Interpreter<'_> {
             Some(error.context.take().map_or(here.clone(), |inner| format!("{inner}\n{here}")));
         error.position = None;
         error
+    }
+}
+
+impl Block {
+    fn left_by<'a>(&self, next: Next<'a>) -> Next<'a> {
+        match next {
+            Next::Exit { label: label @ Some(_), .. } if *label == self.label => Next::Onward,
+            next => next,
+        }
     }
 }
 

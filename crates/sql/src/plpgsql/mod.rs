@@ -6,10 +6,12 @@
 //! says before a call starts where it should run.
 
 mod ahead;
+mod commit;
 mod compile;
 mod cursors;
 mod dynamic;
 mod interpreter;
+mod loops;
 mod parser;
 mod program;
 mod raise;
@@ -17,6 +19,7 @@ mod statements;
 mod tokens;
 mod trigger;
 
+pub use commit::Procedure;
 pub use compile::Function;
 pub use interpreter::invoke;
 pub use trigger::{Firing, check_trigger_syntax};

@@ -42,6 +42,7 @@ pub fn parse(routine: &Routine) -> Result<Program> {
         counters: None,
         needs_coordinator: false,
         is_dynamic: false,
+        has_rollback: false,
     };
     let tokens = Tokens::new(&routine.body);
     let (scope, by_name, enclosing, bound_cursors) = Default::default();

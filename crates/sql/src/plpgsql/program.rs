@@ -20,6 +20,7 @@ pub struct Program {
     pub needs_coordinator: bool,
     /// Whether it uses cursors, or runs SQL that it makes up as it goes.
     pub is_dynamic: bool,
+    pub has_rollback: bool,
 }
 
 pub struct Declaration {
@@ -121,6 +122,9 @@ pub enum Kind {
     Execute(Box<Execute>),
     /// The variable holds the cursor's name.
     Cursor(Slot, Box<CursorAction>),
+    EndTransaction {
+        commits: bool,
+    },
 }
 
 pub enum Source {

@@ -56,7 +56,16 @@ impl Parser<'_> {
             "open" => return self.open(),
             verb @ ("fetch" | "move") => self.fetch(verb == "move")?,
             "close" => self.close()?,
-            "commit" | "rollback" => refuse!("ending the transaction inside a procedure"),
+            verb @ ("commit" | "rollback") => {
+                // Every transaction has the session's modes, so a chain changes nothing.
+                if self.tokens.takes("and") {
+                    self.tokens.takes("no");
+                    self.tokens.expect("chain")?;
+                }
+                (self.program.is_dynamic, self.program.needs_coordinator) = (true, true);
+                self.program.has_rollback |= verb == "rollback";
+                Kind::EndTransaction { commits: verb == "commit" }
+            }
             _ => {
                 self.tokens.at -= 1;
                 self.sql()?

@@ -13,6 +13,7 @@ use super::notify::{Inbox, Notification};
 use super::queue::Lock;
 use super::{Sessions, Settings};
 use crate::catalog::Oid;
+use crate::plpgsql::Procedure;
 use crate::{Backfill, error};
 
 pub struct Backend {
@@ -30,6 +31,7 @@ pub struct Backend {
     pub(super) transaction: RefCell<Transaction>,
     /// The name of the snapshot that it has exported, and what an importer needs.
     pub(super) exported: RefCell<Option<(String, Vec<u8>)>>,
+    pub procedure: Procedure,
 }
 
 /// What the current transaction has done besides reading and writing rows.
@@ -159,6 +161,7 @@ impl Backend {
             inbox,
             transaction,
             exported: RefCell::default(),
+            procedure: Procedure::default(),
         };
         backend.report_settings(settings);
         backend

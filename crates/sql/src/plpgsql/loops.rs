@@ -1,0 +1,139 @@
+//! Runs loops.
+
+use shardline_value::Value;
+
+use super::commit::{HeldRows, Place, Progress};
+use super::interpreter::{Interpreter, Next, ROWS_A_STATEMENT};
+use super::program::{FragmentId, Iteration, Statement};
+use crate::execute::{Buffer, Flow, breathe};
+use crate::{bail, error};
+
+impl Interpreter<'_> {
+    pub(super) async fn repeat<'a>(
+        &'a self,
+        own_label: &Option<String>,
+        iteration: &Iteration,
+        body: &'a [Statement],
+    ) -> Flow<Next<'a>> {
+        let function = self.current()?;
+        let (mut progress, mut is_resuming) = match self.path.borrow_mut().pop() {
+            Some(Place::Loop(progress)) => (progress, true),
+            _ => (Progress::default(), false),
+        };
+        let (mut portal, mut columns, mut stores) = (None, &[][..], &[][..]);
+        let received;
+        match iteration {
+            Iteration::Rows(query) | Iteration::Elements(query) => {
+                let (unit, plan) = self.planned(&function, *query)?;
+                (columns, stores) = (&unit.columns, &unit.stores);
+                match &progress.held {
+                    None => portal = Some(self.run.open_portal(self.frame, plan).await?),
+                    Some(held) if *held.columns == *columns => {}
+                    Some(_) => bail!(OBJECT_IN_USE, "the columns of a loop's query have changed"),
+                }
+            }
+            Iteration::Dynamic { source, into } => {
+                let held = match progress.held.take() {
+                    Some(held) => held,
+                    None => {
+                        let (columns, rows) = self.rows(source).await?;
+                        HeldRows { columns, rows: rows.into(), next: 0 }
+                    }
+                };
+                received = (held.columns.clone(), self.stores(*into, &held.columns)?);
+                (columns, stores, progress.held) = (&received.0, &received.1, Some(held));
+            }
+            Iteration::Range { from, to, step, is_reversed, .. } if !is_resuming => {
+                progress.range = self.range([*from, *to, *step], *is_reversed).await?;
+            }
+            Iteration::Range { .. } | Iteration::Forever | Iteration::While(_) => {}
+        }
+        let next = loop {
+            breathe!(self.run, ROWS_A_STATEMENT);
+            let Progress { rounds, range: (first, last, step), .. } = progress;
+            match iteration {
+                _ if is_resuming => {}
+                Iteration::Forever => {}
+                Iteration::While(condition)
+                    if self.value(*condition).await?.as_bool() == Some(true) => {}
+                Iteration::Range { counter, .. }
+                    if (last - first - rounds * step) * step.signum() >= 0 =>
+                {
+                    self.frame.set(*counter, Value::Int(first + rounds * step));
+                }
+                Iteration::Rows(_) | Iteration::Elements(_) | Iteration::Dynamic { .. } => {
+                    let row = match &mut portal {
+                        Some(portal) => portal.fetch(self.prefetch(rounds)).await?,
+                        None => progress.held.as_mut().and_then(|held| {
+                            held.next += 1;
+                            held.rows.get(held.next - 1).cloned()
+                        }),
+                    };
+                    let Some(row) = row else {
+                        if rounds == 0 && !matches!(iteration, Iteration::Elements(_)) {
+                            self.store(stores, &vec![Value::Null; columns.len()]).await?;
+                        }
+                        break Next::Onward;
+                    };
+                    self.store(stores, &row).await?;
+                }
+                Iteration::While(_) | Iteration::Range { .. } => break Next::Onward,
+            }
+            progress.rounds += i64::from(!std::mem::take(&mut is_resuming));
+            match self.statements(body).await? {
+                Next::Onward => {}
+                Next::Exit { label, continues } if label.is_none() || label == own_label => {
+                    if !continues {
+                        break Next::Onward;
+                    }
+                }
+                suspension @ Next::Suspend { .. } => {
+                    // As in PostgreSQL, the query runs to its end before its transaction does.
+                    if let Some(mut portal) = portal {
+                        let mut rest = Buffer::default();
+                        while let Some(row) = portal.fetch(self.prefetch(1)).await? {
+                            rest.push(row);
+                        }
+                        let rows = rest.into_rows().collect();
+                        progress.held = Some(HeldRows { columns: columns.into(), rows, next: 0 });
+                    }
+                    self.path.borrow_mut().push(Place::Loop(progress));
+                    return Ok(suspension);
+                }
+                elsewhere => break elsewhere,
+            }
+        };
+        if let Some((found, _)) = self.program.counters
+            && !matches!(iteration, Iteration::Forever | Iteration::While(_))
+        {
+            self.frame.set(found, (progress.rounds > 0).into());
+        }
+        Ok(next)
+    }
+
+    /// How many rows PostgreSQL reads ahead for a loop: none where the code might commit.
+    fn prefetch(&self, rounds: i64) -> usize {
+        let is_procedure = self.function.borrow().routine.is_procedure;
+        match rounds {
+            _ if is_procedure && self.run.txn.here().is_some() => 1,
+            0 => 10,
+            _ => 50,
+        }
+    }
+
+    /// The first value of a counter, its last, and its step.
+    async fn range(&self, bounds: [FragmentId; 3], is_reversed: bool) -> Flow<(i64, i64, i64)> {
+        let mut values = [0; 3];
+        for ((value, bound), name) in
+            values.iter_mut().zip(bounds).zip(["lower bound", "upper bound", "BY value"])
+        {
+            let null = || error!(NULL_VALUE_NOT_ALLOWED, "{name} of FOR loop cannot be null");
+            *value = self.value(bound).await?.as_int().ok_or_else(null)?;
+        }
+        let [first, last, step] = values;
+        if step <= 0 {
+            bail!(INVALID_PARAMETER_VALUE, "BY value of FOR loop must be greater than zero");
+        }
+        Ok((first, last, if is_reversed { -step } else { step }))
+    }
+}

@@ -198,6 +198,25 @@ fn a_roles_settings_are_where_its_sessions_start() {
 }
 
 #[test]
+fn a_role_cannot_hold_up_changes_to_what_it_may_not_use() {
+    let (_cluster, mut admin, mut gate) = with_gate();
+    let setup = "CREATE TABLE vault (id int);  CREATE SCHEMA own AUTHORIZATION gate;
+        SET statement_timeout = '20s'";
+    admin.batch_execute(setup).unwrap();
+    for definition in [
+        "VIEW own.v AS TABLE vault",
+        "FUNCTION own.f() RETURNS SETOF vault LANGUAGE plpgsql AS 'BEGIN END'",
+    ] {
+        gate.batch_execute(&format!("BEGIN; CREATE TABLE own.t (); CREATE {definition}")).unwrap();
+        admin.batch_execute("ALTER TABLE vault ADD n int; ALTER TABLE vault DROP n").unwrap();
+        assert_eq!(code(gate.batch_execute("COMMIT")), "40001", "{definition}");
+    }
+    gate.batch_execute("BEGIN; CREATE TABLE own.t (); ALTER ROLE gate SET a.b = 1").unwrap();
+    admin.batch_execute("CREATE ROLE another").unwrap();
+    assert_eq!(code(gate.batch_execute("COMMIT")), "40001");
+}
+
+#[test]
 fn a_role_can_neither_bloat_the_schema_nor_keep_others_from_changing_it() {
     let (_cluster, mut admin, mut gate) = with_gate();
     let huge = "A".repeat(100_000);

@@ -287,9 +287,29 @@ impl<'a> Editor<'a> {
     fn priority(&self) -> SchemaPriority {
         let mut owned =
             self.schema.access.owners.iter().filter(|(_, owner)| **owner == self.caller);
-        let has_stake = self.run.require_superuser("").is_ok()
-            || owned.any(|(&id, _)| !self.schema.is_temporary(id));
-        if has_stake { self.priority } else { self.priority.min(SchemaPriority::Low) }
+        if self.schema.access.is_superuser(self.caller) {
+            self.priority.max(SchemaPriority::Normal)
+        } else if self.relies_without_rights() {
+            SchemaPriority::Least
+        } else if owned.any(|(&id, _)| !self.schema.is_temporary(id)) {
+            self.priority
+        } else {
+            self.priority.min(SchemaPriority::Low)
+        }
+    }
+
+    /// Anyone may define a view of a table, but must not keep its owner from changing it that way.
+    fn relies_without_rights(&self) -> bool {
+        let (schema, before) = (&self.schema, self.run.database());
+        let is_barred = |id: Oid| {
+            let mut privileges = schema.grant_kind(id).privileges().iter();
+            (schema.relation_name(id).is_some() || schema.routines.contains_key(&id))
+                && before.schema.contains(id)
+                && !self.acts_for(schema.owner_of(id))
+                && privileges.all(|&privilege| !self.run.may(id, privilege))
+        };
+        let mut edges = schema.dependencies().into_iter();
+        edges.any(|it| schema.owner_of(it.dependent.oid()) == self.caller && is_barred(it.on.oid()))
     }
 
     /// Must come before any new OID or space.

@@ -22,7 +22,7 @@ const MOST_MISSES: usize = 10;
 /// so that no role can hold up its own revocation.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub enum SchemaPriority {
-    /// What any role may do.
+    /// What any role may do. A transaction that takes a lock for that has no higher priority from then on.
     #[default]
     Least,
     /// What a role may do that has been granted something, but owns nothing.
@@ -111,7 +111,12 @@ impl Txn {
     /// In the system partition.
     pub(crate) async fn lock_schema_here(&self, request: LockRequest) -> Result<Vec<u8>, Abort> {
         let LockRequest { locks: SchemaLocks { parts, priority }, is_choice, timeout } = request;
-        self.with_branch(|branch| branch.schema_priority = branch.schema_priority.max(priority))?;
+        self.with_branch(|branch| {
+            branch.is_demoted |= priority == SchemaPriority::Least && !parts.is_empty();
+            let highest = branch.schema_priority.max(priority);
+            branch.schema_priority =
+                if branch.is_demoted { SchemaPriority::Least } else { highest };
+        })?;
         let parts = Vec::from_iter(parts.iter().map(|(part, mode)| (Key::schema(part), *mode)));
         let mut chosen = 0;
         for choices in parts.chunks(if is_choice { parts.len().max(1) } else { 1 }) {

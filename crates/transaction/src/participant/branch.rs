@@ -46,6 +46,8 @@ pub(crate) struct Branch {
     /// Whether it is at a last agent that has been handed the decision.
     pub is_deciding: bool,
     pub schema_priority: SchemaPriority,
+    /// It has locked something with [`SchemaPriority::Least`].
+    pub is_demoted: bool,
 
     /// The node that sends it work. None at the attempt's coordinator, and after a failover.
     pub sender: Option<Peer>,
@@ -84,6 +86,7 @@ impl Branch {
             lent: Vec::new(),
             is_deciding: false,
             schema_priority: SchemaPriority::default(),
+            is_demoted: false,
             sender: None,
             breadth: 0,
             steps: 0,

@@ -75,11 +75,14 @@ impl Table {
         let mut rng = SmallRng::seed_from_u64(0);
         let mut groups = BTreeMap::<usize, Vec<i64>>::new();
         for n in 1..=self.rows {
-            let group = match self.key.as_ref().zip(partitions) {
-                Some((key, partitions)) => partition_of(key.evaluate(&[n], &mut rng)?, partitions),
-                None => n as usize / BATCH_ROWS,
+            let (group, lot) = match self.key.as_ref().zip(partitions) {
+                Some((key, partitions)) => {
+                    let key = key.evaluate(&[n], &mut rng)?;
+                    (partition_of(key, partitions), partition_of(key, lots(partitions, part)))
+                }
+                None => (n as usize / BATCH_ROWS, n as usize / BATCH_ROWS),
             };
-            if group % part.count == part.index {
+            if lot % part.count == part.index {
                 groups.entry(group).or_default().push(n);
             }
         }
@@ -109,6 +112,13 @@ impl Table {
     }
 }
 
+/// Into how many lots rows are hashed, to be dealt out to the parts. A large cluster's partitions
+/// each fall in one lot. The parts must agree on it, so it stays the same when the partitions double.
+fn lots(partitions: usize, part: Part) -> usize {
+    let odd = partitions >> partitions.trailing_zeros();
+    odd * (4 * part.count).div_ceil(odd).next_power_of_two()
+}
+
 /// Finds it in a statement like `SELECT create_distributed_table('table', 'column')`.
 fn distribution_column<'a>(table: &str, distribute: &'a [String]) -> Option<&'a str> {
     distribute.iter().find_map(|statement| {
@@ -117,13 +127,13 @@ fn distribution_column<'a>(table: &str, distribute: &'a [String]) -> Option<&'a 
     })
 }
 
-/// None if the server is PostgreSQL.
+/// As it will be when the present splits are over. None if the server is PostgreSQL.
 async fn partition_count(cluster: &Cluster) -> Result<Option<usize>> {
     let mut server = RetryingConnection::connect(cluster, 0).await?;
     if !server.query("SELECT version()").await?.concat().concat().contains("Shardline") {
         return Ok(None);
     }
-    let count = server.query("SELECT count(*) FROM shardline_partitions").await?;
+    let count = server.query("SELECT max(modulus) FROM shardline_partitions").await?;
     Ok(Some(count.concat().concat().parse()?))
 }
 
@@ -230,5 +240,16 @@ mod tests {
             let partition = |n: i64| partitions.map(|count| partition_of(-n, count));
             assert!(batches.iter().all(|b| b.iter().all(|&n| partition(n) == partition(b[0]))));
         }
+    }
+
+    #[test]
+    fn parts_that_start_before_and_after_splits_load_each_row_once() {
+        let columns = IndexMap::from([("id".to_owned(), "{:n}".to_owned())]);
+        let distribute = ["SELECT create_distributed_table('t', 'id')".to_owned()];
+        let table = Table::new("t", 5000, &columns, &Constants::new(), &distribute).unwrap();
+        let part = |index| table.batches(Some(6 << index), Part { index, count: 5 }).unwrap();
+        let mut rows = Vec::from_iter((0..5).flat_map(part).flatten());
+        rows.sort_unstable();
+        assert!(rows.into_iter().eq(1..=5000));
     }
 }

@@ -9,7 +9,7 @@ use shardline_client::{Connection, Failure};
 use xxhash_rust::xxh3::xxh3_64;
 
 const QUERY: &str = "
-    SELECT p.sql_address, b.sql_address
+    SELECT p.sql_address, b.sql_address, modulus
       FROM shardline_partitions
       LEFT JOIN shardline_nodes p ON p.name = primary_node
       LEFT JOIN shardline_nodes b ON b.name = backup_node
@@ -25,6 +25,7 @@ pub struct Placement(Vec<Copies>);
 struct Copies {
     primary: Option<String>,
     backup: Option<String>,
+    modulus: usize,
 }
 
 impl Placement {
@@ -33,12 +34,19 @@ impl Placement {
         if rows.is_empty() {
             return Err(Failure::Transient("the node is in no cluster yet".into()));
         }
-        let copies = rows.iter().map(|row| Copies { primary: row.get(0), backup: row.get(1) });
+        let copies = rows.iter().map(|row| Copies {
+            primary: row.get(0),
+            backup: row.get(1),
+            modulus: row.get::<_, i32>(2) as usize,
+        });
         Ok(Self(copies.collect()))
     }
 
     pub fn partition_of(&self, key: i64) -> usize {
-        partition_of(key, self.0.len())
+        // The first partition is the first to split, so no modulus is larger than its own.
+        let modulus = self.0[0].modulus;
+        let remainder = partition_of(key, modulus);
+        if remainder < self.0.len() { remainder } else { remainder - modulus / 2 }
     }
 
     pub fn primary_of(&self, key: i64) -> Option<&str> {

@@ -30,12 +30,21 @@ impl Connection<'_> {
 
     async fn run_batches(&mut self, backfill: Backfill) -> Result<()> {
         let (session, client) = (self.session(), &self.frontend.client);
-        let (backend, count) = (&*self.backend, client.partition_count());
-        let _shown = backend.show_backfill(backfill, count);
-        let all =
-            stream::iter(0..count).map(Ok).try_for_each_concurrent(PARTITIONS_AT_ONCE, |it| {
-                go_through(client, backend, &session, backfill, PartitionId(it))
-            });
+        let (backend, mut known) = (&*self.backend, client.partition_count());
+        let _shown = backend.show_backfill(backfill, known);
+        let all = async {
+            let mut done = 0;
+            while done < known {
+                let partitions = stream::iter(std::mem::replace(&mut done, known)..known);
+                let each = partitions
+                    .map(|it| go_through(client, backend, &session, backfill, PartitionId(it)));
+                let mut counts = each.buffer_unordered(PARTITIONS_AT_ONCE);
+                while let Some(count) = counts.try_next().await? {
+                    known = known.max(count);
+                }
+            }
+            Ok(())
+        };
         let limit = self.settings.current.statement_timeout;
         Watch::new(self.link, backend, limit)
             .over(Box::pin(all))
@@ -52,21 +61,23 @@ impl Connection<'_> {
     }
 }
 
+/// Returns how many partitions there were at the end.
 async fn go_through(
     client: &Client,
     backend: &Backend,
     session: &Session,
     backfill: Backfill,
     partition: PartitionId,
-) -> Result<()> {
-    let (mut next, mut tries) = (Some(Vec::new()), 0);
-    while let Some(from) = next.clone() {
-        let script = Script::backfill(session.clone(), backfill, BackfillStep::Batch(from));
+) -> Result<u32> {
+    let (mut from, mut tries) = (Vec::new(), 0);
+    loop {
+        let script = Script::backfill(session.clone(), backfill, BackfillStep::Batch(from.clone()));
         match client.submit(partition, script.encode()).await {
             Ok(reply) => {
-                let rows;
-                ((rows, next), tries) = (Backfill::batch_done(&Reply::decode(&reply)), 0);
-                backend.count_backfilled(rows, next.is_none());
+                let done = Backfill::batch_done(&Reply::decode(&reply));
+                backend.count_backfilled(&done);
+                let Some(next) = done.next else { return Ok(done.partitions) };
+                (from, tries) = (next, 0);
             }
             Err(failure) if matches!(failure, Failure::Error(_)) || tries == TRIES_MAX => {
                 return Err(refusal::failed(failure));
@@ -74,5 +85,4 @@ async fn go_through(
             Err(_) => tries += 1,
         }
     }
-    Ok(())
 }

@@ -183,7 +183,7 @@ impl Connection<'_> {
         let first = !self.transaction.has_run;
         let (client, is_whole) = (&frontend.client, first && then == Then::Commit);
         let find_coordinator =
-            || frontend.engine.coordinator(&client.catalog(), client.partition_count(), script);
+            || frontend.engine.coordinator(&client.catalog(), client.partition_map(), script);
         let coordinator =
             match is_whole && !self.backend.holds_locks() && !self.backend.procedure.is_suspended()
             {

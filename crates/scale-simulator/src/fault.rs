@@ -5,8 +5,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use shardline_bench::placement::partition_of;
 use shardline_transaction::replication::MemberState;
+use shardline_value::key::distribution_hash;
 
 use crate::cluster::Cluster;
 use crate::machine::{MachineId, profile};
@@ -87,8 +87,9 @@ impl Cluster {
             return id;
         }
         let views = self.each(move |machine| {
-            let placements = machine.node()?.placements();
-            let hot = placements.get(partition_of(0, placements.len().max(1)))?;
+            let node = machine.node()?;
+            let hot = node.client().partition_map().partition_of(distribution_hash(&0.into()));
+            let hot = *node.placements().get(hot.0 as usize)?;
             let backup = hot.backup.filter(|_| target == Target::HotBackup);
             Some(machine.locate(backup.unwrap_or(hot.primary)))
         });

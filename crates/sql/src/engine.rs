@@ -5,12 +5,14 @@ use std::rc::{Rc, Weak};
 
 use shardline_fiber::{self as fiber, Interrupt, guard, guard_future};
 use shardline_store::{Space, Tree};
-use shardline_transaction::{Catalog, CatalogVersion, Engine, Halt, PartitionId, Task, Txn};
-use shardline_value::{Context, Result, SqlError, Type, Value, row};
+use shardline_transaction::{
+    Catalog, CatalogVersion, Distribution, Engine, Halt, PartitionId, PartitionMap, Task, Txn,
+};
+use shardline_value::{Context, Result, SqlError, Type, Value, key, row};
 
 use crate::access::{DATABASE_ID, Privilege};
 use crate::cache::Cache;
-use crate::catalog::{Database, Oid, Schema, Stamp};
+use crate::catalog::{Database, KeyHash, KeyHashes, Oid, Schema, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks, Upgrades};
 use crate::plan::Expr;
 use crate::plan::Stake;
@@ -40,6 +42,8 @@ struct Caches {
     /// The stored schemas that were last seen, the latest first.
     stamps: RefCell<Vec<(Tree, Stamp)>>,
     stamps_made: Cell<u64>,
+    /// For the schema that a split last asked about.
+    key_hashes: RefCell<(Stamp, KeyHashes)>,
     sequence_blocks: SequenceBlocks,
     upgrades: Upgrades,
     sweeps: Sweeps,
@@ -126,17 +130,17 @@ impl SqlEngine {
     pub fn coordinator(
         &self,
         catalog: &Catalog,
-        partition_count: u32,
+        map: PartitionMap,
         script: &Script,
     ) -> Coordinator {
-        let found = guard(|| self.find_coordinator(catalog, partition_count, script));
+        let found = guard(|| self.find_coordinator(catalog, map, script));
         found.ok().flatten().unwrap_or(Coordinator::Any)
     }
 
     fn find_coordinator(
         &self,
         catalog: &Catalog,
-        partition_count: u32,
+        map: PartitionMap,
         script: &Script,
     ) -> Option<Coordinator> {
         let database = self.database_for(catalog, &script.session.settings).ok()?;
@@ -156,7 +160,7 @@ impl SqlEngine {
                 let frame =
                     Frame::new(context, planned.arguments(values.clone(), &context.borrow()).ok()?);
                 let value = frame.eval(place, &[]).ok()?;
-                best = Some((stake, execute::partition_of(&value, partition_count)?));
+                best = Some((stake, map.partition_of(key::distribution_hash(&value))));
             }
         }
         best.map(|(_, partition)| Coordinator::Partition(partition))
@@ -345,6 +349,16 @@ impl Engine for SqlEngine {
     fn respond(&self, request: &[u8]) -> Vec<u8> {
         let request = self.sessions().zip(job::decode(request).ok());
         request.map(|(sessions, request)| sessions.respond(request)).unwrap_or_default()
+    }
+
+    fn distribution(&self, catalog: &Catalog, space: Space) -> Option<Distribution> {
+        let (stamp, mut known) =
+            (self.stamp_of(Schema::stored_in(catalog)), self.0.key_hashes.borrow_mut());
+        if known.0 != stamp {
+            *known = (stamp, KeyHash::all_in(catalog));
+        }
+        let hash = known.1.get(&space)?.clone();
+        Some(Box::new(move |key| hash.of(key)))
     }
 
     fn counter(&self, row: &[u8], column: u16) -> Option<i128> {

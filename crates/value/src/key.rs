@@ -310,6 +310,19 @@ pub fn distribution_hash(value: &Value) -> u64 {
     }
 }
 
+/// The same, of the column at the front of a key. A value that was decoded may not encode as it did.
+pub fn distribution_hash_of_key(key: &[u8], of: Type) -> u64 {
+    let mut rest = key;
+    match decode(&mut rest, of) {
+        value @ (Value::Int(_)
+        | Value::Text(_)
+        | Value::Char(_)
+        | Value::Uuid(_)
+        | Value::Numeric(_)) => distribution_hash(&value),
+        _ => xxh3_64(&key[..key.len() - rest.len()]),
+    }
+}
+
 fn hash_rarer(value: &Value) -> u64 {
     if let Value::Numeric(number) = value
         && let Some(Ok(int)) = number.unscaled_at(0).map(i64::try_from)

@@ -225,7 +225,7 @@ impl Session {
         }
         let Shared { client, engine, .. } = &*self.shared;
         let coordinator =
-            engine.coordinator(&client.catalog(), client.partition_count(), &script).partition();
+            engine.coordinator(&client.catalog(), client.partition_map(), &script).partition();
         let mut request =
             client.submit(coordinator.unwrap_or_else(|| client.nearby()), script.encode());
         // A client sends nothing while it waits, so the next thing to come is its hanging up.

@@ -75,6 +75,12 @@ pub struct Args {
     /// The log grows by at least this much between checkpoints.
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]
     pub checkpoint_bytes: Option<ByteSize>,
+    /// Partitions split when they outgrow this, and when they are too few for the nodes.
+    #[arg(long, value_name = "SIZE", default_value = "2GiB", help_heading = "Limits")]
+    pub split_size: ByteSize,
+    /// Keeps the number of partitions as it is. Give it to every node.
+    #[arg(long, conflicts_with = "split_size", help_heading = "Limits")]
+    pub no_splits: bool,
 
     /// How to write messages to standard error.
     #[arg(long, value_enum, default_value_t = LogFormat::Text, help_heading = "Messages")]

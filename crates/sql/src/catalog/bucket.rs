@@ -1,7 +1,7 @@
 //! Buckets: runs of consecutive values of a distribution column, each hashed as one.
 
 use serde::{Deserialize, Serialize};
-use shardline_value::{Interval, Result, Type, Value};
+use shardline_value::{Interval, Result, Type, Value, key};
 
 use crate::bail;
 
@@ -87,6 +87,11 @@ impl BucketWidth {
     pub fn bucket(self, value: &Value) -> Option<Value> {
         let ordinal = ordinal(value).filter(|_| self != BucketWidth::ONE)?;
         Some(Value::Int(ordinal.div_euclid(self.0)))
+    }
+
+    #[inline]
+    pub fn hash(self, value: &Value) -> u64 {
+        key::distribution_hash(self.bucket(value).as_ref().unwrap_or(value))
     }
 }
 

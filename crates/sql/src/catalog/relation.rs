@@ -241,17 +241,6 @@ impl Relation {
         values
     }
 
-    /// The value that a stored key is distributed by.
-    pub fn distribution_value(&self, mut key: &[u8]) -> Option<Value> {
-        let wanted = self.table.distribution_column()?;
-        let values = self
-            .table
-            .key
-            .iter()
-            .map(|&column| (column, key::decode(&mut key, self.table.columns[column].ty)));
-        values.into_iter().find(|(column, _)| *column == wanted).map(|(_, value)| value)
-    }
-
     /// Whether no other row may have this row's values in the index. NULLs do not usually clash.
     pub fn must_be_unique(index: &Index, values: &[Value]) -> bool {
         index.is_unique()

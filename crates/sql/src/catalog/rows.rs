@@ -13,7 +13,7 @@ use shardline_store::{Batch, Space, Tree};
 use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
 use shardline_value::{Result, SqlError};
 
-use super::{Feed, Oid, Schema, Scope};
+use super::{Feed, Oid, Schema, Scope, Table};
 use crate::access::Access;
 use crate::{bail, job};
 
@@ -187,6 +187,13 @@ impl Schema {
 
     pub fn load(catalog: &Catalog, database: Oid) -> Result<Schema> {
         Ok(Schema::from_rows(SchemaRows::of(catalog).0, database)?.in_scope(&Scope::default()))
+    }
+
+    /// Those of every database.
+    pub(super) fn all_tables(catalog: &Catalog) -> impl Iterator<Item = Table> {
+        let rows = Schema::stored_in(catalog).range(&[], None);
+        rows.filter(|(key, _)| matches!(split_key(key), Ok(((_, Part::Table), _))))
+            .map(|(_, row)| postcard::from_bytes(row).expect("a table is as it was written"))
     }
 
     pub(super) fn from_rows(rows: Rows, database: Oid) -> Result<Schema> {

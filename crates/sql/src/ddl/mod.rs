@@ -51,7 +51,7 @@ use std::collections::BTreeMap;
 pub use distribution::{distribute, distribution_hint};
 pub use expiry::expiry_hint;
 pub(crate) use online::BackfillKind;
-pub use online::{Backfill, BackfillStep};
+pub use online::{Backfill, BackfillStep, BatchDone};
 use pg_raw_parse::Node;
 use pg_raw_parse::raw::{DiscardMode, ObjectType};
 pub use publication::publication_comment;

@@ -6,6 +6,7 @@
 //! 2. Each partition's rows are gone through in batches, each a transaction that locks only its own
 //!    range. A row that is written meanwhile is seen to by its writer. A batch can be repeated, and
 //!    the next is named by a key, so a failover or a move costs only the batch that is in flight.
+//!    A partition that is split off meanwhile is gone through from its start.
 //! 3. The index or constraint is marked valid. Plans made earlier stay right, so nobody waits.
 //!
 //! The session's connection submits the transactions of 2 and 3.
@@ -55,19 +56,28 @@ pub enum BackfillStep {
     Undo,
 }
 
+pub struct BatchDone {
+    pub rows: u64,
+    /// Where the next batch starts, unless the partition has ended.
+    pub next: Option<Vec<u8>>,
+    /// How many there were as it ran. Rows that a split has taken from its partition are in those.
+    pub partitions: u32,
+}
+
 impl Backfill {
     /// Whether a failure must leave nothing behind.
     pub fn needs_undo(&self) -> bool {
         self.kind == BackfillKind::Index
     }
 
-    /// From a batch's reply: how many rows it had, and where the next starts.
-    pub fn batch_done(reply: &Reply) -> (u64, Option<Vec<u8>>) {
-        match reply.outcomes.first().and_then(|it| it.rows.first()).map(Vec::as_slice) {
-            Some([Value::Int(count), Value::Bytes(next)]) => (*count as u64, Some(next.to_vec())),
-            Some([Value::Int(count), _]) => (*count as u64, None),
-            _ => unreachable!("a batch that has not failed has a row"),
-        }
+    /// From a batch's reply.
+    pub fn batch_done(reply: &Reply) -> BatchDone {
+        let row = reply.outcomes.first().and_then(|it| it.rows.first()).map(Vec::as_slice);
+        let Some([Value::Int(rows), next, Value::Int(partitions)]) = row else {
+            unreachable!("a batch that has not failed has a row")
+        };
+        let next = if let Value::Bytes(next) = next { Some(next.to_vec()) } else { None };
+        BatchDone { rows: *rows as u64, next, partitions: *partitions as u32 }
     }
 
     fn table_in<'a>(&self, schema: &'a Schema) -> Result<&'a Table> {
@@ -135,7 +145,8 @@ impl Backfill {
         } else {
             self.check(run, &relation, &rows).await?;
         }
-        Ok(vec![Value::Int(rows.len() as i64), next.map(|key| Value::Bytes(key.into())).into()])
+        let next = next.map(|key| Value::Bytes(key.into())).into();
+        Ok(vec![Value::Int(rows.len() as i64), next, Value::Int(run.map.count().into())])
     }
 
     /// `None` for the end of the partition.

@@ -169,11 +169,8 @@ impl Spot {
     }
 
     pub fn of_key(run: &Run, relation: &Relation, key: &[u8]) -> Spot {
-        let table = &relation.table;
-        let routing = table.distribution_column().zip(relation.distribution_value(key));
-        let place = routing.map_or(Place::Catalog, |(column, value)| {
-            Place::Partition(run.partition_in(table.bucket_width(column), &value))
-        });
+        let partition = relation.table.hash_of_key(key).map(|hash| run.map.partition_of(hash));
+        let place = partition.map_or(Place::Catalog, Place::Partition);
         Spot { place, space: relation.table.space, key: key.to_vec() }
     }
 

@@ -60,7 +60,7 @@ pub use memory::{Buffer, Bulk, ITEM_STEPS};
 pub use scan::AFTER_ALL;
 pub use sequence::SequenceBlocks;
 pub use serve::run_job;
-use shardline_transaction::{Abort, PartitionId, Savepoint, Txn};
+use shardline_transaction::{Abort, PartitionId, PartitionMap, Savepoint, Txn};
 use shardline_value::{Context, Result, SqlError, Value, key};
 pub use size::Extent;
 pub use upgrades::Upgrades;
@@ -118,12 +118,6 @@ impl From<Abort> for Stop {
     }
 }
 
-/// `None` until the node belongs to a cluster.
-pub fn partition_of(value: &Value, partition_count: u32) -> Option<PartitionId> {
-    let partition = key::distribution_hash(value).checked_rem(partition_count.into())?;
-    Some(PartitionId(partition as u32))
-}
-
 /// One job, while it runs.
 pub struct Run {
     pub txn: Txn,
@@ -148,7 +142,8 @@ pub struct Run {
     assigned: RefCell<Assigned>,
     pub engine: SqlEngine,
     here: Option<PartitionId>,
-    partition_count: u32,
+    /// That of the catalog which the job was planned for.
+    pub map: PartitionMap,
     /// Whether it may call other partitions.
     is_coordinator: bool,
     /// The role whose rights it has, while that is not the session's.
@@ -300,17 +295,17 @@ impl Run {
     }
 
     pub fn partition_of(&self, value: &Value) -> PartitionId {
-        partition_of(value, self.partition_count).unwrap_or(PartitionId::SYSTEM)
+        self.map.partition_of(key::distribution_hash(value))
     }
 
     /// The same for a value of a column that may be in buckets.
     #[inline]
     pub fn partition_in(&self, width: BucketWidth, value: &Value) -> PartitionId {
-        self.partition_of(width.bucket(value).as_ref().unwrap_or(value))
+        self.map.partition_of(width.hash(value))
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
-        (0..self.partition_count).map(PartitionId)
+        self.map.partitions()
     }
 
     pub fn notify(&self, severity: Severity, report: SqlError) -> Result<()> {

@@ -68,9 +68,9 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let wanted = self.window(frame, &top.order).await?.1.min(i64::MAX as usize);
-        let share = share_of(wanted, self.partition_count as usize);
+        let share = share_of(wanted, self.map.count() as usize);
         let mut again = Vec::from(partitions);
-        if partitions.len() == self.partition_count as usize && share <= wanted / 2 {
+        if partitions.len() == self.map.count() as usize && share <= wanted / 2 {
             frame.set(top.count, Value::Int(share as i64));
             let mut rows = self.gather_tagged(frame, gather, input).await?;
             rows.rows = self.sort(std::mem::take(&mut rows.rows), &top.order.keys).await?;

@@ -50,7 +50,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         assigned: RefCell::new(Assigned { current, lasting: Vec::new() }),
         acting: Cell::new(header.acting),
         is_restricted: Cell::default(),
-        partition_count: txn.partition_count(),
+        map: txn.partition_map(),
         database: RefCell::new(database),
         deferrals_left: Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 }),
         schema_changes: Cell::default(),

@@ -14,7 +14,7 @@ use super::queue::Lock;
 use super::{Sessions, Settings};
 use crate::catalog::Oid;
 use crate::plpgsql::Procedure;
-use crate::{Backfill, error};
+use crate::{Backfill, BatchDone, error};
 
 pub struct Backend {
     pub pid: u32,
@@ -117,10 +117,11 @@ impl Backend {
         scopeguard::guard(self, |backend| backend.activity.borrow_mut().progress = None)
     }
 
-    pub fn count_backfilled(&self, rows: u64, ends_partition: bool) {
+    pub fn count_backfilled(&self, batch: &BatchDone) {
         if let Some(progress) = &mut self.activity.borrow_mut().progress {
-            progress.rows_done += rows;
-            progress.partitions_done += u32::from(ends_partition);
+            progress.rows_done += batch.rows;
+            progress.partitions = progress.partitions.max(batch.partitions);
+            progress.partitions_done += u32::from(batch.next.is_none());
         }
     }
 

@@ -1,8 +1,9 @@
 //! The rows behind advisory locks, notifications and slots, and the jobs that read and write them.
 //!
 //! They are ordinary rows in a space that no table has, so they are replicated, locked and moved
-//! like any others. A lock's queue is in the partition of its key. The rest is in the system
-//! partition, so that a lease goes in one transaction with all that depends on it.
+//! like any others, but no split takes them. A lock's queue is in the first partition that its key
+//! had. The rest is in the system partition, so that a lease goes in one transaction with all that
+//! depends on it.
 
 use std::rc::Rc;
 
@@ -10,8 +11,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_store::Space;
 use shardline_transaction::replication::NodeId;
-use shardline_transaction::{FIRST_ENGINE_SPACE, Failure, Mode, PartitionId, Txn};
+use shardline_transaction::{FIRST_ENGINE_SPACE, Failure, Mode, PartitionId, PartitionMap, Txn};
 use shardline_value::Result;
+use shardline_value::key::distribution_hash;
 
 use super::lease::Lease;
 use super::notify::Notification;
@@ -89,18 +91,17 @@ impl Operation {
         Job::Session(Box::new(self)).alone()
     }
 
-    fn partition(&self, partition_count: u32) -> PartitionId {
+    fn partition(&self, map: PartitionMap) -> PartitionId {
         match self {
             Operation::Enqueue { key, .. } | Operation::Dequeue { key, .. } => {
-                crate::execute::partition_of(&key.number.into(), partition_count)
-                    .unwrap_or_default()
+                map.permanent_partition_of(distribution_hash(&key.number.into()))
             }
             _ => PartitionId::SYSTEM,
         }
     }
 
     pub async fn run(self, txn: &Txn) -> Flow<Vec<u8>> {
-        let partition = self.partition(txn.partition_count());
+        let partition = self.partition(txn.partition_map());
         if txn.here() != Some(partition) {
             return txn.call(partition, self.into_job()).await.map_err(crate::execute::stop);
         }
@@ -152,7 +153,7 @@ impl Sessions {
         self: &Rc<Self>,
         operation: Operation,
     ) -> Result<T> {
-        let partition = operation.partition(self.client.partition_count());
+        let partition = operation.partition(self.client.partition_map());
         match self.client.submit(partition, operation.into_job()).await {
             Ok(reply) => job::decode(&reply),
             Err(Failure::Error(reply)) if let Some(error) = Reply::decode(&reply).error => {

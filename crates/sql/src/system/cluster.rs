@@ -39,7 +39,7 @@ pub fn tables() -> Vec<SystemTable> {
         ),
         SystemTable::new(
             "shardline_partitions",
-            "partition int4, primary_node text, backup_node text, arbiter_node text",
+            "partition int4, primary_node text, backup_node text, arbiter_node text, modulus int4",
             partitions,
         ),
         SystemTable::new(
@@ -123,9 +123,9 @@ fn partitions(run: &Run) -> Vec<Record> {
     let profiles = run.txn.status().members.into_iter().map(|member| member.profile);
     let names: BTreeMap<_, _> = profiles.map(|profile| (profile.id(), profile.name)).collect();
     let name = |node: Option<NodeId>| names.get(&node?);
-    let rows = run.txn.placements().into_iter().enumerate().map(|(partition, placement)| {
+    let rows = run.partitions().zip(run.txn.placements()).map(|(partition, placement)| {
         record! {
-            partition: partition, primary_node: name(Some(placement.primary)),
+            partition: partition.0, modulus: run.map.modulus_of(partition), primary_node: name(Some(placement.primary)),
             backup_node: name(placement.backup), arbiter_node: name(placement.arbiter),
         }
     });

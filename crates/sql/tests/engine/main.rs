@@ -17,6 +17,7 @@ mod online;
 mod queues;
 mod range_locks;
 mod round_trips;
+mod splits;
 mod triggered_ledger;
 
 use std::fmt::Write;

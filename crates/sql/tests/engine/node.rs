@@ -28,10 +28,14 @@ pub struct TestNode {
     scripts: Cell<u64>,
 }
 
-fn new_node(number: u64, engine: SqlEngine) -> Node {
+fn new_node(number: u64, engine: SqlEngine, split_bytes: Option<usize>) -> Node {
     let name = format!("node-{number}");
     let profile = Profile { machine: name.clone(), name, ..Profile::default() };
-    let config = Config { checkpoint_bytes: 1 << 40, ..Config::new(profile, Incarnation(number)) };
+    let config = Config {
+        checkpoint_bytes: 1 << 40,
+        split_bytes,
+        ..Config::new(profile, Incarnation(number))
+    };
     Node::new(config, Replay::default(), Rc::new(engine), Time(0))
 }
 
@@ -45,9 +49,18 @@ impl TestNode {
     }
 
     pub fn with_peers_at(round_trip: Duration, partitions: u32, peers: u64) -> TestNode {
+        TestNode::new(round_trip, partitions, peers, None)
+    }
+
+    /// Its partitions split when they outgrow so many bytes.
+    pub fn splitting(partitions: u32, peers: u64, bytes: usize) -> TestNode {
+        TestNode::new(20 * ROUND_TRIP, partitions, peers, Some(bytes))
+    }
+
+    fn new(round_trip: Duration, partitions: u32, peers: u64, split: Option<usize>) -> TestNode {
         let engine = SqlEngine::new();
-        let node = new_node(1, engine.clone());
-        let peers = (0..peers).map(|number| new_node(2 + number, SqlEngine::new())).collect();
+        let node = new_node(1, engine.clone(), split);
+        let peers = (0..peers).map(|it| new_node(2 + it, SqlEngine::new(), split)).collect();
         let (network, now, scripts) = Default::default();
         let test = TestNode { engine, node, peers, network, now, round_trip, scripts };
         for (one, other) in
@@ -136,10 +149,8 @@ impl TestNode {
 
     pub fn submit(&self, script: &Script) -> Request {
         let client = self.node.client();
-        let coordinator = self
-            .engine
-            .coordinator(&client.catalog(), client.partition_count(), script)
-            .partition();
+        let coordinator =
+            self.engine.coordinator(&client.catalog(), client.partition_map(), script).partition();
         client.submit(coordinator.unwrap_or_else(|| client.nearby()), script.encode())
     }
 

@@ -31,7 +31,7 @@ fn finish(node: &TestNode, backfill: Backfill, mut between: impl FnMut()) -> Opt
             let mut next = Some(Vec::new());
             while let Some(from) = next {
                 between();
-                next = Backfill::batch_done(&run(partition, BackfillStep::Batch(from))?).1;
+                next = Backfill::batch_done(&run(partition, BackfillStep::Batch(from))?).next;
             }
         }
         between();

@@ -1,0 +1,64 @@
+//! The hash that places a stored key, from the key alone. A split sorts rows by it.
+//!
+//! It never changes for a space: a new distribution, bucket width or encoding of a column is a
+//! rewrite, which takes new spaces.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use shardline_store::Space;
+use shardline_transaction::Catalog;
+use shardline_value::key;
+
+use super::{BucketWidth, Schema, Table};
+
+/// For each space that is spread over the partitions, in any database.
+pub type KeyHashes = BTreeMap<Space, KeyHash>;
+
+#[derive(Clone)]
+pub struct KeyHash {
+    table: Rc<Table>,
+    /// The first column of an index. None for the table's own rows.
+    indexed: Option<usize>,
+}
+
+impl KeyHash {
+    pub fn all_in(catalog: &Catalog) -> KeyHashes {
+        let mut all = KeyHashes::new();
+        for table in Schema::all_tables(catalog).filter(|it| !it.is_reference()).map(Rc::new) {
+            let indexes = table.indexes.iter().filter_map(|it| Some((it.space?, it.columns[0])));
+            let indexes = indexes.map(|(space, column)| (space, Some(column)));
+            for (space, indexed) in indexes.chain([(table.space, None)]) {
+                all.insert(space, KeyHash { table: table.clone(), indexed });
+            }
+        }
+        all
+    }
+
+    pub fn of(&self, key: &[u8]) -> u64 {
+        match self.indexed {
+            Some(column) => self.table.hash_of_column(column, key),
+            None => self.table.hash_of_key(key).expect("the table is distributed"),
+        }
+    }
+}
+
+impl Table {
+    /// Of the key of one of its rows. `None` for a reference table.
+    pub fn hash_of_key(&self, mut key: &[u8]) -> Option<u64> {
+        let wanted = self.distribution_column()?;
+        for &column in self.key.iter().take_while(|&&column| column != wanted) {
+            key::skip(&mut key, self.columns[column].ty);
+        }
+        Some(self.hash_of_column(wanted, key))
+    }
+
+    /// Of a key that starts with this column.
+    fn hash_of_column(&self, column: usize, mut key: &[u8]) -> u64 {
+        let (ty, width) = (self.columns[column].ty, self.bucket_width(column));
+        if width == BucketWidth::ONE {
+            return key::distribution_hash_of_key(key, ty);
+        }
+        width.hash(&key::decode(&mut key, ty))
+    }
+}

@@ -247,8 +247,9 @@ mod tests {
         let columns = IndexMap::from([("id".to_owned(), "{:n}".to_owned())]);
         let distribute = ["SELECT create_distributed_table('t', 'id')".to_owned()];
         let table = Table::new("t", 5000, &columns, &Constants::new(), &distribute).unwrap();
-        let part = |index| table.batches(Some(6 << index), Part { index, count: 5 }).unwrap();
-        let mut rows = Vec::from_iter((0..5).flat_map(part).flatten());
+        let part =
+            |index: usize| table.batches(Some(6 << index), Part { index, count: 5 }).unwrap();
+        let mut rows = Vec::from_iter((0..5usize).flat_map(part).flatten());
         rows.sort_unstable();
         assert!(rows.into_iter().eq(1..=5000));
     }

@@ -38,7 +38,7 @@ pub struct StartArgs {
 
 #[derive(clap::Args)]
 pub struct Partitions {
-    /// How many partitions a new cluster has, for life [default: 16 a node, and at least 256]
+    /// How many partitions a new cluster starts with [default: 16 a node, and at least 256]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_PARTITIONS)))]
     partitions: Option<u32>,
 }

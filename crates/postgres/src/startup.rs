@@ -23,6 +23,8 @@ use crate::wire::{Authentication, Closed, Fields, violation};
 use crate::{Frontend, refusal};
 
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
+/// A node that leads no partition may not have heard of a new database.
+const FRESH_CATALOG_WAIT: Duration = Duration::from_secs(1);
 
 /// What stands in place of a protocol version in the three special requests.
 const CANCEL_REQUEST: u32 = 80877102;
@@ -159,7 +161,11 @@ impl Startup<'_> {
         let needs_no_proof = is_trusted && !is_in_earnest;
         // So the superuser gets in while the cluster is down.
         let catalog = match needs_no_proof {
-            true => client.settled_catalog().unwrap_or_else(|| client.catalog()),
+            true if let Some(settled) = client.settled_catalog() => settled,
+            true => match tokio::time::timeout(FRESH_CATALOG_WAIT, client.fresh_catalog()).await {
+                Ok(Ok(fresh)) => fresh,
+                Ok(Err(_)) | Err(_) => client.catalog(),
+            },
             false => client.fresh_catalog().await.map_err(refusal::failed)?,
         };
         let role = engine.role(&catalog, name)?.filter(|role| role.can_login);

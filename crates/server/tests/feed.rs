@@ -245,6 +245,31 @@ fn nothing_is_lost_or_repeated_through_failovers_moves_and_restarts() {
 }
 
 #[test]
+fn nothing_is_lost_or_repeated_through_splits() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    Payments::create_tables(&cluster);
+    let client = &mut cluster.connect(0);
+    let schema = "ALTER TABLE accounts REPLICA IDENTITY FULL;
+                  CREATE PUBLICATION early FOR ALL TABLES; CREATE PUBLICATION late FOR ALL TABLES";
+    client.batch_execute(schema).unwrap();
+    ["early", "late"].into_iter().for_each(|slot| create_slot(client, slot));
+    let accounts = client.query("TABLE accounts", &[]).unwrap();
+    let early = Reader::of(&cluster, 0, "early", 0);
+
+    let payments = Payments::start(&cluster, &[0]);
+    cluster.run(&["add", "--count", "2"]);
+    payments.await_more();
+    let record = payments.finish();
+    record.check_none_failed(&cluster, 1);
+    assert_eq!(ask(client, "SELECT count(*) FROM shardline_partitions"), "16");
+    for mut reader in [early, Reader::of(&cluster, 2, "late", 0)] {
+        let mut books = Books::default();
+        books.balances.extend(accounts.iter().map(|it| (it.get::<_, i64>(0), it.get::<_, i64>(1))));
+        books.follow(&mut reader, record.acknowledged.len());
+    }
+}
+
+#[test]
 fn a_slot_has_one_user_who_has_the_right() {
     let cluster = Cluster::start_with(3, &["--partitions", "4"]);
     let client = &mut cluster.connect(0);

@@ -45,12 +45,23 @@ impl KeyHash {
 
 impl Table {
     /// Of the key of one of its rows. `None` for a reference table.
-    pub fn hash_of_key(&self, mut key: &[u8]) -> Option<u64> {
+    pub fn hash_of_key(&self, key: &[u8]) -> Option<u64> {
+        let (column, key) = self.skip_to_distribution_column(key)?;
+        Some(self.hash_of_column(column, key))
+    }
+
+    /// The same, of the value itself where it is in a bucket.
+    pub fn hash_of_value_in_key(&self, key: &[u8]) -> Option<u64> {
+        let (column, key) = self.skip_to_distribution_column(key)?;
+        Some(key::distribution_hash_of_key(key, self.columns[column].ty))
+    }
+
+    fn skip_to_distribution_column<'k>(&self, mut key: &'k [u8]) -> Option<(usize, &'k [u8])> {
         let wanted = self.distribution_column()?;
         for &column in self.key.iter().take_while(|&&column| column != wanted) {
             key::skip(&mut key, self.columns[column].ty);
         }
-        Some(self.hash_of_column(wanted, key))
+        Some((wanted, key))
     }
 
     /// Of a key that starts with this column.

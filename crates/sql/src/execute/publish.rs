@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_bytes::Bytes;
 use shardline_transaction::{Claim, CommandId, PartitionId};
-use shardline_value::{Value, key};
+use shardline_value::Value;
 
 use super::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb};
 use super::{Change, Flow, Run, breathe};
@@ -37,7 +37,7 @@ impl Run {
     }
 
     fn row_event(&self, relation: &Relation, key: &[u8], change: feed::Change) -> Flow<Vec<u8>> {
-        let hash = relation.distribution_value(key).map(|it| key::distribution_hash(&it) as u32);
+        let hash = relation.table.hash_of_value_in_key(key).map(|hash| hash as u32);
         let is_moved = matches!(change, feed::Change::Update((old, _), (new, _)) if old != new);
         let hash = hash.filter(|_| !is_moved);
         self.encode_event(&Event::Row { table: relation.table.id, hash, change })

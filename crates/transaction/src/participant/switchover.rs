@@ -33,6 +33,7 @@ impl State {
                 self.replication.postpone_switchover(partition);
                 return false;
             }
+            self.ask_for_pins(partition);
             let Some(primary) = self.primaries.get_mut(&partition) else { return false };
             primary.forget_settled_pins();
             let quiet = primary.branches.values().all(|b| b.is_prepared() && b.task.is_none())

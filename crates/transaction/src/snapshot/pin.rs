@@ -29,6 +29,7 @@ pub(crate) struct Pin {
     taken_in: Vec<Rc<Effect>>,
     phase: Phase,
     is_confirmed: bool,
+    is_hurried: bool,
     /// The latest write to each lent row that has been taken in.
     loans: FxHashMap<Key, Loan>,
     pub readers: Vec<Waker>,
@@ -57,8 +58,17 @@ pub(crate) enum Effect {
 impl Pin {
     pub fn of(cut: CutId, rows: Rows) -> SharedPin {
         let (phase, is_confirmed) = (Phase::Paused(Vec::new()), false);
-        let (taken_in, loans, readers) = Default::default();
-        Rc::new(RefCell::new(Pin { cut, rows, taken_in, phase, is_confirmed, loans, readers }))
+        let (taken_in, loans, readers, is_hurried) = Default::default();
+        Rc::new(RefCell::new(Pin {
+            cut,
+            rows,
+            taken_in,
+            phase,
+            is_confirmed,
+            is_hurried,
+            loans,
+            readers,
+        }))
     }
 
     pub fn resume(&mut self, members: Rc<[Stamp]>, pending: FxHashSet<AttemptId>) {
@@ -194,6 +204,20 @@ impl Primary {
 
     pub fn forget_settled_pins(&mut self) {
         self.pins.retain(|pin| pin.upgrade().is_some_and(|pin| !pin.borrow().is_settled()));
+    }
+
+    /// The prepared writers that each pin awaits, once for each pin.
+    pub fn hurry_pins(&self) -> Vec<(CutId, AttemptId)> {
+        let mut awaited = Vec::new();
+        for pin in self.live_pins() {
+            let Pin { cut, phase, is_hurried, .. } = &mut *pin.borrow_mut();
+            if let Phase::Resumed { pending, .. } = phase
+                && !std::mem::replace(is_hurried, true)
+            {
+                awaited.extend(pending.iter().map(|&attempt| (*cut, attempt)));
+            }
+        }
+        awaited
     }
 
     /// At the end of its term.

@@ -99,6 +99,14 @@ impl State {
         }
     }
 
+    /// Before a move, which would break the pins that still await a writer.
+    pub fn ask_for_pins(&mut self, here: PartitionId) {
+        let asker = (self.replication.me().node, here);
+        for (cut, attempt) in self.primaries.get(&here).map_or(Vec::new(), |it| it.hurry_pins()) {
+            self.on_question(here, Question { cut, attempt, asker, hops: 0 });
+        }
+    }
+
     /// The prepared writers of a target that may be before a pin's cut.
     fn pending_writers<'a>(
         &'a self,

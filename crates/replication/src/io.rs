@@ -21,6 +21,8 @@ pub struct Config {
     pub chunk_bytes: usize,
     /// A row is hot once this many writers have had to queue for it, in about half a second.
     pub hot_conflicts: u32,
+    /// A counter is split into shares once it takes this many additions a second.
+    pub share_threshold: u32,
     /// How often transactions' tasks are run in one turn, at most.
     pub polls_per_turn: usize,
     /// The packets per second above which a node uses aggregators, and how many it uses.
@@ -43,6 +45,7 @@ impl Config {
             cpu_queue: Duration::ZERO,
             chunk_bytes: 64 << 10,
             hot_conflicts: 8,
+            share_threshold: 24_000,
             polls_per_turn: 2048,
             aggregation_threshold: 14_000,
             aggregators: 8,

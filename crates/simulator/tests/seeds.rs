@@ -5,8 +5,9 @@ use std::num::NonZero;
 
 use shardline_simulator::{
     Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED,
-    FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_SPLIT_SEED, FIRST_TWO_DISKS_SEED,
-    crowd_at_a_stranded_primary, report_orphaned, reports_during_moves, scale,
+    FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
+    FIRST_TWO_DISKS_SEED, crowd_at_a_stranded_primary, report_orphaned, reports_during_moves,
+    scale,
 };
 
 const LEAST_SEEDS: u64 = 2000;
@@ -134,6 +135,11 @@ fn the_feed_has_every_commit_once_in_a_serial_order() {
 #[test]
 fn a_split_survives_a_fault_at_every_step() {
     run_theme(FIRST_SPLIT_SEED, 100, &["step interrupted", "partition_born", "split_finished"]);
+}
+
+#[test]
+fn a_split_counter_survives_a_fault_at_every_step() {
+    run_theme(FIRST_SHARE_SEED, 150, &["step interrupted", "run_in_share", "share_settled"]);
 }
 
 #[test]

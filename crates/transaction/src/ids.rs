@@ -32,6 +32,8 @@ pub(crate) const COMMITS: Space = Space(10);
 pub(crate) const EVENTS: Space = Space(11);
 /// In the system partition only; see `split::driver`.
 pub(crate) const DOUBLING: Space = Space(12);
+/// The shares of counters that a partition holds, each followed by what has committed in it.
+pub(crate) const SHARES: Space = Space(13);
 
 /// One try at a transaction. Never reused.
 #[derive(Clone, Copy, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]

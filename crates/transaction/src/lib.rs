@@ -25,6 +25,7 @@ mod message;
 mod node;
 mod participant;
 mod runtime;
+mod share;
 mod snapshot;
 mod split;
 mod state;

@@ -18,8 +18,9 @@ use crate::catalog::locks::LockRequest;
 use crate::feed::Timestamp;
 use crate::ids::{Age, AttemptId, Key};
 use crate::locks::{Borrower, Owner, Target};
+use crate::share::offer::Offer;
 use crate::snapshot::{CutId, CutMessage, Question, Stamp};
-use crate::{Failure, Halt, Mode};
+use crate::{Claim, Failure, Halt, Mode};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) enum Message<'a> {
@@ -120,6 +121,8 @@ pub(crate) enum ToCoordinator {
     IsRunning,
     /// The partition is to move, and waits for the attempt to end.
     HoldsUpMove,
+    /// A share waits for the attempt to end, and can wait no longer.
+    HoldsUpShare,
     /// Somebody waits for the attempt; to be passed on to wherever that waits itself.
     Probe(Probe),
 }
@@ -135,6 +138,7 @@ pub(crate) struct Done {
     /// How long the work took, from when it was started.
     pub micros: u32,
     pub report: Report,
+    pub offer: Option<Box<Offer>>,
 }
 
 #[derive(Debug, Default, Deserialize, Serialize)]
@@ -192,6 +196,8 @@ pub(crate) struct FinalWrites {
     pub writes: Bytes,
     /// The rows that were lent, each with its version.
     pub lent: Vec<(Key, u64, Option<Bytes>)>,
+    /// For a share: its counter, and the encoded writes and stamp of each commit in it.
+    pub shared: Option<(Key, Vec<(AttemptId, Bytes)>)>,
     /// For the coordinator only: the client's reply, and what to tell the other participants.
     pub reply: Option<(RequestId, Bytes)>,
     pub onward: Vec<(PartitionId, FinalWrites)>,
@@ -354,6 +360,10 @@ pub(crate) enum Op {
     Job(Bytes),
     /// A deferred job, which the attempt has assumed to succeed.
     Assumed(Bytes),
+    /// Deferred jobs for a counter's owner, to be run in a share of it.
+    InShare(Box<(PartitionId, Key, Vec<Bytes>)>),
+    /// Asks the owner for one.
+    Share(Box<(Key, Vec<Claim>)>),
     /// Undoes the writes of all but the first so many ops.
     RollBack(u32),
     /// Takes all these locks within a timeout, and replies with the version of the partition's catalog.

@@ -267,6 +267,10 @@ impl Node {
             self.shared.state().take_events();
             while self.tasks.borrow_mut().run_one() {}
             let mut state = self.shared.state();
+            if let Some(task) = state.spawned.pop() {
+                self.tasks.borrow_mut().spawn(task);
+                continue;
+            }
             let Some(packet) = state.replication.poll_own_packet() else { return };
             let (now, me) = (state.now(), state.replication.me());
             drop(state);
@@ -294,6 +298,7 @@ impl Node {
             let branches: usize = state.primaries.values().map(|p| p.branches.len()).sum();
             self.poll_every.set((TICK_A_BRANCH * branches as u32).clamp(TICK, TIDY));
             state.flow_control.borrow_mut().expire(2 * commit_time(&state.replication), now);
+            state.settle_shares();
             state.poll_requests(None);
             state.poll_attempts(None);
             state.primaries.values_mut().for_each(|p| p.poll_branches(&mut state.replication));
@@ -412,6 +417,7 @@ impl State {
         let mut branches = self.primaries.values().flat_map(|primary| primary.branches.values());
         self.gateway.is_idle()
             && self.attempts.is_empty()
+            && self.primaries.values().all(|primary| primary.shares.holdings.is_empty())
             && branches.all(|branch| branch.poll_delay(true) >= TIDY)
     }
 

@@ -22,9 +22,10 @@ use crate::ids::{Age, AttemptId};
 use crate::message::{Message, ToPrimary};
 use crate::participant::branch::Branch;
 use crate::participant::primary::{Primary, Then};
+use crate::share::offer::Offers;
 use crate::snapshot::Cuts;
 use crate::timeouts::TIDY;
-use crate::{Abort, Engine, PartitionMap};
+use crate::{Abort, Engine, PartitionMap, Task};
 
 pub(crate) struct State {
     pub replication: Replication,
@@ -47,7 +48,10 @@ pub(crate) struct State {
     pub catalogs: Catalogs,
     pub acks: Acks,
     pub flow_control: Rc<RefCell<FlowControl>>,
+    pub offers: Offers,
     pub rpcs: Rpcs,
+    /// Tasks that the node has yet to take up.
+    pub spawned: Vec<Task<()>>,
     /// Partitions that wait for their transactions to finish before they move.
     pub quiescing: Vec<PartitionId>,
     pub is_driving_splits: bool,
@@ -81,7 +85,9 @@ impl State {
             catalogs: Catalogs::default(),
             acks: Acks::default(),
             flow_control: Rc::default(),
+            offers: Offers::default(),
             rpcs: Rpcs::default(),
+            spawned: Vec::new(),
             quiescing: Vec::new(),
             is_driving_splits: false,
             memory_is_short: false,

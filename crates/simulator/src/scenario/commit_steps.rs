@@ -40,6 +40,8 @@ pub const CATALOG: &[&str] = &[
     "step_run_again",
 ];
 
+pub const SHARES: &[&str] = &["sent_to_share", "share_taken", "run_in_share", "share_settled"];
+
 const SPLIT: &[&str] = &[
     "partitions_doubled",
     "partition_born",

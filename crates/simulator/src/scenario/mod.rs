@@ -32,7 +32,7 @@ pub use outage::crowd_at_a_stranded_primary;
 use plan::Theme;
 pub use plan::{
     FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_HOT_SEED,
-    FIRST_LAST_AGENT_SEED, FIRST_SPLIT_SEED, FIRST_TWO_DISKS_SEED, Plan,
+    FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_TWO_DISKS_SEED, Plan,
 };
 pub use reports::{report_orphaned, reports_during_moves};
 pub use scale::{ScaleReport, scale};
@@ -128,6 +128,7 @@ impl Scenario {
             }
             Theme::Catalog => self.interrupt(commit_steps::CATALOG).await?,
             Theme::Cuts => self.interrupt_cuts().await?,
+            Theme::Shares => self.interrupt(commit_steps::SHARES).await?,
             Theme::Splits => self.interrupt_splits().await?,
             Theme::TwoDisks => return self.lose_two_disks().await,
             Theme::Storm | Theme::Churn => {

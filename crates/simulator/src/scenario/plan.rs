@@ -23,6 +23,8 @@ pub const FIRST_CUT_SEED: u64 = 6_000_000_000;
 pub const FIRST_FEED_SEED: u64 = 7_000_000_000;
 /// The same, but the cluster begins with few partitions and splits them. Half have a feed.
 pub const FIRST_SPLIT_SEED: u64 = 8_000_000_000;
+/// From here on clients mostly add to one row, which is split into shares. Half have a feed.
+pub const FIRST_SHARE_SEED: u64 = 9_000_000_000;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Theme {
@@ -44,6 +46,8 @@ pub enum Theme {
     Cuts,
     /// Nodes are added, and faults aimed at the steps of the splits that follow.
     Splits,
+    /// One fault at a time, each aimed at a step in the life of a counter's share.
+    Shares,
 }
 
 #[derive(Debug)]
@@ -70,16 +74,24 @@ impl Plan {
 
     pub fn draw(seed: u64) -> (Plan, World) {
         let rng = Rng::new(seed);
-        let (is_derived, splits) = (seed >= FIRST_FEED_SEED, seed >= FIRST_SPLIT_SEED);
-        let has_feed = is_derived && (!splits || rng.chance(0.5));
+        let (is_derived, shares) = (seed >= FIRST_FEED_SEED, seed >= FIRST_SHARE_SEED);
+        let splits = (FIRST_SPLIT_SEED..FIRST_SHARE_SEED).contains(&seed);
+        let has_feed = is_derived && (seed < FIRST_SPLIT_SEED || rng.chance(0.5));
         let kinds =
             [0, 0, FIRST_HOT_SEED, FIRST_CROWDED_SEED, FIRST_LAST_AGENT_SEED, FIRST_CUT_SEED];
-        let seed = if is_derived { rng.pick(&kinds) } else { seed };
+        let seed = if shares {
+            0
+        } else if is_derived {
+            rng.pick(&kinds)
+        } else {
+            seed
+        };
         let is_hot = (FIRST_HOT_SEED..FIRST_CROWDED_SEED).contains(&seed);
         let is_crowded =
             (FIRST_CROWDED_SEED..FIRST_TWO_DISKS_SEED).contains(&seed) || seed >= FIRST_CUT_SEED;
         let theme = match rng.below(10) {
             _ if splits && seed > FIRST_CROWDED_SEED => Theme::Splits,
+            5..=9 if shares => Theme::Shares,
             0..=2 if splits => Theme::Splits,
             _ if seed >= FIRST_CUT_SEED => Theme::Cuts,
             _ if seed >= FIRST_TWO_DISKS_SEED => Theme::TwoDisks,
@@ -95,7 +107,9 @@ impl Plan {
         let churning = theme == Theme::Churn;
         let count = match theme {
             Theme::OneFault | Theme::TwoDisks => rng.pick(&[3, 4, 4, 5, 6]),
-            Theme::LastAgent | Theme::Catalog | Theme::Cuts => rng.pick(&[3, 4, 4, 5]),
+            Theme::LastAgent | Theme::Catalog | Theme::Cuts | Theme::Shares => {
+                rng.pick(&[3, 4, 4, 5])
+            }
             Theme::Splits => rng.pick(&[2, 3, 3]),
             Theme::Churn => rng.pick(&[3, 4, 4, 4, 5]),
             Theme::Calm | Theme::Storm => rng.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6]),
@@ -127,6 +141,7 @@ impl Plan {
                 | Theme::Catalog
                 | Theme::TwoDisks
                 | Theme::Splits
+                | Theme::Shares
                 | Theme::Cuts => 0,
                 Theme::Storm | Theme::Churn => rng.pick(&[0, 0, 1, 2, 4]) + u32::from(count == 1),
             },
@@ -143,6 +158,7 @@ impl Plan {
             crowd: rng.pick(&[1, 2, 30]),
             aggregation_threshold: rng.pick(&[10, 14_000]),
             split_bytes: splits.then(|| rng.pick(&[if stormy { 20_000 } else { 5000 }, 1 << 30])),
+            share_threshold: if shares { rng.pick(&[1, 4]) } else { u32::MAX },
             // So few that much can happen between the waking of a task and its running.
             polls_per_turn: if is_crowded && stormy { rng.pick(&[1, 3, 2048]) } else { 2048 },
         };
@@ -182,6 +198,9 @@ impl Plan {
         if splits {
             repertoire.partitions = rng.pick(&[4, 8, 16]);
         }
+        if shares {
+            (repertoire, clients) = (count_up(repertoire, &rng), most_clients);
+        }
         let rest = millis(rng.pick(&[200, 600]) * u64::from(clients));
         let think = millis(rng.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));
         tracing::info!("{plan:?}\n{parameters:?}\n{repertoire:?}, {clients} clients a node");
@@ -214,6 +233,22 @@ fn crowd(ordinary: Repertoire, rng: &Rng) -> Repertoire {
         impatient: rng.pick(&[0.0, 0.1, 0.3]),
         deferred: rng.pick(&[0.8, 1.0]),
         payments: 0.85,
+        ..ordinary
+    }
+}
+
+/// Additions to one row, and its readers. Keys carry their hashes, as they do for splits.
+fn count_up(ordinary: Repertoire, rng: &Rng) -> Repertoire {
+    use Motif::*;
+    let partitions = rng.within(4..=7);
+    let others = rng.pick_any(&ordinary.motifs).filter(|_| rng.chance(0.5));
+    Repertoire {
+        partitions,
+        founded_with: Some(partitions),
+        motifs: [HotTransfer; 12].into_iter().chain([ReadOneBalance]).chain(others).collect(),
+        length: rng.pick(&[1, 1, 1, 2]),
+        blocks: ordinary.blocks / 4.0,
+        deferred: 1.0,
         ..ordinary
     }
 }

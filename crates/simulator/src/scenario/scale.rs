@@ -49,6 +49,7 @@ impl Scenario {
             crowd: 30,
             aggregation_threshold: 14_000,
             polls_per_turn: 2048,
+            share_threshold: u32::MAX,
             split_bytes: None,
         };
         let repertoire = Repertoire {

@@ -347,8 +347,10 @@ impl Run {
 
     async fn defer(&mut self, partition: PartitionId, steps: &[Step]) -> Result<(), Stop> {
         if self.txn.may_defer() && self.tries == 0 {
-            let (partition, job) = self.job(partition, steps);
-            self.txn.defer(partition, job);
+            let (hash, (partition, job)) = (partition.0.into(), self.job(partition, steps));
+            // A receipt has that hash too, but naming it would keep nearly everything from the shares.
+            let is_claim = matches!(steps, [Step::Claim(..), ..]);
+            self.txn.defer_by(partition, is_claim.then_some(hash), job);
             return Ok(());
         }
         let seen = self.report.seen.len();

@@ -119,6 +119,7 @@ impl World {
         config.checkpoint_bytes = self.parameters.checkpoint_bytes;
         config.chunk_bytes = self.parameters.chunk_bytes;
         config.split_bytes = self.parameters.split_bytes;
+        config.share_threshold = self.parameters.share_threshold;
         config.hot_conflicts = self.parameters.crowd;
         config.polls_per_turn = self.parameters.polls_per_turn;
         (config.aggregation_threshold, config.aggregators) =

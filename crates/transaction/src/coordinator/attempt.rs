@@ -20,6 +20,7 @@ use crate::message::{
     ToCoordinator, ToPrimary, Work,
 };
 use crate::participant::work::refusal;
+use crate::share::offer::Offer;
 use crate::snapshot::Scope;
 use crate::snapshot::reader::Cut;
 use crate::state::{State, tell};
@@ -85,6 +86,11 @@ pub(crate) struct Attempt {
     /// Deferred ops for the coordinator itself. They run when its rows are next read.
     pub deferred_here: Vec<Op>,
 
+    /// The partitions whose counters it adds to by way of shares.
+    pub owners: Vec<PartitionId>,
+    /// If it is a share: what came with its owner's vote.
+    pub offer: Option<Box<Offer>>,
+
     /// If it reads a snapshot.
     pub cut: Option<Rc<Cut>>,
     /// Whether it can be run again on one, and of what, if not of the partitions that it has visited.
@@ -108,6 +114,8 @@ pub(crate) struct Participant {
     /// How many ops it has been given, those that are still `unsent` included.
     pub ops: u32,
     pub unsent: Vec<Op>,
+    /// The hash that all of them were deferred by, if there is one.
+    pub only_hash: Option<u64>,
     pub wrote: bool,
     /// Whether it may have prepared, and whether its last step was to prepare early.
     pub is_prepared: bool,
@@ -176,6 +184,8 @@ impl Attempt {
             may_defer: false,
             deferred: 0,
             deferred_here: Vec::new(),
+            owners: Vec::new(),
+            offer: None,
             cut: None,
             may_snapshot: false,
             scope: None,
@@ -244,7 +254,7 @@ impl Attempt {
         }
         let participant = self.participants.entry(partition).or_default();
         participant.ops += 1;
-        participant.is_ready = false;
+        (participant.is_ready, participant.only_hash) = (false, None);
         participant.unsent.push(op);
     }
 
@@ -410,11 +420,16 @@ impl State {
         match (message, attempt.participants.get_mut(&partition)) {
             (ToCoordinator::Probe(probe), _) => self.forward_probe(id, probe),
             (ToCoordinator::HoldsUpMove, _) => self.on_holding_up_move(id, partition),
+            (ToCoordinator::HoldsUpShare, _) => self.abort(id, Abort::Mispredicted),
             (ToCoordinator::IsRunning, _) | (_, None) => {}
             (ToCoordinator::Working, Some(participant)) => participant.heard_at = now,
             (ToCoordinator::Bounced(work), Some(participant)) => participant.hold(work, now),
             (ToCoordinator::Declined(halt), _) => attempt.conclude(Verdict::Declined(halt)),
-            (ToCoordinator::Done(done), Some(participant)) => {
+            (ToCoordinator::Done(mut done), Some(participant)) => {
+                if let Some(offer) = done.offer.take() {
+                    self.offers.accept((*offer).clone(), now);
+                    attempt.offer = Some(offer);
+                }
                 done.vote.into_iter().for_each(|clock| self.clock.observe(clock));
                 if done.step == 0 && participant.steps == 1 && participant.sent_to == Some(from) {
                     let queued = (now - participant.heard_at)

@@ -15,6 +15,7 @@ use crate::feed::Timestamp;
 use crate::ids::Key;
 use crate::message::{Finish, Op, RequestId};
 use crate::participant::primary::Then;
+use crate::state::State;
 use crate::{Abort, Failure, Txn};
 
 /// The client hears nothing until the barrier has passed.
@@ -59,9 +60,12 @@ impl Txn {
         let commits = result.is_ok() && (is_speculative || self.may_write()?);
         // An error that rests on a hot row is only a prediction, like any other result.
         if is_speculative || commits {
+            let uses_shares = !is_speculative && self.use_shares();
             self.send_prepares(is_speculative)?;
             self.until_answered(|attempt| is_speculative || attempt.has_speculated).await?;
-            if self.is_speculative()?
+            if uses_shares && self.is_speculative()? {
+                return Err(Abort::Mispredicted);
+            } else if self.is_speculative()?
                 && let Some(ending) = Box::pin(self.commit_by_last_agent(job, request)).await?
             {
                 return Ok(ending);
@@ -83,13 +87,22 @@ impl Txn {
             })?)
     }
 
+    fn use_shares(&self) -> bool {
+        let State { attempts, offers, replication, .. } = &mut *self.shared.state();
+        !offers.is_empty()
+            && attempts.get_mut(&self.attempt).is_some_and(|attempt| {
+                offers.redirect(attempt, replication);
+                !attempt.owners.is_empty()
+            })
+    }
+
     /// Has every participant prepare that has not, or has had more work since.
     fn send_prepares(&self, is_speculative: bool) -> Result<(), Abort> {
         self.with_attempt(|attempt, replication| {
             let mut queued =
                 attempt.participants.values().flat_map(|participant| &participant.unsent);
-            let may_lock_more =
-                attempt.unanswered > 0 || queued.any(|op| matches!(op, Op::Assumed(_)));
+            let may_lock_more = attempt.unanswered > 0
+                || queued.any(|op| matches!(op, Op::Assumed(_) | Op::InShare(_)));
             let early = is_speculative || may_lock_more;
             let prepare = Finish::Prepare { coordinator: self.partition(), early };
             attempt
@@ -101,8 +114,9 @@ impl Txn {
     async fn decide(&self, request: RequestId, reply: &[u8]) -> Result<Decided, Abort> {
         self.save_slices().await?;
         if self.shared.state().cuts.member.is_paused() {
-            let others =
-                self.with_attempt(|it, _| Vec::from_iter(it.participants.keys().copied()))?;
+            let others = self.with_attempt(|it, _| {
+                Vec::from_iter(it.participants.keys().chain(&it.owners).copied())
+            })?;
             Box::pin(self.shared.until_resumed([others, vec![self.partition()]].concat())).await;
         }
         // One that prepared may turn out to have written nothing. Its locks last until the

@@ -14,7 +14,7 @@ use shardline_store::Batch;
 use super::attempt::Verdict;
 use super::replies::{has_later_reply, record_reply};
 use crate::Abort;
-use crate::ids::{AttemptId, DECISIONS};
+use crate::ids::{AttemptId, DECISIONS, SHARES};
 use crate::message::{Ack, FinalWrites, Message, Outcome, ToCoordinator, ToPrimary, encode};
 use crate::participant::primary::{Primary, Then};
 use crate::snapshot::Stamp;
@@ -33,7 +33,7 @@ pub(crate) struct Decision {
     /// Who has yet to acknowledge it. In order, since there may be thousands.
     awaited: Vec<PartitionId>,
     stamp: Stamp,
-    /// If a last agent made it.
+    /// If a last agent made it, or it is a share's.
     writes: Vec<(PartitionId, FinalWrites)>,
     /// None until it has been announced.
     #[serde(skip)]
@@ -164,7 +164,7 @@ impl State {
                 stamp
             }
             Outcome::Replace(stamp, last) => {
-                if primary.replace_writes(replication, id, stamp, &last).is_none() {
+                if primary.replace_writes(replication, &*self.engine, id, stamp, &last).is_none() {
                     return;
                 }
                 replication.count("last_agents_writes_applied");
@@ -215,6 +215,8 @@ impl State {
         // it has prepared.
         match primary.branches.get(&attempt) {
             _ if primary.is_backed_up() => return,
+            // A share that is still open.
+            None if primary.rows(replication).get(SHARES, &attempt.key()).is_some() => return,
             None => {}
             // It prepared along with the decision.
             Some(branch) if branch.prepared_for() == Some(here) => {}

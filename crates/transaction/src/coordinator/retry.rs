@@ -106,7 +106,12 @@ impl Shared {
                 Abort::Overloaded(_) => "abort_by_overload",
                 Abort::Canceled => "abort_by_cancel",
             });
-            state.attempts.remove(&id)
+            let (attempt, now) = (state.attempts.remove(&id), state.now());
+            let owners = attempt.iter().flat_map(|it| &it.owners);
+            owners
+                .filter(|_| why == Abort::Mispredicted)
+                .for_each(|&it| state.offers.decline(it, now));
+            attempt
         };
         retries.count += 1;
         retries.has_room = matches!(why, Abort::Overloaded(_));

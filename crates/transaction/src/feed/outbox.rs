@@ -152,20 +152,22 @@ impl Txn {
 }
 
 impl Primary {
-    /// Adds to the record that commits a branch's writes.
-    pub fn file_events(
+    /// The row that files a commit's events, if it has any. `row_of` gives rows as they are before it.
+    pub fn filed<'a>(
         &self,
-        batch: &mut Batch,
-        rows: &Rows,
-        (timestamp, attempt): (Timestamp, AttemptId),
+        timestamp: Timestamp,
+        attempt: AttemptId,
         writes: &Writes,
-    ) {
-        let Some(added_to) = &writes.published else { return };
-        assert!(timestamp > self.outbox.resolved, "nothing commits below the resolved timestamp");
-        let additions = added_to.iter().filter_map(|key| {
-            let row = rows.get(key.space(), key.bytes())?.to_vec();
-            Some((key.clone(), Bytes(row), writes.deltas(key).unwrap_or_default()))
+        row_of: impl Fn(&Key) -> Option<&'a [u8]>,
+    ) -> Option<(Key, Vec<u8>)> {
+        let additions = writes.published.as_ref()?.iter().filter_map(|key| {
+            Some((
+                key.clone(),
+                Bytes(row_of(key)?.to_vec()),
+                writes.deltas(key).unwrap_or_default(),
+            ))
         });
+        assert!(timestamp > self.outbox.resolved, "nothing commits below the resolved timestamp");
         let events = writes.events().map(|(key, row)| (index_in(key), Bytes(row.to_vec())));
         let commit = Commit {
             resolved: self.outbox.resolved,
@@ -174,7 +176,7 @@ impl Primary {
             events: events.collect(),
         };
         let key = commit_key(timestamp, u128::from_be_bytes(attempt.key()));
-        batch.put(COMMITS, &key, &encode(&commit));
+        Some((Key::new(COMMITS, &key), encode(&commit)))
     }
 
     /// A branch that has yet to prepare will vote with the clock as it is then.

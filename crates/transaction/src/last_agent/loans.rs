@@ -32,7 +32,7 @@ use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, Writes};
 use crate::snapshot::Stamp;
 use crate::snapshot::pin::Effect;
-use crate::{Abort, Txn};
+use crate::{Abort, Engine, Txn};
 
 /// The lender's record of a loan. It is a row, so it survives a failover with the prepared branches.
 #[derive(Clone, Copy, Deserialize, Serialize)]
@@ -94,6 +94,7 @@ impl Primary {
     pub fn replace_writes(
         &mut self,
         replication: &mut Replication,
+        engine: &dyn Engine,
         attempt: AttemptId,
         stamp: Stamp,
         last: &FinalWrites,
@@ -126,6 +127,9 @@ impl Primary {
                 writes
                     .set(Key::new(LOANS, key.packed()), Change::Put(Row::from_vec(encode(&loan))));
             }
+        }
+        if let Some(shared) = &last.shared {
+            self.gather_additions(replication, engine, (attempt, &mut writes), shared)?;
         }
         self.branch(attempt).writes = writes;
         Some(())

@@ -15,10 +15,11 @@ use super::loans::Loan;
 use super::speculation::ReadSet;
 use crate::coordinator::attempt::Attempt;
 use crate::ids::{Key, LOANS};
-use crate::locks::Target;
+use crate::locks::{LockMode, Target};
 use crate::message::{Bytes, Delegation, FinalWrites, HotRows, encode};
 use crate::participant::primary::{HeldLock, Primary};
 use crate::participant::writes::{Writes, hold_alone};
+use crate::share::holder::Share;
 use crate::{Abort, CatalogVersion, Claim, CommandId, Engine, Halt, Mode, Task, Txn};
 
 pub(crate) struct Rerun {
@@ -45,6 +46,8 @@ pub(crate) struct Shadow {
     /// Each claim is taken out when it is used.
     locks: Vec<HeldLock<Target>>,
     loans: Vec<(Key, Loan)>,
+    /// If it is a split counter's share instead, which has just the one row.
+    share: Option<Rc<Share>>,
 }
 
 impl Shadow {
@@ -60,7 +63,22 @@ impl Shadow {
             writes: Writes::default(),
             locks,
             loans,
+            share: None,
         })
+    }
+
+    pub fn of_share(
+        partition: PartitionId,
+        catalog: CatalogVersion,
+        (key, row): (&Key, &[u8]),
+        share: Rc<Share>,
+    ) -> Shadow {
+        let (mut batch, mut rows) = (Batch::new(), Rows::default());
+        batch.put(key.space(), key.bytes(), row);
+        rows.apply(batch.as_bytes());
+        let locks = vec![(Target::Key(key.clone()), LockMode::Escrow, Vec::new())];
+        let (writes, loans) = Default::default();
+        Shadow { partition, catalog, rows, writes, locks, loans, share: Some(share) }
     }
 
     pub fn holds(&self, target: &Target, mode: Mode) -> bool {
@@ -79,7 +97,9 @@ impl Shadow {
         let (row, deltas) = (self.rows.get(key.space(), key.bytes())?, self.writes.deltas(&key)?);
         let target = Target::Key(key.clone());
         let only_pins = claims.iter().all(|claim| claim.delta == 0);
-        if self.holds(&target, if only_pins { Mode::Shared } else { Mode::Exclusive }) {
+        if let Some(share) = &self.share {
+            share.admit(claims).then_some(())?;
+        } else if self.holds(&target, if only_pins { Mode::Shared } else { Mode::Exclusive }) {
             hold_alone(row, &deltas, claims, engine).then_some(())?;
         } else {
             let (.., admitted) = self.locks.iter_mut().find(|(held, ..)| *held == target)?;
@@ -136,6 +156,11 @@ impl Shadow {
 }
 
 impl Rerun {
+    pub fn new(agent: PartitionId, attempt: Attempt, shadows: Vec<Shadow>) -> Rc<Rerun> {
+        let (attempt, shadows, calls) = (attempt.into(), shadows.into(), Default::default());
+        Rc::new(Rerun { agent, attempt, shadows, calls })
+    }
+
     pub fn call(
         self: &Rc<Self>,
         txn: &Txn,
@@ -197,8 +222,7 @@ impl Txn {
         let mut attempt =
             Attempt::new(self.attempt, age, Some(delegation.coordinator), catalog, now);
         attempt.memo = std::mem::take(&mut delegation.memo);
-        let (attempt, shadows, calls) = (attempt.into(), shadows.into(), Default::default());
-        let rerun = Rc::new(Rerun { agent: self.partition(), attempt, shadows, calls });
+        let rerun = Rerun::new(self.partition(), attempt, shadows);
 
         let mut lead = self.at(delegation.coordinator);
         (lead.leads, lead.rerun) = (true, Some(rerun.clone()));

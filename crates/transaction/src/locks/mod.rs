@@ -374,6 +374,10 @@ impl LockTable {
         all.filter(|held| !held.mode.access().is_read()).map(|held| held.owner.attempt)
     }
 
+    pub fn mode_of(&self, attempt: AttemptId, key: &Key) -> Option<LockMode> {
+        self.keys.get(key)?.mode_of(attempt)
+    }
+
     pub fn is_in_use(&self, key: &Key) -> bool {
         self.keys.contains_key(key)
     }

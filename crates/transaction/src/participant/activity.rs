@@ -51,6 +51,8 @@ pub(crate) struct Contention {
     second: u64,
     current: FxHashMap<Key, u32>,
     last: FxHashMap<Key, u32>,
+    /// The highest count of this second or the last.
+    busiest: Option<(Key, u32)>,
 }
 
 const KEYS_COUNTED: usize = 256;
@@ -58,15 +60,29 @@ const KEYS_SHOWN: usize = 10;
 
 impl Contention {
     pub fn count(&mut self, key: Key, now: Time) {
+        self.count_many(key, 1, now);
+    }
+
+    pub fn count_many(&mut self, key: Key, meetings: u32, now: Time) {
         let second = now.0 / 1_000_000;
         if second != self.second {
             self.last = std::mem::take(&mut self.current);
             self.last.retain(|_, _| second == self.second + 1);
             self.second = second;
+            self.busiest = self.last.iter().max_by_key(|it| it.1).map(|(key, &n)| (key.clone(), n));
         }
         if self.current.len() < KEYS_COUNTED || self.current.contains_key(&key) {
-            *self.current.entry(key).or_default() += 1;
+            let count = self.current.entry(key.clone()).or_default();
+            *count = count.saturating_add(meetings);
+            if self.busiest.as_ref().is_none_or(|&(_, most)| most < *count) {
+                self.busiest = Some((key, *count));
+            }
         }
+    }
+
+    pub fn busiest(&self, now: Time) -> Option<(&Key, u32)> {
+        let is_recent = now.0 / 1_000_000 <= self.second + 1;
+        self.busiest.as_ref().filter(|_| is_recent).map(|(key, count)| (key, *count))
     }
 
     /// The keys of the last whole second, hottest first.

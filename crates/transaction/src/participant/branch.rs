@@ -13,6 +13,7 @@ use crate::feed::Timestamp;
 use crate::ids::{Age, Key};
 use crate::last_agent::speculation::Speculation;
 use crate::message::{Policy, Work};
+use crate::share::offer::Offer;
 use crate::snapshot::pin::SharedPin;
 
 /// A participant's state in two-phase commit. A branch that has ended is simply gone.
@@ -45,6 +46,8 @@ pub(crate) struct Branch {
     pub lent: Vec<Key>,
     /// Whether it is at a last agent that has been handed the decision.
     pub is_deciding: bool,
+    /// That of the share in which it has run, for its coordinator.
+    pub offer: Option<Box<Offer>>,
     pub schema_priority: SchemaPriority,
     /// It has locked something with [`SchemaPriority::Least`].
     pub is_demoted: bool,
@@ -85,6 +88,7 @@ impl Branch {
             floor: None,
             lent: Vec::new(),
             is_deciding: false,
+            offer: None,
             schema_priority: SchemaPriority::default(),
             is_demoted: false,
             sender: None,

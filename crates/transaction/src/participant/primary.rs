@@ -33,6 +33,7 @@ use crate::last_agent::hot_keys::HotKeys;
 use crate::last_agent::loans::Borrowed;
 use crate::locks::{Grant, LockMode, LockTable, Owner, Target};
 use crate::message::{Message, encode};
+use crate::share::holder::Shares;
 use crate::snapshot::Stamp;
 use crate::snapshot::pin::Pin;
 use crate::split::copy::Tail;
@@ -59,6 +60,7 @@ pub(crate) struct Primary {
     pub contention: Contention,
     pub hot_keys: HotKeys,
     pub borrowed: Borrowed,
+    pub shares: Shares,
     pub key_times: KeyTimes,
     /// Those that may yet have to take in a commit.
     pub pins: Vec<Weak<RefCell<Pin>>>,
@@ -131,6 +133,7 @@ impl Primary {
             contention: Contention::default(),
             hot_keys: HotKeys::default(),
             borrowed: Borrowed::default(),
+            shares: Shares::default(),
             key_times: KeyTimes::default(),
             pins: Vec::new(),
             tail: Weak::new(),
@@ -239,8 +242,11 @@ impl Primary {
         assert!(!branch.is_speculative(), "a prediction is never committed");
         let rows = self.rows(replication);
         self.clock.observe(stamp.timestamp);
-        self.file_events(&mut batch, rows, (stamp.timestamp, attempt), &branch.writes);
-        branch.writes.commit_into(&mut batch, rows, engine);
+        let row_of = |key: &Key| rows.get(key.space(), key.bytes());
+        if let Some((key, commit)) = self.filed(stamp.timestamp, attempt, &branch.writes, row_of) {
+            batch.put(key.space(), key.bytes(), &commit);
+        }
+        branch.writes.commit_into(&mut batch, rows, stamp, engine);
         // A participant's commit is certain whether or not this record survives.
         let barrier = self.append(replication, batch, !branch.is_prepared());
         for key in branch.writes.keys() {

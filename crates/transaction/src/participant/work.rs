@@ -25,7 +25,7 @@ pub(crate) fn refusal(
     why: Abort,
 ) -> Message<'static> {
     let (result, report) = (Err(Halt::Abort(why)), Report::Nothing);
-    let done = Done { step, result, wrote: false, vote: None, micros: 0, report };
+    let done = Done { step, result, wrote: false, vote: None, micros: 0, report, offer: None };
     Message::About(attempt, partition, ToCoordinator::Done(done))
 }
 
@@ -205,6 +205,7 @@ impl Txn {
             vote,
             micros: (self.shared.state().now() - began).as_micros().try_into().unwrap_or(u32::MAX),
             report: report.unwrap_or_default(),
+            offer: vote.and_then(|_| self.offer()),
         };
         (done, is_over)
     }
@@ -215,7 +216,9 @@ impl Txn {
         versions: Versions,
         sender: NodeId,
     ) -> Result<Vec<u8>, Halt> {
-        let runs_jobs = ops.iter().any(|op| matches!(op, Op::Job(_) | Op::Assumed(_)));
+        let runs_jobs = ops
+            .iter()
+            .any(|op| matches!(op, Op::Job(_) | Op::Assumed(_) | Op::InShare(_) | Op::Share(_)));
         let mut reply = match self.adopt_catalog(versions, runs_jobs, sender).await {
             Ok(()) => Ok(Vec::new()),
             Err(abort) => Err(Halt::Abort(abort)),
@@ -245,6 +248,8 @@ impl Txn {
             | Op::LockSchema(_)
             | Op::CloseCounter(_)
             | Op::Import(_)
+            | Op::InShare(_)
+            | Op::Share(_)
             | Op::SetCatalog(_)
                 if self.with_branch(|branch| branch.pin().is_some())? =>
             {
@@ -256,6 +261,11 @@ impl Txn {
                 Err(Halt::Error(_)) => return Err(Abort::Mispredicted.into()),
                 Err(abort) => return Err(abort),
             },
+            Op::InShare(work) => {
+                let (owner, key, jobs) = *work;
+                Box::pin(self.run_in_share((owner, key), &jobs)).await?;
+            }
+            Op::Share(wanted) => return Ok(Box::pin(self.grant_share(wanted.0, &wanted.1)).await?),
             Op::RollBack(ops) => self.with_branch(|branch| {
                 if let Some(&mark) = branch.marks.get(ops as usize) {
                     branch.writes.roll_back(mark);

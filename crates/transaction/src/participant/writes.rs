@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use shardline_store::{Batch, Rows, Space, Tree};
 use smallvec::SmallVec;
 
-use crate::ids::{EVENTS, Key, Row, as_bytes};
+use crate::ids::{EVENTS, Key, Row, SHARES, as_bytes};
+use crate::message::encode;
+use crate::snapshot::Stamp;
 use crate::snapshot::pin::Effect;
 use crate::split::copy::shadow_of;
 use crate::{Claim, CommandId, Engine, FIRST_ENGINE_SPACE, Overwritten};
@@ -297,10 +299,13 @@ impl Writes {
     }
 
     /// Adds the writes to a commit record, but for the events.
-    pub fn commit_into(&self, batch: &mut Batch, rows: &Rows, engine: &dyn Engine) {
+    pub fn commit_into(&self, batch: &mut Batch, rows: &Rows, stamp: Stamp, engine: &dyn Engine) {
         for Written { key, change, .. } in self.latest() {
             match change {
                 _ if key.space() == EVENTS => {}
+                Change::Put(row) if key.space() == SHARES => {
+                    batch.put(SHARES, key.bytes(), &[&row[..], &encode(&stamp)].concat());
+                }
                 Change::Put(row) => batch.put(key.space(), key.bytes(), row),
                 Change::Delete => batch.delete(key.space(), key.bytes()),
                 Change::Add(_) => {

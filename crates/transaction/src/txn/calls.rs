@@ -90,7 +90,7 @@ impl Txn {
         })))
     }
 
-    fn send_op(&self, partition: PartitionId, op: Op, finish: Option<Finish>) -> Call {
+    pub(crate) fn send_op(&self, partition: PartitionId, op: Op, finish: Option<Finish>) -> Call {
         let step = self.with_attempt(|attempt, replication| {
             attempt.queue(partition, op);
             // A step ends by confirming every participant. While there is only one, that can go with the work.
@@ -120,10 +120,20 @@ impl Txn {
     /// Queues a job that is assumed to succeed, to ride with the next call to its partition or with
     /// the prepare. If it returns an error, or the transaction does, all is run again without deferring.
     pub fn defer(&self, partition: PartitionId, job: Vec<u8>) {
+        self.defer_by(partition, None, job);
+    }
+
+    /// The same, for a job whose keys all have this hash. If it only adds to a very busy row, it may
+    /// be run in a share of that.
+    pub fn defer_by(&self, partition: PartitionId, hash: Option<u64>, job: Vec<u8>) {
         let too_many = self.with_attempt(|attempt, _| {
             assert!(attempt.may_defer, "a job was deferred without leave");
             attempt.deferred += 1;
+            let earlier = attempt.participants.get(&partition).map_or(hash, |it| it.only_hash);
             attempt.queue(partition, Op::Assumed(Bytes(job)));
+            if let Some(participant) = attempt.participants.get_mut(&partition) {
+                participant.only_hash = hash.filter(|_| earlier == hash);
+            }
             attempt.deferred > MANY_DEFERRED
         });
         if too_many == Ok(true) {

@@ -1,0 +1,267 @@
+//! Taking shares from a counter's owner, and running jobs in them.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::task::Waker;
+
+use rustc_hash::FxHashMap;
+use shardline_replication::{PartitionId, Time};
+use shardline_store::Batch;
+
+use super::offer::Offer;
+use crate::coordinator::attempt::Attempt;
+use crate::ids::{AttemptId, Key, Row, SHARES};
+use crate::last_agent::rerun::{Rerun, Shadow};
+use crate::locks::Target;
+use crate::message::{Bytes, Finish, Op, encode};
+use crate::participant::branch::Branch;
+use crate::participant::writes::Change;
+use crate::state::Shared;
+use crate::timeouts::commit_time;
+use crate::{Abort, Claim, Halt, Mode, Txn};
+
+/// A share asks for this many times the room that was lately wanted.
+const HEADROOM: i128 = 4;
+
+/// A counter, by its owner and key.
+pub(crate) type Counter = (PartitionId, Key);
+
+#[derive(Default)]
+pub(crate) struct Shares {
+    pub holdings: FxHashMap<Counter, Holding>,
+    /// As an owner: its last offer, and when it last gave a share.
+    pub offered: Option<Offer>,
+    pub granted_at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Holding {
+    pub current: Option<Rc<Share>>,
+    pub is_renewing: bool,
+    demand: Rc<RefCell<Vec<Room>>>,
+    waiters: Vec<Waker>,
+}
+
+pub(crate) struct Share {
+    pub id: AttemptId,
+    /// It admits nothing after this, and is renewed from half-way there.
+    pub until: Time,
+    renew_at: Time,
+    row: Bytes,
+    offer: Option<Box<Offer>>,
+    left: RefCell<Vec<Room>>,
+    demand: Rc<RefCell<Vec<Room>>>,
+}
+
+/// How far a column may yet fall and rise, and the bounds that the owner then keeps it within.
+#[derive(Clone, Copy)]
+struct Room {
+    column: u16,
+    fall: i128,
+    rise: i128,
+    min: i128,
+    max: i128,
+}
+
+impl Room {
+    fn claims(self) -> [Claim; 2] {
+        let Room { column, fall, rise, min, max } = self;
+        [
+            Claim { column, delta: -fall, min, max: max.saturating_sub(fall) },
+            Claim { column, delta: rise, min: min.saturating_add(rise), max },
+        ]
+    }
+
+    fn take(&mut self, claim: &Claim) -> bool {
+        (self.fall, self.rise) = (self.fall + claim.delta.min(0), self.rise - claim.delta.max(0));
+        self.fall >= 0 && self.rise >= 0 && claim.min <= self.min && self.max <= claim.max
+    }
+
+    fn want(&mut self, claim: &Claim) {
+        self.fall = self.fall.saturating_sub(claim.delta.min(0).saturating_mul(HEADROOM));
+        self.rise = self.rise.saturating_add(claim.delta.max(0).saturating_mul(HEADROOM));
+        (self.min, self.max) = (self.min.max(claim.min), self.max.min(claim.max));
+    }
+}
+
+impl Share {
+    /// Admits all the claims or none. Room is never given back.
+    pub fn admit(&self, claims: &[Claim]) -> bool {
+        let (mut demand, mut left) = (self.demand.borrow_mut(), self.left.borrow().clone());
+        for claim @ &Claim { column, .. } in claims {
+            if demand.iter().all(|it| it.column != column) {
+                demand.push(Room { column, fall: 0, rise: 0, min: i128::MIN, max: i128::MAX });
+            }
+            demand.iter_mut().filter(|it| it.column == column).for_each(|it| it.want(claim));
+        }
+        let fits = claims.iter().all(|claim| {
+            left.iter_mut().find(|it| it.column == claim.column).is_some_and(|it| it.take(claim))
+        });
+        if fits {
+            self.left.replace(left);
+        }
+        fits
+    }
+}
+
+/// Its holders are the branches that a share waits for.
+pub(super) fn lock_key(share: AttemptId) -> Key {
+    Key::new(SHARES, &share.key())
+}
+
+impl Txn {
+    /// Runs deferred jobs that were meant for a counter's owner.
+    pub(crate) async fn run_in_share(&self, counter: Counter, jobs: &[Bytes]) -> Result<(), Abort> {
+        // As at the owner, this waits for a change to the row's table, and then notices it.
+        self.lock(Target::Key(counter.1.clone()), Mode::KeyShare, None).await?;
+        self.with_primary(|primary, _| {
+            primary.note_read(self.attempt, &counter.1, false).map(drop)
+        })??;
+        // The first shares only show what room is wanted.
+        let mut refused = None;
+        for _ in 0..3 {
+            let share = self.share_of(&counter, refused).await?;
+            let mark = self.with_primary(|it, _| it.locks.targets_of(self.attempt).len())?;
+            self.lock(Target::Key(lock_key(share.id)), Mode::Shared, None).await?;
+            if let Some(writes) = self.run_on_copy(&counter, &share, jobs).await? {
+                let entry = Key::new(SHARES, &[share.id.key(), self.attempt.key()].concat());
+                return self.with_primary(|primary, replication| {
+                    replication.count("run_in_share");
+                    let branch = primary.branch(self.attempt);
+                    branch.writes.set(entry, Change::Put(Row::from_vec(writes)));
+                    branch.offer = share.offer.clone();
+                });
+            }
+            self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))?;
+            refused = Some(share.id);
+        }
+        Err(Abort::Mispredicted)
+    }
+
+    /// Returns their encoded writes, unless they needed more than the share has.
+    async fn run_on_copy(
+        &self,
+        (owner, key): &Counter,
+        share: &Rc<Share>,
+        jobs: &[Bytes],
+    ) -> Result<Option<Vec<u8>>, Abort> {
+        let (catalog, now) = (self.catalog(), self.shared.state().now());
+        let shadow = Shadow::of_share(*owner, catalog.version, (key, &share.row.0), share.clone());
+        let age = self.with_branch(|branch| branch.age)?;
+        let attempt = Attempt::new(self.attempt, age, None, catalog, now);
+        let mut copy = self.at(*owner);
+        copy.rerun = Some(Rerun::new(self.partition(), attempt, vec![shadow]));
+        for job in jobs {
+            match copy.run_piece(job.0.clone()).await {
+                Ok(_) => {}
+                Err(Halt::Abort(Abort::Diverged)) => return Ok(None),
+                Err(Halt::Abort(abort)) => return Err(abort),
+                Err(Halt::Error(_)) => return Err(Abort::Mispredicted),
+            }
+        }
+        copy.with_writes(|writes| Some(encode(writes)))
+    }
+
+    /// No deadlock through this wait could be found, so it is short.
+    async fn share_of(
+        &self,
+        counter: &Counter,
+        refused: Option<AttemptId>,
+    ) -> Result<Rc<Share>, Abort> {
+        let limit = self.with_primary(|_, replication| 4 * commit_time(replication))?;
+        let share = self.shared.within(limit, |state, waker| {
+            let found = self.in_state(state, |primary, replication| {
+                let (holding, now) = (
+                    primary.shares.holdings.entry(counter.clone()).or_default(),
+                    replication.now(),
+                );
+                let usable =
+                    holding.current.clone().filter(|it| now < it.until && Some(it.id) != refused);
+                let is_due = usable.as_ref().is_none_or(|share| share.renew_at <= now);
+                holding.waiters.extend(usable.is_none().then(|| waker.clone()));
+                (usable, is_due && !std::mem::replace(&mut holding.is_renewing, true))
+            });
+            let Ok((usable, renews)) = found else { return Some(None) };
+            if renews {
+                let renewal = self.shared.clone().renew_share(self.partition(), counter.clone());
+                state.spawned.push(Box::pin(renewal));
+            }
+            usable.map(Some)
+        });
+        share.await.flatten().ok_or(Abort::Mispredicted)
+    }
+
+    /// At the owner. Replies with the row, unless the claims cannot be admitted.
+    pub(crate) async fn grant_share(&self, key: Key, claims: &[Claim]) -> Result<Vec<u8>, Abort> {
+        let limit = self.with_primary(|_, replication| 2 * commit_time(replication))?;
+        self.lock(Target::Key(key.clone()), Mode::Escrow, Some(limit)).await?;
+        let engine = self.shared.state().engine.clone();
+        self.with_primary(|primary, replication| {
+            primary.note_read(self.attempt, &key, false)?;
+            let row = primary.rows(replication).get(key.space(), key.bytes());
+            let row = row.filter(|row| {
+                primary.locks.claim(self.attempt, &key, claims, |it| engine.counter(row, it))
+            });
+            primary.shares.granted_at = replication.now();
+            row.map(<[u8]>::to_vec).ok_or(Abort::Mispredicted)
+        })?
+    }
+
+    async fn take_share(&self, (owner, key): &Counter, room: &[Room]) -> Result<Bytes, Halt> {
+        let claims = room.iter().flat_map(|room| room.claims()).collect();
+        let prepare = Finish::Prepare { coordinator: self.partition(), early: false };
+        let op = Op::Share(Box::new((key.clone(), claims)));
+        self.send_op(*owner, op, Some(prepare)).await.map(Bytes)
+    }
+}
+
+impl Shared {
+    /// A task. The share is an attempt only until it has its owner's vote. After that it is a row.
+    async fn renew_share(self, here: PartitionId, counter: Counter) {
+        let id = self.state().new_attempt_id();
+        let txn = Txn::new(&self, id, Some(here), true);
+        let (demand, room) = {
+            let state = &mut *self.state();
+            let (age, now) = (state.new_age(), state.now());
+            let Some(primary) = state.primaries.get_mut(&here) else { return };
+            let demand = primary.shares.holdings.entry(counter.clone()).or_default().demand.clone();
+            primary.branches.insert(id, Box::new(Branch::new(age, now)));
+            let mut attempt = Attempt::new(id, age, Some(here), txn.catalog.clone(), now);
+            attempt.tries = Some(0);
+            state.attempts.insert(id, Box::new(attempt));
+            let room = demand.borrow().clone();
+            demand
+                .borrow_mut()
+                .iter_mut()
+                .for_each(|it| (it.fall, it.rise) = (it.fall / 2, it.rise / 2));
+            (demand, room)
+        };
+        let row = txn.take_share(&counter, &room).await.ok();
+        let offer = txn.with_attempt(|attempt, _| attempt.offer.take()).ok().flatten();
+        let state = &mut *self.state();
+        let share = txn.in_state(state, |primary, replication| {
+            let (row, life, mut batch) = (row?, 2 * commit_time(replication), Batch::new());
+            replication.count("share_taken");
+            batch.put(SHARES, &id.key(), &encode(&counter));
+            primary.append(replication, batch, false);
+            primary.abort(replication, id);
+            let (until, renew_at) = (replication.now() + life, replication.now() + life / 3);
+            let (left, demand) = (room.into(), demand.clone());
+            Some(Rc::new(Share { id, until, renew_at, row, offer, left, demand }))
+        });
+        let share = share.ok().flatten();
+        match share {
+            Some(_) => _ = state.attempts.remove(&id),
+            None => state.discard(id),
+        }
+        let holdings = state.primaries.get_mut(&here).map(|it| &mut it.shares.holdings);
+        let Some(holding) = holdings.and_then(|it| it.get_mut(&counter)) else { return };
+        holding.is_renewing = false;
+        match share {
+            Some(_) => holding.waiters.drain(..).for_each(Waker::wake),
+            // Its bounds may be out of date. Those who wait go to the owner when their time is up.
+            None => demand.borrow_mut().clear(),
+        }
+        holding.current = share.or(holding.current.take());
+    }
+}

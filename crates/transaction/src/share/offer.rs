@@ -1,0 +1,110 @@
+//! Which counters are shared out, as their owners say and as coordinators remember.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use shardline_replication::{PartitionId, Replication, Time};
+
+use crate::coordinator::attempt::Attempt;
+use crate::ids::{AttemptId, Key};
+use crate::locks::LockMode;
+use crate::message::Op;
+use crate::participant::primary::Primary;
+use crate::timeouts::{FAILOVER, GIVE_UP};
+use crate::{PartitionMap, Txn};
+
+const MOST_SHARES: u32 = 32;
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub(crate) struct Offer {
+    pub owner: PartitionId,
+    pub key: Key,
+    /// That by which the key is distributed, which is all that a coordinator knows of a job.
+    hash: u64,
+    shares: u32,
+}
+
+/// By owner, each with when it lapses. None while they are declined.
+#[derive(Default)]
+pub(crate) struct Offers(FxHashMap<PartitionId, (Option<Offer>, Time)>);
+
+impl Offers {
+    pub fn accept(&mut self, offer: Offer, now: Time) {
+        if self.0.get(&offer.owner).is_none_or(|(known, until)| known.is_some() || *until < now) {
+            self.0.insert(offer.owner, (Some(offer), now + FAILOVER));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// After a job that a share could not serve. Others like it would fail as well.
+    pub fn decline(&mut self, owner: PartitionId, now: Time) {
+        self.0.insert(owner, (None, now + GIVE_UP));
+    }
+
+    /// Hands an attempt's deferred jobs to shares, where they are all that it has for the owner.
+    /// Nothing more may be sent there afterwards.
+    pub fn redirect(&mut self, attempt: &mut Attempt, replication: &mut Replication) {
+        let now = replication.now();
+        self.0.retain(|_, (_, until)| now <= *until);
+        for Offer { owner, key, hash, shares } in self.0.values().filter_map(|it| it.0.as_ref()) {
+            let Some(participant) = attempt.participants.get(owner) else { continue };
+            // A node keeps to one share, so that its messages go together.
+            let rank = replication.me().node.0 % u64::from(*shares).max(1);
+            let map = PartitionMap::of(replication, attempt.catalog.base.version);
+            let holder = (u64::from(owner.0) + 1 + rank) % u64::from(map.count());
+            let holder = PartitionId(holder as u32);
+            let jobs = participant.unsent.iter().map(|op| match op {
+                Op::Assumed(job) => Some(job.clone()),
+                _ => None,
+            });
+            if participant.steps == 0
+                && participant.only_hash == Some(*hash)
+                && ![Some(*owner), attempt.coordinator].contains(&Some(holder))
+                && !self.0.contains_key(&holder)
+                && !replication.is_primary_unreachable(holder)
+                && let Some(jobs) = jobs.collect()
+            {
+                replication.count("sent_to_share");
+                attempt.participants.remove(owner);
+                attempt.owners.push(*owner);
+                attempt.queue(holder, Op::InShare(Box::new((*owner, key.clone(), jobs))));
+            }
+        }
+    }
+}
+
+impl Primary {
+    /// The counter that an attempt adds to, if that should be shared out, and into how many.
+    fn overloaded_counter(&self, node: &Replication, attempt: AttemptId) -> Option<(Key, u32)> {
+        let (threshold, now) = (node.config().share_threshold.max(1), node.now());
+        let (key, rate) = self.contention.busiest(now)?;
+        // Lower once it is shared out, so that a steady load does not go back and forth.
+        let least = threshold / if now - self.shares.granted_at < FAILOVER { 2 } else { 1 };
+        (rate >= least && self.locks.mode_of(attempt, key) == Some(LockMode::Escrow))
+            .then(|| (key.clone(), rate.saturating_mul(3).div_ceil(threshold).min(MOST_SHARES)))
+    }
+}
+
+impl Txn {
+    /// For a branch that has just voted.
+    pub(crate) fn offer(&self) -> Option<Box<Offer>> {
+        let found = self.with_primary(|primary, replication| {
+            let passed_on = primary.branch(self.attempt).offer.take();
+            (passed_on, primary.overloaded_counter(replication, self.attempt))
+        });
+        let (key, shares) = match found.ok()? {
+            (passed_on @ Some(_), _) => return passed_on,
+            (None, counter) => counter?,
+        };
+        let latest = self.with_primary(|primary, _| primary.shares.offered.clone()).ok()?;
+        let hash = latest.filter(|it| it.key == key).map(|it| it.hash).or_else(|| {
+            let engine = self.shared.state().engine.clone();
+            Some(engine.distribution(&self.catalog(), key.space())?(key.bytes()))
+        })?;
+        let offer = Offer { owner: self.partition(), key, hash, shares };
+        self.with_primary(|primary, _| primary.shares.offered = Some(offer.clone())).ok()?;
+        Some(Box::new(offer))
+    }
+}

@@ -233,7 +233,7 @@ impl Run {
         {
             for &partition in &remote {
                 let (_, accesses) = shares.remove(&Place::Partition(partition)).unwrap_or_default();
-                self.defer(partition, &Job::Accesses { accesses });
+                self.defer(partition, None, &Job::Accesses { accesses });
             }
         }
         let answers = self.exchange_shares(count, shares).await?;

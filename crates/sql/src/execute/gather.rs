@@ -245,7 +245,8 @@ impl Run {
         if let Operator::Gather(gather) = &plan.operator
             && let Route::One(value) = &gather.route
             && self.is_coordinator
-            && let partition = self.partition_of(&frame.eval(value, &[])?)
+            && let value = frame.eval(value, &[])?
+            && let partition = self.partition_of(&value)
             && Some(partition) != self.here
             && plan.writes()
             && !self.has_older_references()
@@ -253,6 +254,7 @@ impl Run {
             if self.may_defer(&gather.credit) {
                 self.defer(
                     partition,
+                    Some(shardline_value::key::distribution_hash(&value)),
                     &self.piece_job(frame, gather, &plan.inputs[0], is_count_needed)?,
                 );
                 gather.credit.record(true);
@@ -324,7 +326,7 @@ impl Run {
         };
         let job = Job::Call { function: routine, arguments: frame.into_variables() };
         if !is_result_needed && self.may_defer(&function.credit) {
-            self.defer(partition, &job);
+            self.defer(partition, None, &job);
             function.credit.record(true);
             return Ok(Value::Null);
         }
@@ -412,10 +414,10 @@ impl Run {
         self.deferrals_left.get() > 0 && credit.is_good() && self.txn.may_defer()
     }
 
-    pub(super) fn defer(&self, partition: PartitionId, job: &Job) {
+    pub(super) fn defer(&self, partition: PartitionId, hash: Option<u64>, job: &Job) {
         self.note_finality(false);
         self.deferrals_left.update(|left| left.saturating_sub(1));
-        self.txn.defer(partition, self.encode(job, true));
+        self.txn.defer_by(partition, hash, self.encode(job, true));
     }
 
     fn encode(&self, job: &Job, is_assumed: bool) -> Vec<u8> {

@@ -198,6 +198,7 @@ impl Txn {
         let has_voted =
             is_prepared || matches!(finish, Finish::Prepare { .. } | Finish::Lend { .. });
         let vote = has_voted.then(|| self.shared.state().clock.get());
+        let offer = vote.and_then(|_| self.offer());
         let done = Done {
             step,
             result: result.map(Bytes),
@@ -205,7 +206,7 @@ impl Txn {
             vote,
             micros: (self.shared.state().now() - began).as_micros().try_into().unwrap_or(u32::MAX),
             report: report.unwrap_or_default(),
-            offer: vote.and_then(|_| self.offer()),
+            offer,
         };
         (done, is_over)
     }

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{EpochNumber, Incarnation, PartitionId, Peer};
 use shardline_store::Space;
 
-use crate::catalog::CatalogVersion;
 use crate::catalog::locks::LockRequest;
+use crate::catalog::{CatalogVersion, Definers};
 use crate::feed::Timestamp;
 use crate::ids::{Age, AttemptId, Key};
 use crate::locks::{Borrower, Owner, Target};
@@ -139,6 +139,7 @@ pub(crate) struct Done {
     pub micros: u32,
     pub report: Report,
     pub offer: Option<Box<Offer>>,
+    pub definers: Definers,
 }
 
 #[derive(Debug, Default, Deserialize, Serialize)]
@@ -305,7 +306,7 @@ pub(crate) struct Handoff {
     pub participants: Vec<(PartitionId, u32, Vec<Op>)>,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Versions {
     /// The committed catalog that the attempt goes by.
     pub base: CatalogVersion,
@@ -313,6 +314,7 @@ pub(crate) struct Versions {
     pub draft: Option<CatalogVersion>,
     /// Whether the work is to be refused if the partition has a later schema.
     pub must_be_latest: bool,
+    pub definers: Definers,
 }
 
 /// How an attempt's branches are to treat contention.

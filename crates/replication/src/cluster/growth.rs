@@ -33,20 +33,15 @@ impl Replication {
         self.cx.directory.founding().partitions
     }
 
-    /// Whether the partitions are too few for the nodes that have been added, or too large. Size goes
-    /// by this node's median, since a split would not help a partition that one key has filled.
-    pub fn wants_more_partitions(&self) -> bool {
+    /// Whether the partitions are too few for the nodes that have been added, or too large.
+    pub fn wants_more_partitions(&self, usual_bytes: usize) -> bool {
         let (Some(most_bytes), directory) = (self.cx.config.split_bytes, &self.cx.directory) else {
             return false;
         };
         let nodes = directory.members().values().filter(|member| member.is_active()).count();
         let are_few = nodes > directory.founding().nodes as usize
             && self.cx.routes.len() < PARTITIONS_PER_NODE * nodes;
-        let copies = self.replicas.values().filter_map(|replica| replica.history.as_ref()?.rows());
-        let mut sizes = Vec::from_iter(copies.map(|rows| rows.bytes()));
-        sizes.sort_unstable();
-        let are_large = sizes.get(sizes.len().saturating_sub(1) / 2) > Some(&most_bytes);
-        (are_few || are_large) && 2 * self.cx.routes.len() <= MOST_PARTITIONS
+        (are_few || usual_bytes > most_bytes) && 2 * self.cx.routes.len() <= MOST_PARTITIONS
     }
 
     /// Where as many partitions again could start: each beside one that there is. None while any of

@@ -22,6 +22,7 @@ const RECEIPTS: Space = Space(FIRST_ENGINE_SPACE.0 + 1);
 const FIRST_LISTS: Space = Space(FIRST_ENGINE_SPACE.0 + 2);
 const SETTINGS: (Space, &[u8]) = (FIRST_ENGINE_SPACE, b"settings");
 const DEFINITION: (Space, &[u8]) = (FIRST_ENGINE_SPACE, b"definition");
+const DEFINER: u32 = 1;
 const SEQUENCE: u64 = 1;
 
 pub struct Interpreter(pub Rc<Workload>);
@@ -131,6 +132,7 @@ impl Run {
                 self.report.seen.push(Seen::Catalog(Row(0, settings(&self.txn.catalog()).1)));
             }
             Step::UseDefinition => {
+                self.txn.rely_on(DEFINER);
                 let row = self.txn.catalog().rows.get(DEFINITION.0, DEFINITION.1).map(decode);
                 self.report.seen.push(Seen::Row(row));
             }
@@ -371,7 +373,10 @@ impl Run {
         changes.put(SETTINGS.0, SETTINGS.1, &encode(&altered));
         if !truncate {
             changes.put(DEFINITION.0, DEFINITION.1, &encode(&Row(self.id.0.into(), 0)));
-            self.txn.redefine_schema()?;
+            match self.id.0 % 2 {
+                0 => self.txn.redefine_schema()?,
+                _ => self.txn.redefine(DEFINER)?,
+            }
         }
         self.txn.change_schema(changes, dropped)
     }

@@ -7,7 +7,9 @@ use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 
 use super::cache::Catalogs;
 use super::read::MOST_KEYS;
-use super::{Catalog, CatalogVersion, EVERY_SPACE, Pointer, SCHEMA};
+use super::{
+    Catalog, CatalogVersion, Definers, EVERY_SPACE, FIRST_DEFINER, Pointer, SCHEMA, space_of,
+};
 use crate::ids::{CATALOG, Key, Row};
 use crate::locks::Target;
 use crate::message::{Bytes, CatalogChange, HotRows, Op, Versions, encode};
@@ -41,9 +43,9 @@ impl Draft {
         self.current.version != self.base.version
     }
 
-    pub fn versions(&self, must_be_latest: bool) -> Versions {
+    pub fn versions(&self, must_be_latest: bool, definers: Definers) -> Versions {
         let draft = self.is_changed().then_some(self.current.version);
-        Versions { base: self.base.version, draft, must_be_latest }
+        Versions { base: self.base.version, draft, must_be_latest, definers }
     }
 
     fn delta(&self) -> &[u8] {
@@ -83,7 +85,7 @@ impl Draft {
         spaces.dedup();
         spaces
             .into_iter()
-            .filter(|it| ![SCHEMA, EVERY_SPACE].contains(it))
+            .filter(|it| ![SCHEMA, EVERY_SPACE].contains(it) && it.0 < FIRST_DEFINER)
             .map(Target::space)
             .chain(keys)
             .collect()
@@ -126,6 +128,11 @@ impl Txn {
     /// nobody, but nobody planned earlier can take a lock afterwards.
     pub fn redefine_schema(&self) -> Result<(), Abort> {
         self.alter_spaces([EVERY_SPACE])
+    }
+
+    /// The same, but only for those who [rely on](Txn::rely_on) this definer.
+    pub fn redefine(&self, definer: u32) -> Result<(), Abort> {
+        self.alter_spaces([space_of(definer)])
     }
 
     /// Says that these spaces will not be used again, perhaps without ever having been. It is only a

@@ -15,7 +15,8 @@
 //! - The rest of the schema, such as functions and grants, is read as of the start of each statement,
 //!   as in PostgreSQL. If some of that is redefined, a statement that was planned earlier is run again
 //!   at its next lock, and so is a whole transaction at its end. So an old function or grant never
-//!   meets new rows.
+//!   meets new rows. The engine may divide definitions among *definers*, such as their owners. A
+//!   redefinition by one then concerns only those who have relied on that one.
 
 pub mod cache;
 pub mod change;
@@ -25,6 +26,7 @@ pub mod repair;
 
 use serde::{Deserialize, Serialize};
 use shardline_store::{Batch, Rows, Space};
+use smallvec::SmallVec;
 
 use crate::ids::{CATALOG, CATALOG_NAME};
 
@@ -32,7 +34,22 @@ use crate::ids::{CATALOG, CATALOG_NAME};
 const SCHEMA: Space = CATALOG_NAME;
 /// And this one for every space, though none is locked for it.
 const EVERY_SPACE: Space = CATALOG;
+/// Those from here on stand for definers.
+const FIRST_DEFINER: u32 = 1 << 31;
 const MOST_ALTERED: usize = 64;
+
+/// The spaces that stand for those whose definitions a statement relies on.
+pub(crate) type Definers = SmallVec<[Space; 2]>;
+
+fn space_of(definer: u32) -> Space {
+    Space(FIRST_DEFINER | definer)
+}
+
+pub(crate) fn add_definers(to: &mut Definers, more: &[Space]) {
+    for definer in more {
+        to.extend((!to.contains(definer)).then_some(*definer));
+    }
+}
 
 /// Names one content of the catalog. The default names the empty one.
 #[derive(
@@ -104,6 +121,10 @@ impl Pointer {
     pub fn has_altered(&self, space: Space, since: u64) -> bool {
         let mut later = self.altered.iter().rev().take_while(|it| it.at > since);
         self.horizon > since || later.any(|it| (it.first..=it.last).contains(&space.0))
+    }
+
+    pub fn has_redefined(&self, definers: &[Space], since: u64) -> bool {
+        self.horizon > since || definers.iter().any(|&it| self.has_altered(it, since))
     }
 
     fn advanced(&self, version: CatalogVersion, altered: &[Space], retired: &[Space]) -> Pointer {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use shardline_replication::{NodeId, PartitionId};
 use shardline_store::Space;
 
-use super::{Catalog, CatalogVersion, Pointer, SCHEMA};
+use super::{Catalog, CatalogVersion, Pointer, SCHEMA, add_definers, space_of};
 use crate::ids::Key;
 use crate::locks::Target;
 use crate::message::{Op, Versions};
@@ -51,18 +51,34 @@ impl Txn {
         self.with_branch(|branch| branch.catalog_sequence = self.catalog.version.sequence)
     }
 
+    /// Says that this statement, or this piece of it, uses a definition of that definer's.
+    pub fn rely_on(&self, definer: u32) {
+        let definer = [space_of(definer)];
+        if self.here().is_some() {
+            let _ = self.with_branch(|branch| add_definers(&mut branch.definers, &definer));
+        }
+        let _ = self.with_attempt(|attempt, _| {
+            // What the step has read so far may be newer than the definition.
+            attempt.last_confirmed.take_if(|_| !attempt.definers.contains(&definer[0]));
+            add_definers(&mut attempt.definers, &definer);
+        });
+    }
+
     /// For a whole transaction that has all its locks and is about to end. It went by the old
     /// definitions, so it must end before a redefinition is decided, or a snapshot could show that
     /// without it. One that has not prepared here cannot have been.
     pub(crate) fn check_definitions(&self) -> Result<(), Abort> {
+        let relied_on = self.with_attempt(|it, _| it.definers.clone()).unwrap_or_default();
         let is_redefined = self.with_primary(|Primary { branches, locks, catalog, .. }, _| {
             let writer = locks.writer_of(&Key::schema_commit()).filter(|&it| it != self.attempt);
             let prepared = writer.map(|it| &branches[&it]).filter(|it| it.is_prepared());
-            let horizon = match prepared.and_then(|it| it.writes.get(&Key::catalog_name())) {
-                Some(Change::Put(row)) => Pointer::decode(row).horizon,
-                Some(_) | None => catalog.horizon,
-            };
-            horizon > branches[&self.attempt].catalog_sequence
+            let since = branches[&self.attempt].catalog_sequence;
+            let mut definers = branches[&self.attempt].definers.clone();
+            add_definers(&mut definers, &relied_on);
+            match prepared.and_then(|it| it.writes.get(&Key::catalog_name())) {
+                Some(Change::Put(row)) => Pointer::decode(row).has_redefined(&definers, since),
+                Some(_) | None => catalog.has_redefined(&definers, since),
+            }
         })?;
         if is_redefined { Err(Abort::StaleCatalog) } else { Ok(()) }
     }
@@ -82,12 +98,12 @@ impl Txn {
     /// At a participant: takes up the catalog that some work was planned for.
     pub(crate) async fn adopt_catalog(
         &mut self,
-        Versions { base, draft, must_be_latest }: Versions,
+        Versions { base, draft, must_be_latest, definers }: Versions,
         runs_jobs: bool,
         sender: NodeId,
     ) -> Result<(), Abort> {
         let is_snapshot = self.with_branch(|branch| {
-            branch.catalog_sequence = base.sequence;
+            (branch.catalog_sequence, branch.definers) = (base.sequence, definers);
             matches!(branch.state, BranchState::Snapshot(_))
         })?;
         if !is_snapshot && (runs_jobs || must_be_latest) {

@@ -13,7 +13,7 @@ use shardline_replication::{NodeId, PartitionId, Peer, Replication, Time};
 use super::flow_control::FlowControl;
 use super::poller::Poller;
 use crate::catalog::change::Draft;
-use crate::catalog::{Catalog, CatalogVersion};
+use crate::catalog::{Catalog, CatalogVersion, Definers, add_definers};
 use crate::ids::{Age, AttemptId};
 use crate::message::{
     Bytes, Done, Finish, Handoff, Message, Op, Outcome, Policy, Registration, Report,
@@ -65,6 +65,8 @@ pub(crate) struct Attempt {
     pub probed_by: Vec<(AttemptId, Time)>,
 
     pub catalog: Draft,
+    /// Those of its statement, or of all of it if it is whole.
+    pub definers: Definers,
     /// Whether some partition has yet to say that the schema is the latest.
     pub must_check_schema: bool,
     /// Whether it goes by one schema from start to end, as an interactive transaction does not.
@@ -172,6 +174,7 @@ impl Attempt {
             flow_control: None,
             probed_by: Vec::new(),
             catalog: Draft::of(catalog),
+            definers: Definers::new(),
             must_check_schema: false,
             has_one_schema: false,
             stale_catalog: None,
@@ -263,8 +266,10 @@ impl Attempt {
         assert_eq!(self.phase, Phase::Running, "only a running attempt sends work");
         self.policy.is_degraded =
             self.tries.is_none() && (node.is_degraded() || node.extra_delay(partition) > TIDY);
-        let (catalog, breadth) =
-            (self.catalog.versions(self.must_check_schema), self.participants.len());
+        let (catalog, breadth) = (
+            self.catalog.versions(self.must_check_schema, self.definers.clone()),
+            self.participants.len(),
+        );
         let participant = self.participants.entry(partition).or_default();
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         self.last_confirmed = (finish == Finish::Confirm).then_some(partition);
@@ -325,7 +330,8 @@ impl Attempt {
         done: Done,
         now: Time,
     ) -> Result<(), Abort> {
-        let Done { step, result, wrote, vote, report, .. } = done;
+        let Done { step, result, wrote, vote, report, definers, .. } = done;
+        add_definers(&mut self.definers, &definers);
         let participant = self.participants.get_mut(&partition);
         let Some(participant) = participant.filter(|it| step >= it.answered) else { return Ok(()) };
         participant.read_set = None;

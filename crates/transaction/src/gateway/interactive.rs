@@ -226,6 +226,7 @@ impl Txn {
         let savepoint = self.savepoint();
         let (is_snapshot, base) = self.with_attempt(|attempt, _| {
             attempt.must_check_schema = true;
+            attempt.definers.clear();
             (attempt.is_snapshot(), attempt.catalog.base.version)
         })?;
         let latest = self.shared.state().catalogs.latest.clone();

@@ -8,6 +8,7 @@ use shardline_replication::{Lsn, PartitionId, Peer, Time};
 use super::lock_wait::Wait;
 use super::writes::Writes;
 use crate::SchemaPriority;
+use crate::catalog::Definers;
 use crate::coordinator::poller::Poller;
 use crate::feed::Timestamp;
 use crate::ids::{Age, Key};
@@ -37,6 +38,7 @@ pub(crate) struct Branch {
     pub policy: Policy,
     /// The sequence number of the catalog that its work was planned for.
     pub catalog_sequence: u64,
+    pub definers: Definers,
     pub writes: Writes,
     /// The last record that it may have read.
     pub seen: Lsn,
@@ -83,6 +85,7 @@ impl Branch {
             age,
             policy: Policy::default(),
             catalog_sequence: 0,
+            definers: Definers::new(),
             writes: Writes::default(),
             seen: Lsn::default(),
             floor: None,

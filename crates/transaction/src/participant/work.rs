@@ -25,7 +25,16 @@ pub(crate) fn refusal(
     why: Abort,
 ) -> Message<'static> {
     let (result, report) = (Err(Halt::Abort(why)), Report::Nothing);
-    let done = Done { step, result, wrote: false, vote: None, micros: 0, report, offer: None };
+    let done = Done {
+        step,
+        result,
+        wrote: false,
+        vote: None,
+        micros: 0,
+        report,
+        offer: None,
+        definers: Default::default(),
+    };
     Message::About(attempt, partition, ToCoordinator::Done(done))
 }
 
@@ -160,9 +169,13 @@ impl Txn {
         let began = self.shared.state().now();
         let was_to_register = matches!(ops[..], [Op::Register]);
         let mut result = self.run_ops(ops, catalog, sender).await;
-        let state =
-            self.with_branch(|b| (!b.writes.is_empty(), b.is_prepared(), b.is_speculative()));
-        let (wrote, is_prepared, is_speculative) = state.unwrap_or_default();
+        let state = self.with_branch(|it| {
+            (!it.writes.is_empty(), it.is_prepared(), it.is_speculative(), it.definers.clone())
+        });
+        let (wrote, is_prepared, is_speculative, definers) = state.unwrap_or_default();
+        if !definers.is_empty() && !matches!(result, Err(Halt::Abort(_))) && self.is_redefined() {
+            result = Err(Abort::StaleCatalog.into());
+        }
         let holds_nothing =
             || self.with_primary(|it, _| it.locks.targets_of(self.attempt).is_empty());
         let finish = match finish {
@@ -207,8 +220,18 @@ impl Txn {
             micros: (self.shared.state().now() - began).as_micros().try_into().unwrap_or(u32::MAX),
             report: report.unwrap_or_default(),
             offer,
+            definers,
         };
         (done, is_over)
+    }
+
+    /// After a branch's work, since a job may come to rely on a definer only after it has read.
+    fn is_redefined(&self) -> bool {
+        let is_redefined = self.with_primary(|primary, _| {
+            let branch = &primary.branches[&self.attempt];
+            primary.catalog.has_redefined(&branch.definers, branch.catalog_sequence)
+        });
+        is_redefined == Ok(true)
     }
 
     async fn run_ops(

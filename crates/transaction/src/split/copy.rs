@@ -27,6 +27,10 @@ pub(crate) fn shadow_of(space: Space) -> Space {
     Space(space.0 | SHADOWS)
 }
 
+pub(super) fn is_engines(space: Space) -> bool {
+    (FIRST_ENGINE_SPACE.0..SHADOWS).contains(&space.0)
+}
+
 fn all_rows() -> Target {
     Target::range(Key::new(FIRST_ENGINE_SPACE, &[]), Key::new(Space(SHADOWS), &[]))
 }
@@ -152,7 +156,7 @@ impl Split<'_> {
         let rows = self.txn.with_primary(|primary, node| primary.rows(node).clone())?;
         let tail = self.tail.take();
         let (mut fresh, mut distributions) = (Rows::default(), Vec::new());
-        let spaces = rows.spaces().filter(|it| (FIRST_ENGINE_SPACE.0..SHADOWS).contains(&it.0));
+        let spaces = rows.spaces().filter(|&it| is_engines(it));
         for space in spaces.filter(|space| !self.copied.contains_key(space)) {
             if let Some(distribution) = engine.distribution(&catalog, space) {
                 fresh.set_tree(space, rows.tree(space).clone());

@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, Placement};
-use shardline_store::Batch;
+use shardline_store::{Batch, Rows};
 
+use super::copy::is_engines;
 use crate::ids::DOUBLING;
 use crate::message::{Body, encode};
 use crate::state::{Shared, State};
@@ -22,12 +23,23 @@ impl State {
     pub fn splits_wanted(&self) -> u32 {
         let Some(system) = self.primaries.get(&PartitionId::SYSTEM) else { return 0 };
         let (count, mapped) = (self.replication.partition_count(), system.map(&self.replication));
-        let is_due =
-            || self.unfinished_doubling().is_some() || self.replication.wants_more_partitions();
+        let is_due = || self.unfinished_doubling().is_some() || self.wants_more_partitions();
         match count.saturating_sub(mapped.count()) {
             0 => is_due().into(),
             empty => empty,
         }
+    }
+
+    /// Size goes by this node's median, since no split would help a partition that one key has filled.
+    fn wants_more_partitions(&self) -> bool {
+        let size = |rows: &Rows| {
+            rows.spaces().filter(|&it| is_engines(it)).map(|it| rows.tree(it).bytes()).sum()
+        };
+        let mut sizes: Vec<usize> =
+            self.mapped_primaries().map(|it| size(it.rows(&self.replication))).collect();
+        sizes.sort_unstable();
+        let median = sizes.get(sizes.len().saturating_sub(1) / 2);
+        self.replication.wants_more_partitions(median.copied().unwrap_or(0))
     }
 
     /// One that is logged, but not yet in this node's directory.
@@ -71,11 +83,11 @@ impl Shared {
     async fn double(&self, first: PartitionId) -> Option<()> {
         let (doubling, barrier) = {
             let state = &mut *self.state();
-            let (logged, replication) = (state.unfinished_doubling(), &mut state.replication);
+            let (logged, is_wanted) = (state.unfinished_doubling(), state.wants_more_partitions());
+            let replication = &mut state.replication;
             let system = state.primaries.get_mut(&PartitionId::SYSTEM)?;
             let doubling = logged.or_else(|| {
-                let is_due =
-                    first.0 == replication.partition_count() && replication.wants_more_partitions();
+                let is_due = first.0 == replication.partition_count() && is_wanted;
                 let placements = is_due.then(|| replication.placements_for_doubling())??;
                 Some(Doubling { first, placements })
             })?;

@@ -142,6 +142,7 @@ fn a_dump_under_load_is_consistent_and_keeps_the_distribution() {
     );
     let (ours, theirs) = (source.create("copy"), Database::of_postgres(&postgres));
     source.ask(EXPIRY);
+    source.ask("CREATE PUBLICATION archive FOR TABLE trips WITH (publish_expiry = false)");
     let payments = Payments::start(&cluster, &[1, 2]);
     source.copy_to(&ours, "custom");
     payments.await_more();
@@ -152,6 +153,8 @@ fn a_dump_under_load_is_consistent_and_keeps_the_distribution() {
     let all = "SELECT count(*) > 0, count(*), sum(id) FROM ledger; TABLE fares; SELECT sum(rider) FROM trips";
     assert!(ours.ask(all).starts_with("t|"));
     assert_eq!(ours.ask(all), theirs.ask(all));
+    let publication = "SELECT sql FROM shardline_dump WHERE sql LIKE '% PUBLICATION %'";
+    assert_eq!(ours.ask(publication), source.ask(publication));
     let distribution = "SELECT * FROM shardline_tables ORDER BY 1";
     assert_eq!(ours.ask(distribution), source.ask(distribution));
 }

@@ -140,6 +140,10 @@ fn each_kind_of_write_arrives_as_it_was_made() {
             "INSERT INTO days VALUES (1); UPDATE days SET id = 11",
             "early(id=1) -early(id=1) late(id=11)",
         ),
+        (
+            "TRUNCATE days; INSERT INTO days VALUES (11)",
+            "early truncated late truncated late(id=11)",
+        ),
         ("ALTER PUBLICATION p SET (publish_via_partition_root); DELETE FROM days", "-days(id=11)"),
         ("TRUNCATE days", "days truncated"),
         ("ALTER PUBLICATION p ADD TABLE private; INSERT INTO private VALUES (2)", "private(id=2)"),
@@ -287,7 +291,15 @@ fn a_slot_has_one_user_who_has_the_right() {
         FROM pg_replication_slots";
     let steps = [
         (slots, "brieftt ptf"),
+        ("SELECT count(flush_lag) FROM pg_stat_replication", "2"),
         ("DELETE FROM t", "55000"),
+        (
+            "CREATE PUBLICATION q FOR TABLE t WHERE (n > 0); ALTER TABLE t ALTER n TYPE text",
+            "42883",
+        ),
+        ("CREATE PUBLICATION q FOR TABLE t (n); ALTER TABLE t DROP n", "2BP01"),
+        ("CREATE PUBLICATION q FOR TABLE t WHERE (n > random())", "0A000"),
+        ("CREATE PUBLICATION q; ALTER PUBLICATION q OWNER TO plain; DROP ROLE plain", "2BP01"),
         ("SELECT pg_drop_replication_slot('p')", "55006"),
         ("SELECT pg_drop_replication_slot('none')", "42704"),
         ("SELECT pg_create_logical_replication_slot('Q', 'pgoutput')", "42602"),

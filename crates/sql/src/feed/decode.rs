@@ -79,6 +79,7 @@ impl Decoder {
             let all = schema.publications_of(table);
             let mut all =
                 Vec::from_iter(all.filter(|it| publications.contains(&it.publication.name)));
+            all.retain(|it| it.publication.is_via_root || table.partitioning.is_none());
             // As in PostgreSQL, the publications that go by the highest table decide.
             let depth = |it: &Published| schema.ancestry(it.shown_as).count();
             let Some(least) = all.iter().map(depth).min() else { continue };

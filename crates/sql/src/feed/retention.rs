@@ -46,13 +46,11 @@ pub async fn retain_for_ever(engine: SqlEngine, client: Client) {
 
 async fn retain(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) -> Result<()> {
     let first = guard(|| engine.database(&client.catalog(), DATABASE_ID))??;
-    if first.schema.feed.history.is_empty() {
-        return Ok(());
-    }
+    let has_events = !first.schema.feed.history.is_empty();
     let slots = Slots::new(sessions, None);
     let mut all = slots.list().await?;
     let mut spare = None;
-    if all.iter().all(|it| it.is_lost) {
+    if has_events && all.iter().all(|it| it.is_lost) {
         // A slot that is made after the list is read again begins after this.
         spare = Some(Operation::now(client).await?);
         all = slots.list().await?;

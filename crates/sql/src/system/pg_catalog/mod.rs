@@ -119,7 +119,6 @@ const EMPTY_VIEWS: &[&str] = &[
     "pg_stat_progress_cluster",
     "pg_stat_progress_create_index",
     "pg_stat_progress_vacuum",
-    "pg_stat_replication",
     "pg_stats",
     "pg_stats_ext",
     "pg_user_mappings",

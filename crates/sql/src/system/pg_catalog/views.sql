@@ -74,3 +74,10 @@ SELECT relid, schemaname, relname FROM pg_stat_user_tables;
 
 CREATE VIEW pg_statio_user_indexes AS
 SELECT relid, indexrelid, schemaname, relname, indexrelname FROM pg_stat_user_indexes;
+
+CREATE VIEW pg_stat_replication AS
+SELECT pid, usesysid, usename, application_name, client_addr, client_port, backend_start,
+    'streaming' AS state, confirmed_flush_lsn AS flush_lsn,
+    now() - shardline_lsn_time(confirmed_flush_lsn) AS flush_lag, 0 AS sync_priority,
+    'async' AS sync_state
+FROM pg_stat_activity JOIN pg_replication_slots ON pid = active_pid;

@@ -295,7 +295,7 @@ fn a_slot_has_one_user_who_has_the_right() {
         ("DELETE FROM t", "55000"),
         (
             "CREATE PUBLICATION q FOR TABLE t WHERE (n > 0); ALTER TABLE t ALTER n TYPE text",
-            "42883",
+            "0A000",
         ),
         ("CREATE PUBLICATION q FOR TABLE t (n); ALTER TABLE t DROP n", "2BP01"),
         ("CREATE PUBLICATION q FOR TABLE t WHERE (n > random())", "0A000"),

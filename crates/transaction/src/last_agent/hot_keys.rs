@@ -17,6 +17,9 @@ const MOST_PARTNERS: usize = 12;
 const LEAST_USES_TOGETHER: f32 = 2.5;
 /// If a hot value chooses the other keys, speculation is wasted. It gets this share of the writes.
 const WRITES_PER_DIVERGENCE: u32 = 8;
+/// A rank changes only when the count is beyond its bounds by this factor. A stall and the retries
+/// after it move a count by less.
+const HYSTERESIS: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct HotKeys {
@@ -29,7 +32,7 @@ struct Heat {
     count: u32,
     divergences: u32,
     /// Set while it is hot. It is coarse and seldom changes, so that the transactions on the same
-    /// rows agree on their last agent.
+    /// rows agree on their last agent and on the order of their loans. If they do not, they deadlock.
     rank: Option<u8>,
     /// The hotter partitions that it is used together with, each with a count of those uses.
     partners: Vec<(Candidate, f32)>,
@@ -40,6 +43,14 @@ fn rank(count: u32) -> u8 {
 }
 
 impl Heat {
+    fn raise_rank(&mut self) {
+        self.rank = self.rank.map(|old| old.max(rank(self.count / HYSTERESIS)));
+    }
+
+    fn lower_rank(&mut self) {
+        self.rank = self.rank.map(|old| old.min(rank(self.count.saturating_mul(HYSTERESIS))));
+    }
+
     fn usable_rank(&self) -> Option<u8> {
         self.rank.filter(|_| self.divergences * WRITES_PER_DIVERGENCE <= self.count)
     }
@@ -94,7 +105,7 @@ impl HotKeys {
         self.decay(node);
         let heat = self.keys.get_mut(key).filter(|heat| heat.rank.is_some())?;
         heat.count += u32::from(mode == Mode::Exclusive);
-        heat.rank = heat.rank.max(Some(rank(heat.count)));
+        heat.raise_rank();
         heat.usable_rank()
     }
 
@@ -107,7 +118,8 @@ impl HotKeys {
         self.window_end = node.now() + window;
         self.keys.retain(|_, heat| {
             let stays = 2 * (heat.count >> (windows - 1).min(31)) >= node.config().hot_conflicts;
-            heat.rank = heat.rank.filter(|_| stays).map(|_| rank(heat.count));
+            heat.rank = heat.rank.filter(|_| stays);
+            heat.lower_rank();
             heat.partners.retain_mut(|(_, uses)| {
                 *uses *= 0.75_f32.powi(windows.min(31) as i32);
                 *uses > 0.5
@@ -116,5 +128,22 @@ impl HotKeys {
             heat.divergences >>= windows.min(31);
             heat.count > 0 || heat.rank.is_some()
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rank_follows_a_change_of_load_but_not_a_count_that_hovers_at_a_bound() {
+        let mut heat = Heat { rank: Some(1), ..Heat::default() };
+        let ranks = [50, 170, 30, 90, 300, 50, 20, 10].map(|count| {
+            heat.count = count;
+            heat.raise_rank();
+            heat.lower_rank();
+            heat.rank.unwrap()
+        });
+        assert_eq!(ranks, [1, 1, 1, 1, 2, 2, 2, 1]);
     }
 }

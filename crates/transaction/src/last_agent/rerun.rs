@@ -12,7 +12,7 @@ use shardline_store::{Batch, Rows, is_valid};
 
 use super::MOST_BYTES;
 use super::loans::Loan;
-use super::speculation::ReadSet;
+use super::speculation::{ReadSet, Skipped};
 use crate::coordinator::attempt::Attempt;
 use crate::ids::{Key, LOANS};
 use crate::locks::{LockMode, Target};
@@ -215,7 +215,7 @@ impl Txn {
             let hot_rows = std::mem::replace(&mut branch.policy.hot_rows, HotRows::Lock);
             (skipped, hot_rows, branch.age)
         })?;
-        let shadows = self.make_shadows(delegation).await?;
+        let shadows = self.make_shadows(delegation, &skipped).await?;
         let has_loans = shadows.iter().any(|shadow| !shadow.loans.is_empty());
         let catalog = self.shared.catalog(delegation.catalog, None).await?;
         let now = self.shared.state().now();
@@ -266,7 +266,11 @@ impl Txn {
         }
     }
 
-    async fn make_shadows(&self, delegation: &Delegation) -> Result<Vec<Shadow>, Abort> {
+    async fn make_shadows(
+        &self,
+        delegation: &Delegation,
+        skipped: &[Skipped],
+    ) -> Result<Vec<Shadow>, Abort> {
         let shadows: Option<Vec<Shadow>> = delegation.read_sets.iter().map(Shadow::new).collect();
         let mut shadows = shadows.ok_or(Abort::Diverged)?;
         // A run can wait for a lock, so the agent's copy of a borrowed row needs one too.
@@ -277,6 +281,13 @@ impl Txn {
             borrowed.extend(loans.iter().map(|(key, _)| name(key)));
         }
         borrowed.sort_unstable();
+        // Its own hot rows come first. They may be lent elsewhere, and waiting for them with a borrowed
+        // row locked would stop every other run on that row.
+        let is_awaited =
+            |it: &&Skipped| it.is_hot && it.mode == Mode::Exclusive && it.timeout.is_none();
+        for own in skipped.iter().filter(|_| !borrowed.is_empty()).filter(is_awaited) {
+            self.lock(own.target.clone(), Mode::Exclusive, None).await?;
+        }
         for key in &borrowed {
             self.lock(Target::Key(key.clone()), Mode::Exclusive, None).await?;
         }

@@ -7,6 +7,8 @@ use shardline_replication::{PartitionId, Replication, Time};
 
 use crate::timeouts::{FAILOVER, POLL};
 
+const LONGEST_BACKOFF: Duration = POLL.saturating_mul(5);
+
 #[derive(Default)]
 pub(crate) struct Poller {
     began_at: Option<Time>,
@@ -22,14 +24,16 @@ impl Poller {
         let began_at = *self.began_at.get_or_insert(now);
         let is_suspect = replication.may_have_lost_messages(partition);
         let is_early = !is_suspect && now - began_at + POLL < replication.retry_delay();
-        if is_early || !replication.rediscover(partition) {
+        let silence = now - self.asked_at.max(began_at);
+        let asks = if is_early || !replication.rediscover(partition) {
             self.skipped_at = now;
-            return false;
-        }
-        // With no sign of a loss, the answer is most likely just further back in a queue.
-        let backoff = ((now - began_at) / 4).clamp(2 * POLL, 5 * POLL);
-        let asks = (is_suspect || now - self.asked_at.max(began_at) >= backoff)
-            && !replication.is_pong_overdue(partition);
+            // A hot row's node may be waiting for hundreds of peers, and can probe only a few at a time.
+            !is_early && silence >= LONGEST_BACKOFF
+        } else {
+            // With no sign of a loss, the answer is most likely just further back in a queue.
+            let backoff = ((now - began_at) / 4).clamp(2 * POLL, LONGEST_BACKOFF);
+            (is_suspect || silence >= backoff) && !replication.is_pong_overdue(partition)
+        };
         if asks {
             self.asked_at = now;
         }

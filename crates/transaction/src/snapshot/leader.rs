@@ -97,9 +97,12 @@ impl Leader {
     fn rest_after(&mut self, pause: Duration, scope: &Scope) -> Duration {
         self.usual_pause = (3 * self.usual_pause + pause) / 4;
         let usual = pause.min(self.usual_pause);
-        // A narrow pause holds only the writers of a few partitions.
-        let least = (pause * if matches!(scope, Scope::Only(_)) { 1 } else { 3 }).min(TIDY);
-        let rest = least.max(usual.mul_f64(usual.div_duration_f64(2 * TICK)));
+        let scaled = usual.mul_f64(usual.div_duration_f64(2 * TICK));
+        let rest = match scope {
+            Scope::All | Scope::Timestamped => scaled.max(TIDY.min(3 * pause)),
+            // It holds only the writers of a few partitions, and its readers must keep up.
+            Scope::Only(_) => scaled.max(TIDY.min(pause)).min(2 * pause),
+        };
         rest.clamp(if self.holds_moves { POLL / 2 } else { Duration::ZERO }, FAILOVER / 2)
     }
 

@@ -198,6 +198,25 @@ fn a_roles_settings_are_where_its_sessions_start() {
 }
 
 #[test]
+fn changes_to_temporary_tables_restart_nobody_else() {
+    let (_cluster, mut admin, mut gate) = with_gate();
+    let each =
+        |template: &str| (0..70).map(|n| template.replace('#', &n.to_string())).collect::<String>();
+    gate.batch_execute(&each("CREATE TEMP TABLE t# (n int); CREATE TEMP TABLE u# ();")).unwrap();
+    let setup = "CREATE TABLE late (attempt bigint);  CREATE SEQUENCE attempts;
+        GRANT SELECT ON attempts TO gate";
+    admin.batch_execute(setup).unwrap();
+    std::thread::scope(|scope| {
+        let work = "SELECT nextval('attempts'), pg_sleep(1);  INSERT INTO late VALUES (lastval())";
+        scope.spawn(|| admin.batch_execute(work).unwrap());
+        let begun = "SELECT FROM attempts WHERE is_called";
+        harness::eventually("it has begun", || gate.execute(begun, &[]).unwrap() > 0);
+        gate.batch_execute(&each("ALTER TABLE t# ALTER n SET DEFAULT 1;")).unwrap();
+    });
+    assert_eq!(admin.query_one("TABLE late", &[]).unwrap().get::<_, i64>(0), 1);
+}
+
+#[test]
 fn a_role_cannot_hold_up_changes_to_what_it_may_not_use() {
     let (_cluster, mut admin, mut gate) = with_gate();
     let setup = "CREATE TABLE vault (id int);  CREATE SCHEMA own AUTHORIZATION gate;

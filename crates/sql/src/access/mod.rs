@@ -91,6 +91,8 @@ pub enum Privilege {
     AnyChange,
     /// The same, or `INSERT`.
     AnyWrite,
+    /// Never lacking. It only says that the statement uses the object.
+    Nothing,
 }
 
 /// A privilege that a statement cannot run without.
@@ -166,7 +168,7 @@ impl Privilege {
             Create => 'C',
             Connect => 'c',
             Temporary => 'T',
-            AnyChange | AnyWrite => unreachable!("these are never granted"),
+            AnyChange | AnyWrite | Nothing => unreachable!("these are never granted"),
         }
     }
 
@@ -256,7 +258,7 @@ impl Rights {
         let has_any =
             |all: &[Privilege]| all.iter().any(|&privilege| self.has((need.0, privilege)));
         match (self, need.1) {
-            (Rights::Superuser, _) => true,
+            (Rights::Superuser, _) | (_, Nothing) => true,
             (_, AnyChange) => has_any(&[Update, Delete, Truncate]),
             (_, AnyWrite) => has_any(&[Insert, AnyChange]),
             (Rights::Granted(held), _) => held.contains(&need),

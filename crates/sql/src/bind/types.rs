@@ -7,6 +7,7 @@ use shardline_value::{Coercion, Kind, NoOverload, Result, Type, Value};
 
 use super::definition::as_check;
 use super::{Binder, Precedence, Shape, Typed, Variable};
+use crate::access::Privilege;
 use crate::catalog::{Binding, Definition, Object, Oid, named_by};
 use crate::error;
 use crate::plan::{DomainConstraint, Expr, Op, Slot};
@@ -21,6 +22,7 @@ impl Binder<'_> {
             (Some(Some(Binding::Type(id))), Some(written)) => schema.written_type(*id, written)?,
             _ => schema.resolve_type(written)?,
         };
+        self.use_type(ty);
         if let Some(id) = named_by(ty) {
             self.depend_on(Object::Whole(id));
             // The name may be that of the type's array, as in `_mood`.
@@ -31,11 +33,18 @@ impl Binder<'_> {
         Ok(ty)
     }
 
+    fn use_type(&mut self, ty: Type) {
+        let need = named_by(ty).map(|id| (id, Privilege::Nothing));
+        self.needs
+            .extend(need.filter(|need| !self.needs.iter().rev().take(8).any(|it| it == need)));
+    }
+
     /// Finishes reading what a client sent, which for a user's type takes the schema.
     pub(super) fn read_input(&mut self, expr: Expr, ty: Type) -> Result<Typed> {
         if ty.user_oid().is_none() {
             return Ok(Typed::new(expr, ty));
         }
+        self.use_type(ty);
         let layout = self.database.schema.layout(ty)?;
         let read = match expr {
             // A bad label is an error even if no row needs it.
@@ -83,6 +92,7 @@ impl Binder<'_> {
     pub fn constrain(&mut self, mut value: Expr, ty: Type) -> Result<Expr> {
         let schema = &self.database.schema;
         let name = schema.type_name(ty);
+        self.use_type(ty);
         let domains: Vec<_> = schema.domains_of(ty).map(|(_, domain)| domain).collect();
         self.check_depth(domains.iter().map(|domain| domain.checks.len()).sum())?;
         let mut require = |condition, violation| {

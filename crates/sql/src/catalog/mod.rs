@@ -5,6 +5,7 @@
 mod bucket;
 mod cluster;
 mod database;
+mod definers;
 mod definition;
 mod deparse;
 mod dependency;
@@ -49,7 +50,7 @@ pub use trigger::{Operation, Timing, Trigger, TriggerState};
 pub use types::{Domain, TypeBody, UserCast, UserType, named_by};
 
 use crate::access::Access;
-use crate::{Column, Role, job};
+use crate::{Column, job};
 
 /// As in PostgreSQL, lower numbers are for what is built in.
 const FIRST_OID: u32 = 16384;
@@ -203,50 +204,6 @@ impl Schema {
             }
         }
         altered
-    }
-
-    /// Whether a statement that is under way could mean something else under a later schema, or be
-    /// refused, other than by a change to its tables.
-    pub fn is_redefined_by(&self, later: &Schema) -> bool {
-        fn changed<'a, T: Serialize>(
-            old: &'a BTreeMap<Oid, T>,
-            new: &'a BTreeMap<Oid, T>,
-        ) -> impl Iterator<Item = Oid> {
-            let differs =
-                |&(id, it): &(&Oid, &T)| job::encode(&Some(it)) != job::encode(&new.get(id));
-            old.iter().filter(differs).map(|(&id, _)| id)
-        }
-        // Not a password or a setting, which any role may keep changing to starve long statements.
-        let rights = |it: &Role| {
-            (
-                it.id,
-                it.superuser,
-                it.creates_databases,
-                it.creates_roles,
-                it.inherits,
-                it.member_of.clone(),
-            )
-        };
-        let (access, later_access) = (&self.access, &later.access);
-        let mut redefined = changed(&self.routines, &later.routines)
-            .chain(changed(&self.views, &later.views))
-            .chain(changed(&self.types, &later.types));
-        let newly_owned = later_access.owners.keys().filter(|id| !access.owners.contains_key(id));
-        let mut disowned = changed(&access.owners, &later_access.owners)
-            .chain(newly_owned.copied().filter(|&id| self.contains(id)))
-            .chain(later_access.secured.difference(&access.secured).copied())
-            .chain(access.grants.difference(&later_access.grants).map(|grant| grant.object));
-        let is_dropped = |id| self.contains(id) && !later.contains(id);
-        let has_moved = |(name, &id): (&String, &Oid)| {
-            later.namespaces.0.get(name) != Some(&id) && !self.temporaries.contains_key(&id)
-        };
-        redefined.any(|id| !self.is_temporary(id))
-            || disowned.any(|id| !is_dropped(id) && !self.is_temporary(id))
-            || self.namespaces.0.iter().any(has_moved)
-            || !self.feed.is_same_as(&later.feed)
-            || access.roles.iter().any(|(name, role)| {
-                later_access.roles.get(name).is_none_or(|later| rights(later) != rights(role))
-            })
     }
 
     /// Whether a later schema has all these types and routines as they are.

@@ -250,7 +250,9 @@ impl Editor<'_> {
 
     pub(super) async fn read_share(&self, table: &Table, share: &[PartitionId]) -> Flow<Buffer> {
         // What is found here must not be undone by a transaction that goes by the old schema.
-        self.run.txn.alter_spaces(table.spaces())?;
+        if !self.run.is_private(&self.schema, table.id) {
+            self.run.txn.alter_spaces(table.spaces())?;
+        }
         let (frame, scan) = (self.run.frame(Vec::new()), Scan::whole(table, Mode::Shared));
         if table.is_reference() {
             return self.run.collect(&frame, &scan).await;

@@ -219,6 +219,7 @@ impl Run {
     ) -> Flow<bool> {
         let types = key.parent_columns.iter().map(|&column| parent.table.columns[column].ty.base());
         let types: Vec<Type> = types.cycle().take(values.len()).collect();
+        self.rely_on([child.id]);
         let _owner = self.act_as(self.database().schema.access.owner_of(child.id));
         let database = self.database();
         let planned =

@@ -155,6 +155,8 @@ pub struct Run {
     /// How often `SET` has changed what names mean.
     pub scope_changes: Cell<u32>,
     schema_changes: Cell<u32>,
+    /// The one that [`Run::rely_on`] has last told the transaction of.
+    last_definer: Cell<Option<Oid>>,
     /// The last of those changes to alter each table. `None` stands for any type or routine.
     altered_at: RefCell<BTreeMap<Option<Oid>, u32>>,
     notices: RefCell<Vec<Notice>>,

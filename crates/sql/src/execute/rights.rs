@@ -83,6 +83,7 @@ impl Run {
 
     #[inline]
     pub fn require_of(&self, role: Oid, needs: &[Need]) -> Result<()> {
+        self.rely_on(needs.iter().map(|&(object, _)| object));
         if role == SUPERUSER_ID || needs.is_empty() {
             return Ok(());
         }
@@ -106,6 +107,7 @@ impl Run {
     /// Any of the privileges will do. Whoever may insert into a table has `USAGE` on the sequences
     /// of its columns.
     pub fn require_on_sequence(&self, sequence: Oid, privileges: &[Privilege]) -> Result<()> {
+        self.rely_on([sequence]);
         let may_insert = || {
             let owner = self.database.borrow().schema.sequences.get(&sequence)?.owner;
             owner.filter(|&(table, _)| self.may(table, Privilege::Insert))

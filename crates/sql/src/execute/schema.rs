@@ -53,11 +53,43 @@ impl Run {
     ) -> Flow<()> {
         let old = &self.database().schema;
         self.save_schema(schema, subjects, dropped, priority).await?;
-        self.txn.alter_spaces(old.spaces_altered_by(schema))?;
-        if old.is_redefined_by(schema) {
-            self.txn.redefine_schema()?;
+        for definer in old.redefined_by(schema) {
+            match definer {
+                Some(owner) => self.txn.redefine(owner.0)?,
+                None => self.txn.redefine_schema()?,
+            }
         }
+        let altered = old.tables_altered_by(schema);
+        if !altered.is_empty()
+            && altered.iter().all(|&id| self.is_private(old, id) || self.is_private(schema, id))
+        {
+            return Ok(());
+        }
+        self.txn.alter_spaces(old.spaces_altered_by(schema))?;
         Ok(self.txn.retire_spaces(old.spaces_retired_by(schema))?)
+    }
+
+    /// Whether only this session can use a table. Partitions need not hear of changes to it, and
+    /// remember so few that any role could otherwise make them restart every long statement.
+    pub fn is_private(&self, schema: &Schema, table: Oid) -> bool {
+        let namespace = schema.tables.get(&table).map(|table| table.namespace);
+        namespace.and_then(|it| schema.temporaries.get(&it)) == Some(&self.pid)
+    }
+
+    /// Has the statement run again if something that it has used of this object is redefined.
+    #[inline]
+    pub fn rely_on(&self, objects: impl IntoIterator<Item = Oid>) {
+        if self.database.borrow().schema.access.owners.is_empty() {
+            return;
+        }
+        let database = self.database.borrow().clone();
+        for object in objects {
+            for &definer in database.definers_of(object).iter() {
+                if self.last_definer.replace(Some(definer)) != Some(definer) {
+                    self.txn.rely_on(definer.0);
+                }
+            }
+        }
     }
 
     /// The same, for a change under which the plans that are in use stay right.

@@ -54,6 +54,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         database: RefCell::new(database),
         deferrals_left: Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 }),
         schema_changes: Cell::default(),
+        last_definer: Cell::default(),
         altered_at: RefCell::default(),
         scope_changes: Cell::default(),
         notices: RefCell::default(),

@@ -186,6 +186,75 @@ fn what_any_role_may_change_does_not_starve_a_long_statement() {
     assert!(clients.commits > 5);
 }
 
+/// With objects of a role that is no superuser, and others that reach them in roundabout ways.
+fn shop_with_tenant() -> TestNode {
+    let node = shop();
+    let setup = "
+        CREATE USER tenant;  CREATE USER guest;  CREATE SCHEMA own AUTHORIZATION tenant;
+        GRANT ALL ON b TO guest;  SELECT set_config('role', 'tenant', true);  GRANT USAGE ON SCHEMA own TO guest;
+        CREATE FUNCTION own.f() RETURNS int LANGUAGE sql AS 'SELECT 1';
+        CREATE VIEW own.v AS SELECT 1 AS n;  CREATE DOMAIN own.d AS int;
+        CREATE FUNCTION own.t() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.n := 1; RETURN new; END';
+        CREATE TABLE own.k AS SELECT 1 AS n;  GRANT SELECT ON own.k TO guest;  SELECT set_config('role', 'none', true);
+        CREATE VIEW above AS TABLE own.v;  CREATE FUNCTION g() RETURNS int LANGUAGE sql AS 'SELECT own.f()';
+        CREATE TABLE c (id int PRIMARY KEY, n int);  INSERT INTO c VALUES (1, 0);
+        CREATE TRIGGER t BEFORE UPDATE ON c FOR EACH ROW EXECUTE FUNCTION own.t()";
+    assert_eq!(node.run(setup).error, None);
+    node
+}
+
+#[test]
+fn an_owners_redefinitions_do_not_starve_those_who_use_nothing_of_its_own() {
+    let changes: [fn(u64) -> String; 3] = [
+        |n| format!("CREATE OR REPLACE FUNCTION own.f() RETURNS int RETURN {n}"),
+        |n| format!("CREATE OR REPLACE VIEW own.v AS SELECT {n} AS n"),
+        |n| {
+            ["REVOKE ALL ON own.k FROM guest", "GRANT ALL ON own.k TO guest"][n as usize % 2].into()
+        },
+    ];
+    for churn in changes {
+        let node = shop_with_tenant();
+        let mut clients = Clients::new(&node, 1, &churn);
+        let long = submit(&node, "SELECT pg_sleep(0.1); UPDATE b SET n = f() WHERE id = 1");
+        assert_eq!(reply(clients.until(3 * A_WHILE, long).expect("it starved")).error, None);
+        assert!(clients.commits > 5);
+    }
+}
+
+#[test]
+fn an_owners_redefinition_restarts_those_who_use_it_however_indirectly() {
+    let function = "CREATE OR REPLACE FUNCTION own.f() RETURNS int LANGUAGE sql AS 'SELECT 2'";
+    let trigger = "CREATE OR REPLACE FUNCTION own.t() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN new.n := 2; RETURN new; END'";
+    for (work, change, expected) in [
+        ("UPDATE b SET n = own.f()", function, Ok(2)),
+        ("UPDATE b SET n = g()", function, Ok(2)),
+        ("UPDATE b SET n = (TABLE above)", "CREATE OR REPLACE VIEW own.v AS SELECT 2 AS n", Ok(2)),
+        ("UPDATE c SET n = 5", trigger, Ok(2)),
+        ("UPDATE b SET n = 1::own.d", "ALTER DOMAIN own.d ADD CHECK (VALUE = 2)", Err("23514")),
+        (
+            "SELECT set_config('role', 'guest', true); UPDATE b SET n = (TABLE own.k)",
+            "REVOKE ALL ON own.k FROM guest",
+            Err("42501"),
+        ),
+        (
+            "SELECT set_config('role', 'guest', true); UPDATE b SET n = own.f()",
+            "REVOKE ALL ON SCHEMA own FROM guest",
+            Err("42501"),
+        ),
+    ] {
+        let node = shop_with_tenant();
+        let mut old = submit(&node, &format!("{work}; SELECT pg_sleep(0.2)"));
+        assert!(node.wait_at_most(A_WHILE / 6, &mut old).is_none());
+        assert!(goes_through(&node, change));
+        let error = reply(node.wait(old)).error;
+        let rows = node.run("SELECT greatest(b.n, c.n) FROM b, c").outcomes.remove(0).rows;
+        let outcome =
+            error.as_ref().map_or(Ok(rows[0][0].as_int().unwrap()), |it| Err(it.code.as_str()));
+        assert_eq!(outcome, expected, "{work}");
+    }
+}
+
 #[test]
 fn writers_of_a_reference_table_do_not_starve_a_report() {
     let node = shop();

@@ -62,9 +62,9 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]
     pub memory_limit: Option<ByteSize>,
     /// The changes that this node's primaries keep for replication slots. Beyond it the oldest are
-    /// dropped, and the slots that still needed them are invalidated.
-    #[arg(long, value_name = "SIZE", default_value = "1GiB", help_heading = "Limits")]
-    pub max_feed_bytes: ByteSize,
+    /// dropped, and the slots that still needed them are invalidated [default: an eighth of --memory-limit]
+    #[arg(long, value_name = "SIZE", help_heading = "Limits")]
+    pub max_feed_bytes: Option<ByteSize>,
     /// The most SQL connections at once.
     #[arg(long, value_name = "COUNT", default_value_t = 10_000, help_heading = "Limits")]
     pub max_connections: usize,

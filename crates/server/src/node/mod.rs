@@ -132,7 +132,8 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     });
     affinity::pin_to(cpus.node);
     args.join.into_iter().for_each(|address| server.peers.join(address));
-    server.driver.node.set_event_limit(args.max_feed_bytes.as_u64() as usize);
+    let feed_bytes = args.max_feed_bytes.map_or(server.memory.limit / 8, |it| it.as_u64());
+    server.driver.node.set_event_limit(feed_bytes as usize);
     spawn_local(keep_running(server.clone(), shardline_sql::sweep_for_ever));
     spawn_local(keep_running(server.clone(), shardline_sql::retain_for_ever));
     spawn_local(accept_clients(sql_listener, server.frontend.clone()));

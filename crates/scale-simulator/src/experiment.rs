@@ -25,6 +25,9 @@ pub struct Experiment {
     /// Each has a machine of its own
     #[arg(long, default_value_t = 12)]
     pub nodes: usize,
+    /// To start with. They split if nodes are added, until each has four [default: plenty]
+    #[arg(long)]
+    pub partitions: Option<u32>,
     #[command(flatten)]
     pub choice: Choice,
     /// A script to leave out of the mix
@@ -91,7 +94,7 @@ impl Experiment {
         let workload = self.workload()?;
         let mut cluster = self.cluster(&mut rng);
         cluster.started = self.progress.then(Instant::now);
-        cluster.bootstrap(self.nodes)?;
+        cluster.bootstrap(self.nodes, self.partitions)?;
         cluster.log("bootstrapped");
         cluster.load(&workload, self.nodes)?;
         cluster.log("rows loaded");

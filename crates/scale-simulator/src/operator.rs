@@ -22,13 +22,13 @@ const TIME_LIMIT: Duration = Duration::from_secs(120);
 type Rows = Vec<Vec<Value>>;
 
 impl Cluster {
-    pub fn bootstrap(&mut self, nodes: usize) -> Result<()> {
+    pub fn bootstrap(&mut self, nodes: usize, partitions: Option<u32>) -> Result<()> {
         self.each(move |machine| (machine.id < nodes).then(|| machine.start()));
         self.wait_until(|cluster| {
             let known = cluster.on(0, |it| it.node().map_or(0, |node| node.status().members.len()));
             (known < nodes).then(|| format!("only {known} nodes have connected"))
         })?;
-        let partitions = (nodes * PARTITIONS_PER_NODE) as u32;
+        let partitions = partitions.unwrap_or((nodes * PARTITIONS_PER_NODE) as u32);
         self.on(0, move |it| it.command(|node| node.bootstrap(partitions))).transpose()?;
         self.wait_until_healthy()
     }

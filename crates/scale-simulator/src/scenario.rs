@@ -1,4 +1,4 @@
-//! Trouble on the network, with limits on what it may cost.
+//! Trouble on the network, and growth, with limits on what they may cost.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,6 +24,8 @@ pub enum Scenario {
     SlowNetwork,
     /// The machine with the settlement account loses 15% of its packets
     PacketLoss,
+    /// 13 nodes join 3, whose 4 partitions split into 64
+    Growth,
 }
 
 impl Scenario {
@@ -32,6 +34,7 @@ impl Scenario {
         let kind = match self {
             Scenario::SlowNetwork => FaultKind::SlowNetwork,
             Scenario::PacketLoss => FaultKind::PacketLoss,
+            Scenario::Growth => return growth(seed),
         };
         let mut experiment = Experiment {
             rate: Some(6600),
@@ -68,9 +71,33 @@ impl Scenario {
                 missed.extend(late_recovery(&report, FAULT.end));
             }
             Scenario::PacketLoss => missed.extend(late_recovery(&report, FAULT.start)),
+            Scenario::Growth => missed.extend(slow_growth(&report)),
         }
         Ok((report, missed))
     }
+}
+
+fn growth(seed: u64) -> Experiment {
+    let (from, target) = (FAULT.start, Target::HotPrimary);
+    let share = "SELECT name, 'has an uneven share' FROM shardline_nodes
+                  WHERE primaries + backups NOT BETWEEN 6 AND 10";
+    Experiment {
+        nodes: 3,
+        partitions: Some(4),
+        seconds: FAULT.end.as_secs(),
+        steal: Steal::QUIET,
+        faults: vec![Fault { kind: FaultKind::AddNode, from, until: from, target }; 13],
+        checks: vec![share.into()],
+        seed,
+        ..Experiment::default()
+    }
+}
+
+fn slow_growth(report: &Report) -> Option<String> {
+    let p99 = |span| report.latencies("all", span).quantile(0.99);
+    let (usual, growing) = (p99(WARMUP..FAULT.start), p99(FAULT));
+    (growing > usual * NORMAL_FACTOR)
+        .then(|| format!("the p99 was {growing:.1?}, against {usual:.1?}"))
 }
 
 /// Whether any transaction was slow later than the limit allows.

@@ -1,5 +1,5 @@
-//! Trouble on the network may cost only so much. `shardline-scale-simulator scenario NAME` shows why
-//! one fails.
+//! Trouble on the network, and growth, may cost only so much.
+//! `shardline-scale-simulator scenario NAME` shows why one fails.
 
 use shardline_scale_simulator::Scenario;
 
@@ -16,4 +16,9 @@ fn no_row_collapses_on_a_slow_network_and_latency_recovers() {
 #[test]
 fn a_machine_that_loses_packets_costs_two_seconds_at_most() {
     assert_within_limits(Scenario::PacketLoss);
+}
+
+#[test]
+fn growing_from_four_partitions_to_sixteen_nodes_keeps_the_p99_within_twice_the_usual() {
+    assert_within_limits(Scenario::Growth);
 }

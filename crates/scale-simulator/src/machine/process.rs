@@ -15,8 +15,9 @@ use std::time::Duration;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use shardline_sql::SqlEngine;
+use shardline_store::Space;
 use shardline_transaction::replication::{Config, Hello, Incarnation, Peer, Time, WriteNumber};
-use shardline_transaction::{Engine, Halt, Node, Task, Txn};
+use shardline_transaction::{Catalog, Distribution, Engine, Halt, Node, Task, Txn};
 
 use super::gateway::{ConnectionId, Gateway};
 use super::network::PeerMessage;
@@ -88,6 +89,10 @@ impl Engine for Metered {
         self.0.run(txn, job)
     }
 
+    fn distribution(&self, catalog: &Catalog, space: Space) -> Option<Distribution> {
+        self.0.distribution(catalog, space)
+    }
+
     fn counter(&self, row: &[u8], column: u16) -> Option<i128> {
         self.0.counter(row, column)
     }
@@ -112,6 +117,7 @@ impl Machine {
         let (engine, jobs, woken) = (SqlEngine::new(), Rc::default(), Arc::<Flag>::default());
         let metered = Rc::new(Metered(engine.clone(), Rc::clone(&jobs)));
         let mut config = Config::new(profile, incarnation);
+        config.split_bytes = Some(2 << 30);
         (self.configure)(&mut config);
         let node = Node::new(config, self.disk.replay(), metered, time(self.now));
         node.set_waker(woken.clone().into());

@@ -68,7 +68,7 @@ impl Cluster {
     pub fn start(
         binary: &Path,
         directory: PathBuf,
-        nodes: usize,
+        (nodes, partitions): (usize, Option<u32>),
         base_port: u16,
         node_flags: &[&str],
     ) -> Result<Cluster> {
@@ -78,9 +78,9 @@ impl Cluster {
             members: (0..nodes).collect(),
             numbered: nodes,
         };
-        let start =
-            ["start", "--nodes", &nodes.to_string(), "--base-port", &base_port.to_string(), "--"];
-        cluster.command(&[&start, node_flags].concat())?;
+        let partitions = partitions.map_or(String::new(), |count| format!("--partitions {count}"));
+        let start = format!("start --nodes {nodes} --base-port {base_port} {partitions} --");
+        cluster.command(&[&Vec::from_iter(start.split_whitespace()), node_flags].concat())?;
         cluster.wait()?;
         Ok(cluster)
     }

@@ -35,6 +35,9 @@ pub struct Trial {
     /// Found the cluster with this many nodes, and add the others once its tables are stocked.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..100))]
     founders: Option<u16>,
+    /// Found the cluster with this many partitions. They split as nodes are added, or as they grow.
+    #[arg(long)]
+    partitions: Option<u32>,
     /// The first node's SQL port [default: a free one].
     #[arg(long)]
     base_port: Option<u16>,
@@ -80,8 +83,13 @@ impl Trial {
             node_flags.extend(["--listen", HIDDEN_HOST, "--advertise", PUBLIC_HOST]);
         }
         let founders = self.founders.unwrap_or(self.nodes).min(self.nodes);
-        let cluster =
-            Cluster::start(&self.binary, directory, founders.into(), base_port, &node_flags)?;
+        let cluster = Cluster::start(
+            &self.binary,
+            directory,
+            (founders.into(), self.partitions),
+            base_port,
+            &node_flags,
+        )?;
         let mut nemesis = Nemesis::new(cluster, network, ports.into(), &self.dir, self.load.seed)?;
 
         let addresses: Vec<_> = (0..ports).map(|i| format!("{host}:{}", base_port + i)).collect();

@@ -126,7 +126,7 @@ impl TwoDisks {
         let mut cluster = Cluster::start(
             &self.binary,
             dir.join("cluster"),
-            self.nodes.into(),
+            (self.nodes.into(), None),
             base_port,
             &flags,
         )?;

@@ -22,6 +22,9 @@ const TABLES: &str = "lists counters purses payments notices jars jar_entries le
     ledger_entries ledger_lines parents children pets leaves bound_leaves crews berths tallies \
     passes stubs lapsed deliveries drafts figures";
 
+/// Its other columns are empty, and so many that no statement has the memory to read them all.
+const WIDE: (&str, &str) = ("deliveries", "id, n");
+
 /// The rows of each table, with commas between the columns.
 pub type Contents = BTreeMap<String, Vec<String>>;
 
@@ -55,10 +58,10 @@ impl Subscriber {
         connection.query(&format!("CREATE TABLE {MILESTONES} (id bigint PRIMARY KEY)"))?;
         let mut tables = Vec::from_iter(TABLES.split_whitespace().map(String::from));
         tables.retain(|table| connection.query(&format!("SELECT FROM {table} LIMIT 0")).is_ok());
-        for table in &tables {
+        for table in tables.iter().filter(|&table| table != WIDE.0) {
             connection.query(&format!("ALTER TABLE {table} REPLICA IDENTITY FULL"))?;
         }
-        let names = tables.join(", ");
+        let names = tables.join(", ").replace(WIDE.0, &format!("{} ({})", WIDE.0, WIDE.1));
         connection.query(&format!("CREATE PUBLICATION checked FOR TABLE {MILESTONES}, {names}"))?;
         *self.tables.lock().unwrap() = tables;
         block_on(async {
@@ -70,7 +73,11 @@ impl Subscriber {
     /// Answers with the [`Contents`], as JSON.
     pub fn milestone(&self, connection: &mut Connection, id: i64) -> Result<String, Outcome> {
         let tables = self.tables.lock().unwrap().clone();
-        let reads: String = tables.iter().map(|table| format!("SELECT * FROM {table}; ")).collect();
+        let columns = |table| if table == WIDE.0 { WIDE.1 } else { "*" };
+        let reads: String = tables
+            .iter()
+            .map(|table| format!("SELECT {} FROM {table}; ", columns(table)))
+            .collect();
         let sql = format!("{reads} INSERT INTO {MILESTONES} VALUES ({id})");
         let answers = connection.query(&sql).map_err(client::at_commit)?;
         let contents: Contents = tables.into_iter().zip(answers).collect();

@@ -144,7 +144,12 @@ impl Recorder {
             };
             match read() {
                 Ok(tables) => break tables,
-                Err(_) if started.elapsed() < CLOSING_PATIENCE => sleep(Duration::from_millis(200)),
+                Err(failure) if started.elapsed() < CLOSING_PATIENCE => {
+                    if !matches!(failure.downcast_ref(), Some(Failure::Broken(_))) {
+                        println!("The tables cannot be read yet: {failure}");
+                    }
+                    sleep(Duration::from_millis(200))
+                }
                 Err(failure) => bail!("the tables cannot be read after the faults: {failure}"),
             }
         };

@@ -66,7 +66,10 @@ test-faults: build-checker
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --founders 1 \
 	    --hot --read-only --beside beacons,bulk,schema,savepoints,ledger -- --checkpoint-bytes 256KiB
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 500 \
-	    --beside pages,triggers,designs,expiry
+	    --beside pages,triggers,designs,expiry,backfill,feed
+	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 30 --rate 500 --read-only \
+	    --partitions 2 --beside feed,ledger,backfill,copy,pages,advisory-locks,sequences \
+	    --faults storm,add-and-kill,kill-all --expect-events split_finished -- --split-size 2MB
 
 # Frameworks, migration tools, ledgers and queues that were written for PostgreSQL, each on a cluster.
 test-applications: packages

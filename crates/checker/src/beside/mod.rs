@@ -51,7 +51,7 @@ const BETWEEN_STAMPS_MS: Range<u64> = 0..100;
 /// The clients of a family or a model all send on the same beat, so that they race.
 const BEAT_MICROS: u64 = 40_000;
 /// An expired row must go within a minute.
-const EXPIRY_PATIENCE_SECONDS: usize = 60;
+const EXPIRY_PATIENCE: Duration = Duration::from_secs(60);
 /// How far back a count of deliveries looks, and a visitor's memory of passwords.
 const RECENT_DELIVERIES: i64 = 300;
 const RECENT_PASSWORDS: i64 = 6;
@@ -327,11 +327,16 @@ impl Recorder {
         let pages = self.progress.pages.looks().map(Act::Page);
         let crews = self.progress.crews.looks().map(Act::Crew);
         let passes = self.has(Beside::Expiry).then_some(Act::AuditPasses);
-        for _ in (0..EXPIRY_PATIENCE_SECONDS).filter(|_| passes.is_some()) {
-            if connection.query(passes::OVERDUE)?.concat().is_empty() {
-                break;
+        let since = Instant::now();
+        while passes.is_some()
+            && since.elapsed() < EXPIRY_PATIENCE
+            && !connection.query(passes::OVERDUE)?.concat().is_empty()
+        {
+            // Expiry waits for a consumer that has stopped.
+            if self.has(Beside::Feed) {
+                self.send(connection, node, Act::Consume)?;
             }
-            sleep(Duration::from_secs(1));
+            sleep(Duration::from_millis(200));
         }
         for look in self.progress.designs.looks() {
             self.send(connection, node, Act::Design(look))?;

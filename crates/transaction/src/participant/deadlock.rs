@@ -50,18 +50,20 @@ impl State {
         let Some(primary) = self.primaries.get_mut(&partition) else { return };
         let branch = primary.branches.get_mut(&attempt);
         let Some(wait) = branch.and_then(|branch| branch.wait.as_mut()) else { return };
-        if wait.is_victim
-            || wait.probes.len() >= MOST_PROBES_REMEMBERED
-            || !wait.probes.insert((probe.initiator.attempt, probe.number))
-        {
+        if wait.is_victim {
             return;
         }
         probe.victim = probe.victim.max(wait.id);
         let replication = &mut self.replication;
+        // Even if it has come by another path. That cycle's victim may keep coming back and
+        // overtaking this one's, which then never gets its lock.
         if primary.locks.holders_blocking(attempt).any(|holder| holder == probe.initiator.attempt) {
             return tell(replication, probe.victim.partition, ToPrimary::Victim(probe.victim));
         }
-        if probe.round > 0 && wait.id.owner < probe.initiator {
+        if probe.round > 0 && wait.id.owner < probe.initiator
+            || wait.probes.len() >= MOST_PROBES_REMEMBERED
+            || !wait.probes.insert((probe.initiator.attempt, probe.number))
+        {
             return;
         }
         let groups = primary.locks.holders_blocking(attempt).count().div_ceil(FAN_OUT).max(1);

@@ -40,3 +40,18 @@ within a transaction of 9,000 rows.
 **Expiry.** Rows have no timestamps. So a sweep notes its partition's clock with the rows that it finds, and a later sweep deletes those that are
 unchanged once the slots have passed that. Comparing the expiry time with the slots' position would have been simpler, and wrong for a row
 that is written already expired. A lost slot holds nothing back, or a dead consumer would in the end fill the memory and stop payments.
+
+## The order of commits
+
+| Option | Against |
+|---|---|
+| Take a [cut](snapshot-cuts.md) every 100 ms, and sort the commits between two | It pauses payments for as long as anybody listens, and gives no position that two slots agree on |
+| A sequencer | A node on the path of every commit |
+| **Hybrid logical clocks, and a resolved timestamp for each partition,** as in CockroachDB | Eight bytes in each vote. Unrelated commits are in real-time order only as far as the clocks follow each other |
+
+Votes carry clocks and outcomes carry the timestamp, so conflicts are in order however wrong a clock is. A cut's stamps became the same clock, which removed its counter, and gives a slot's snapshot its position.
+
+**Where events wait.** Among the partition's rows, where failovers and moves carry them for nothing. So a stalled consumer costs memory as well as log, up to a limit. Keeping the log instead would have tied the log's trimming on two nodes to one consumer.
+
+**Additions as values.** Outcomes arrive out of order, so the value that an addition met is not its value in timestamp order. Correcting the later ones at each commit would cost the hot row hundreds of writes. So the reader does it, from the order of arrival.
+We forgot lent rows, whose values only their last agent knows, and the first seed found it.

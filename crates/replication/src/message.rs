@@ -19,6 +19,8 @@ use crate::{
 pub(crate) enum Message<'a> {
     Ping {
         sent: Time,
+        /// On a bad link, that gets there a one-way delay sooner than with a pong.
+        health: Health,
     },
     /// Returns the ping's send time, so that a delayed pong is not taken for a recent one.
     Pong {

@@ -183,7 +183,8 @@ impl Replication {
         }
         match postcard::from_bytes(frame.body).map_err(|_| Malformed)? {
             _ if ours.zip(frame.cluster).is_some_and(|(ours, theirs)| ours != theirs) => {}
-            Message::Ping { sent } => {
+            Message::Ping { sent, health } => {
+                self.cx.detector.set_health(from.node, health);
                 self.on_ping(from.node, sent);
                 if ours.is_none() && frame.cluster.is_some() {
                     self.sponsor(from.node);
@@ -349,7 +350,7 @@ impl Replication {
         }
         let heard_at = |node| self.cx.heard.get(&node).map_or(Time(0), |&(.., at)| at);
         for node in self.cx.detector.tick(now, heard_at) {
-            self.cx.send(node, &Message::Ping { sent: now });
+            self.cx.send(node, &Message::Ping { sent: now, health: self.cx.monitor.health() });
             self.cx.consider_path_probe(node);
         }
         let beat = HEARTBEAT.as_micros() as u64;

@@ -162,10 +162,12 @@ impl FailureDetector {
         }
     }
 
-    pub fn set_health(&mut self, node: NodeId, health: Health, extra_delay: Duration) {
-        self.links
-            .entry(node)
-            .and_modify(|link| (link.health, link.extra_delay) = (Some(health), extra_delay));
+    pub fn set_health(&mut self, node: NodeId, health: Health) {
+        self.links.entry(node).and_modify(|link| link.health = Some(health));
+    }
+
+    pub fn set_extra_delay(&mut self, node: NodeId, extra_delay: Duration) {
+        self.links.entry(node).and_modify(|link| link.extra_delay = extra_delay);
     }
 
     /// The health that a watched node last reported.

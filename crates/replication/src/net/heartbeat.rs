@@ -27,7 +27,8 @@ impl Replication {
         let machine = cx.directory.members().get(&from.node).map(|it| &it.profile.machine);
         let machine = machine.filter(|&machine| *machine != cx.config.profile.machine);
         let extra_delay = machine.map(|machine| cx.monitor.on_rtt(machine, cx.now - sent, cx.now));
-        cx.detector.set_health(from.node, health, extra_delay.unwrap_or_default());
+        cx.detector.set_health(from.node, health);
+        cx.detector.set_extra_delay(from.node, extra_delay.unwrap_or_default());
         if disk_stall > *SUSPICIOUS_STALL.start() {
             // It may be this node's disk too, under another machine's name.
             cx.log.probe_disk();

@@ -16,7 +16,7 @@ ordinary two-phase commit. Fare changes now cost nothing that we can measure (11
 
 Functions, views and grants have no rows to lock, but an old one must never meet rows that were written under the new.
 
-1. At first nothing was checked, and the black-box checker saw just that.
+1. At first nothing was checked.
 2. Then any redefinition restarted every running statement at its next lock. That was right, and let a role that looped `CREATE OR REPLACE FUNCTION` on its own
    function starve every long statement in the cluster.
 3. Now a statement says whose definitions it relies on, and a redefinition concerns only those. What a superuser owns stays global, so a payment usually declares nothing.

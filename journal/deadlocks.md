@@ -74,7 +74,7 @@ with it. Nearly every grant makes a deadlock, and all who are behind give way an
 | The same, and a certain deadlock of two is broken at once | 39 / 203 | 0.45 |
 | Locks taken in a fixed order, which SQL does not allow us | 40 / 202 | 0 |
 
-So a waiter that holds nothing lets those who hold other locks go first ([`courtesy.rs`](../crates/transaction/src/locks/courtesy.rs)).
+So a waiter that holds nothing lets those who hold other locks go first (`courtesy.rs`).
 On 12 machines, in turn, the cluster served 10,800 to 13,200 a second of 13,200, against 3,600 to 4,800
 ([the runs](earlier-machines.md#the-busy-households-at-their-200-machine-rate)). Breaking deadlocks of two at once was built too. With delayed links
 on one machine it gave a household 0 to 5% more, and we left it out.

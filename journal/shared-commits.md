@@ -44,7 +44,7 @@ The 15 a second is no misprint. A crowd that large on four rows used to thrash, 
 the attempt already held, and the round trip ended the boarding.
 
 **What a review found.** No wrong answer, but several ways for one transaction to hurt the others in its party.
-[The tests](../crates/sql/tests/engine/passengers.rs) have 256 clients on one wallet, or just two or three.
+The tests have 256 clients on one wallet, or just two or three.
 
 | Trouble | What it did | Now |
 |---|---|---|

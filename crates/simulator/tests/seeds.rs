@@ -6,8 +6,8 @@ use std::num::NonZero;
 use shardline_simulator::{
     Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED,
     FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
-    FIRST_TWO_DISKS_SEED, crowd_at_a_stranded_primary, report_orphaned, reports_during_moves,
-    scale,
+    FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, crowd_at_a_stranded_primary, report_orphaned,
+    reports_during_moves, scale,
 };
 
 const LEAST_SEEDS: u64 = 2000;
@@ -140,6 +140,12 @@ fn a_split_survives_a_fault_at_every_step() {
 #[test]
 fn a_split_counter_survives_a_fault_at_every_step() {
     run_theme(FIRST_SHARE_SEED, 150, &["step interrupted", "run_in_share", "share_settled"]);
+}
+
+#[test]
+fn what_a_pipelined_step_saw_is_vouched_for_by_a_later_step_or_the_commit() {
+    run_theme(PIPELINED_SEEDS, 400, &["step_pipelined", "locks_lost"]);
+    run_theme(PIPELINED_SEEDS + FIRST_CATALOG_SEED, 50, &["step_pipelined", "step_run_again"]);
 }
 
 #[test]

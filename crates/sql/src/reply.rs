@@ -32,6 +32,20 @@ pub struct Reply {
 }
 
 impl Reply {
+    /// Whether it says no more than that each statement has written its one row. Any other count is
+    /// a fact on which a client may act without committing, as on "no such account".
+    pub(crate) fn only_acknowledges(&self) -> bool {
+        let is_bare = |it: &Outcome| {
+            it.tag.is_write() && it.tag.count() == 1 && it.rows.is_empty() && it.notices.is_empty()
+        };
+        !self.outcomes.is_empty()
+            && self.outcomes.iter().all(is_bare)
+            && self.error.is_none()
+            && self.notices.is_empty()
+            && self.assigned.is_none()
+            && self.cursors.is_empty()
+    }
+
     /// Reads the result of a script's job, whether it succeeded or failed with the engine's error.
     pub fn decode(bytes: &[u8]) -> Reply {
         postcard::from_bytes(bytes).unwrap_or_else(|_| SqlError::internal("malformed reply").into())
@@ -68,6 +82,10 @@ pub enum Tag {
 }
 
 impl Tag {
+    pub(crate) fn is_write(&self) -> bool {
+        matches!(self, Tag::Insert(_) | Tag::Update(_) | Tag::Delete(_))
+    }
+
     pub fn count(&self) -> u64 {
         match *self {
             Tag::Select(n)

@@ -151,6 +151,7 @@ impl Run<'_> {
             | Step::Timestamp
             | Step::Follow { .. }
             | Step::ExpectReadOnly
+            | Step::Pipeline
             | Step::Reserve(_) => {}
             Step::Sign(_) | Step::FileReceipt(_) | Step::CollectReceipts | Step::DropTables => {}
         }

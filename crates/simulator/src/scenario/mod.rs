@@ -32,7 +32,8 @@ pub use outage::crowd_at_a_stranded_primary;
 use plan::Theme;
 pub use plan::{
     FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_HOT_SEED,
-    FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_TWO_DISKS_SEED, Plan,
+    FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_TWO_DISKS_SEED,
+    PIPELINED_SEEDS, Plan,
 };
 pub use reports::{report_orphaned, reports_during_moves};
 pub use scale::{ScaleReport, scale};

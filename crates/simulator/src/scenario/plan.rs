@@ -25,6 +25,8 @@ pub const FIRST_FEED_SEED: u64 = 7_000_000_000;
 pub const FIRST_SPLIT_SEED: u64 = 8_000_000_000;
 /// From here on clients mostly add to one row, which is split into shares. Half have a feed.
 pub const FIRST_SHARE_SEED: u64 = 9_000_000_000;
+/// Added to any of those, it has blocks pipeline half of their steps.
+pub const PIPELINED_SEEDS: u64 = 100_000_000_000;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Theme {
@@ -74,6 +76,7 @@ impl Plan {
 
     pub fn draw(seed: u64) -> (Plan, World) {
         let rng = Rng::new(seed);
+        let (pipelines, seed) = (seed >= PIPELINED_SEEDS, seed % PIPELINED_SEEDS);
         let (is_derived, shares) = (seed >= FIRST_FEED_SEED, seed >= FIRST_SHARE_SEED);
         let splits = (FIRST_SPLIT_SEED..FIRST_SHARE_SEED).contains(&seed);
         let has_feed = is_derived && (seed < FIRST_SPLIT_SEED || rng.chance(0.5));
@@ -174,6 +177,7 @@ impl Plan {
             deferred: 0.4,
             payments: 0.0,
             catalog_work: 0.0,
+            pipelined: 0.0,
             feed: has_feed,
             founded_with: splits.then(|| rng.within(1..=3)),
         };
@@ -200,6 +204,9 @@ impl Plan {
         }
         if shares {
             (repertoire, clients) = (count_up(repertoire, &rng), most_clients);
+        }
+        if pipelines {
+            (repertoire.pipelined, repertoire.blocks) = (0.5, 0.7);
         }
         let rest = millis(rng.pick(&[200, 600]) * u64::from(clients));
         let think = millis(rng.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));

@@ -59,6 +59,7 @@ impl Scenario {
             deferred: 0.4,
             payments: 0.0,
             catalog_work: 0.0,
+            pipelined: 0.0,
             length: 1,
             blocks: 0.0,
             frozen: 0.0,

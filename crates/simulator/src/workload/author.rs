@@ -50,6 +50,8 @@ pub struct Repertoire {
     pub payments: f64,
     /// The share that change the schema or a reference row, or read one.
     pub catalog_work: f64,
+    /// The share of the steps of blocks whose results the client does not look at yet.
+    pub pipelined: f64,
     /// Whether each node has one more client, which only reads.
     pub onlookers: bool,
     /// Whether writes are published, and each node has one more client, which reads them.

@@ -137,6 +137,7 @@ impl Run {
                 self.report.seen.push(Seen::Row(row));
             }
             Step::ExpectReadOnly => self.txn.expect_read_only(),
+            Step::Pipeline => self.txn.set_pipelined(true),
             Step::WriteReference => {
                 let (space, key) = SETTINGS;
                 let catalog = self.txn.lock_reference_rows(space, &[key], Mode::Exclusive).await?;

@@ -110,6 +110,8 @@ pub enum Step {
     UseDefinition,
     /// Begins a block of one step, which may then be run on a snapshot like a whole transaction.
     ExpectReadOnly,
+    /// Begins a step of a block that only a later step, or the commit, has to vouch for.
+    Pipeline,
 
     // The steps below are for the feed's consumer.
     /// As `Freeze`, and reports the snapshot's timestamp.

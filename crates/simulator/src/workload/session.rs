@@ -116,7 +116,10 @@ impl Session {
                 [Step::Try { steps, undo }] => (steps.clone(), *undo),
                 _ => (part, false),
             };
-            let hint = Vec::from_iter(is_one_step.then_some(Step::ExpectReadOnly));
+            let pipelined = self.workload.repertoire.pipelined;
+            let is_pipelined = pipelined > 0.0 && self.rng.chance(pipelined);
+            let mut hint = Vec::from_iter(is_one_step.then_some(Step::ExpectReadOnly));
+            hint.extend(is_pipelined.then_some(Step::Pipeline));
             let job = encode(&Job { id: done.id, steps: [hint, steps.clone()].concat() });
             done.steps.push(Step::Try { steps, undo });
             // The block still holds its locks, so all that it has seen must be true now.
@@ -124,15 +127,22 @@ impl Session {
             if draft.frozen {
                 self.workload.history.borrow_mut().backdate(entry, whole);
             }
-            match self.step(&mut block, job, undo).await {
-                Ok(seen) => report.extend(seen),
+            let has_failed = match self.step(&mut block, job, undo).await {
+                Ok((seen, has_failed)) => {
+                    report.extend(seen);
+                    has_failed
+                }
                 Err(failure) => {
                     self.age = Some(block.age());
                     self.end(entry, Outcome::Refused(failure.clone()));
                     return self.end(whole, Outcome::Refused(failure));
                 }
-            }
-            self.end(entry, Outcome::Observed(report.clone()));
+            };
+            let outcome = match is_pipelined && !has_failed {
+                true => Outcome::Abandoned,
+                false => Outcome::Observed(report.clone()),
+            };
+            self.end(entry, outcome);
             self.sleep_up_to(self.workload.think).await;
         }
         self.workload.history.borrow_mut().ask_to_commit(whole, done, report.clone());
@@ -148,25 +158,25 @@ impl Session {
         self.end(whole, outcome);
     }
 
-    /// Runs a step under a savepoint, as `Step::Try` would.
+    /// Runs a step under a savepoint, as `Step::Try` would, and says whether it ended in an error.
     async fn step(
         &mut self,
         block: &mut Interactive,
         job: Vec<u8>,
         undo: bool,
-    ) -> Result<Report, Failure> {
+    ) -> Result<(Report, bool), Failure> {
         let savepoint = block.savepoint();
         let patience = self.patience();
-        let (reply, undo) = match self.within(patience, block.step(job)).await {
-            Some(Ok(reply)) => (reply, undo),
+        let (reply, has_failed) = match self.within(patience, block.step(job)).await {
+            Some(Ok(reply)) => (reply, false),
             Some(Err(Failure::Error(reply))) => (reply, true),
             Some(Err(failure)) => return Err(failure),
             None => return Err(Failure::Aborted(Abort::Canceled)),
         };
-        if undo {
+        if undo || has_failed {
             block.roll_back(&savepoint);
         }
-        Ok(decode(&reply))
+        Ok((decode(&reply), has_failed))
     }
 
     fn patience(&mut self) -> Option<Duration> {

@@ -257,6 +257,9 @@ impl Run {
         if reply.error.is_none() && !Rc::ptr_eq(&settings, &self.settings()) {
             reply.assigned = Some(self.assigned.borrow().clone());
         }
+        if self.here.is_none() {
+            self.txn.set_pipelined(reply.only_acknowledges());
+        }
         let bytes = job::encode_big(&reply, size.bytes);
         reply.outcomes.into_iter().for_each(|outcome| drop(Bulk(outcome.rows)));
         if reply.error.is_some() { Err(Halt::Error(bytes)) } else { Ok(bytes) }
@@ -300,6 +303,9 @@ impl Run {
             && !self.modes.read_only
         {
             backend.note_write();
+        }
+        if self.here.is_none() {
+            self.txn.set_pipelined(planned.tag.is_write() && planned.columns.is_none());
         }
         if let Some(piece) = piece {
             return Box::pin(self.copy_in(&planned, values, piece)).await.map(outcome);

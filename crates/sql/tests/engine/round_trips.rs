@@ -137,6 +137,25 @@ fn a_range_or_a_page_is_read_from_the_node_that_is_asked() {
 }
 
 #[test]
+fn only_a_bare_write_of_one_row_in_a_block_goes_unconfirmed() {
+    let node = cluster();
+    let mut block = node.node.client().begin(None);
+    let mut is_pipelined = |statement: &str| {
+        let (start, before) = (node.now.get(), node.count("step_pipelined"));
+        node.wait(node.step(&mut block, statement));
+        let is_pipelined = node.count("step_pipelined") > before;
+        assert!(!is_pipelined || node.now.get() - start < 2 * ROUND_TRIP, "{statement}");
+        is_pipelined
+    };
+    let update = "UPDATE wallets SET balance = balance + 1 WHERE rider_id";
+    assert!((1..=10).all(|rider| is_pipelined(&format!("{update} = {rider}"))));
+    for telling in ["= -1", "IN (1, 2)", "= 1 RETURNING balance", "= 1 / 0"] {
+        assert!(!is_pipelined(&format!("{update} {telling}")), "{telling}");
+    }
+    assert!(!is_pipelined("SELECT 1"));
+}
+
+#[test]
 fn a_statement_in_a_block_is_confirmed_once() {
     let node = cluster();
     let mut block = node.node.client().begin(None);

@@ -82,6 +82,8 @@ pub(crate) struct Attempt {
     pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
     /// The partition that got the latest work, if that asked it to confirm.
     pub last_confirmed: Option<PartitionId>,
+    /// See `Txn::set_pipelined`.
+    pub is_pipelined: bool,
 
     pub may_defer: bool,
     pub deferred: usize,
@@ -184,6 +186,7 @@ impl Attempt {
             answered_at: Time::default(),
             replies: BTreeMap::new(),
             last_confirmed: None,
+            is_pipelined: false,
             may_defer: false,
             deferred: 0,
             deferred_here: Vec::new(),

@@ -216,6 +216,13 @@ impl Drop for Interactive {
 }
 
 impl Txn {
+    /// Says whether this step tells its client only that a write has been taken. Such a step is
+    /// *pipelined*: it is confirmed by the next that tells more, or by the commit, which fails if any
+    /// of its locks was lost. Said early, it also spares the step's work a ReadIndex round.
+    pub fn set_pipelined(&self, is_pipelined: bool) {
+        let _ = self.with_attempt(|attempt, _| attempt.is_pipelined = is_pipelined);
+    }
+
     /// Runs one step, under a schema that is the latest at some instant of it. If the one that this
     /// node knows turns out not to be, the step is undone and run again.
     async fn step(
@@ -275,7 +282,7 @@ impl Txn {
         job: Option<&[u8]>,
         finish: Finish,
     ) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
-        self.with_attempt(|attempt, _| attempt.last_confirmed = None)?;
+        self.with_attempt(|it, _| (it.last_confirmed, it.is_pipelined) = (None, false))?;
         let engine = self.shared.state().engine.clone();
         let result = match job {
             Some(job) => engine.run(self.clone(), job.to_vec()).await,
@@ -290,7 +297,14 @@ impl Txn {
         // It has read the catalog, if nothing else, and any partition can vouch for that.
         let witness = self.any_participant()?;
         self.with_attempt(|attempt, replication| {
-            if !attempt.is_snapshot() {
+            // Only a transaction that has written is validated by its commit.
+            let is_pipelined = attempt.is_pipelined
+                && result.is_ok()
+                && !attempt.must_check_schema
+                && attempt.participants.values().any(|participant| participant.wrote);
+            if is_pipelined {
+                replication.count("step_pipelined");
+            } else if !attempt.is_snapshot() {
                 attempt.participants.entry(witness).or_default();
                 let confirmed = attempt.last_confirmed;
                 attempt.send_to(replication, finish, |id, _| Some(id) != confirmed);

@@ -96,6 +96,7 @@ impl Txn {
             // A step ends by confirming every participant. While there is only one, that can go with the work.
             let confirms = attempt.coordinator.is_none()
                 && !attempt.is_snapshot()
+                && !attempt.is_pipelined
                 && attempt.participants.len() == 1;
             let finish = finish.unwrap_or(if confirms { Finish::Confirm } else { Finish::Nothing });
             let step = attempt.send(replication, partition, finish);

@@ -137,14 +137,16 @@ fn a_range_or_a_page_is_read_from_the_node_that_is_asked() {
 }
 
 #[test]
-fn only_a_bare_write_of_one_row_in_a_block_goes_unconfirmed() {
+fn a_bare_write_of_one_row_in_a_block_is_confirmed_by_its_own_partition_only() {
     let node = cluster();
     let mut block = node.node.client().begin(None);
     let mut is_pipelined = |statement: &str| {
         let (start, before) = (node.now.get(), node.count("step_pipelined"));
         node.wait(node.step(&mut block, statement));
         let is_pipelined = node.count("step_pipelined") > before;
-        assert!(!is_pipelined || node.now.get() - start < 2 * ROUND_TRIP, "{statement}");
+        // To the backup and back; and before that to the primary, unless that is here.
+        let trips = (node.now.get() - start).as_micros() / ROUND_TRIP.as_micros();
+        assert!(!is_pipelined || (1..=2).contains(&trips), "{statement}: {trips}");
         is_pipelined
     };
     let update = "UPDATE wallets SET balance = balance + 1 WHERE rider_id";

@@ -80,10 +80,12 @@ pub(crate) struct Attempt {
     pub unanswered: usize,
     pub answered_at: Time,
     pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
-    /// The partition that got the latest work, if that asked it to confirm.
+    /// The partition that got the latest work, if that asked it to confirm and no other was at work.
     pub last_confirmed: Option<PartitionId>,
     /// See `Txn::set_pipelined`.
     pub is_pipelined: bool,
+    /// Whether the current step has sent work that did not ask for a confirmation.
+    pub has_unconfirmed_work: bool,
 
     pub may_defer: bool,
     pub deferred: usize,
@@ -187,6 +189,7 @@ impl Attempt {
             replies: BTreeMap::new(),
             last_confirmed: None,
             is_pipelined: false,
+            has_unconfirmed_work: false,
             may_defer: false,
             deferred: 0,
             deferred_here: Vec::new(),
@@ -275,7 +278,9 @@ impl Attempt {
         );
         let participant = self.participants.entry(partition).or_default();
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
-        self.last_confirmed = (finish == Finish::Confirm).then_some(partition);
+        let is_alone = self.unanswered == (step - participant.answered) as usize;
+        self.last_confirmed = (finish == Finish::Confirm && is_alone).then_some(partition);
+        self.has_unconfirmed_work |= finish != Finish::Confirm;
         participant.snapshot_at = self.cut.as_ref().and_then(|cut| cut.holder_of(partition));
         self.unanswered += 1;
         participant.poller = Poller::default();

@@ -217,8 +217,9 @@ impl Drop for Interactive {
 
 impl Txn {
     /// Says whether this step tells its client only that a write has been taken. Such a step is
-    /// *pipelined*: it is confirmed by the next that tells more, or by the commit, which fails if any
-    /// of its locks was lost. Said early, it also spares the step's work a ReadIndex round.
+    /// *pipelined*: only the partitions that it reaches confirm it, so it rests on no stale row. That
+    /// the earlier ones still have their locks is left to the next step that tells more, or to the
+    /// commit. It must be said before the step's work is sent, and can be taken back afterwards.
     pub fn set_pipelined(&self, is_pipelined: bool) {
         let _ = self.with_attempt(|attempt, _| attempt.is_pipelined = is_pipelined);
     }
@@ -282,7 +283,9 @@ impl Txn {
         job: Option<&[u8]>,
         finish: Finish,
     ) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
-        self.with_attempt(|it, _| (it.last_confirmed, it.is_pipelined) = (None, false))?;
+        self.with_attempt(|it, _| {
+            (it.last_confirmed, it.is_pipelined, it.has_unconfirmed_work) = (None, false, false)
+        })?;
         let engine = self.shared.state().engine.clone();
         let result = match job {
             Some(job) => engine.run(self.clone(), job.to_vec()).await,
@@ -301,6 +304,7 @@ impl Txn {
             let is_pipelined = attempt.is_pipelined
                 && result.is_ok()
                 && !attempt.must_check_schema
+                && !attempt.has_unconfirmed_work
                 && attempt.participants.values().any(|participant| participant.wrote);
             if is_pipelined {
                 replication.count("step_pipelined");

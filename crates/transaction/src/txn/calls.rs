@@ -94,10 +94,10 @@ impl Txn {
         let step = self.with_attempt(|attempt, replication| {
             attempt.queue(partition, op);
             // A step ends by confirming every participant. While there is only one, that can go with the work.
+            // A pipelined step confirms only those that it sends work to.
             let confirms = attempt.coordinator.is_none()
                 && !attempt.is_snapshot()
-                && !attempt.is_pipelined
-                && attempt.participants.len() == 1;
+                && (attempt.participants.len() == 1 || attempt.is_pipelined);
             let finish = finish.unwrap_or(if confirms { Finish::Confirm } else { Finish::Nothing });
             let step = attempt.send(replication, partition, finish);
             attempt.replies.insert((partition, step), Ok(Vec::new()));

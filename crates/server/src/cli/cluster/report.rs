@@ -73,7 +73,7 @@ fn row(member: &Member, status: Option<&Status>) -> [String; 9] {
         profile.name,
         profile.machine,
         state.into(),
-        profile.release.name,
+        status.map_or(profile.release.name, |status| status.profile.release.name.clone()),
         profile.sql_address,
         known(&primaries),
         known(&backups),

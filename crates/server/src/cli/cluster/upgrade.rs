@@ -7,8 +7,10 @@ use super::survey::Survey;
 use super::target::Target;
 use crate::http::admin::Order;
 
+/// A node's own word comes first: the directory knows nothing of one that the others refuse.
 fn present(survey: &Survey) -> impl Iterator<Item = &Profile> {
-    survey.members.values().filter(|member| member.is_present()).map(|member| &member.profile)
+    let listed = survey.members.values().filter(|it| it.is_present()).map(|it| &it.profile);
+    listed.map(|listed| survey.answer_of(&listed.name).map_or(listed, |status| &status.profile))
 }
 
 /// The cluster's version, and the latest that any member's release supports.

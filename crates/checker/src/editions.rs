@@ -143,7 +143,8 @@ impl Subject {
         let row = format!("INSERT INTO editions VALUES ({}, -1)", self.key());
         let few = format!("SELECT id, 0 FROM generate_series(1, {FEW_ROWS}) AS id");
         let tables = match self {
-            Subject::Beacon(_) | Subject::Functions => vec![],
+            Subject::Beacon(_) => vec![],
+            Subject::Functions => vec!["CREATE ROLE author".into()],
             Subject::Bulk => vec![
                 "CREATE TABLE bulk (heap bigint, id bigint, edition bigint, PRIMARY KEY (heap, id))"
                     .into(),
@@ -189,7 +190,14 @@ impl Subject {
                 format!("CREATE INDEX shapes_{edition} ON shapes (stamp)"),
                 constant("shape", edition),
             ],
-            Subject::Functions => vec![constant("tariff", edition)],
+            // Whose statements a redefinition restarts depends on whether a superuser owns it.
+            Subject::Functions => {
+                let owner = if edition % 100 < 50 { "shardline" } else { "author" };
+                vec![
+                    constant("tariff", edition),
+                    format!("ALTER FUNCTION tariff() OWNER TO {owner}"),
+                ]
+            }
             Subject::Savepoints => vec![
                 format!("UPDATE drafts SET edition = {edition} - 1"),
                 "SAVEPOINT draft".into(),

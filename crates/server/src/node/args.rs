@@ -88,6 +88,9 @@ pub struct Args {
     /// The least important messages to write: error, warn, info, debug or trace.
     #[arg(long, env = "SHARDLINE_LOG", default_value = "info", help_heading = "Messages")]
     pub log_level: tracing::Level,
+    /// Splits a counter into shares from this many additions a second, so that tests can reach that.
+    #[arg(long, hide = true)]
+    pub share_threshold: Option<u32>,
     /// Leaves the terminal's session, so that closing the terminal does not end the node.
     #[arg(long, hide = true)]
     pub detach: bool,

@@ -99,6 +99,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     if let Some(bytes) = args.checkpoint_bytes {
         config.checkpoint_bytes = bytes.as_u64();
     }
+    config.share_threshold = args.share_threshold.unwrap_or(config.share_threshold);
     config.split_bytes = (!args.no_splits).then(|| args.split_size.as_u64() as usize);
     let (began, clock) = (Instant::now(), Clock::start());
     let engine = SqlEngine::new();

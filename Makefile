@@ -70,6 +70,8 @@ test-faults: build-checker
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 30 --rate 500 --read-only \
 	    --partitions 2 --beside feed,ledger,backfill,copy,pages,advisory-locks,sequences \
 	    --faults storm,add-and-kill,kill-all --expect-events split_finished -- --split-size 2MB
+	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 2000 --hot --read-only \
+	    --beside feed,functions,transfers --expect-events run_in_share -- --share-threshold 4
 
 # Frameworks, migration tools, ledgers and queues that were written for PostgreSQL, each on a cluster.
 test-applications: packages

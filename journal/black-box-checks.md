@@ -159,10 +159,35 @@ reads do not, two `CREATE TABLE`s that race give 23505, and its change feed is i
 
 The unchanged code had one bug: a view could be replaced or dropped between two statements of a block that read it.
 
+## The feed, backfills, splits and shares
+
+The feed needs no model of its own. With `REPLICA IDENTITY FULL` each change names the row that it replaces, so any table of any load
+can be replayed as a set of rows. Splits and shares need only a flag that makes them happen at a small size.
+
+| Planted bug | Run, with kills | Result |
+|---|---|---|
+| The feed gives an addition the value that it was applied to, not the one in timestamp order | `feed`, 30 s | A change found no such row |
+| A partition's feed is read past its prepared branches | `feed`, 25 s | A resumed stream differed, 3 times |
+| A backfill does not lock its batch | `backfill`, 30 s | 16 of 32 indexes differed from their table |
+| A split does not catch up once more under its lock | `ledger,copy`, 25 s | A payment was gone, and the ledger did not add up |
+| A share admits claims beyond its room | the main load, 25 s | 16 pairs of counters had no order, and 5 errors were untrue |
+| A share is settled before its transactions have ended | `--hot`, 25 s | The tables could not be read at the end |
+| A statement does not note whose definitions it uses | `functions`, 25 s | 114 of 4,444 reads mixed an old function with a new row |
+
+Two faults of the unchanged code were found meanwhile. Neither gave a wrong answer.
+
+- **Reports failed during moves**, 15 in a minute of adding and removing nodes. A move waits 30 ms for its partition to fall quiet, and nobody
+  asked after the prepared writers that a pin still awaited. Now the move does, and 2 failed: those pinned in its last moment.
+- **A livelock**, in one of 8,000 new seeds of the simulator. A block waited for a lender, which waited for a borrowed row, which older
+  retries kept taking first. Each of those met the block in a shorter cycle and was its victim. The probe that would have
+  found the longer cycle came to them second, and was dropped as a duplicate.
+
 ## Mistakes of the checker's own
 
 - The first bystander failed the check only by a `statement_timeout`, and so passed the code with one lock on the catalog, where it hung
   until its socket timed out. Now any bystander who is not served counts.
+- The feed's check first read a very wide table whole, and rightly got 53200. It then waited for rows to expire with its consumer stopped, which
+  rightly stops expiry. Both were corrected with the same limits, and a second reader reviewed the changes.
 - Under a light load a flipped bit was mostly harmless, presumably because it fell in padding. `two-disks` flips only bytes that are not zero.
 - Its first full run blamed the database for five false duplicate-key errors. All five followed the
   same transaction's own upsert of that row, so they were true. The rule was corrected, with a test

@@ -10,7 +10,7 @@ BINARY  := target/release/shardline
 CHECKER := target/release/shardline-checker
 SIMULATOR := cargo run --profile simulation --package shardline-scale-simulator --
 
-.PHONY: build package demo stop test test-applications test-faults simulate simulate-scale simulate-faults fuzz build-checker lint packages
+.PHONY: build package demo stop test test-checker test-applications test-faults simulate simulate-scale simulate-faults fuzz build-checker lint packages
 
 # Makes a faster binary than `cargo build --release`, which works too.
 build: packages
@@ -35,11 +35,12 @@ demo: build stop
 stop: build
 	@if [ -d $(DEMO) ]; then $(BINARY) cluster stop --dir $(DEMO); fi
 
-# An optimised build ends with minutes on a few cores, so the other builds go beside it.
-test: packages
+test: lint
 	examples/clients/install
-	$(MAKE) --jobs=2 build-checker lint
 	cargo test --workspace --locked --no-fail-fast
+
+# The black-box checker on the optimised build: every fault once, then each kind of work briefly.
+test-checker: build-checker
 	rm -rf target/tmp/checker
 	$(CHECKER) local --dir target/tmp/checker
 	$(CHECKER) local --dir target/tmp/checker --seconds 30 --founders 1 \
@@ -101,7 +102,6 @@ build-checker: build
 lint: packages
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
-	cargo test --workspace --locked --no-run
 
 packages:
 	@scripts/install-packages

@@ -262,6 +262,7 @@ fn nothing_is_lost_or_repeated_through_splits() {
 
     let payments = Payments::start(&cluster, &[0]);
     cluster.run(&["add", "--count", "2"]);
+    cluster.wait();
     payments.await_more();
     let record = payments.finish();
     record.check_none_failed(&cluster, 1);

@@ -70,12 +70,16 @@ fn indexes_and_backups_that_are_made_beside_splits_are_whole() {
     saver.args(["backup", &cluster.sql_address(0), "--to"]).arg(&dir);
     while is_running(&mut adding) {
         admin.batch_execute("CREATE INDEX CONCURRENTLY built ON t (n)").unwrap();
-        assert_eq!(number(&mut admin, "pg_relation_size('built')"), whole);
+        // A size does not wait for the commits that are on their way.
+        eventually("it has every entry", || {
+            number(&mut admin, "pg_relation_size('built')") == whole
+        });
         admin.batch_execute("DROP INDEX built").unwrap();
         let saved = succeed(&mut saver);
         assert!(saved.contains("50,000 rows"), "{saved}");
         std::fs::remove_dir_all(&dir).unwrap();
     }
+    cluster.wait();
     assert_eq!(partitions(&mut admin), 16);
 }
 

@@ -55,3 +55,28 @@ Votes carry clocks and outcomes carry the timestamp, so conflicts are in order h
 
 **Additions as values.** Outcomes arrive out of order, so the value that an addition met is not its value in timestamp order. Correcting the later ones at each commit would cost the hot row hundreds of writes. So the reader does it, from the order of arrival.
 We forgot lent rows, whose values only their last agent knows, and the first seed found it.
+
+## Measured
+
+The aim was 50,000 tx/s for 15 minutes, with flat memory and disk, a lag under a second at p99, and the payments' p99 within 1.2 times the usual.
+**That rate was not reached, and the ratio was not shown.** The only host was shared, with a load average of 45 to 120 on 32 cores.
+
+Two clusters of four nodes (release build, no profile) ran `kestrel-expiring` side by side at 10,000 tx/s for 15 minutes. One published both
+ledgers with `publish_expiry = false`, to [one consumer](../crates/client/examples/follow.rs). Neither failed a payment, and both had right books.
+
+| | No feed | Feed |
+|---|---:|---:|
+| A node's memory from the third minute on, MB | 106 to 115 | 112 to 131, and 162 to 173 on the consumer's node |
+| A node's disk, MB | 129 to 193 | 177 to 193 |
+| CPU of all nodes, s | 1,850 | 1,973 |
+| Payments' p50, ms | 8.5 | 10.9 |
+| Median of each second's p99, ms | 30 | 39 |
+| p99 of the whole run, ms | 3,064 | 4,162 |
+| Payments over 200 ms | 7% | 21% |
+| Lag at p50, p99 and worst, ms | | 80, 221, 1,141 |
+
+Both stalled whenever the host did, and the one with the feed took longer to catch up. On ten nodes with two slots, 50,000 offered gave 36,000 tx/s
+for a minute, with a lag of 139 ms at p99 on the slot that was looked at.
+
+With a stopped consumer, 5,000 tx/s and `--memory-limit 250MiB`, the slot was lost within a minute. No payment failed, a node's memory
+peaked at 187 MB, and expiry went on.

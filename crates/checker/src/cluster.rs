@@ -56,7 +56,8 @@ fn flip_bit(path: &Path, bytes: &[u8], at: usize, rng: &mut Rng) -> Result<()> {
 }
 
 pub struct Cluster {
-    binary: PathBuf,
+    /// Each command is run by one of them, which is then the binary of the nodes that it starts.
+    pub binaries: Vec<PathBuf>,
     directory: PathBuf,
     /// The nodes that have been added and not removed.
     pub members: Vec<usize>,
@@ -73,7 +74,7 @@ impl Cluster {
         node_flags: &[&str],
     ) -> Result<Cluster> {
         let cluster = Cluster {
-            binary: binary.into(),
+            binaries: vec![binary.into()],
             directory,
             members: (0..nodes).collect(),
             numbered: nodes,
@@ -211,7 +212,7 @@ impl Cluster {
     }
 
     fn command(&self, arguments: &[&str]) -> Result<()> {
-        let mut command = Command::new(&self.binary);
+        let mut command = Command::new(&self.binaries[fastrand::usize(..self.binaries.len())]);
         command.args(["cluster", arguments[0], "--dir"]).arg(&self.directory).args(&arguments[1..]);
         let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
         let said = [output.stdout, output.stderr].concat();

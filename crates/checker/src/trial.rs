@@ -27,6 +27,9 @@ pub struct Trial {
     /// The `shardline` program.
     #[arg(long, default_value = "target/release/shardline")]
     binary: PathBuf,
+    /// The next release. Each node that starts later runs one of the two, at random.
+    #[arg(long)]
+    next_binary: Option<PathBuf>,
     /// A new directory for the cluster and the history. It is deleted if the check passes.
     #[arg(long)]
     dir: PathBuf,
@@ -83,13 +86,14 @@ impl Trial {
             node_flags.extend(["--listen", HIDDEN_HOST, "--advertise", PUBLIC_HOST]);
         }
         let founders = self.founders.unwrap_or(self.nodes).min(self.nodes);
-        let cluster = Cluster::start(
+        let mut cluster = Cluster::start(
             &self.binary,
             directory,
             (founders.into(), self.partitions),
             base_port,
             &node_flags,
         )?;
+        cluster.binaries.extend(self.next_binary.clone());
         let mut nemesis = Nemesis::new(cluster, network, ports.into(), &self.dir, self.load.seed)?;
 
         let addresses: Vec<_> = (0..ports).map(|i| format!("{host}:{}", base_port + i)).collect();

@@ -384,7 +384,10 @@ impl Node {
     pub fn status(&self) -> Status {
         let state = self.shared.state();
         let mut status = state.replication.status();
-        status.moves_wanted.iter_mut().for_each(|moves| *moves += state.splits_wanted());
+        // The placement driver outlives its term by a tick, in which splits would go uncounted.
+        let moves =
+            status.moves_wanted.filter(|_| state.primaries.contains_key(&PartitionId::SYSTEM));
+        status.moves_wanted = moves.map(|moves| moves + state.splits_wanted());
         status
     }
 

@@ -53,4 +53,4 @@ nodes and four tables of 100,000 rows. They show only the order of things.
   scheme more threads bring only more aborts.
 - Its four ranges make about 200 partitions take part in a transaction. Every later statement has each of them confirm
   its locks, so that a transaction never sees new rows beside old ones after a failover, even one that is going to abort.
-  Confirming only at the commit would be far cheaper, and would give that up. We kept it.
+  Confirming only at the commit would be far cheaper, and would give that up. We kept it, [but for bare writes](pipelined-writes.md).

@@ -193,3 +193,8 @@ CREATE TABLE awkward.notes (k int, at timestamptz, FOREIGN KEY (k, at) REFERENCE
 INSERT INTO awkward.notes SELECT k, at FROM public.split;
 CREATE VIEW awkward.own WITH (security_invoker, check_option = local) AS SELECT id FROM awkward.people;
 CREATE ROLE passing VALID UNTIL '2030-01-01';
+CREATE TABLE awkward.constant (one int GENERATED ALWAYS AS (1) STORED);
+INSERT INTO awkward.constant DEFAULT VALUES;
+CREATE TABLE public.wandering (n int);
+CREATE VIEW awkward.whole AS SELECT public.wandering.* IS NULL AS none, 'a'::citext = 'A' AS same FROM public.wandering;
+ALTER TABLE public.wandering SET SCHEMA awkward;

@@ -51,11 +51,12 @@ impl Session<'_> {
             }
         }
         self.client.batch_execute("ROLLBACK").unwrap();
-        // Whatever has been stored can be read and deleted.
+        // Whatever has been stored can be read and deleted, once no trigger refuses that.
+        let triggers = "DROP FUNCTION IF EXISTS fired CASCADE;".to_owned();
         let tables =
             ["child", "t", "keyed"].map(|t| format!("SELECT * FROM {t}; DELETE FROM {t};"));
         let cleanup = "DROP VIEW v; DROP FUNCTION f, rows_of; DROP TABLE child, t, keyed";
-        let cleaned = self.client.batch_execute(&(tables.concat() + cleanup));
+        let cleaned = self.client.batch_execute(&(triggers + &tables.concat() + cleanup));
         cleaned.unwrap_or_else(|error| panic!("seed {}: {error:?}", self.seed));
     }
 

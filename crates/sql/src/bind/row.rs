@@ -119,10 +119,10 @@ impl Binder<'_> {
 
     /// `(row).name`.
     pub(super) fn field_of(&mut self, row: Typed, name: &str) -> Result<Typed> {
-        let ty = row.ty.base();
+        let (schema, ty) = (&self.database.schema, row.ty.base());
         let field = self.fields_of(row)?.into_iter().find(|(field, _)| field == name);
         let missing = || error!(UNDEFINED_COLUMN, "column \"{name}\" not found in data type {ty}");
-        Ok(field.ok_or_else(missing)?.1)
+        Ok(field.ok_or_else(|| schema.name_types_in(missing()))?.1)
     }
 
     /// The same row, with another value in one field.

@@ -221,7 +221,10 @@ impl Binder<'_> {
         let parts = tree::names(reference.fields());
         if parts.len() < reference.fields().len() {
             return match parts.last() {
-                Some(table) if self.level_with(table).is_some() => self.row_named(table),
+                Some(table) if self.level_with(table).is_some() => {
+                    self.full_qualifier(&parts, reference.location);
+                    self.row_named(table)
+                }
                 _ => self.variable(&parts).unwrap_or_else(|| {
                     bail!(UNDEFINED_TABLE, "missing FROM-clause entry for \"{}\"", parts.join("."))
                 }),

@@ -269,7 +269,10 @@ impl Binder<'_> {
         }
         self.need(table, &[Privilege::Insert])?;
         let overriding = OverridingKind::OVERRIDING_SYSTEM_VALUE;
-        let mut filler = self.filler(table, copied_columns(table, copy)?, overriding)?;
+        let columns = copied_columns(table, copy)?;
+        let mut filler = self.filler(table, columns.clone(), overriding)?;
+        // An empty list does not stand for all, if all are generated.
+        filler.columns = columns;
         (self.parameters, self.slots.0) = (vec![Type::TEXT], 1);
         let (mut copied, mut values) = (Vec::new(), Vec::new());
         for (at, column) in filler.columns.iter().map(|&it| &table.columns[it]).enumerate() {

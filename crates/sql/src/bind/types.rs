@@ -29,6 +29,9 @@ impl Binder<'_> {
             let is_array_name =
                 ty.domain().is_none() && written.is_some_and(|it| it.array_bounds().is_empty());
             self.record(location, Binding::Type(if is_array_name { Oid(ty.oid()) } else { id }));
+        } else if let Some(extension) = schema.extension_of(ty) {
+            self.depend_on(Object::Whole(extension));
+            self.record(location, Binding::Type(Oid(ty.element().unwrap_or(ty).oid())));
         }
         Ok(ty)
     }

@@ -163,7 +163,7 @@ pub fn built_in_type(name: &TypeName) -> Result<Type> {
 
 pub fn check_collation(clause: &CollateClause) -> Result<()> {
     match names(clause.collname()).last() {
-        Some(&("C" | "POSIX" | "default")) => Ok(()),
+        Some(&("C" | "POSIX" | "ucs_basic" | "default")) => Ok(()),
         _ => refuse!("a collation other than \"C\""),
     }
 }

@@ -25,3 +25,17 @@ transaction locks the first free one.
   already changed something was validated against its own old view, and two tables got one name.
 - A `CREATE OR REPLACE` that changes nothing has no difference, and so took no lock. Statements now also lock what they name.
 - A generated name such as `t_pkey1` depends on another object's having `t_pkey`, which is now locked too.
+
+## Roles that hold up others
+
+A review on four nodes found three ways for a role with no right to a table to hold up its users.
+
+- **Redefinitions restarted every statement.** One `CREATE OR REPLACE FUNCTION` every 100 ms kept an `UPDATE` of half a second from ever
+  ending. Locking each function that a statement calls would cost every payment a lock. So a redefinition now names its object's owner,
+  and a statement names the owners of what it uses ([`definers.rs`](../crates/sql/src/catalog/definers.rs)). Superusers' objects
+  stay global, so a schema with no other owner pays nothing.
+- **An open `CREATE VIEW` locks the table beneath it**, and needs no right to it. Refusing the view would differ from PostgreSQL, so its
+  transaction gets the lowest priority instead. That has to last, or an innocent change before it would raise it.
+- **Partitions remember 64 altered tables**, and restart whoever is older than that. Changes to a session's own temporary tables are no longer counted.
+
+Every ordered pair of 42 writes and changes of schema was then run in two open transactions on different nodes. All 1,722 ended as some serial order does.

@@ -24,7 +24,7 @@ The store's trees are copy-on-write, so a pin is free. A cut for a few partition
 - **Cuts back to back.** On 200 simulated nodes they paused 37,000 commits a second, and the cross-shard p50 / p99 went from 42 / 254 to 65 / 579 ms.
   The leader now rests for longer the longer its pauses are. Resting too long starved the settlement row's readers instead, so after a narrow cut it is twice the pause at most.
 - **A cut nearly always lacked some partition,** since in a large cluster one is always moving. After one such cut, moves are held for a moment.
-- **A slow leader paused everybody.** In seed 6730 a lossy machine had lost its partitions but went on leading cuts, whose pauses overlapped for 570 ms. Now only a primary leads, and a late pause from any other node is ignored.
+- **A slow leader paused everybody.** In seed 6730 a lossy machine had lost its partitions but went on leading cuts, whose pauses overlapped for 570 ms. Now only a primary leads, and a pause names its epoch, so that one from a deposed primary is ignored. We first ignored any node that led nothing by the member's routes, and seed 5541 showed a restarted member whose routes were simply old.
 
 ## The miss
 

@@ -116,13 +116,13 @@ impl State {
         let cut = CutId(self.replication.me().incarnation, self.next_number());
         let nodes = Vec::from_iter(self.replication.present_nodes());
         let holds_moves = self.cuts.leader.holds_moves;
+        let partition = self.primaries.keys().copied().min().expect("only a primary leads cuts");
+        let leads = (partition, self.replication.route(partition).number);
         self.replication.count("cut_begun");
         for &node in &nodes {
             // They allow for this node's wait, and for the way there and back.
-            self.send_cut(
-                node,
-                CutMessage::Pause { cut, scope: scope.clone(), limit: 2 * limit, holds_moves },
-            );
+            let (scope, limit) = (scope.clone(), 2 * limit);
+            self.send_cut(node, CutMessage::Pause { cut, scope, limit, holds_moves, leads });
         }
         let (awaited, members) = (nodes.clone(), BTreeMap::new());
         let unaccounted = self.replication.partition_count();

@@ -25,7 +25,7 @@ pub mod reader;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{Incarnation, NodeId, PartitionId, Peer};
+use shardline_replication::{EpochNumber, Incarnation, NodeId, PartitionId, Peer};
 
 use crate::feed::Timestamp;
 use crate::ids::AttemptId;
@@ -98,6 +98,8 @@ pub(crate) enum CutMessage {
         scope: Scope,
         limit: Duration,
         holds_moves: bool,
+        /// A partition of which the sender believes itself the primary.
+        leads: (PartitionId, EpochNumber),
     },
     /// With the last stamp that is before the cut, and the number of partitions that it leads.
     Paused {
@@ -159,8 +161,15 @@ impl State {
             CutMessage::Wanted { number, scope } => {
                 return self.cuts.leader.on_wanted(from, number, scope);
             }
-            CutMessage::Pause { cut, scope, limit, holds_moves } => {
-                if holds_moves {
+            CutMessage::Pause { cut, scope, limit, holds_moves, leads: (partition, epoch) } => {
+                // One that has been deposed was probably slow, and so would be its word to resume.
+                let is_deposed = partition.0 < self.replication.partition_count() && {
+                    let known = self.replication.route(partition);
+                    known.number > epoch && known.primary != from
+                };
+                if is_deposed {
+                    return false;
+                } else if holds_moves {
                     self.cuts.member.hold_moves(self.replication.now());
                 }
                 self.on_pause(from.node, cut, scope, limit);

@@ -86,11 +86,6 @@ impl State {
     }
 
     pub(super) fn on_pause(&mut self, leader: NodeId, cut: CutId, scope: Scope, limit: Duration) {
-        // One that has lost its partitions was probably slow, and so would be its word to resume.
-        let mut all = (0..self.replication.partition_count()).map(PartitionId);
-        if !all.any(|it| self.replication.route(it).primary.node == leader) {
-            return;
-        }
         let leads = self.primaries.len() as u32;
         self.advance_clock();
         let stamp = Stamp { node: self.replication.me().incarnation, timestamp: self.clock.tick() };

@@ -10,4 +10,5 @@ could wake, resend, and pay twice. And a partition that many gateways had used n
 | **Delete the reply, and keep the fact**: a tombstone for each gateway, with its highest request | Tombstones grow too |
 
 A request that a tombstone covers is not run again, and its outcome is unknown (08007). To bound the tombstones, the oldest are merged into one that covers every request first sent by a certain epoch.
+A partition whose own nodes never fail would never get there (seed 2510000132), so it renews its epoch when it has many.
 So forgetting can cost a client an answer, and never a second payment.

@@ -463,6 +463,12 @@ impl Replication {
         replica.postpone_switchover(cx);
     }
 
+    /// Tries to start another epoch within this term.
+    pub fn renew_epoch(&mut self, partition: PartitionId) {
+        let (replica, cx) = self.replica(partition);
+        replica.renew_epoch(cx);
+    }
+
     /// Whether this node is being drained, and so may soon be stopped.
     pub fn is_leaving(&self) -> bool {
         self.cx.directory.state_of(self.cx.me.node) != MemberState::Active

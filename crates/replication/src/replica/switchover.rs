@@ -134,6 +134,16 @@ impl Replica {
         }
     }
 
+    /// A switchover in which nobody's role changes, unless another is under way.
+    pub fn renew_epoch(&mut self, cx: &mut Context) {
+        if let Some(leader) = self.leader.as_mut().filter(|it| it.is_fully_replicated()) {
+            let Epoch { primary, backup, arbiter, .. } = leader.epoch;
+            let step = (Roles { primary, backup, arbiter }, Phase::Quiescing { until: cx.now });
+            leader.switchover.get_or_insert_default().step.get_or_insert(step);
+            self.drive_switchover(cx);
+        }
+    }
+
     /// The layer above has no transaction left that a swap would abort.
     pub fn end_quiescing(&mut self, cx: &mut Context) {
         let switchover = self.leader.as_mut().and_then(|leader| leader.switchover.as_mut());

@@ -166,6 +166,7 @@ impl Primary {
             }
         }
         let (_, epoch) = replication.term(self.partition).expect("a primary has a term");
+        let are_many = rows.tree(FORGOTTEN_REPLIES).range(&[], None).count() > 3 * TOMBSTONES_KEPT;
         merge_tombstones(rows, epoch, &mut batch);
         for (&gateway, &number) in &forgotten {
             replication.count("replies_forgotten");
@@ -177,6 +178,9 @@ impl Primary {
         }
         if !batch.is_empty() {
             self.append(replication, batch, false);
+        } else if are_many {
+            // None is old enough to be merged.
+            replication.renew_epoch(self.partition);
         }
     }
 

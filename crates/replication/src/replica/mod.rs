@@ -149,9 +149,13 @@ impl Replica {
 
     /// Rows are dropped only once the latest epoch has two complete replicas elsewhere.
     fn consider_retiring(&mut self, cx: &mut Context) {
-        if !self.is_superseded(cx) {
+        let epochs = [cx.route(self.partition), cx.replicated(self.partition)];
+        if epochs.iter().any(|epoch| epoch.has_copy_on(cx.me.node)) {
             self.needed_at = cx.now;
-        } else if self.history.is_some() && cx.now - self.needed_at > ABSENCE * 3 / 2 {
+        } else if self.history.is_some()
+            && cx.now - self.needed_at > ABSENCE * 3 / 2
+            && self.is_superseded(cx)
+        {
             // It was kept so that it could catch up by the log, if it was wanted back.
             cx.count("replica_retired");
             self.drop_copy(cx);

@@ -165,6 +165,40 @@ fn each_kind_of_write_arrives_as_it_was_made() {
     }
 }
 
+#[test]
+fn a_subscriber_is_sent_only_what_it_can_use() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, about regclass, types regtype[]);
+        CREATE TABLE derived (n int, id int GENERATED ALWAYS AS (2 * n) STORED PRIMARY KEY);
+        CREATE TABLE stays (id int PRIMARY KEY, days int4range, EXCLUDE USING gist (days WITH &&));
+        INSERT INTO t VALUES (1), (2); INSERT INTO stays VALUES (1, '[1,2)'), (2, '[2,4)');
+        CREATE PUBLICATION whole FOR ALL TABLES;
+        CREATE PUBLICATION kept FOR TABLE t (id) WITH (publish = 'insert, update')";
+    client.batch_execute(schema).unwrap();
+    let [mut whole, mut kept] = ["whole", "kept"].map(|name| {
+        create_slot(client, name);
+        Reader::of(&cluster, 0, name, 0)
+    });
+    let sorted = |text: String| BTreeSet::from_iter(text.split(' ').map(String::from));
+
+    client.batch_execute("UPDATE t SET id = id + 1").unwrap();
+    assert_eq!(sorted(whole.next_text()), sorted("-t(id=1) -t(id=2) t(id=2) t(id=3)".into()));
+    assert_eq!(sorted(kept.next_text()), sorted("t(id=1)>(id=2) t(id=2)>(id=3)".into()));
+    client.batch_execute("INSERT INTO t VALUES (9, 't', '{int4,NULL}'::regtype[])").unwrap();
+    assert_eq!(whole.next_text(), "t(id=9,about=public.t,types={integer,NULL})");
+    client.batch_execute("UPDATE stays SET days = int4range(2 * id, 2 * id + 1)").unwrap();
+    assert_eq!(whole.next_text().matches("-stays").count(), 2);
+    client.batch_execute("CREATE TABLE made AS SELECT 1 AS n").unwrap();
+    assert_eq!(whole.next_text(), "made(n=1)");
+    assert_eq!(ask(client, "DELETE FROM derived"), "42P10");
+    // This is how PostgreSQL asks for a column list.
+    let list = "SELECT CASE WHEN relid = 0 THEN NULL ELSE attrs END
+        FROM pg_get_publication_tables('kept')";
+    assert_eq!(ask(client, list), "1");
+}
+
 /// A copy of the tables of [`Payments`], which checks each transaction against what it has.
 #[derive(Default)]
 struct Books {

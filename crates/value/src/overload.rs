@@ -229,5 +229,8 @@ pub fn common_type(construct: &str, types: &[Type]) -> Result<Type> {
         let message = format!("{construct} could not convert type {} to {common}", odd.base());
         return Err(SqlError::new(SqlState::CANNOT_COERCE, message));
     }
-    Ok(if types.iter().all(|&t| t == types[0]) { types[0] } else { common })
+    // A vector is a type of its own to PostgreSQL, so a NULL beside it does not make it an array.
+    let first = types.iter().copied().find(|t| t.is_vector()).unwrap_or(types[0]);
+    let is_like_first = |&t: &Type| t == first || t == Type::UNKNOWN && first.is_vector();
+    Ok(if types.iter().all(is_like_first) { first } else { common })
 }

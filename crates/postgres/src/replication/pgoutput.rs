@@ -122,7 +122,7 @@ impl Encoder {
         for (value, column) in row.iter().zip(&relation.columns) {
             if value.is_null() || kind == b'K' && !column.is_identity {
                 body.put_u8(b'n');
-            } else if self.is_binary {
+            } else if self.is_binary && !column.has_names {
                 body.put_u8(b'b');
                 with_length(body, 0, |body| value.write_binary(column.ty, body));
             } else {

@@ -35,7 +35,7 @@ fn postgresql_subscribes() {
         CREATE TABLE shared (id int PRIMARY KEY, n int);
         CREATE TABLE heap (n int); ALTER TABLE heap REPLICA IDENTITY FULL;";
     const CONTENTS: &str = "SELECT concat((SELECT array_agg(t ORDER BY id) FROM things t),
-        (SELECT array_agg(f ORDER BY id) FROM fares f), (SELECT array_agg(n ORDER BY n) FROM heap),
+        (SELECT array_agg((id, fare) ORDER BY id) FROM fares), (SELECT array_agg(n ORDER BY n) FROM heap),
         (SELECT array_agg(s ORDER BY id) FROM shared s), (SELECT array_agg(d ORDER BY id) FROM days d))";
     let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
     let cluster = Cluster::start_with(4, &["--partitions", "8"]);
@@ -43,7 +43,7 @@ fn postgresql_subscribes() {
     Payments::create_tables(&cluster);
     ours.batch_execute(TABLES).unwrap();
     ours.batch_execute(
-        "SELECT create_reference_table('fares');
+        "SELECT create_reference_table('fares'); ALTER TABLE fares ADD unlisted int;
          CREATE TABLE days (id int PRIMARY KEY) PARTITION BY RANGE (id);
          CREATE TABLE early PARTITION OF days FOR VALUES FROM (0) TO (10);
          CREATE TABLE late PARTITION OF days DEFAULT;
@@ -51,7 +51,7 @@ fn postgresql_subscribes() {
              FROM generate_series(1, 50) n;
          INSERT INTO fares VALUES (1, 150); INSERT INTO days VALUES (1), (11);
          INSERT INTO shared SELECT n, 0 FROM generate_series(1, 50) n;
-         CREATE PUBLICATION whole FOR TABLE accounts, ledger, things, fares, heap, days
+         CREATE PUBLICATION whole FOR TABLE accounts, ledger, things, fares (id, fare), heap, days
              WITH (publish_via_partition_root);
          CREATE PUBLICATION half_0 FOR TABLE shared WHERE (shardline_share(id, 2) = 0);
          CREATE PUBLICATION half_1 FOR TABLE shared WHERE (shardline_share(id, 2) = 1)",

@@ -182,6 +182,13 @@ impl Schema {
                 )
                 .with_hint("Give it a primary key, or set REPLICA IDENTITY using ALTER TABLE."));
             }
+            if identity.iter().any(|&it| table.columns[it].is_generated()) {
+                return Err(error!(INVALID_COLUMN_REFERENCE, "cannot {verb} table \"{name}\"")
+                    .with_detail(
+                        "Its replica identity has a generated column, which is not published.",
+                    )
+                    .with_hint("Set REPLICA IDENTITY using ALTER TABLE."));
+            }
             let sent = shown_as.column_names(&sent);
             let is_listed = member.is_some_and(|it| it.columns.is_some());
             if is_listed && !table.column_names(&identity).iter().all(|it| sent.contains(it)) {

@@ -174,8 +174,10 @@ impl SchemaRows {
         };
     }
 
+    /// With an empty search path, as a subscriber has, so that the names it gives are qualified.
     pub fn schema(&self, database: Oid) -> Result<Schema> {
-        Ok(Schema::from_rows(self.0.clone(), database)?.in_scope(&Scope::default()))
+        let scope = Scope { search_path: Some("".into()), ..Scope::default() };
+        Ok(Schema::from_rows(self.0.clone(), database)?.in_scope(&scope))
     }
 }
 

@@ -86,6 +86,9 @@ impl Editor<'_> {
             let insert = binder.statement(tree.root())?.expect("an INSERT has a plan");
             let plan = binder.optimize(insert.rows.plan)?;
             self.run.require(&binder.needs)?;
+            // Its rows are written under its real name, which the change feed sends them with.
+            self.table(id).name = name.name.into();
+            self.install().await?;
             let values = variables.into_iter().flat_map(|(environment, frame)| {
                 (0..environment.slots).map(|slot| frame.get(Slot(slot)))
             });

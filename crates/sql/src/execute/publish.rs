@@ -38,7 +38,11 @@ impl Run {
 
     fn row_event(&self, relation: &Relation, key: &[u8], change: feed::Change) -> Flow<Vec<u8>> {
         let hash = relation.table.hash_of_value_in_key(key).map(|hash| hash as u32);
-        let is_moved = matches!(change, feed::Change::Update((old, _), (new, _)) if old != new);
+        let is_moved = matches!(
+            change,
+            feed::Change::Update((old, _), (new, _)) | feed::Change::Arrival((old, _), (new, _))
+                if old != new
+        );
         let hash = hash.filter(|_| !is_moved);
         self.encode_event(&Event::Row { table: relation.table.id, hash, change })
     }
@@ -80,9 +84,9 @@ impl Run {
         changes: &[Change<'_>],
     ) -> Flow<Vec<(Place, Access)>> {
         let (mut accesses, is_split) = (Vec::new(), passes_keys_on(relation, changes));
-        let deletes = changes.iter().filter(|_| is_split).map(|it| Change { new: None, ..*it });
-        let rest = changes.iter().map(|it| Change { old: it.old.filter(|_| !is_split), ..*it });
-        for change in deletes.chain(rest) {
+        let leaving = changes.iter().filter(|it| is_split && it.old.is_some());
+        let rest = changes.iter().filter(|it| !is_split || it.new.is_some());
+        for (change, is_leaving) in leaving.map(|it| (it, true)).chain(rest.map(|it| (it, false))) {
             let [old, new] = [change.old, change.new].map(|values| {
                 let (spot, mut row) = (Spot::of_row(self, relation, values?), Vec::new());
                 relation.append_row(values?, &mut row);
@@ -92,11 +96,17 @@ impl Run {
                 .map(|it| it.as_ref().map(|(spot, row)| (Bytes::new(&spot.key), Bytes::new(row))));
             let (operation, change) = match (before, after) {
                 (None, Some(new)) => (Operation::Insert, feed::Change::Insert(new)),
+                (Some(old), Some(_)) if is_leaving => {
+                    (Operation::Update, feed::Change::Departure(old))
+                }
+                (Some(old), Some(new)) if is_split => {
+                    (Operation::Update, feed::Change::Arrival(old, new))
+                }
                 (Some(old), Some(new)) => (Operation::Update, feed::Change::Update(old, new)),
                 (Some(old), None) => (Operation::Delete, feed::Change::Delete(old)),
                 (None, None) => continue,
             };
-            if let Some((spot, _)) = new.as_ref().or(old.as_ref())
+            if let Some((spot, _)) = new.as_ref().filter(|_| !is_leaving).or(old.as_ref())
                 && relation.published.contains(&operation)
             {
                 let place = match spot.place {
@@ -118,16 +128,17 @@ impl Access {
     }
 }
 
-/// Whether one row takes a unique value that another gives up, as in `SET id = id + 1`. A subscriber
-/// checks each row as it comes, so it is sent such a batch as deletes and then inserts.
+/// Whether one row takes a unique value that another gives up, as in `SET id = id + 1`.
 fn passes_keys_on(relation: &Relation, changes: &[Change]) -> bool {
-    let can_split =
-        [Operation::Insert, Operation::Delete].iter().all(|it| relation.published.contains(it));
-    let mut unique = relation.table.indexes.iter().filter(|index| index.kind != IndexKind::Plain);
-    can_split
-        && changes.len() > 1
+    let indexes = relation.table.indexes.iter();
+    let mut unique = indexes.filter(|index| index.kind != IndexKind::Plain || index.excludes());
+    changes.len() > 1
         && unique.any(|index| {
             let altered = changes.iter().filter(|it| it.alters(&index.columns));
+            if index.excludes() {
+                // Its values can clash without being equal.
+                return altered.count() > 1;
+            }
             let value = |row: Option<&[Value]>| {
                 let row = row.filter(|row| index.columns.iter().all(|&it| !row[it].is_null()))?;
                 Some(relation.index_prefix(index, row))

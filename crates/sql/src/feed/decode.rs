@@ -10,6 +10,7 @@ use super::outbox::{Selection, Share};
 use crate::catalog::{Database, Oid, Operation, Published, Relation, Table};
 use crate::execute::{Frame, Row};
 use crate::plan::{Expr, Op};
+use crate::system::NameOf;
 use crate::{bind, refuse};
 
 /// What a subscriber is told, as in `pgoutput`.
@@ -44,11 +45,14 @@ pub struct FeedColumn {
     pub name: String,
     pub ty: Type,
     pub is_identity: bool,
+    /// Whether its values are names in place of OIDs, and so can be sent only as text.
+    pub has_names: bool,
     /// For a type that is not built in, the namespace and the name of that or of a domain's base.
     pub type_name: Option<(String, String)>,
 }
 
 pub struct Decoder {
+    database: Rc<Database>,
     /// By the table that holds the rows.
     tables: BTreeMap<Oid, Sent>,
 }
@@ -59,6 +63,8 @@ struct Sent {
     shown: Rc<FeedRelation>,
     /// The stored column for each shown one.
     columns: Vec<usize>,
+    /// The shown columns of types such as `regclass`, whose OIDs would mean nothing to a subscriber.
+    named: Vec<(usize, NameOf)>,
     /// A row is sent if any of them takes it.
     rules: Vec<Rule>,
 }
@@ -73,7 +79,7 @@ struct Rule {
 
 impl Decoder {
     /// A publication that does not exist in this version of the schema has no tables.
-    pub fn new(database: &Database, publications: &[String]) -> Result<Decoder> {
+    pub fn new(database: Rc<Database>, publications: &[String]) -> Result<Decoder> {
         let (schema, mut tables) = (&database.schema, BTreeMap::new());
         for table in schema.tables.values() {
             let all = schema.publications_of(table);
@@ -84,42 +90,48 @@ impl Decoder {
             let depth = |it: &Published| schema.ancestry(it.shown_as).count();
             let Some(least) = all.iter().map(depth).min() else { continue };
             all.retain(|it| depth(it) == least);
-            tables.insert(table.id, Sent::new(database, table, &all)?);
+            tables.insert(table.id, Sent::new(&database, table, &all)?);
         }
-        Ok(Decoder { tables })
+        Ok(Decoder { database, tables })
     }
 
     pub fn selection(&self) -> Selection {
         Selection(self.tables.iter().map(|(&id, sent)| (id, sent.share())).collect())
     }
 
+    /// Whether an update of this table may be sent as a delete and an insert.
+    pub fn takes_halves(&self, table: Oid) -> bool {
+        let takes = |it| self.tables.get(&table).is_some_and(|sent| sent.takes(it));
+        takes(Operation::Delete) && takes(Operation::Insert)
+    }
+
     /// Takes the stored key and row from before a change, and from after.
     pub fn row(
         &self,
         table: Oid,
+        operation: Operation,
         versions: [Option<(&[u8], &[u8])>; 2],
         is_expiry: bool,
     ) -> Result<Option<FeedMessage>> {
         let Some(sent) = self.tables.get(&table) else { return Ok(None) };
-        let operation = match versions {
-            [None, _] => Operation::Insert,
-            [_, None] => Operation::Delete,
-            _ => Operation::Update,
-        };
         // An update that takes a row into the filter is an insert, and one that takes it out a delete.
         let is_expired = is_expiry && operation == Operation::Delete;
         let [old, new] = versions.map(|it| {
             it.map_or(Ok(None), |(key, row)| sent.values(operation, is_expired, key, row))
         });
-        let (old, new, relation) = (old?, new?, sent.shown.clone());
+        let (mut old, mut new, relation) = (old?, new?, sent.shown.clone());
+        for row in old.iter_mut().chain(&mut new) {
+            for &(column, name_of) in &sent.named {
+                row[column] = name_of.of(&self.database, &row[column])?;
+            }
+        }
         Ok((old.is_some() || new.is_some()).then_some(FeedMessage::Row { relation, old, new }))
     }
 
     pub fn truncate(&self, tables: &[Oid], restarts_sequences: bool) -> Option<FeedMessage> {
         let sent =
             tables.iter().filter_map(|id| self.tables.get(id).filter(|it| it.shown.id == id.0));
-        let sent = sent
-            .filter(|it| it.rules.iter().any(|it| it.operations.contains(&Operation::Truncate)));
+        let sent = sent.filter(|it| it.takes(Operation::Truncate));
         let relations = Vec::from_iter(sent.map(|it| it.shown.clone()));
         (!relations.is_empty()).then_some(FeedMessage::Truncate { relations, restarts_sequences })
     }
@@ -149,7 +161,8 @@ impl Sent {
         let columns = listed.iter().map(|&column| {
             let (name, ty) = (shown.columns[column].name.clone(), shown.columns[column].ty);
             let is_identity = keyed.column_names(&identity).contains(&&*name);
-            FeedColumn { name, ty, is_identity, type_name: type_name(database, ty) }
+            let has_names = NameOf::for_type(ty).is_some();
+            FeedColumn { name, ty, is_identity, has_names, type_name: type_name(database, ty) }
         });
         let relation = FeedRelation {
             id: shown.id.0,
@@ -159,12 +172,18 @@ impl Sent {
             columns: columns.collect(),
         };
         let columns = listed.into_iter().map(stored_as).collect::<Option<_>>();
+        let named = relation.columns.iter().enumerate();
         Ok(Sent {
+            named: named.filter_map(|(at, it)| Some((at, NameOf::for_type(it.ty)?))).collect(),
             stored: database.relation(table.id)?,
             shown: Rc::new(relation),
             columns: columns.ok_or_else(|| SqlError::internal("a partition lacks a column"))?,
             rules: all.iter().map(rule).collect::<Result<_>>()?,
         })
+    }
+
+    fn takes(&self, operation: Operation) -> bool {
+        self.rules.iter().any(|it| it.operations.contains(&operation))
     }
 
     /// `None` if no publication takes the row.

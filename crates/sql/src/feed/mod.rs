@@ -64,4 +64,8 @@ pub enum Change<'a> {
     Delete(Stored<'a>),
     /// An update under an escrow lock, by its key. Its values are known only as it commits.
     Addition(&'a Bytes),
+    /// The halves of an update in a batch whose rows take each other's unique values. A subscriber
+    /// checks each row as it comes, so it is sent them as deletes and then inserts, if it takes those.
+    Departure(Stored<'a>),
+    Arrival(Stored<'a>, Stored<'a>),
 }

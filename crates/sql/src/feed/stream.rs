@@ -11,7 +11,7 @@ use super::merge::Merge;
 use super::outbox::Entry;
 use super::{Change, Event, FeedMessage, Stored, lsn};
 use crate::Settings;
-use crate::catalog::Schema;
+use crate::catalog::{Operation, Schema};
 
 /// A batch ends after about so many bytes of events.
 const BATCH_BYTES: usize = 64 << 10;
@@ -56,7 +56,7 @@ impl FeedStream {
             for name in &publications {
                 then.schema.publication_named(name).or(now.publication_named(name))?;
             }
-            Decoder::new(&then, &publications)
+            Decoder::new(then, &publications)
         })??;
         let merge = Merge::new(client, start, decoder.selection());
         Ok(FeedStream { merge, history, publications, decoder, open: None, expiry: None, position })
@@ -109,10 +109,20 @@ impl FeedStream {
         match entry.event()? {
             Event::Row { table, change, .. } => {
                 let stored = |(key, row): Stored<'e>| Some((&key[..], &row[..]));
+                let operation = match change {
+                    Change::Insert(_) => Operation::Insert,
+                    Change::Delete(_) => Operation::Delete,
+                    _ => Operation::Update,
+                };
+                let takes_halves = || self.decoder.takes_halves(table);
                 let versions = match change {
                     Change::Insert(new) => [None, stored(new)],
-                    Change::Update(old, new) => [stored(old), stored(new)],
-                    Change::Delete(old) => [stored(old), None],
+                    Change::Arrival(_, new) if takes_halves() => [None, stored(new)],
+                    Change::Departure(_) if !takes_halves() => return Ok(None),
+                    Change::Update(old, new) | Change::Arrival(old, new) => {
+                        [stored(old), stored(new)]
+                    }
+                    Change::Delete(old) | Change::Departure(old) => [stored(old), None],
                     Change::Addition(key) => {
                         let (old, new) = entry
                             .rows
@@ -121,14 +131,14 @@ impl FeedStream {
                         [old, new].map(|row| Some((&key[..], &row[..])))
                     }
                 };
-                return self.decoder.row(table, versions, self.expiry == transaction);
+                return self.decoder.row(table, operation, versions, self.expiry == transaction);
             }
             Event::Truncate { tables, restarts_sequences } => {
                 return Ok(self.decoder.truncate(&tables, restarts_sequences));
             }
             Event::Schema(changes) => {
                 self.history.redo(changes);
-                self.decoder = Decoder::new(&*self.history.database()?, &self.publications)?;
+                self.decoder = Decoder::new(self.history.database()?, &self.publications)?;
                 self.merge.select(self.decoder.selection());
             }
             Event::Expiry => self.expiry = transaction,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Type, Value};
 
-use super::lookup::{self, Call, Lookup};
+use super::lookup::{self, Lookup};
 use super::{replication, session};
 use crate::access::Privilege;
 use crate::catalog::Oid;
@@ -138,24 +138,7 @@ impl Builtin {
         let sequence = || database.schema.sequence(relation());
         Ok(match self {
             Builtin::Lookup(position) => {
-                let lookup = lookup::get(position);
-                let call = |arguments| {
-                    (lookup.body)(&Call {
-                        database: &database,
-                        role: run.current_role(),
-                        arguments,
-                    })
-                };
-                match arguments {
-                    // This is how an array of a type such as `regclass` is read and written.
-                    [Value::Array(elements)] if lookup.arguments[0].element().is_none() => {
-                        let each = elements
-                            .chunks(1)
-                            .map(|it| if it[0].is_null() { Ok(Value::Null) } else { call(it) });
-                        Value::Array(each.collect::<Result<_, _>>()?)
-                    }
-                    _ => call(arguments)?,
-                }
+                lookup::get(position).call(&database, run.current_role(), arguments)?
             }
             Builtin::Session(function) => Box::pin(function.call(run, arguments)).await?,
             Builtin::Replication(function) => Box::pin(function.call(run, arguments)).await?,

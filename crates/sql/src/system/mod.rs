@@ -15,7 +15,7 @@ mod table;
 use std::sync::LazyLock;
 
 pub use builtin::Builtin;
-pub use lookup::set_columns;
+pub use lookup::{NameOf, set_columns};
 pub use pg_catalog::column_number;
 use postgres::PostgresRelation;
 pub use session::Function as SessionFunction;

@@ -11,7 +11,7 @@ use shardline_value::{Result, Type, Value};
 use super::definition;
 use super::pg_catalog::{object_in, tables_of_publication};
 use crate::Column;
-use crate::catalog::{Database, Oid, Routine, Schema};
+use crate::catalog::{Database, Oid, Routine, Schema, Scope};
 
 /// A function of its arguments and the schema. It gives NULL for an object that does not exist.
 pub struct Lookup {
@@ -192,6 +192,37 @@ pub fn set_columns(name: &str) -> Option<Vec<Column>> {
 
 fn array<T: Into<Value>>(values: impl IntoIterator<Item = T>) -> Value {
     Value::Array(values.into_iter().map(Into::into).collect())
+}
+
+impl Lookup {
+    /// An array of a type such as `regclass` is read and written one element at a time.
+    pub fn call(&self, database: &Database, role: Oid, arguments: &[Value]) -> Result<Value> {
+        let call = |arguments: &[Value]| match arguments.first() {
+            Some(Value::Null) => Ok(Value::Null),
+            _ => (self.body)(&Call { database, role, arguments }),
+        };
+        match arguments {
+            [Value::Array(elements)] if self.arguments[0].element().is_none() => {
+                Ok(Value::Array(elements.chunks(1).map(call).collect::<Result<_>>()?))
+            }
+            _ => call(arguments),
+        }
+    }
+}
+
+/// Gives the text of a type such as `regclass`, or of an array of it, outside any session.
+#[derive(Clone, Copy)]
+pub struct NameOf(&'static Lookup);
+
+impl NameOf {
+    pub fn for_type(ty: Type) -> Option<NameOf> {
+        let element = Some(ty.element().unwrap_or(ty)).filter(|it| it.is_oid())?;
+        LOOKUPS.iter().find(|it| it.name.strip_suffix("out") == Some(element.name())).map(NameOf)
+    }
+
+    pub fn of(self, database: &Database, value: &Value) -> Result<Value> {
+        self.0.call(database, Scope::default().role, std::slice::from_ref(value))
+    }
 }
 
 impl From<Oid> for Value {

@@ -193,6 +193,9 @@ fn a_subscriber_is_sent_only_what_it_can_use() {
     client.batch_execute("CREATE TABLE made AS SELECT 1 AS n").unwrap();
     assert_eq!(whole.next_text(), "made(n=1)");
     assert_eq!(ask(client, "DELETE FROM derived"), "42P10");
+    client.batch_execute("CREATE TABLE bare (); INSERT INTO bare DEFAULT VALUES").unwrap();
+    let copied = std::io::read_to_string(client.copy_out("COPY bare TO STDOUT").unwrap());
+    assert_eq!(copied.unwrap(), "\n");
     // This is how PostgreSQL asks for a column list.
     let list = "SELECT CASE WHEN relid = 0 THEN NULL ELSE attrs END
         FROM pg_get_publication_tables('kept')";
@@ -360,6 +363,26 @@ fn a_slot_has_one_user_who_has_the_right() {
     drop(one);
     Reader::connect(&cluster, 2).query("DROP_REPLICATION_SLOT p WAIT").unwrap();
     assert_eq!(ask(client, slots), "briefff");
+}
+
+#[test]
+fn an_open_transaction_that_makes_a_slot_holds_up_no_other() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let (client, other) = (&mut cluster.connect(0), &mut cluster.connect(0));
+    client.batch_execute("CREATE TABLE t (n int); CREATE PUBLICATION p FOR TABLE t").unwrap();
+    create_slot(client, "p");
+    let brief = "SELECT pg_create_logical_replication_slot('brief', 'pgoutput', true);
+        SELECT pg_advisory_unlock_all()";
+    for sql in [brief, "DISCARD ALL", "BEGIN"] {
+        client.batch_execute(sql).unwrap();
+    }
+    create_slot(client, "open");
+    let slots = "SELECT string_agg(slot_name, ' ' ORDER BY slot_name) FROM pg_replication_slots";
+    assert_eq!(ask(client, slots), "brief open p");
+    assert_eq!(ask(other, slots), "brief p");
+    // Long enough for the trimming to come by.
+    other.batch_execute("SELECT pg_sleep(7); INSERT INTO t VALUES (1)").unwrap();
+    assert_eq!(Reader::of(&cluster, 0, "p", 0).next_text(), "t(n=1)");
 }
 
 #[test]

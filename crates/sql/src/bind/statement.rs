@@ -177,7 +177,7 @@ impl Binder<'_> {
             Node::CopyStmt(copy) => (self.copy_to(copy)?, Tag::Copy(0)),
             _ => return Ok(None),
         };
-        let returns_rows = !rows.columns.is_empty() || tag == Tag::Select(0);
+        let returns_rows = !rows.columns.is_empty() || matches!(tag, Tag::Select(_) | Tag::Copy(_));
         Ok(Some(Bound { rows: rows.settled(), tag, returns_rows, copied: None }))
     }
 

@@ -48,12 +48,12 @@ async fn retain(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) ->
     let first = guard(|| engine.database(&client.catalog(), DATABASE_ID))??;
     let has_events = !first.schema.feed.history.is_empty();
     let slots = Slots::new(sessions, None);
-    let mut all = slots.list().await?;
+    let mut all = slots.list_settled().await?;
     let mut spare = None;
     if has_events && all.iter().all(|it| it.is_lost) {
         // A slot that is made after the list is read again begins after this.
         spare = Some(Operation::now(client).await?);
-        all = slots.list().await?;
+        all = slots.list_settled().await?;
     }
     for slot in &all {
         let has_database = |schema: &Schema| {

@@ -15,7 +15,7 @@ use shardline_value::Result;
 
 use super::backend::{Effect, State, now};
 use super::lease::{Lease, unless};
-use super::queue::{Entry, Lock};
+use super::queue::{Entry, KeyKind, Lock};
 use super::registry::Request;
 use super::rows::Operation;
 use super::{Backend, Sessions, Settings};
@@ -144,9 +144,20 @@ impl Backend {
         self.claims.borrow_mut().recount(lock, |count| count.checked_sub(1)).is_some()
     }
 
-    pub(crate) fn unlock_all(&self) {
+    pub(crate) fn is_changing_slots(&self) -> bool {
+        let held = &self.claims.borrow().held;
+        held.iter().any(|(lock, it)| lock.key.kind == KeyKind::Slot && it.is_for_transaction)
+    }
+
+    /// A temporary slot lasts as long as its lock, which is therefore kept.
+    pub(crate) fn unlock_advisory(&self) {
+        self.unlock_where(|kind| kind != KeyKind::Slot);
+    }
+
+    pub(super) fn unlock_where(&self, is_unlocked: impl Fn(KeyKind) -> bool) {
         let claims = &mut *self.claims.borrow_mut();
-        for lock in claims.held.keys().copied().collect::<Vec<_>>() {
+        let locks = claims.held.keys().filter(|it| is_unlocked(it.key.kind));
+        for lock in locks.copied().collect::<Vec<_>>() {
             claims.recount(lock, |_| Some(0));
         }
     }

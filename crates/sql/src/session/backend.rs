@@ -289,9 +289,9 @@ impl Backend {
         self.transaction.take();
     }
 
-    /// Gives up every lock and channel.
+    /// Gives up every advisory lock and channel.
     pub fn discard(&self) {
-        self.unlock_all();
+        self.unlock_advisory();
         self.end_transaction();
         self.channels().iter().for_each(|channel| self.unlisten(channel));
     }

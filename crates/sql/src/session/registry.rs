@@ -258,6 +258,7 @@ impl Deref for Registration {
 impl Drop for Registration {
     fn drop(&mut self) {
         self.sessions.backends.borrow_mut().remove(&self.pid);
+        self.unlock_where(|_| true);
         self.discard();
     }
 }

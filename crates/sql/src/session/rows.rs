@@ -21,7 +21,7 @@ use super::queue::{self, Entry, LockKey};
 use super::{Sessions, Slot};
 use crate::execute::Flow;
 use crate::job::{self, Job};
-use crate::{Reply, error};
+use crate::{Reply, bail, error};
 
 /// Its number is the schema's in the catalog, whose spaces are apart from the partitions'.
 const SPACE: Space = FIRST_ENGINE_SPACE;
@@ -66,9 +66,14 @@ pub enum Operation {
         time: i64,
         pid: u32,
     },
+    /// Locks them. It fails after a `MarkSlots`, since consumers would queue behind it while it waited.
     ListSlots,
     /// Replaces the first by the second. Answered by whether the slot was the first.
     SwapSlot(String, Box<[Option<Slot>; 2]>),
+    /// The slots as they are committed, without waiting or locking.
+    PeekSlots,
+    /// Says that its transaction may change slots, and then stay open.
+    MarkSlots,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -117,9 +122,22 @@ impl Operation {
             }
             Operation::Sync(sync) => job::encode(&rows.sync(sync).await?),
             Operation::Check(lease) => job::encode(&rows.stands(lease, Mode::Shared).await?),
+            Operation::MarkSlots => {
+                job::encode(&rows.get::<()>(&job::encode(&Key::Slots), Mode::Shared).await?)
+            }
             Operation::ListSlots => {
+                if txn.is_locked(SPACE, &job::encode(&Key::Slots), Mode::Exclusive)? {
+                    bail!(OBJECT_IN_USE, "a transaction is changing replication slots");
+                }
                 let all = rows.list::<Slot>(&job::encode(&Key::Slots), usize::MAX).await?;
                 job::encode(&Vec::from_iter(all.into_iter().map(|(_, slot)| slot)))
+            }
+            Operation::PeekSlots => {
+                let start = job::encode(&Key::Slots);
+                let end = end_of(&start);
+                let tree = txn.scan_unlocked(SPACE, &start, Some(&end)).await?;
+                let all = tree.range(&start, Some(&end)).map(|(_, row)| job::decode::<Slot>(row));
+                job::encode(&all.collect::<Result<Vec<_>>>()?)
             }
             Operation::SwapSlot(name, versions) => {
                 let (key, [old, new]) = (job::encode(&(Key::Slots, name)), *versions);
@@ -169,6 +187,13 @@ impl Sessions {
     }
 }
 
+/// The first key after all that begin with a prefix.
+fn end_of(prefix: &[u8]) -> Vec<u8> {
+    let mut end = prefix[..=prefix.iter().rposition(|&byte| byte < u8::MAX).unwrap_or(0)].to_vec();
+    end.last_mut().into_iter().for_each(|last| *last += 1);
+    end
+}
+
 struct Rows<'a>(&'a Txn);
 
 impl Rows<'_> {
@@ -205,9 +230,7 @@ impl Rows<'_> {
         prefix: &[u8],
         most_bytes: usize,
     ) -> Flow<Vec<(Vec<u8>, T)>> {
-        let mut end =
-            prefix[..=prefix.iter().rposition(|&byte| byte < u8::MAX).unwrap_or(0)].to_vec();
-        end.last_mut().into_iter().for_each(|last| *last += 1);
+        let end = end_of(prefix);
         let tree = self.0.scan(SPACE, prefix, Some(&end), Mode::Shared).await?;
         let (mut rows, mut bytes) = (Vec::new(), 0);
         for (key, row) in tree.range(prefix, Some(&end)) {

@@ -80,7 +80,13 @@ impl<'a> Slots<'a> {
         }
     }
 
+    /// It takes no lock, so an open transaction that has changed one slot holds up no other.
     pub(crate) async fn list(self) -> Flow<Vec<Slot>> {
+        self.run(Operation::PeekSlots).await
+    }
+
+    /// It misses none that is being made, and may have a position already: it waits, or fails.
+    pub(crate) async fn list_settled(self) -> Flow<Vec<Slot>> {
         self.run(Operation::ListSlots).await
     }
 
@@ -139,12 +145,11 @@ impl Backend {
         let Some(holder) = self.entry_for(lock).filter(|_| is_locked) else {
             bail!(OBJECT_IN_USE, "replication slot \"{name}\" is active for another session")
         };
-        Ok(HeldSlot {
-            slots: Slots::new(&self.sessions, txn),
-            backend: self,
-            name: name.into(),
-            holder,
-        })
+        let slots = Slots::new(&self.sessions, txn);
+        if txn.is_some() {
+            slots.run::<Option<()>>(Operation::MarkSlots).await?;
+        }
+        Ok(HeldSlot { slots, backend: self, name: name.into(), holder })
     }
 
     pub async fn hold_slot(

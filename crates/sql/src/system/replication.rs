@@ -86,9 +86,10 @@ pub fn tables() -> Vec<SystemTable> {
 }
 
 async fn slots(run: &Run) -> Flow<Vec<Record>> {
-    // At the gateway, and outside the transaction, which would otherwise hold up the consumers.
+    // At the gateway, and outside the transaction, unless that has changes of its own to show.
     let (sessions, database) = (run.backend().and(run.sessions())?, run.database());
-    let all = Slots::new(&sessions, None).list().await?;
+    let txn = run.backend()?.is_changing_slots().then_some(&run.txn);
+    let all = Slots::new(&sessions, txn).list().await?;
     let (active, silent) =
         if all.is_empty() { Default::default() } else { sessions.list(None).await };
     let rows =

@@ -139,7 +139,7 @@ impl Function {
                 }
                 return Ok(had_it.into());
             }
-            Function::UnlockAll => run.backend()?.unlock_all(),
+            Function::UnlockAll => run.backend()?.unlock_advisory(),
             Function::Notify => run.backend()?.notify(text(0), text(1))?,
             Function::Channels => {
                 return Ok(Value::Array(

@@ -51,6 +51,8 @@ impl PartitionQueues {
 pub struct Admission {
     scope: Scope,
     slots: usize,
+    /// A slow network holds transactions that cost the node nothing meanwhile.
+    extra_slots: Cell<usize>,
     period: Cell<Period>,
     /// The moving average of how long a slot is held.
     mean_hold: Cell<Duration>,
@@ -83,6 +85,7 @@ impl Admission {
         Admission {
             scope: Scope::Node,
             slots,
+            extra_slots: Cell::new(0),
             period: Cell::new(Period {
                 number: 0,
                 end: Instant::now(),
@@ -95,6 +98,13 @@ impl Admission {
             running: Cell::new(0),
             waiting: Cell::new(0),
         }
+    }
+
+    /// Where the network alone makes a transaction outlast a period, the slots grow in proportion, as
+    /// a window does with the bandwidth-delay product.
+    pub fn set_network_delay(&self, delay: Duration) {
+        let excess = delay.saturating_sub(PERIOD_MAX).div_duration_f32(PERIOD_MAX);
+        self.extra_slots.set((self.slots as f32 * excess) as usize);
     }
 
     pub fn running(&self) -> u64 {
@@ -141,7 +151,7 @@ impl Admission {
             };
             (period.end, period.has_any_finished) = (now + length, false);
         }
-        let free = period.held[0] + period.held[1] < self.slots;
+        let free = period.held[0] + period.held[1] < self.slots + self.extra_slots.get();
         period.held[0] += usize::from(free);
         self.period.set(period);
         free.then(|| Slot {
@@ -209,6 +219,19 @@ mod tests {
     async fn transactions_take_turns_in_arrival_order() {
         let waits = rush(&Admission::new(2), 5, Duration::from_millis(10)).await;
         assert_eq!(waits, [0, 0, 10, 10, 20].map(|wait| Some(Duration::from_millis(wait))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_network_lets_more_in_at_once() {
+        for (delay, expected) in [(PERIOD_MAX, 2), (3 * PERIOD_MAX, 6)] {
+            let admission = Admission::new(2);
+            admission.set_network_delay(delay);
+            let waits = rush(&admission, 10, delay).await;
+            assert_eq!(
+                waits.iter().filter(|&&wait| wait == Some(Duration::ZERO)).count(),
+                expected
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -193,6 +193,7 @@ impl Connection<'_> {
             };
         let (is_sent, coordinator) = (coordinator != Coordinator::Gateway, coordinator.partition());
         let queue = coordinator.map(|coordinator| frontend.partition_queues.queue(coordinator));
+        frontend.admission.set_network_delay(frontend.client.network_delay());
         let mut slots = [None, None];
         for (slot, queue) in
             slots.iter_mut().zip([queue.as_deref(), first.then_some(&frontend.admission)])

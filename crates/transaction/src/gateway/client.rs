@@ -44,6 +44,11 @@ impl Client {
         self.0.state().replication.hello().cluster.map_or(0, |id| id.0)
     }
 
+    /// About how long a transaction's messages take in all, by the median RTT.
+    pub fn network_delay(&self) -> Duration {
+        self.0.state().replication.retry_delay()
+    }
+
     /// A good coordinator for a job that has no better one: a partition on this node, if it has any.
     pub fn nearby(&self) -> PartitionId {
         self.0.state().nearby()

@@ -246,7 +246,8 @@ impl Context {
 
     /// Updates this node's health, on a tick that fired `late`.
     pub fn check_health(&mut self, late: Duration) {
-        self.monitor.tick(late, self.log.stall(self.now), self.now);
+        let is_pinged = |node| self.detector.watched_since(node).is_some();
+        self.monitor.tick(late, self.log.stall(self.now), is_pinged, self.now);
         if self.monitor.wants_rtts(self.now) {
             self.watch_some(&[self.me.node]);
         }

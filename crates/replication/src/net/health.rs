@@ -11,8 +11,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
 use crate::timeouts::{FAILOVER, LONG_HOLD_DOWN, REFRESH};
+use crate::{NodeId, Time};
 
 /// A node is degraded when its fsyncs average this long, or its RTTs exceed their minimum by this
 /// much.
@@ -62,6 +62,8 @@ pub(crate) struct HealthMonitor {
 }
 
 struct Path {
+    /// The node there that answered last.
+    node: NodeId,
     /// Distance is not degradation, so an RTT counts only by its excess over the minimum.
     /// That is the least of this period and the last, so that it follows a lasting change of route.
     min_rtts: [Duration; 2],
@@ -156,14 +158,16 @@ impl HealthMonitor {
 
     /// Takes an RTT sample to another machine, and returns the extra delay to allow its replies:
     /// none after one spike, and up to most of a second on a congested path.
-    pub fn on_rtt(&mut self, machine: &str, took: Duration, now: Time) -> Duration {
+    pub fn on_rtt(&mut self, node: NodeId, machine: &str, took: Duration, now: Time) -> Duration {
         let (since, excess) = (now, Average { at: now, ..self.rtts });
         let path = self.paths.entry(machine.into()).or_insert(Path {
+            node,
             min_rtts: [took; 2],
             period_end: now + LONG_HOLD_DOWN,
             since,
             excess,
         });
+        path.node = node;
         if now - path.excess.at >= FAILOVER + took {
             (path.since, path.excess) = (since, excess);
         }
@@ -178,10 +182,16 @@ impl HealthMonitor {
 
     /// The lower median excess of the paths that have been in use for this long. With only one, either
     /// end may be to blame.
-    fn median_path(&self, age: Duration, now: Time) -> Option<Duration> {
+    fn median_path(
+        &self,
+        age: Duration,
+        is_pinged: impl Fn(NodeId) -> bool,
+        now: Time,
+    ) -> Option<Duration> {
         let is_used = |path: &&Path| {
-            let ttl =
-                if path.excess.value < SLOW_RTT / HYSTERESIS { FAILOVER } else { 3 * FAILOVER };
+            // In a large cluster most paths are probed only briefly, and then have nothing to answer.
+            let is_stalled = path.excess.value >= SLOW_RTT / HYSTERESIS && is_pinged(path.node);
+            let ttl = if is_stalled { 3 * FAILOVER } else { FAILOVER };
             now - path.excess.at < ttl && now - path.since >= age
         };
         // A slow path that has gone silent counts as the slowest.
@@ -195,15 +205,21 @@ impl HealthMonitor {
     }
 
     /// Takes a tick that came this late, and how long the oldest write has waited.
-    pub fn tick(&mut self, late: Duration, stall: Duration, now: Time) {
+    pub fn tick(
+        &mut self,
+        late: Duration,
+        stall: Duration,
+        is_pinged: impl Fn(NodeId) -> bool,
+        now: Time,
+    ) {
         self.lateness.add(late.min(REFRESH), now);
         self.stolen.add(Duration::from_secs_f32(self.cpu_steal), now);
         if stall.is_zero() && now - self.last_sync.0 > FAILOVER {
             self.syncs.add_over(DISK_MEMORY, Duration::ZERO, now);
         }
         // New paths would keep the median low until they had been measured, so old ones come first.
-        match self.median_path(2 * FAILOVER, now).or_else(|| self.median_path(Duration::ZERO, now))
-        {
+        let median = |age| self.median_path(age, &is_pinged, now);
+        match median(2 * FAILOVER).or_else(|| median(Duration::ZERO)) {
             Some(value) => self.rtts = Average { value, at: now },
             None => self.rtts.add(Duration::ZERO, now),
         }
@@ -237,9 +253,9 @@ mod tests {
         for _ in 0..beats {
             let now = monitor.lateness.at + Duration::from_millis(100);
             for (machine, took) in ["left", "right"].into_iter().zip(rtts) {
-                monitor.on_rtt(machine, Duration::from_millis(took), now);
+                monitor.on_rtt(NodeId(0), machine, Duration::from_millis(took), now);
             }
-            monitor.tick(Duration::from_millis(late), Duration::ZERO, now);
+            monitor.tick(Duration::from_millis(late), Duration::ZERO, |_| true, now);
         }
         monitor.health()
     }
@@ -255,6 +271,26 @@ mod tests {
         let mut monitor = warmed_up();
         assert_eq!(after(&mut monitor, 20, [200, 200], 0), Health::Degraded);
         assert_eq!(after(&mut monitor, 100, [1, 1], 0), Health::Healthy);
+    }
+
+    #[test]
+    fn slow_paths_that_fall_silent_count_only_while_they_are_pinged() {
+        for (is_pinged, expected) in [(true, Health::Degraded), (false, Health::Healthy)] {
+            let mut monitor = HealthMonitor::default();
+            let at = |beat: u64| Time(beat * 100_000);
+            for beat in 0..50 {
+                let probed = ["a", "b", "c"].into_iter().filter(|_| beat < 30);
+                for machine in probed {
+                    let took = Duration::from_millis(if beat == 0 { 1 } else { 25 });
+                    monitor.on_rtt(NodeId(1), machine, took, at(beat));
+                }
+                for machine in ["left", "right"] {
+                    monitor.on_rtt(NodeId(0), machine, Duration::from_millis(1), at(beat));
+                }
+                monitor.tick(Duration::ZERO, Duration::ZERO, |_| is_pinged, at(beat));
+            }
+            assert_eq!(monitor.health(), expected);
+        }
     }
 
     #[test]

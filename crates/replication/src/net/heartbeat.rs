@@ -26,7 +26,8 @@ impl Replication {
         let cx = &mut self.cx;
         let machine = cx.directory.members().get(&from.node).map(|it| &it.profile.machine);
         let machine = machine.filter(|&machine| *machine != cx.config.profile.machine);
-        let extra_delay = machine.map(|machine| cx.monitor.on_rtt(machine, cx.now - sent, cx.now));
+        let extra_delay =
+            machine.map(|machine| cx.monitor.on_rtt(from.node, machine, cx.now - sent, cx.now));
         cx.detector.set_health(from.node, health);
         cx.detector.set_extra_delay(from.node, extra_delay.unwrap_or_default());
         if disk_stall > *SUSPICIOUS_STALL.start() {

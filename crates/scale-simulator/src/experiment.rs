@@ -45,6 +45,9 @@ pub struct Experiment {
     /// Seconds that only the timeline shows
     #[arg(long, default_value_t = 1)]
     pub warmup: u64,
+    /// Seconds over which the load rises to its rate, with the square of the time
+    #[arg(long, default_value_t = 0)]
+    pub ramp: u64,
     /// Connections from each machine
     #[arg(long, default_value_t = 192)]
     pub clients: usize,
@@ -106,6 +109,7 @@ impl Experiment {
         let load = Arc::new(Load {
             workload,
             span: cluster.now..cluster.now + Duration::from_secs(self.seconds),
+            ramp: Duration::from_secs(self.ramp),
             machines: nodes,
             rate: f64::from(self.rate()) / nodes as f64,
             clients: self.clients,

@@ -32,6 +32,7 @@ const CLIENTS_PER_SIDE_SCRIPT: usize = 4;
 pub struct Load {
     pub workload: Workload,
     pub span: Range<Duration>,
+    pub ramp: Duration,
     /// How many machines have clients, and nodes for them to use.
     pub machines: usize,
     /// Transactions a second, and connections, from each.
@@ -170,8 +171,11 @@ impl Machine {
         let generator = &mut owned;
         match event {
             ClientEvent::Arrival { pool } => {
-                generator.pools[pool].backlog.push_back(self.now);
-                self.dispatch(generator, pool);
+                let (age, ramp) = (self.now - generator.load.span.start, generator.load.ramp);
+                if age >= ramp || self.rng.random_bool(age.div_duration_f64(ramp).powi(2)) {
+                    generator.pools[pool].backlog.push_back(self.now);
+                    self.dispatch(generator, pool);
+                }
                 self.draw_arrival(generator, pool);
             }
             ClientEvent::Resume { client } => self.proceed(generator, client),

@@ -13,6 +13,8 @@ use crate::timeouts::{FAILOVER, GIVE_UP};
 use crate::{PartitionMap, Txn};
 
 const MOST_SHARES: u32 = 32;
+/// So many that no holder gets enough packets to need aggregators of its own.
+const SHARES_AT_THRESHOLD: u32 = 10;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Offer {
@@ -53,7 +55,9 @@ impl Offers {
             // A node keeps to one share, so that its messages go together.
             let rank = replication.me().node.0 % u64::from(*shares).max(1);
             let map = PartitionMap::of(replication, attempt.catalog.base.version);
-            let holder = (u64::from(owner.0) + 1 + rank) % u64::from(map.count());
+            // Neighbouring partitions are on the owner's partners, which have its backups to keep.
+            let stride = u64::from((map.count() / (MOST_SHARES + 1)).max(1));
+            let holder = (u64::from(owner.0) + (1 + rank) * stride) % u64::from(map.count());
             let holder = PartitionId(holder as u32);
             let jobs = participant.unsent.iter().map(|op| match op {
                 Op::Assumed(job) => Some(job.clone()),
@@ -82,8 +86,12 @@ impl Primary {
         let (key, rate) = self.contention.busiest(now)?;
         // Lower once it is shared out, so that a steady load does not go back and forth.
         let least = threshold / if now - self.shares.granted_at < FAILOVER { 2 } else { 1 };
-        (rate >= least && self.locks.mode_of(attempt, key) == Some(LockMode::Escrow))
-            .then(|| (key.clone(), rate.saturating_mul(3).div_ceil(threshold).min(MOST_SHARES)))
+        (rate >= least && self.locks.mode_of(attempt, key) == Some(LockMode::Escrow)).then(|| {
+            (
+                key.clone(),
+                rate.saturating_mul(SHARES_AT_THRESHOLD).div_ceil(threshold).min(MOST_SHARES),
+            )
+        })
     }
 }
 

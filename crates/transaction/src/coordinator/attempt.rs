@@ -426,7 +426,9 @@ impl State {
     ) {
         let (now, abandon) = (self.now(), Message::For(partition, ToPrimary::Abandon(id)));
         let Some(attempt) = self.attempts.get_mut(&id).filter(|it| it.check_alive().is_ok()) else {
-            if matches!(message, ToCoordinator::IsRunning) && !self.gateway.is_committing(id) {
+            if matches!(message, ToCoordinator::IsRunning | ToCoordinator::HoldsUpShare)
+                && !self.gateway.is_committing(id)
+            {
                 self.send(from.node, &abandon);
             }
             return;

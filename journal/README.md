@@ -20,7 +20,7 @@ Each tells what was found at the time. Some of the remedies have since been repl
 
 [The baseline](baseline.md) · [CPU time](processor-time.md) · [tail latency](the-slowest-percent.md) ·
 [the second after a failure](the-second-after-a-failure.md) · [long waits](long-waits.md) · [black-box checks](black-box-checks.md) ·
-[12 machines to 200](scale.md), and [its runs](earlier-machines.md) · [failover storms](storms.md) · [a thousand processes](a-thousand-processes.md)
+[12 machines to 200](scale.md), and [its runs](earlier-machines.md) · [holding the peak on 200](two-hundred-machines.md) · [failover storms](storms.md) · [a thousand processes](a-thousand-processes.md)
 
 ## Superseded
 

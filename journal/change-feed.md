@@ -75,8 +75,13 @@ ledgers with `publish_expiry = false`, to [one consumer](../crates/client/exampl
 | Payments over 200 ms | 7% | 21% |
 | Lag at p50, p99 and worst, ms | | 80, 221, 1,141 |
 
-Both stalled whenever the host did, and the one with the feed took longer to catch up. On ten nodes with two slots, 50,000 offered gave 36,000 tx/s
-for a minute, with a lag of 139 ms at p99 on the slot that was looked at.
+Both stalled whenever the host did, and the one with the feed took longer to catch up.
+
+Ten nodes with two slots were then offered 50,000 tx/s for 15 minutes, from 1,536 connections. They averaged 45,000, with none failed and right books,
+but were saturated nearly throughout, between 21,000 and 89,000 a second as the host allowed. **There the feed did not keep up.** While a slot carried
+under 25,000 tx/s its lag was mostly below a second at p99. At 30,000 to 40,000 it fell behind, by up to 40 s, and a node's memory grew from about 200 MB to
+between 400 and 560. The likely cause is that the reader is a long task, which gives way to payments on a saturated node, and that it does not fetch while it decodes.
+That was not confirmed.
 
 With a stopped consumer, 5,000 tx/s and `--memory-limit 250MiB`, the slot was lost within a minute. No payment failed, a node's memory
 peaked at 187 MB, and expiry went on.

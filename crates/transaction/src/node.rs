@@ -1,7 +1,7 @@
 //! A whole node but its I/O: hands each message to its handler, and runs what that makes ready.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::task::Waker;
 use std::time::Duration;
@@ -425,14 +425,18 @@ impl State {
     }
 
     fn take_events(&mut self) {
-        while let Some(event) = self.replication.poll_event() {
-            match event {
-                Event::Leading(partition, term) => self.on_leading(partition, term),
-                Event::Deposed(partition) => self.on_deposed(partition),
-                Event::Advanced(partition) => self.on_advanced(partition),
-                Event::Quiescing(partition) => self.quiescing.push(partition),
-                Event::LossAccepted => self.catalogs.may_disagree = true,
-                Event::Rerouted(partition) => {
+        let mut rerouted = VecDeque::new();
+        loop {
+            match self.replication.poll_event() {
+                Some(Event::Leading(partition, term)) => self.on_leading(partition, term),
+                Some(Event::Deposed(partition)) => self.on_deposed(partition),
+                Some(Event::Advanced(partition)) => self.on_advanced(partition),
+                Some(Event::Quiescing(partition)) => self.quiescing.push(partition),
+                Some(Event::LossAccepted) => self.catalogs.may_disagree = true,
+                // These go last, since they may write to any partition that seems to be led here.
+                Some(Event::Rerouted(partition)) => rerouted.push_back(partition),
+                None => {
+                    let Some(partition) = rerouted.pop_front() else { return };
                     self.flow_control.borrow_mut().start_slowly(partition, self.now());
                     self.poll_requests(Some(partition));
                     self.poll_attempts(Some(partition));

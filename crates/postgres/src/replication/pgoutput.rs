@@ -63,7 +63,7 @@ impl Encoder {
 
     fn describe(&mut self, output: &mut Output, relation: &Rc<FeedRelation>) {
         let known = self.described.insert(relation.id, relation.clone());
-        if known.is_some_and(|known| Rc::ptr_eq(&known, relation) || known == *relation) {
+        if known.is_some_and(|known| Rc::ptr_eq(&known, relation)) {
             return;
         }
         for column in &relation.columns {

@@ -106,6 +106,22 @@ fn postgresql_subscribes() {
         let expected = ask(ours, query);
         eventually("the subscriber has caught up", || ask(theirs, query) == expected);
     }
+    // A table that leaves the publication and comes back is copied again, with no row twice.
+    let refresh = "ALTER SUBSCRIPTION whole REFRESH PUBLICATION";
+    ours.batch_execute("ALTER PUBLICATION whole DROP TABLE heap").unwrap();
+    for sql in [refresh, "DELETE FROM heap"] {
+        theirs.batch_execute(sql).unwrap();
+    }
+    ours.batch_execute(
+        "ALTER PUBLICATION whole ADD TABLE heap; INSERT INTO heap VALUES (4), (5);
+         INSERT INTO fares VALUES (3, 0)",
+    )
+    .unwrap();
+    eventually("the rows have come by", || ask(theirs, "SELECT max(id)::text FROM fares") == "3");
+    assert_eq!(ask(theirs, "SELECT count(*)::text FROM heap"), "0");
+    theirs.batch_execute(refresh).unwrap();
+    let expected = ask(ours, CONTENTS);
+    eventually("the table is copied again", || ask(theirs, CONTENTS) == expected);
     for name in ["whole", "half_0", "half_1"] {
         theirs.batch_execute(&format!("DROP SUBSCRIPTION {name}")).unwrap();
     }

@@ -30,6 +30,7 @@ pub enum FeedMessage {
     },
 }
 
+/// A subscriber is to be told of each new one, even if it equals the last.
 #[derive(PartialEq)]
 pub struct FeedRelation {
     pub id: u32,
@@ -93,6 +94,20 @@ impl Decoder {
             tables.insert(table.id, Sent::new(&database, table, &all)?);
         }
         Ok(Decoder { database, tables })
+    }
+
+    /// Keeps the descriptions that still hold. A table that has left the publications and come back
+    /// gets a new one, or PostgreSQL would apply its changes without waiting for the new copy.
+    pub fn following(mut self, earlier: Option<&Decoder>) -> Decoder {
+        let earlier = earlier.into_iter().flat_map(|it| it.tables.values());
+        let mut known = BTreeMap::from_iter(earlier.map(|it| (it.shown.id, it.shown.clone())));
+        for Sent { shown, .. } in self.tables.values_mut() {
+            match known.get(&shown.id) {
+                Some(same) if same == shown => *shown = same.clone(),
+                _ => _ = known.insert(shown.id, shown.clone()),
+            }
+        }
+        self
     }
 
     pub fn selection(&self) -> Selection {

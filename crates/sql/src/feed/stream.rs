@@ -56,7 +56,7 @@ impl FeedStream {
             for name in &publications {
                 then.schema.publication_named(name).or(now.publication_named(name))?;
             }
-            Decoder::new(then, &publications)
+            Decoder::new(then, &publications).map(|it| it.following(None))
         })??;
         let merge = Merge::new(client, start, decoder.selection());
         Ok(FeedStream { merge, history, publications, decoder, open: None, expiry: None, position })
@@ -138,7 +138,8 @@ impl FeedStream {
             }
             Event::Schema(changes) => {
                 self.history.redo(changes);
-                self.decoder = Decoder::new(self.history.database()?, &self.publications)?;
+                let decoder = Decoder::new(self.history.database()?, &self.publications)?;
+                self.decoder = decoder.following(Some(&self.decoder));
                 self.merge.select(self.decoder.selection());
             }
             Event::Expiry => self.expiry = transaction,

@@ -10,7 +10,7 @@ BINARY  := target/release/shardline
 CHECKER := target/release/shardline-checker
 SIMULATOR := cargo run --profile simulation --package shardline-scale-simulator --
 
-.PHONY: build package demo stop test test-checker test-applications test-faults simulate simulate-scale simulate-faults fuzz build-checker lint packages
+.PHONY: build package demo stop test test-checker test-applications test-upgrade test-faults simulate simulate-scale simulate-faults fuzz build-checker lint packages
 
 # Makes a faster binary than `cargo build --release`, which works too.
 build: packages
@@ -78,6 +78,11 @@ test-faults: build-checker
 test-applications: packages
 	crates/server/tests/applications/install
 	cargo test --locked --package shardline --test applications -- --ignored --test-threads 4 $(ARGS)
+
+# Builds the previous release from its commit, and rolls a loaded cluster to this one and back.
+test-upgrade: packages
+	previous=$$(scripts/previous-release build) && { [ -z "$$previous" ] || \
+	    PREVIOUS_RELEASE=$$previous cargo test --locked --package shardline --test upgrade -- --ignored; }
 
 # Kestrel on a simulated cluster. ARGS may give its size, a variant or faults; see ARGS=--help.
 simulate: packages

@@ -21,8 +21,10 @@ pub use payments::{Payments, Record};
 /// A cluster may grow to this many nodes.
 const MAX_NODES: u16 = 20;
 
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_shardline");
+
 pub fn shardline() -> Command {
-    Command::new(env!("CARGO_BIN_EXE_shardline"))
+    Command::new(PROGRAM)
 }
 
 /// Runs a command that must succeed, and returns what it printed.
@@ -83,16 +85,27 @@ impl Cluster {
 
     /// `flags` are those of `cluster start`; the nodes' own go after a `--`.
     pub fn start_with(nodes: u16, flags: &[&str]) -> Cluster {
+        Cluster::start_by(PROGRAM.as_ref(), nodes, flags)
+    }
+
+    /// The same, with the binary of any release.
+    pub fn start_by(program: &Path, nodes: u16, flags: &[&str]) -> Cluster {
         let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let cluster = Cluster { dir, ports: Ports::free() };
         let (nodes, port) = (nodes.to_string(), cluster.ports.base.to_string());
-        cluster.run(&[&["start", "--nodes", &nodes, "--base-port", &port], flags].concat());
+        let words = [&["start", "--nodes", &nodes, "--base-port", &port], flags].concat();
+        succeed(&mut cluster.command_by(program, &words));
         cluster
     }
 
     /// `shardline cluster VERB --dir DIR FLAGS...`, given the verb and the flags.
     pub fn command(&self, words: &[&str]) -> Command {
-        let mut command = shardline();
+        self.command_by(PROGRAM.as_ref(), words)
+    }
+
+    /// The nodes that it starts run that program too.
+    pub fn command_by(&self, program: &Path, words: &[&str]) -> Command {
+        let mut command = Command::new(program);
         command.args(["cluster", words[0], "--dir"]).arg(self.dir());
         if !words.contains(&"--timeout") {
             command.args(["--timeout", "120"]);

@@ -1,0 +1,175 @@
+//! Rolls a loaded cluster from the previous release to this one, back, and forward again, and then
+//! finalizes it. `make test-upgrade` builds that release and runs this.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+
+use std::path::{Path, PathBuf};
+
+use harness::{Cluster, Payments, Record, eventually, fail, succeed};
+use postgres::SimpleQueryMessage;
+use postgres::error::SqlState;
+
+const NODES: [u16; 4] = [0, 1, 2, 3];
+
+struct Upgrade {
+    cluster: Cluster,
+    /// The schemas that have been made, and what using each of them must give.
+    schemas: Vec<&'static str>,
+    answers: Vec<Vec<Option<String>>>,
+    /// Of every payment so far.
+    record: Record,
+}
+
+impl Upgrade {
+    fn make_objects(&mut self, schema: &'static str, node: u16) {
+        let mut client = self.cluster.connect(node);
+        client
+            .batch_execute(&format!("CREATE SCHEMA {schema}; SET search_path = {schema}"))
+            .unwrap();
+        client.batch_execute(include_str!("objects.sql")).unwrap();
+        self.schemas.push(schema);
+        if self.answers.is_empty() {
+            self.answers = self.use_objects(schema, node);
+        }
+    }
+
+    fn use_objects(&self, schema: &str, node: u16) -> Vec<Vec<Option<String>>> {
+        let sql = format!("SET search_path = {schema}; {}", include_str!("use.sql"));
+        let mut messages = Vec::new();
+        // A block loses its locks if a busy machine makes a partition fail over.
+        eventually("the block ends", || match self.cluster.connect(node).simple_query(&sql) {
+            Err(error) if error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE) => false,
+            result => {
+                messages = result.unwrap();
+                true
+            }
+        });
+        let rows = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => Some(row),
+            _ => None,
+        });
+        rows.map(|row| (0..row.len()).map(|at| row.get(at).map(String::from)).collect()).collect()
+    }
+
+    /// Asks each node, whichever release it runs, for what either release has written.
+    fn check(&self) {
+        let mut holders = NODES.map(|node| self.cluster.connect(node));
+        for (key, holder) in holders.iter_mut().enumerate() {
+            holder.batch_execute(&format!("SELECT pg_advisory_lock({key})")).unwrap();
+        }
+        for node in NODES {
+            self.record.check_none_failed(&self.cluster, node);
+            for schema in &self.schemas {
+                assert_eq!(self.use_objects(schema, node), self.answers, "{schema} on {node}");
+            }
+            eventually("a node sees the sessions of all", || {
+                let sql = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND granted";
+                self.cluster.connect(node).query(sql, &[]).unwrap().len() == NODES.len()
+            });
+        }
+    }
+
+    /// Does something while payments go through all nodes but one.
+    fn under_load(&mut self, spared: u16, act: impl FnOnce(&Cluster)) {
+        let others = Vec::from_iter(NODES.into_iter().filter(|&node| node != spared));
+        let payments = Payments::start(&self.cluster, &others);
+        act(&self.cluster);
+        self.cluster.wait();
+        payments.await_more();
+        let Record { acknowledged, refused, errors } = payments.finish();
+        self.record.acknowledged.extend(acknowledged);
+        self.record.refused.extend(refused);
+        self.record.errors.extend(errors);
+    }
+
+    /// As the operator is told to.
+    fn roll(&mut self, nodes: &[u16], program: &Path) {
+        for &node in nodes {
+            self.under_load(node, |cluster| {
+                cluster.run(&["drain", "--node", &node.to_string()]);
+                restart(cluster, node, program);
+            });
+        }
+        self.check();
+    }
+
+    /// With no drain, so that the node replays a full log and its partitions fail over.
+    fn crash_into(&mut self, nodes: &[u16], program: &Path) {
+        for &node in nodes {
+            self.under_load(node, |cluster| {
+                cluster.kill(node);
+                restart(cluster, node, program);
+            });
+        }
+        self.check();
+    }
+
+    /// What each node takes the cluster version to be.
+    fn versions(&self) -> Vec<u64> {
+        let report: serde_json::Value =
+            serde_json::from_str(&self.cluster.run(&["status", "--json"])).unwrap();
+        let answers = report["answers"].as_array().unwrap();
+        answers.iter().map(|status| status["version"].as_u64().unwrap()).collect()
+    }
+}
+
+fn restart(cluster: &Cluster, node: u16, program: &Path) {
+    succeed(&mut cluster.command_by(program, &["restart", "--node", &node.to_string()]));
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_loaded_cluster_rolls_forward_and_back_and_is_finalized() {
+    let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
+    let new = Path::new(harness::PROGRAM);
+    let flags = ["--partitions", "32", "--", "--checkpoint-bytes", "256KiB"];
+    let cluster = Cluster::start_by(old, NODES.len() as u16, &flags);
+    Payments::create_tables(&cluster);
+    let (schemas, answers, record) = Default::default();
+    let mut test = Upgrade { cluster, schemas, answers, record };
+    test.make_objects("by_old", 0);
+    let (before, latest) =
+        (test.versions(), shardline_replication::ClusterVersion::LATEST.0.into());
+    // Just after a release has been named, there is nothing to finalize.
+    let is_newer = before[0] < latest;
+
+    test.roll(&[0, 1], new);
+    test.make_objects("by_new", 0);
+    if is_newer {
+        let refusal = fail(&mut test.cluster.command(&["finalize"]));
+        assert!(refusal.contains("needs a newer release on node-2, node-3"), "{refusal}");
+    }
+    test.crash_into(&[2, 3], new);
+    assert_eq!(test.cluster.run(&["status"]).contains("cluster finalize"), is_newer);
+
+    test.crash_into(&[0, 1], old);
+    test.roll(&[2, 3], old);
+    assert_eq!(test.versions(), before);
+
+    test.roll(&NODES, new);
+    assert_eq!(test.versions(), before);
+    test.under_load(0, |cluster| drop(cluster.run(&["finalize"])));
+    assert_eq!(test.versions(), [latest; 4]);
+    test.check();
+
+    test.cluster.run(&["stop"]);
+    if is_newer {
+        let refusal = fail(&mut test.cluster.command_by(old, &["restart", "--node", "3"]));
+        assert!(refusal.contains("cannot use the log") && refusal.contains("too old"), "{refusal}");
+    }
+    test.cluster.run(&["start"]);
+    test.cluster.wait();
+    if is_newer {
+        test.cluster.kill(3);
+        std::fs::remove_dir_all(test.cluster.node_dir(3)).unwrap();
+        let heard = test.cluster.messages(3).len();
+        restart(&test.cluster, 3, old);
+        eventually("it is refused", || test.cluster.messages(3)[heard..].contains("too old"));
+        let config = format!("host=127.0.0.1 port={} user=shardline", test.cluster.sql_port(3));
+        assert!(postgres::Client::connect(&config, postgres::NoTls).is_err());
+        test.crash_into(&[3], new);
+    }
+    assert_eq!(test.versions(), [latest; 4]);
+    test.check();
+}

@@ -1,0 +1,11 @@
+-- Uses those objects from every partition, and leaves them as they were.
+BEGIN;
+INSERT INTO trips SELECT id, '2024-01-15', 5 FROM riders WHERE mood = 'glad' AND extra->>'n' LIKE '1%';
+DELETE FROM riders WHERE lower(email) = '7@example.com' RETURNING city;
+UPDATE cities SET name = upper(name) WHERE id = 1;
+SELECT * FROM riders ORDER BY id;
+SELECT * FROM takings ORDER BY name;
+SELECT city, avg(credit), max(seen), count(DISTINCT tags) FROM riders GROUP BY city ORDER BY city;
+SELECT * FROM tickets;
+SELECT obj_description('riders'::regclass), has_table_privilege('takings', 'SELECT');
+ROLLBACK;

@@ -19,8 +19,10 @@ use crate::{Refusal, Replication};
 pub struct ClusterVersion(pub u16);
 
 impl ClusterVersion {
+    /// A node can ask another for just the sessions that have advisory locks.
+    pub const LIST_LOCKERS: ClusterVersion = ClusterVersion(2);
     /// That of this release. `docs/upgrades.md` says when and how to add one.
-    pub const LATEST: ClusterVersion = ClusterVersion(1);
+    pub const LATEST: ClusterVersion = ClusterVersion::LIST_LOCKERS;
 }
 
 impl fmt::Display for ClusterVersion {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardline_transaction::replication::NodeId;
+use shardline_transaction::replication::{ClusterVersion, NodeId};
 use shardline_transaction::{Client, Task};
 use shardline_value::Result;
 
@@ -64,6 +64,8 @@ pub(crate) enum Request {
         database: Oid,
         name: String,
     },
+    /// As `List`, of the sessions that hold or await a lock. Since cluster version 2.
+    ListLockers,
 }
 
 fn tag_of(node: NodeId) -> u32 {
@@ -149,8 +151,22 @@ impl Sessions {
 
     /// One session or all, each with its node. Also counts the nodes that did not answer.
     pub(crate) async fn list(&self, pid: Option<u32>) -> (Vec<(NodeId, Activity)>, usize) {
-        let nodes = self.nodes_for(pid);
-        let responses = self.ask_all::<Vec<Activity>>(nodes.clone(), &Request::List(pid)).await;
+        self.gather(self.nodes_for(pid), &Request::List(pid)).await
+    }
+
+    /// The same, but it may leave out the sessions that have no locks.
+    pub(crate) async fn list_lockers(&self) -> (Vec<(NodeId, Activity)>, usize) {
+        let can_filter = self.client.cluster_version() >= ClusterVersion::LIST_LOCKERS;
+        let request = if can_filter { Request::ListLockers } else { Request::List(None) };
+        self.gather(self.nodes_for(None), &request).await
+    }
+
+    async fn gather(
+        &self,
+        nodes: Vec<NodeId>,
+        request: &Request,
+    ) -> (Vec<(NodeId, Activity)>, usize) {
+        let responses = self.ask_all::<Vec<Activity>>(nodes.clone(), request).await;
         let silent = responses.iter().filter(|response| response.is_none()).count();
         let of_node =
             |(node, all): (_, Option<Vec<_>>)| all.into_iter().flatten().map(move |it| (node, it));
@@ -196,6 +212,10 @@ impl Sessions {
             Request::List(pid) => {
                 let backends = pid.map_or_else(|| self.all(), |pid| Vec::from_iter(self.find(pid)));
                 return job::encode(&Vec::from_iter(backends.iter().map(|it| it.activity())));
+            }
+            Request::ListLockers => {
+                let all = self.all().into_iter().map(|backend| backend.activity());
+                return job::encode(&Vec::from_iter(all.filter(|it| !it.locks.is_empty())));
             }
             Request::Probe(entry) => {
                 return job::encode(&self.find(entry.pid).and_then(|it| it.answer_probe(entry)));

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use shardline_transaction::replication::NodeId;
 use shardline_value::{Result, Type, Value};
 
 use super::Builtin;
@@ -247,7 +248,10 @@ pub fn tables() -> Vec<SystemTable> {
              tuple int2 null, virtualxid text, transactionid oid null, classid oid null,
              objid oid null, objsubid int2 null, virtualtransaction text, pid int4,
              mode text, granted bool, fastpath bool, waitstart timestamptz",
-            |run| Box::pin(async { Ok(list(run).await?.iter().flat_map(locks).collect()) }),
+            |run| Box::pin(async {
+                let lockers = warn_of_silence(run, run.sessions()?.list_lockers().await)?;
+                Ok(lockers.iter().flat_map(locks).collect())
+            }),
         ),
         SystemTable::remote(
             "pg_stat_progress_create_index",
@@ -261,7 +265,13 @@ pub fn tables() -> Vec<SystemTable> {
 }
 
 async fn list(run: &Run) -> Result<Vec<Activity>> {
-    let (all, silent) = run.sessions()?.list(None).await;
+    warn_of_silence(run, run.sessions()?.list(None).await)
+}
+
+fn warn_of_silence(
+    run: &Run,
+    (all, silent): (Vec<(NodeId, Activity)>, usize),
+) -> Result<Vec<Activity>> {
     if silent > 0 {
         warn(run, format!("the sessions of {silent} node(s) that did not answer are left out"))?;
     }

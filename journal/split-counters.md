@@ -15,3 +15,12 @@ Only deferred jobs go to a share, and only if they are all that their transactio
 and its node then leaves that counter alone for ten seconds, or a workload that always fails there would pay twice for ever.
 
 **One new wait.** A transaction that has prepared in a share and then waits for a lock elsewhere keeps the share open, and the counter's readers with it. Following deadlock probes through a share would not survive its failover. So such a straggler is aborted after a few commits' time, and goes to the owner.
+
+## Measured
+
+Only in simulation; the run on 200 machines came before shares, and needed none. With 100 nodes and nothing but 60,000 fares a second for one row, shares ran 68,000 jobs a second
+while they worked off a backlog, and the owner settled 200 shares a second in their place. In Kestrel they let 500 nodes keep up, but [not 1,000](two-hundred-machines.md#a-thousand).
+
+- **A wrong guess:** that three shares would do. Their holders then had as many callers as the owner had had.
+- **A hang** (seed 9000001786): work that arrived after its own abort left an orphan in a share, which nobody would end.
+- **Not mended:** beside a lossy machine in a cluster of three, with the threshold set to 4 a second, payments queued at the owner for up to 1.9 s (seed 9600006394).

@@ -6,6 +6,7 @@ mod http;
 mod node;
 mod peers;
 mod ports;
+mod socket;
 mod text;
 mod tuning;
 

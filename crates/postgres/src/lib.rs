@@ -34,7 +34,6 @@ mod transaction;
 mod wire;
 
 use std::cell::RefCell;
-use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -46,9 +45,9 @@ pub use metrics::{Histogram, Metrics};
 use shardline_sql::{Sessions, SqlEngine};
 use shardline_transaction::Client;
 use startup::Login;
+use tokio::net::TcpStream;
 use tokio::task::spawn_local;
 use wire::Closed;
-pub use wire::Stream;
 
 /// How many of its clients' transactions a node works on at once. The rest wait their turn.
 const RUNNING_MAX: usize = 256;
@@ -106,26 +105,22 @@ impl Frontend {
     }
 }
 
-/// Serves one client until it leaves. Spawn it on the node's thread. The addresses are the client's
-/// and the node's.
-pub async fn serve(stream: impl Stream, addresses: [SocketAddr; 2], frontend: Rc<Frontend>) {
+/// Serves one client until it leaves. Spawn it on the node's thread.
+pub async fn serve(stream: TcpStream, frontend: Rc<Frontend>) {
     let (client, alarm) = (frontend.client.clone(), Rc::new(Alarm::default()));
     let pause = async |rest| {
         client.rest(rest).await;
         alarm.check()
     };
-    let conversation = Box::pin(converse(Link::new(stream), addresses, frontend, alarm.clone()));
     // A panic outside a guard may have left the conversation half-way, so it closes the connection.
-    _ = shardline_fiber::run(conversation, pause).await;
+    _ = shardline_fiber::run(Box::pin(converse(stream, frontend, alarm.clone())), pause).await;
 }
 
-async fn converse(
-    mut link: Link,
-    [peer, own]: [SocketAddr; 2],
-    frontend: Rc<Frontend>,
-    alarm: Rc<Alarm>,
-) {
+async fn converse(stream: TcpStream, frontend: Rc<Frontend>, alarm: Rc<Alarm>) {
     frontend.metrics.borrow_mut().connections_accepted += 1;
+    let Ok(peer) = stream.set_nodelay(true).and_then(|()| stream.peer_addr()) else { return };
+    let Ok(own) = stream.local_addr() else { return };
+    let mut link = Link::new(stream);
     let closed = match Box::pin(startup::log_in(&frontend, &mut link, peer)).await {
         Ok(Login { settings, is_replication }) => {
             let settings = frontend.engine.share_settings(settings);

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use shardline_sql::Backend;
 use shardline_value::SqlError;
+use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
-use crate::wire::{Closed, Output, Socket, Stream};
+use crate::wire::{Closed, Output, Socket};
 
 /// A client may send its last statement and hang up. Only one that runs on is stopped.
 const HANG_UP_GRACE: Duration = Duration::from_secs(1);
@@ -21,7 +22,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(stream: impl Stream) -> Link {
+    pub fn new(stream: TcpStream) -> Link {
         Link { socket: Socket::new(stream), output: Output::default() }
     }
 

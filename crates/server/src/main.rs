@@ -6,7 +6,6 @@ mod http;
 mod node;
 mod peers;
 mod ports;
-mod socket;
 mod text;
 mod tuning;
 

@@ -11,4 +11,4 @@ pub use input::{Bind, Fields, Format, Formats, Frame, Message, Target, violation
 pub use output::{
     Authentication, Direction, Mark, Output, Signal, Status, string, tuple, with_length,
 };
-pub use socket::{Closed, Socket, Stream};
+pub use socket::{Closed, Socket};

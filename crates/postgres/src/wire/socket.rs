@@ -11,6 +11,7 @@ use std::task::{Context, Poll, ready};
 use bytes::{Buf, Bytes, BytesMut};
 use shardline_value::{SqlError, SqlState};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
 use super::{Frame, violation};
@@ -50,8 +51,8 @@ impl From<SqlError> for Closed {
     }
 }
 
-pub trait Stream: AsyncRead + AsyncWrite + Unpin + 'static {}
-impl<T: AsyncRead + AsyncWrite + Unpin + 'static> Stream for T {}
+trait Stream: AsyncRead + AsyncWrite + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
 pub struct Socket {
     stream: Box<dyn Stream>,
@@ -61,7 +62,7 @@ pub struct Socket {
 }
 
 impl Socket {
-    pub fn new(stream: impl Stream) -> Socket {
+    pub fn new(stream: TcpStream) -> Socket {
         Socket { stream: Box::new(stream), input: BytesMut::new(), ended: false }
     }
 

@@ -117,7 +117,6 @@ impl Driver {
             while let Some(packet) = node.poll_packet() {
                 peers.send(instant, packet);
             }
-            crate::socket::flush();
             if instant >= next_maintenance {
                 starvation.check(node, instant - next_maintenance + peers::MAINTENANCE_INTERVAL);
                 next_maintenance = instant + peers::MAINTENANCE_INTERVAL;

@@ -36,7 +36,6 @@ pub use directory::Directory;
 
 use crate::certs::NodeCredentials;
 use crate::peers::Peers;
-use crate::socket::{self, Socket};
 use crate::tuning::affinity::{self, Affinity};
 use crate::tuning::huge_pages;
 use crate::{http, ports};
@@ -124,9 +123,6 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     let driver = Rc::new(Driver::new(node, clock));
     panics::watch(driver.clone());
     let cpus = Affinity::choose(&args.dir, args.nodes_on_disk);
-    if affinity::has_spare_cpus(args.nodes_on_disk) {
-        socket::start_send_thread(cpus.node)?;
-    }
     let server = Rc::new(Server {
         peers: Peers::start(driver.clone(), peer_listener, credentials.clone()),
         frontend: Rc::new(Frontend::new(driver.node.client(), engine.clone(), options)),
@@ -186,9 +182,8 @@ async fn keep_running<F: Future + 'static>(server: Rc<Server>, work: fn(SqlEngin
 
 async fn accept_clients(listener: TcpListener, frontend: Rc<Frontend>) {
     loop {
-        let (stream, peer) = ports::accept(&listener, ports::Callers::Clients).await;
-        let Ok(own) = stream.set_nodelay(true).and_then(|()| stream.local_addr()) else { continue };
-        spawn_local(shardline_postgres::serve(Socket::new(stream), [peer, own], frontend.clone()));
+        let (stream, _) = ports::accept(&listener, ports::Callers::Clients).await;
+        spawn_local(shardline_postgres::serve(stream, frontend.clone()));
     }
 }
 

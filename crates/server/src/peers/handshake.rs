@@ -19,7 +19,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::frame::{self, Kind};
 use crate::certs::{NodeCredentials, PEER_NAME};
-use crate::socket::Socket;
 
 /// TCP repeats a lost SYN after one second, then two, then four. A fresh attempt this often finds a
 /// healed network sooner, and the earlier ones go on in case it is only slow.
@@ -73,12 +72,11 @@ async fn attempt(address: String, tls: Tls) -> io::Result<Opened> {
             break;
         }
     }
-    let socket = Socket::new(connected?);
     let mut stream: Box<dyn Stream> = match tls {
-        None => Box::new(socket),
+        None => Box::new(connected?),
         Some(tls) => {
             let name = ServerName::try_from(PEER_NAME).expect("a valid name");
-            Box::new(TlsConnector::from(tls.peer_client.clone()).connect(name, socket).await?)
+            Box::new(TlsConnector::from(tls.peer_client.clone()).connect(name, connected?).await?)
         }
     };
     let hello = read_hello(&mut stream).await?;
@@ -97,7 +95,6 @@ async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
 pub async fn answer(socket: TcpStream, tls: &Tls, own: Hello) -> io::Result<Opened> {
     let exchange = async {
         socket.set_nodelay(true)?;
-        let socket = Socket::new(socket);
         let mut stream: Box<dyn Stream> = match tls {
             None => Box::new(socket),
             Some(tls) => Box::new(TlsAcceptor::from(tls.peer_server.clone()).accept(socket).await?),

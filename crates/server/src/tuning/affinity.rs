@@ -50,11 +50,6 @@ impl Affinity {
     }
 }
 
-/// Whether each of a machine's nodes can have a second CPU.
-pub fn has_spare_cpus(nodes: u32) -> bool {
-    std::thread::available_parallelism().is_ok_and(|cpus| cpus.get() >= 2 * nodes as usize)
-}
-
 /// A schema change wakes every node of a machine at once. Its coordinator then gets no larger a share
 /// of the CPUs than any of them, and among a thousand its turn takes most of a second.
 pub fn longest_queue(sharers: u32) -> Duration {

@@ -165,8 +165,10 @@ impl Admission {
 
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
-        let hold = self.taken_at.elapsed().min(PERIOD_MAX);
-        self.admission.mean_hold.update(|usual| (usual * 63 + hold) / 64);
+        if self.admission.scope == Scope::Node {
+            let hold = self.taken_at.elapsed().min(PERIOD_MAX);
+            self.admission.mean_hold.update(|usual| (usual * 63 + hold) / 64);
+        }
         let mut period = self.admission.period.get();
         period.has_any_finished = true;
         self.admission.period.set(period);

@@ -64,7 +64,7 @@ impl Connection<'_> {
             Control::Prepare { name, types, query } => {
                 let parsed = self.analyze(Some(Statement::Query(query.clone())), types.clone());
                 let parsed = parsed.await?;
-                self.statements.add(name, parsed, &self.retained).map(|()| "PREPARE")?
+                self.statements.add(name, parsed.into(), &self.retained).map(|()| "PREPARE")?
             }
             Control::Execute { name, arguments } => {
                 return self.execute_named(name, arguments, shape).await;

@@ -3,6 +3,7 @@
 //! A statement's types are fixed when it is prepared, by a catalog that has every change committed
 //! before then. If its result would later have other types, running it is an error.
 
+use std::cell::RefCell;
 use std::mem::replace;
 use std::rc::Rc;
 
@@ -36,17 +37,23 @@ pub struct Parsed {
     pub prepared: Option<Prepared>,
     parameters: Vec<Type>,
     columns: Option<Rc<[Column]>>,
-    /// Present if it has a name.
-    charge: Option<Rc<Charge>>,
 }
+
+/// With a charge if it has a name.
+type Entry = (Rc<Parsed>, Option<Rc<Charge>>);
 
 /// A connection's prepared statements. The unnamed one is under the empty name.
 #[derive(Default)]
 pub struct Statements {
-    by_name: HashMap<String, Rc<Parsed>>,
+    by_name: HashMap<String, Entry>,
     /// What each name meant before it was changed, while earlier statements may yet fail.
-    changes: Vec<(String, Option<Rc<Parsed>>)>,
+    changes: Vec<(String, Option<Entry>)>,
 }
+
+/// The latest that each text was prepared as. The connections of a pool all prepare the same
+/// statements, and one copy of each stays in the CPU cache where a copy for each would not.
+#[derive(Default)]
+pub struct SharedStatements(RefCell<HashMap<String, Rc<Parsed>>>);
 
 #[derive(Default)]
 pub struct Portals {
@@ -82,9 +89,30 @@ impl Parsed {
     }
 }
 
+impl SharedStatements {
+    const MOST: usize = 512;
+    const LARGEST_BYTES: usize = 8 << 10;
+
+    fn share(&self, parsed: Parsed) -> Rc<Parsed> {
+        let is_query = matches!(parsed.statement, Some(Statement::Query(_)));
+        if !is_query || parsed.size() > SharedStatements::LARGEST_BYTES {
+            return Rc::new(parsed);
+        }
+        let mut by_text = self.0.borrow_mut();
+        if let Some(known) = by_text.get(&parsed.text).filter(|it| it.prepared == parsed.prepared) {
+            return known.clone();
+        } else if by_text.len() >= SharedStatements::MOST {
+            by_text.clear();
+        }
+        let parsed = Rc::new(parsed);
+        by_text.insert(parsed.text.clone(), parsed.clone());
+        parsed
+    }
+}
+
 impl Statements {
     pub fn get(&self, name: &str) -> Result<&Rc<Parsed>> {
-        self.by_name.get(name).ok_or_else(|| {
+        self.by_name.get(name).map(|(parsed, _)| parsed).ok_or_else(|| {
             let message = match name {
                 "" => "unnamed prepared statement does not exist".to_owned(),
                 _ => format!("prepared statement \"{name}\" does not exist"),
@@ -93,17 +121,18 @@ impl Statements {
         })
     }
 
-    pub fn add(&mut self, name: &str, mut parsed: Parsed, retained: &Retained) -> Result<()> {
+    pub fn add(&mut self, name: &str, parsed: Rc<Parsed>, retained: &Retained) -> Result<()> {
         if !name.is_empty() && self.by_name.contains_key(name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }
         check_room(self.by_name.len(), "prepared statements")?;
+        let mut charge = None;
         if !name.is_empty() {
             retained.check_room()?;
-            parsed.charge = Some(retained.charge(name.len() + parsed.size()));
+            charge = Some(retained.charge(name.len() + parsed.size()));
         }
-        let before = self.by_name.insert(name.to_owned(), Rc::new(parsed));
+        let before = self.by_name.insert(name.to_owned(), (parsed, charge));
         self.changes.push((name.to_owned(), before));
         Ok(())
     }
@@ -190,6 +219,8 @@ impl Connection<'_> {
         let length = text.len();
         let text = text[..text.floor_char_boundary(Backend::LONGEST_QUERY)].into();
         let parsed = Parsed { text, length, ..self.analyze(statement, declared).await? };
+        let parsed =
+            if name.is_empty() { Rc::new(parsed) } else { self.frontend.statements.share(parsed) };
         self.statements.add(name, parsed, &self.retained)?;
         self.link.output.signal(Signal::ParseComplete);
         Ok(())
@@ -208,7 +239,6 @@ impl Connection<'_> {
             prepared: None,
             parameters: declared,
             columns: None,
-            charge: None,
         };
         let Some(statement) = &parsed.statement else { return Ok(parsed) };
         self.transaction.allow(statement)?;

@@ -76,6 +76,7 @@ pub struct Frontend {
     admission: Admission,
     partition_queues: PartitionQueues,
     sessions: Rc<Sessions>,
+    statements: extended::SharedStatements,
     metrics: RefCell<Metrics>,
     /// Makes up the salts that are shown for roles that do not exist.
     decoy_secret: [u8; 32],
@@ -89,6 +90,7 @@ impl Frontend {
             engine,
             admission: Admission::new(RUNNING_MAX),
             partition_queues: PartitionQueues::default(),
+            statements: Default::default(),
             options,
             metrics: RefCell::default(),
             decoy_secret: rand::random(),

@@ -40,6 +40,15 @@ impl Origin {
     }
 }
 
+/// Equal if they came from the same plan. Those of two plans may be alike, and still unequal.
+impl PartialEq for Prepared {
+    fn eq(&self, other: &Prepared) -> bool {
+        Rc::ptr_eq(&self.query.source, &other.query.source)
+            && Rc::ptr_eq(&self.origins, &other.origins)
+            && (self.shape, &self.parameters) == (other.shape, &other.parameters)
+    }
+}
+
 impl Prepared {
     /// About how many bytes its query takes: the text twice, and the literals.
     pub fn size(&self) -> usize {

@@ -23,7 +23,7 @@ mod workers;
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 pub use budget::{Headroom, adopt, disown, headroom, measure, set_headroom};
@@ -56,15 +56,15 @@ pub async fn run<F: Future + Unpin + 'static>(
     future: F,
     mut pause: impl AsyncFnMut(Duration) -> Option<Interrupt>,
 ) -> Result<F::Output, Failure> {
-    let mut idle = Some(future);
+    let mut idle = Some((future, Waker::noop().clone()));
     loop {
         let mut stop = poll_fn(|cx| {
-            let (mut future, waker) =
-                (idle.take().expect("it is not mid-poll"), cx.waker().clone());
+            let (mut future, mut waker) = idle.take().expect("it is not mid-poll");
+            waker.clone_from(cx.waker());
             match Fiber::start(move || {
                 let poll =
                     guard::catch(|| Pin::new(&mut future).poll(&mut Context::from_waker(&waker)));
-                (future, poll)
+                ((future, waker), poll)
             }) {
                 Stop::Done((future, Ok(Poll::Pending))) => {
                     idle = Some(future);

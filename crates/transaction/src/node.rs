@@ -239,7 +239,7 @@ impl Node {
     /// which may be `now`.
     pub fn turn(&self, now: Time) -> Time {
         // What the tasks do needs no further turn, so they need not wake the driver.
-        let driver = self.shared.state().driver.take();
+        self.shared.state().is_turn_due.set(true);
         self.run_timers(now);
         let next = loop {
             self.run_ready();
@@ -252,8 +252,8 @@ impl Node {
                 break next;
             }
         };
-        let mut state = self.shared.state();
-        state.driver = driver;
+        let state = self.shared.state();
+        state.is_turn_due.set(false);
         self.was_idle.set(state.is_idle());
         let poll_at = self.polled_at.get() + self.poll_every.get();
         let poll_at = if self.was_idle.get() { Time::NEVER } else { poll_at };

@@ -1,6 +1,6 @@
 //! Everything that a node's tasks share, and how they wait for it to change.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::pin::pin;
@@ -57,6 +57,8 @@ pub(crate) struct State {
     pub is_driving_splits: bool,
     pub memory_is_short: bool,
     pub driver: Option<Waker>,
+    /// Whether a turn is under way, or the driver has been woken for one.
+    pub is_turn_due: Cell<bool>,
     /// Long jobs that have stepped aside. One goes on each turn.
     pub paused: VecDeque<Waker>,
     /// How many have gone on, in all.
@@ -92,6 +94,7 @@ impl State {
             is_driving_splits: false,
             memory_is_short: false,
             driver: None,
+            is_turn_due: Cell::new(false),
             paused: VecDeque::new(),
             resumed: 0,
             alarms: BTreeMap::new(),
@@ -170,7 +173,7 @@ impl State {
 
     /// Asks for a turn, on behalf of a client that is running outside one.
     pub fn nudge(&self) {
-        if let Some(driver) = &self.driver {
+        if let Some(driver) = self.driver.as_ref().filter(|_| !self.is_turn_due.replace(true)) {
             driver.wake_by_ref();
         }
     }

@@ -1,1 +1,2 @@
+mod ready;
 pub mod tasks;

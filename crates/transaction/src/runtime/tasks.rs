@@ -5,20 +5,17 @@
 //! them send it all again, or pass the load to a node that is no quicker.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
-use std::task::{Context, Wake, Waker};
+use std::task::{Context, Waker};
 
+use super::ready::ReadyQueue;
 use crate::Task;
 
 const POLLS_FOR_EACH_NEW: usize = 8;
 
-type Ready = Arc<Mutex<VecDeque<usize>>>;
-
-#[derive(Default)]
 pub(crate) struct Tasks {
     slots: Vec<(Option<Task<()>>, Waker)>,
     free: Vec<usize>,
-    ready: Ready,
+    ready: ReadyQueue,
     /// Those that wait for a later turn to begin.
     unbegun: VecDeque<usize>,
     begun: usize,
@@ -26,27 +23,15 @@ pub(crate) struct Tasks {
     polls_per_turn: usize,
 }
 
-struct Bell(usize, Ready);
-
-impl Wake for Bell {
-    fn wake(self: Arc<Self>) {
-        self.wake_by_ref();
-    }
-
-    fn wake_by_ref(self: &Arc<Self>) {
-        self.1.lock().expect("nothing panics under this lock").push_back(self.0);
-    }
-}
-
 impl Tasks {
     pub fn new(polls_per_turn: usize) -> Tasks {
-        Tasks { polls_per_turn, ..Tasks::default() }
+        let (slots, free, unbegun, begun, polled) = Default::default();
+        Tasks { slots, free, ready: ReadyQueue::new(), unbegun, begun, polled, polls_per_turn }
     }
 
     pub fn spawn(&mut self, task: Task<()>) {
         let index = self.free.pop().unwrap_or_else(|| {
-            let bell = Bell(self.slots.len(), self.ready.clone());
-            self.slots.push((None, Waker::from(Arc::new(bell))));
+            self.slots.push((None, self.ready.waker(self.slots.len())));
             self.slots.len() - 1
         });
         self.slots[index].0 = Some(task);
@@ -76,10 +61,9 @@ impl Tasks {
         if self.polled == self.polls_per_turn {
             return false;
         }
-        let next = self.ready.lock().expect("nothing panics under this lock").pop_front();
-        let Some(index) = next else { return false };
+        let Some(index) = self.ready.pop() else { return false };
         self.polled += 1;
-        if let (slot @ Some(_), waker) = &mut self.slots[index] {
+        if let Some((slot @ Some(_), waker)) = self.slots.get_mut(index) {
             let mut cx = Context::from_waker(waker);
             if slot.take_if(|task| task.as_mut().poll(&mut cx).is_ready()).is_some() {
                 self.free.push(index);

@@ -1,0 +1,57 @@
+//! The queue of tasks that are ready, and the wakers that add to it.
+//!
+//! A waker must be safe to send to another thread, which usually costs atomic operations, each of
+//! which waits for all earlier stores. These are only a pair of numbers, and find their queue among
+//! the calling thread's. That is enough, since nothing that a task waits for leaves its thread.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::marker::PhantomData;
+use std::ptr;
+use std::task::{RawWaker, RawWakerVTable, Waker};
+
+thread_local! {
+    /// A simulator has many nodes on a thread.
+    static QUEUES: RefCell<Vec<Option<VecDeque<usize>>>> = const { RefCell::new(Vec::new()) };
+}
+
+const TASK_BITS: u32 = 32;
+
+static VTABLE: RawWakerVTable =
+    RawWakerVTable::new(|data| RawWaker::new(data, &VTABLE), wake, wake, |_| ());
+
+fn wake(data: *const ()) {
+    let (queue, task) = (data.addr() >> TASK_BITS, data.addr() % (1 << TASK_BITS));
+    QUEUES.with_borrow_mut(|all| all.get_mut(queue)?.as_mut().map(|it| it.push_back(task)));
+}
+
+pub(super) struct ReadyQueue(usize, PhantomData<*const ()>);
+
+impl ReadyQueue {
+    pub fn new() -> ReadyQueue {
+        QUEUES.with_borrow_mut(|queues| {
+            let free = queues.iter().position(Option::is_none).unwrap_or_else(|| {
+                queues.push(None);
+                queues.len() - 1
+            });
+            queues[free] = Some(VecDeque::new());
+            ReadyQueue(free, PhantomData)
+        })
+    }
+
+    #[expect(unsafe_code, reason = "the safe way to make a waker counts references atomically")]
+    pub fn waker(&self, task: usize) -> Waker {
+        // SAFETY: the data is never dereferenced, and the functions touch only their own thread's state.
+        unsafe { Waker::new(ptr::without_provenance(self.0 << TASK_BITS | task), &VTABLE) }
+    }
+
+    pub fn pop(&self) -> Option<usize> {
+        QUEUES.with_borrow_mut(|queues| queues[self.0].as_mut()?.pop_front())
+    }
+}
+
+impl Drop for ReadyQueue {
+    fn drop(&mut self) {
+        QUEUES.with_borrow_mut(|queues| queues[self.0] = None);
+    }
+}

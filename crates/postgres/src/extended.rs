@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 use shardline_fiber::guard;
 use shardline_sql::{Backend, Column, Control, CursorCommand, Prepared, Query, Statement, Tag};
 use shardline_transaction::Catalog;
-use shardline_value::{Context, Result, SqlError, SqlState, Type, Value, utf8};
+use shardline_value::{Context, Result, SqlError, SqlState, Text, Type, Value, utf8};
 
 use crate::batch::Then;
 use crate::connection::{Connection, Handled};
@@ -45,9 +45,10 @@ type Entry = (Rc<Parsed>, Option<Rc<Charge>>);
 /// A connection's prepared statements. The unnamed one is under the empty name.
 #[derive(Default)]
 pub struct Statements {
-    by_name: HashMap<String, Entry>,
+    /// Short names lie in the map itself, which spares each Bind a cache miss.
+    by_name: HashMap<Text, Entry>,
     /// What each name meant before it was changed, while earlier statements may yet fail.
-    changes: Vec<(String, Option<Entry>)>,
+    changes: Vec<(Text, Option<Entry>)>,
 }
 
 /// The latest that each text was prepared as. The connections of a pool all prepare the same
@@ -132,8 +133,8 @@ impl Statements {
             retained.check_room()?;
             charge = Some(retained.charge(name.len() + parsed.size()));
         }
-        let before = self.by_name.insert(name.to_owned(), (parsed, charge));
-        self.changes.push((name.to_owned(), before));
+        let before = self.by_name.insert(name.into(), (parsed, charge));
+        self.changes.push((name.into(), before));
         Ok(())
     }
 

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::tree::MOST_PREFETCHED;
 use crate::{Batch, Change, Tree, changes};
 
+const FEW_SPACES: usize = 16;
+
 /// The keyspace of one table or index.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Space(pub u32);
@@ -148,6 +150,11 @@ impl Rows {
     }
 
     fn find(&self, space: Space) -> Result<usize, usize> {
-        self.trees.binary_search_by_key(&space, |(space, _)| *space)
+        if self.trees.len() > FEW_SPACES {
+            return self.trees.binary_search_by_key(&space, |(space, _)| *space);
+        }
+        // No load here waits for another, so their cache misses overlap.
+        let index = self.trees.iter().filter(|(other, _)| *other < space).count();
+        if self.trees.get(index).is_some_and(|it| it.0 == space) { Ok(index) } else { Err(index) }
     }
 }

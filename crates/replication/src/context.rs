@@ -41,7 +41,7 @@ pub(crate) struct Context {
     pub events: VecDeque<Event>,
     pub counts: FxHashMap<&'static str, u64>,
     /// Acknowledgements that wait for an fsync, each with the write that it depends on.
-    gated: VecDeque<(WriteNumber, NodeId, PartitionId, Topic<'static>)>,
+    gated: VecDeque<(WriteNumber, NodeId, Message<'static>)>,
 }
 
 impl Context {
@@ -113,16 +113,14 @@ impl Context {
 
     /// Sends once everything that has been appended to the log so far is fsynced.
     pub fn tell_when_synced(&mut self, to: NodeId, partition: PartitionId, topic: Topic<'static>) {
-        self.gated.push_back((self.log.horizon(), to, partition, topic));
+        self.gated.push_back((self.log.horizon(), to, Message::About(partition, topic)));
         self.release_gated();
     }
 
     pub fn release_gated(&mut self) {
         let synced = self.log.synced();
-        while let Some((_, to, partition, topic)) =
-            self.gated.pop_front_if(|(write, ..)| *write <= synced)
-        {
-            self.tell(to, partition, topic);
+        while let Some((_, to, message)) = self.gated.pop_front_if(|(write, ..)| *write <= synced) {
+            self.send(to, &message);
         }
     }
 

@@ -316,8 +316,9 @@ impl Replication {
         self.catching_up.retain(|partition| {
             self.replicas.get_mut(partition).is_some_and(|replica| replica.catch_up(&mut self.cx))
         });
+        let history_of = |partition| self.replicas.get(&partition)?.history.as_ref();
         let more_rows =
-            self.transfers.turn(&mut self.cx, &mut self.replicas) || !self.catching_up.is_empty();
+            self.transfers.turn(&mut self.cx, history_of) || !self.catching_up.is_empty();
         let chunk_at = self.checkpointer.turn(&mut self.cx, &mut self.replicas);
         let batch_at = self.aggregation.turn(&mut self.cx);
         if more_rows { self.cx.now } else { self.tick_at.min(chunk_at).min(batch_at) }
@@ -408,12 +409,7 @@ impl Replication {
         Some((leader.since, leader.epoch.number))
     }
 
-    /// The rows of any complete replica, with every record appended so far, durable or not.
-    pub fn replica_rows(&mut self, partition: PartitionId) -> Option<&Rows> {
-        self.replicas.get_mut(&partition)?.history.as_mut()?.apply_all().map(|rows| &*rows)
-    }
-
-    /// The same for a primary.
+    /// The rows of a complete replica, with every record appended so far, durable or not.
     pub fn rows(&self, partition: PartitionId) -> Option<&Rows> {
         self.replicas.get(&partition)?.history.as_ref().and_then(History::rows)
     }

@@ -1,9 +1,7 @@
 //! The rows of one partition: a tree for each table and index that has any there.
 
-use rustc_hash::{FxBuildHasher, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::tree::MOST_PREFETCHED;
 use crate::{Batch, Change, Tree, changes};
 
 const FEW_SPACES: usize = 16;
@@ -57,28 +55,12 @@ impl Rows {
         }
     }
 
-    /// Like `apply`, for many transactions' changes. It skips those that a later one overwrites, and
-    /// prefetches the rows of the others, so that their cache misses overlap.
-    pub fn apply_coalesced(&mut self, batch: &[u8]) {
-        let mut all = Vec::from_iter(changes(batch));
-        let mut seen = FxHashSet::with_capacity_and_hasher(all.len(), FxBuildHasher);
-        all.reverse();
-        all.retain(|change| match *change {
-            Change::Put(space, key, _) | Change::Delete(space, key) => seen.insert((space, key)),
-            Change::Clear(_) => true,
-            // What came before it ends up in another space.
-            Change::Swap(..) => {
-                seen.clear();
-                true
-            }
-        });
-        for group in all.chunks(MOST_PREFETCHED).rev() {
-            Tree::prefetch(group.iter().filter_map(|change| match *change {
-                Change::Put(space, key, _) => Some((self.tree(space), key)),
-                Change::Delete(..) | Change::Clear(_) | Change::Swap(..) => None,
-            }));
-            group.iter().rev().for_each(|&change| self.apply_change(change));
-        }
+    /// Starts loading the rows that some batches will change, so that their cache misses overlap.
+    pub fn prefetch<'a>(&self, batches: impl Iterator<Item = &'a [u8]>) {
+        Tree::prefetch(batches.flat_map(changes).filter_map(|change| match change {
+            Change::Put(space, key, _) => Some((self.tree(space), key)),
+            Change::Delete(..) | Change::Clear(_) | Change::Swap(..) => None,
+        }));
     }
 
     pub fn apply_with_undo(&mut self, batch: &[u8]) -> Undo {

@@ -171,10 +171,9 @@ proptest! {
     #[test]
     fn batches_apply_in_order_and_can_be_taken_back(batches in vec(edits(), 0..6)) {
         let (mut rows, mut models) = (Rows::default(), BTreeMap::new());
-        let (mut history, mut joined, mut coalesced) = (Vec::new(), Vec::new(), Rows::default());
+        let mut history = Vec::new();
         for edits in &batches {
             let batch = batch_of(edits, &mut models);
-            joined.extend_from_slice(&batch);
             assert!(is_valid(&batch));
             let (before, mut without_undo) = (rows.clone(), rows.clone());
             history.push((rows.apply_with_undo(&batch), before));
@@ -183,8 +182,6 @@ proptest! {
             assert!(rows.spaces().eq(models.keys().copied()));
             models.iter().for_each(|(space, model)| assert_same(rows.tree(*space), model));
         }
-        coalesced.apply_coalesced(&joined);
-        assert_eq!((&rows, rows.bytes()), (&coalesced, coalesced.bytes()));
         for (undo, before) in history.iter().rev() {
             rows.undo(undo);
             assert_eq!((&rows, rows.bytes()), (before, before.bytes()));
@@ -218,14 +215,4 @@ proptest! {
     fn malformed_batches_do_not_panic(bytes in vec(prop_oneof![0..5u8, any::<u8>()], 0..40)) {
         Rows::default().apply(&bytes);
     }
-}
-
-#[test]
-fn a_row_that_is_swapped_away_is_not_taken_for_overwritten() {
-    let (mut batch, mut rows) = (Batch::new(), Rows::default());
-    batch.put(Space(1), b"key", b"first");
-    batch.swap_spaces(Space(1), Space(2));
-    batch.put(Space(1), b"key", b"second");
-    rows.apply_coalesced(batch.as_bytes());
-    assert_eq!(rows.get(Space(2), b"key"), Some(&b"first"[..]));
 }

@@ -1,14 +1,10 @@
 //! One replica of a partition: its rows, and the tail of the log that produced them.
 //!
-//! A primary applies records when it appends them, before they are durable, so each keeps undo data
+//! Records are applied when they are appended, before they are durable, so each keeps undo data
 //! until it falls below the *commit point*: the last LSN known to be durable *on two complete
 //! replicas*. The commit point stands still while a new backup waits for its snapshot. Every
 //! replica therefore has an unbroken log from a point at which two other disks have the rows, and
 //! either can complete it.
-//!
-//! Nobody reads a follower's rows, so it applies records only once they are committed, many at a
-//! time. They then need no undo data, and rows that came and went, such as those of prepared
-//! transactions, never reach a tree. Whatever needs the rows calls `apply_all` first.
 
 use std::collections::VecDeque;
 
@@ -17,9 +13,6 @@ use shardline_store::{Rows, Undo};
 use crate::{EpochNumber, Lsn, RecordId};
 
 const LONG_TAIL_BYTES: u64 = 4 << 20;
-/// A follower applies committed records once it has this much, and all once its tail is this long.
-const BACKLOG_BYTES: usize = 16 << 10;
-const UNAPPLIED_TAIL_BYTES: usize = 64 << 10;
 
 #[derive(Clone)]
 pub struct History {
@@ -32,11 +25,6 @@ pub struct History {
     tail_bytes: usize,
     /// A primary's latest records: applied, but not yet sequenced into an epoch, logged or sent.
     pending: Vec<Record>,
-    /// How many records at the end of the tail the rows lack.
-    unapplied: usize,
-    /// The records before the tail that they lack too, joined into one batch.
-    backlog: Vec<u8>,
-    was_extended: bool,
 }
 
 #[derive(Clone)]
@@ -49,45 +37,12 @@ struct Record {
 impl History {
     /// A replica that starts after a record known to be at or below the commit point.
     pub fn new(base: RecordId, rows: Option<Rows>) -> History {
-        let (tail, tail_bytes, pending, unapplied, backlog, was_extended) = Default::default();
-        let commit_point = base.lsn;
-        History {
-            rows,
-            base,
-            commit_point,
-            tail,
-            tail_bytes,
-            pending,
-            unapplied,
-            backlog,
-            was_extended,
-        }
+        let (tail, pending) = Default::default();
+        History { rows, base, commit_point: base.lsn, tail, tail_bytes: 0, pending }
     }
 
-    /// The rows, if every record has been applied to them, as it always has at a primary.
     pub fn rows(&self) -> Option<&Rows> {
-        self.rows.as_ref().filter(|_| self.unapplied == 0 && self.backlog.is_empty())
-    }
-
-    /// Brings the rows up to the tip.
-    pub fn apply_all(&mut self) -> Option<&mut Rows> {
-        let rows = self.rows.as_mut()?;
-        if !self.backlog.is_empty() {
-            rows.apply_coalesced(&std::mem::take(&mut self.backlog));
-        }
-        if self.unapplied > 0 {
-            let first = self.tail.len() - std::mem::take(&mut self.unapplied);
-            self.tail.range_mut(first..).for_each(|it| it.undo = rows.apply_with_undo(&it.batch));
-        }
-        Some(rows)
-    }
-
-    /// Does so if no record has come since the last call, which frees what the last ones deleted.
-    pub fn apply_if_idle(&mut self) {
-        if !std::mem::take(&mut self.was_extended) {
-            self.apply_all();
-            self.backlog.shrink_to_fit();
-        }
+        self.rows.as_ref()
     }
 
     pub fn is_complete(&self) -> bool {
@@ -169,7 +124,7 @@ impl History {
 
     /// Applies a primary's new record, and returns the LSN that it will have.
     pub fn apply_pending(&mut self, batch: Vec<u8>) -> Lsn {
-        let undo = self.apply_all().expect("a primary has rows").apply_with_undo(&batch);
+        let undo = self.rows.as_mut().expect("a primary has rows").apply_with_undo(&batch);
         self.pending.push(Record { epoch: EpochNumber::default(), batch, undo });
         Lsn(self.tip().lsn.0 + self.pending.len() as u64)
     }
@@ -186,8 +141,6 @@ impl History {
         assert!(lsn >= self.commit_point, "committed records are never dropped");
         let dropped = self.tail.split_off(self.count_through(lsn));
         self.tail_bytes -= dropped.iter().map(|record| record.batch.len()).sum::<usize>();
-        // Those that were never applied have nothing to undo.
-        self.unapplied = self.unapplied.saturating_sub(dropped.len());
         if let Some(rows) = &mut self.rows {
             dropped.iter().chain(&self.pending).rev().for_each(|record| rows.undo(&record.undo));
         }
@@ -199,10 +152,12 @@ impl History {
     pub fn extend<'a>(
         &mut self,
         after: RecordId,
-        records: impl Iterator<Item = (EpochNumber, &'a [u8])>,
+        records: impl Iterator<Item = (EpochNumber, &'a [u8])> + Clone,
     ) -> Option<RecordId> {
         let mut last = Some(after).filter(|&after| self.contains(after))?;
-        self.was_extended = true;
+        if let Some(rows) = &self.rows {
+            rows.prefetch(records.clone().map(|(_, batch)| batch));
+        }
         for (epoch, batch) in records {
             let record_id = RecordId { epoch, lsn: Lsn(last.lsn.0.checked_add(1)?) };
             if !self.contains(record_id) {
@@ -212,14 +167,12 @@ impl History {
                 if last != self.tip() {
                     self.truncate(last.lsn);
                 }
-                self.unapplied += usize::from(self.is_complete());
+                let undo = self.rows.as_mut().map(|rows| rows.apply_with_undo(batch));
+                let undo = undo.unwrap_or_default();
                 self.tail_bytes += batch.len();
-                self.tail.push_back(Record { epoch, batch: batch.to_vec(), undo: Undo::default() });
+                self.tail.push_back(Record { epoch, batch: batch.to_vec(), undo });
             }
             last = record_id;
-        }
-        if self.tail_bytes > UNAPPLIED_TAIL_BYTES {
-            self.apply_all();
         }
         Some(last)
     }
@@ -240,25 +193,17 @@ impl History {
             let record = self.tail.pop_front().expect("the commit point is in the tail");
             self.tail_bytes -= record.batch.len();
             self.base = RecordId { epoch: record.epoch, lsn: Lsn(self.base.lsn.0 + 1) };
-            if self.unapplied > self.tail.len() {
-                self.unapplied -= 1;
-                self.backlog.extend_from_slice(&record.batch);
-            }
-        }
-        if let Some(rows) = self.rows.as_mut().filter(|_| self.backlog.len() >= BACKLOG_BYTES) {
-            rows.apply_coalesced(&self.backlog);
-            self.backlog.clear();
         }
     }
 
     /// Pins the rows as of the commit point, or as of `wanted` if that is later.
-    pub fn pin(&mut self, wanted: RecordId) -> Option<(RecordId, Rows)> {
+    pub fn pin(&self, wanted: RecordId) -> Option<(RecordId, Rows)> {
         let mut pinned = self.pin_tip()?;
         self.rewind(&mut pinned, wanted, usize::MAX).map(|_| pinned)
     }
 
-    pub fn pin_tip(&mut self) -> Option<(RecordId, Rows)> {
-        let mut rows = self.apply_all()?.clone();
+    pub fn pin_tip(&self) -> Option<(RecordId, Rows)> {
+        let mut rows = self.rows.clone()?;
         self.pending.iter().rev().for_each(|record| rows.undo(&record.undo));
         Some((self.tip(), rows))
     }
@@ -362,41 +307,6 @@ mod tests {
         assert_eq!(history.rewind(&mut pinned, RecordId::default(), 1), None);
         commit_and_forget(&mut history);
         assert_eq!(history.rewind(&mut pinned, RecordId::default(), 1), None);
-    }
-
-    #[test]
-    fn a_follower_has_the_rows_of_its_log_whenever_it_applies_them() {
-        let mut rng = fastrand::Rng::with_seed(1);
-        let mut history = History::new(RecordId::default(), Some(Rows::default()));
-        let (mut epoch, mut expected) = (EpochNumber(1), vec![Rows::default()]);
-        for _ in 0..5000 {
-            let lsn = Lsn(rng.u64(history.commit_point().lsn.0..=history.tip().lsn.0));
-            match rng.u8(..100) {
-                0 => assert_eq!(history.apply_all().as_deref(), expected.last()),
-                1 => {
-                    let (_, rows) = history.pin(history.id_at(lsn).unwrap()).unwrap();
-                    assert_eq!(rows, expected[lsn.0 as usize]);
-                }
-                2..5 => {
-                    epoch.0 += 1;
-                    history.truncate(lsn);
-                    expected.truncate(lsn.0 as usize + 1);
-                }
-                5..15 => {
-                    history.advance_commit_point(lsn);
-                    history.forget_through(lsn);
-                }
-                _ => {
-                    let (mut batch, mut rows) = (Batch::new(), expected.last().unwrap().clone());
-                    batch.put(Space(0), &[rng.u8(..50)], &vec![rng.u8(..); rng.usize(..5000)]);
-                    batch.delete(Space(0), &[rng.u8(..50)]);
-                    history.extend(history.tip(), [(epoch, batch.as_bytes())].into_iter()).unwrap();
-                    rows.apply(batch.as_bytes());
-                    expected.push(rows);
-                }
-            }
-            assert!(history.rows().is_none_or(|rows| Some(rows) == expected.last()));
-        }
     }
 
     #[test]

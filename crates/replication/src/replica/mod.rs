@@ -131,7 +131,6 @@ impl Replica {
         self.request_snapshot(cx);
         self.consider_recovery(cx);
         self.consider_retiring(cx);
-        self.history.iter_mut().for_each(History::apply_if_idle);
         self.proposal.is_some()
             || self.suspected_at.is_some_and(|since| cx.now - since < HEARTBEAT)
             || self.leader.as_ref().is_some_and(|leader| leader.switchover.is_some())
@@ -227,9 +226,9 @@ impl Replica {
     }
 
     /// Logs all but the rows again, for a checkpoint, and returns the rows to be logged after it.
-    pub fn checkpoint(&mut self, cx: &mut Context) -> Option<SnapshotReader> {
+    pub fn checkpoint(&self, cx: &mut Context) -> Option<SnapshotReader> {
         self.log_epoch_state(cx);
-        let history = self.history.as_mut()?;
+        let history = self.history.as_ref()?;
         let commit_point = history.commit_point();
         cx.log.append(&Entry::Reopen(self.partition, commit_point));
         let run = RecordBatch::new(

@@ -9,7 +9,6 @@ use std::collections::VecDeque;
 
 use shardline_store::Rows;
 
-use super::Replicas;
 use crate::context::Context;
 use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
@@ -91,18 +90,19 @@ impl Transfers {
     }
 
     /// Does a little of each transfer. Returns whether more could be done at once.
-    pub fn turn(&mut self, cx: &mut Context, replicas: &mut Replicas) -> bool {
+    pub fn turn<'a>(
+        &mut self,
+        cx: &mut Context,
+        history_of: impl Fn(PartitionId) -> Option<&'a History>,
+    ) -> bool {
         // The busiest first, since both ends keep all that it writes until they are done.
-        let tail = |replicas: &Replicas, want: &Want| {
-            replicas.get(&want.partition)?.history.as_ref().map(History::tail_bytes)
-        };
+        let tail = |want: &Want| history_of(want.partition).map(History::tail_bytes);
         while self.active.len() < MAX_CONCURRENT
             && let Some(next) =
-                (0..self.waiting.len()).rev().max_by_key(|&i| tail(replicas, &self.waiting[i]))
+                (0..self.waiting.len()).rev().max_by_key(|&i| tail(&self.waiting[i]))
         {
             let want = self.waiting.remove(next);
-            let replica = replicas.get_mut(&want.partition).filter(|_| cx.now - want.at < FAILURE);
-            let history = replica.and_then(|replica| replica.history.as_mut());
+            let history = history_of(want.partition).filter(|_| cx.now - want.at < FAILURE);
             self.active.extend(history.and_then(History::pin_tip).map(|pinned| Transfer {
                 want,
                 source: Source::Rewinding(pinned),
@@ -115,8 +115,7 @@ impl Transfers {
         }
         let (mut more, share) = (false, WINDOW_CHUNKS / self.active.len().max(1));
         self.active.retain_mut(|transfer| {
-            let history = replicas.get(&transfer.want.partition).and_then(|it| it.history.as_ref());
-            let stepped = transfer.step(cx, history, share);
+            let stepped = transfer.step(cx, history_of(transfer.want.partition), share);
             more |= stepped == Some(true);
             stepped.is_some() && cx.now - transfer.progress_at < EXPIRY
         });

@@ -265,7 +265,9 @@ impl State {
     /// The rows that one node would send to complete another's copy, if they would.
     pub fn rows_for(&self, node: NodeId, from: NodeId) -> Option<(RecordId, Rows)> {
         let copy = self.disk(node).copy.as_ref().filter(|copy| !copy.is_complete())?;
-        History::clone(self.disk(from).copy.as_ref()?)
+        self.disk(from)
+            .copy
+            .as_ref()?
             .pin(copy.base())
             .filter(|&(record_id, _)| copy.contains(record_id))
     }

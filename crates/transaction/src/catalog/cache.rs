@@ -89,7 +89,7 @@ impl State {
     /// A catalog that is in memory, or in this node's copy of the system partition.
     pub fn find_catalog(&mut self, version: CatalogVersion) -> Option<Rc<Catalog>> {
         self.catalogs.get(version).or_else(|| {
-            let system = self.replication.replica_rows(PartitionId::SYSTEM)?;
+            let system = self.replication.rows(PartitionId::SYSTEM)?;
             // A backup has this row on its primary's word alone.
             let pointer: Pointer = postcard::from_bytes(system.get(CATALOG_NAME, &[])?).ok()?;
             (pointer.version == version).then(|| self.catalogs.keep(Catalog::stored_in(system)))

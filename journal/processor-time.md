@@ -71,7 +71,60 @@ again. With the same packets a second, a hop should have cost half as much. Thre
 
 User time rose by 4 to 10%. We take it that a turn's first payment fetches the code, and the rest of its batch rides free.
 
+## After the transaction layer was rewritten
+
+A payment then took 10 to 19% more user time than at `ddbd910`, and no function had grown much. We suspect that unwinding, which
+isolates a statement's panic, costs a little everywhere: the hot code grew from 2.2 MB to 3.4. We did not prove it.
+
+[`scripts/compare`](../scripts/compare) runs builds in turn, 0.2 s each. These are three runs with 16 nodes on 32 quiet cores. `indexed` is not in the training.
+
+| User µs a payment | Kestrel | `indexed` |
+|---|---|---|
+| `391520a` | 65.2; 67.7; 63.5 | 119; 100; 119 |
+| Backups that apply in batches, wakers without atomics, shared prepared statements | 60.7; 61.9; 60.2 | 114; 92; 109 |
+| Those, and cold blocks split from their functions | 59.1; 62.7; 57.7 | 109; 91; 106 |
+| Those, and more inlining instead | 60.3; 61.8; 59.2 | 110; 91; 109 |
+| Those, for x86-64-v3 instead, with the same profile | 62.6; 64.8; 62.1 | 116; 97; 115 |
+
+The build now splits and inlines. We did not time the three changes of the second row apart.
+
+### A backup that applies in batches
+
+Nobody reads a backup's rows. So in `BATCH` it logged each record, and applied them 16 kB at a time once they were committed: with no undo
+data, with rows prefetched, and without the rows that came and went, such as those of prepared transactions.
+
+It was taken out, and should come back. It changes when checkpoints fall, and with that seed 100000000158 keeps a client waiting for 845 ms, against a limit of 500.
+Its trace shows no backup at fault. It shows a few rows, many interactive transactions and one deadlock after another, and 500 ms have passed before the move begins.
+That wait must be mended first.
+
+### Sending
+
+In `SEND` a turn's writes to sockets were gathered, and sent with one io_uring call or by a second thread. Each line is three runs, flat out.
+
+| | Thousands of tx/s | User + system µs | Cross-shard p99 at 120,000 |
+|---|---|---|---|
+| **One `send` each** | 181; 175; 181 | 57+36; 59+37; 57+36 | 11; 12; 11 |
+| io_uring | 178; 180; 177 | 59+36; 58+36; 60+36 | |
+| A send thread, for 8 sockets or more | 184; 185; 191 | 67+46; 66+45; 64+44 | 117; 59; 28 |
+| The same, for 3 or more | 172; 180; 192 | 71+51; 68+49; 66+48 | |
+
+Entering the kernel is about 1% of a node's time; the cost is TCP's own. The thread takes a quarter of the node's work away, and we expected as much more throughput.
+It gave 3%, for a fifth more CPU time. We take it that the 32 virtual CPUs share fewer cores. Both were removed.
+
+### What a node with several cores could gain
+
+Four separate clusters of four nodes, run at once, have about the packets that four processes of four threads would, and none of the cost of passing work between threads.
+So they give an upper bound. With logs in memory they did 215,000, 192,000 and 223,000 tx/s together, where 16 nodes did 178,000, 170,000 and 207,000: **8 to 21% more**.
+System time fell from 32 to 36 µs to 22 to 27. It was not built.
+
+### Packets and bytes
+
+Flat out on 16 nodes a payment is 1.7 packets and 720 bytes between nodes, and 525 bytes in two logs, besides its client's two packets. On four nodes it is 0.35 packets,
+since a turn sends one to each peer however much it has to say. `indexed` is 2.9 packets, 1,350 bytes and 1,040 logged: an index entry lives where its value hashes to, so
+even a tap needs two-phase commit. To reach 0.8 of plain Kestrel it probably needs indexes that stay with their rows.
+
 ## What is left
 
-The kernel has 42% of a node's time, three quarters of it in `send`. Of ours, the largest piece is 5% in waiting for leaves
-of the trees. A backup could apply its records in batches, with their leaves fetched ahead, and might save half of that.
+The kernel has 42% of a node's time, and most of that is in `send`. Of ours, the largest piece is 3% in a primary's waiting for leaves. Every vote carries its
+read set in case a last agent needs it, about 1% of the instructions. Running SQL, with its locks, is under a third of the instructions, so compiling functions could not
+halve a payment's cost; that was not built.

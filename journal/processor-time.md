@@ -86,7 +86,8 @@ isolates a statement's panic, costs a little everywhere: the hot code grew from 
 | Those, and more inlining instead | 60.3; 61.8; 59.2 | 110; 91; 109 |
 | Those, for x86-64-v3 instead, with the same profile | 62.6; 64.8; 62.1 | 116; 97; 115 |
 
-The build now splits and inlines. We did not time the three changes of the second row apart.
+The build now splits and inlines. We did not time the three changes of the second row apart, and the first was taken out again.
+With all that has been added since, a payment [still takes a fifth more user time](../docs/benchmarks.md#plain-kestrel) than at `ddbd910`.
 
 ### A backup that applies in batches
 

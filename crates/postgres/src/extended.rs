@@ -96,7 +96,8 @@ impl SharedStatements {
 
     fn share(&self, parsed: Parsed) -> Rc<Parsed> {
         let is_query = matches!(parsed.statement, Some(Statement::Query(_)));
-        if !is_query || parsed.size() > SharedStatements::LARGEST_BYTES {
+        let is_whole = parsed.length == parsed.text.len();
+        if !is_query || !is_whole || parsed.size() > SharedStatements::LARGEST_BYTES {
             return Rc::new(parsed);
         }
         let mut by_text = self.0.borrow_mut();

@@ -91,7 +91,7 @@ With all that has been added since, a payment [still takes a fifth more user tim
 
 ### A backup that applies in batches
 
-Nobody reads a backup's rows. So in `BATCH` it logged each record, and applied them 16 kB at a time once they were committed: with no undo
+Nobody reads a backup's rows. So in `9949d0dc` it logged each record, and applied them 16 kB at a time once they were committed: with no undo
 data, with rows prefetched, and without the rows that came and went, such as those of prepared transactions.
 
 It was taken out, and should come back. It changes when checkpoints fall, and with that seed 100000000158 keeps a client waiting for 845 ms, against a limit of 500.
@@ -100,7 +100,7 @@ That wait must be mended first.
 
 ### Sending
 
-In `SEND` a turn's writes to sockets were gathered, and sent with one io_uring call or by a second thread. Each line is three runs, flat out.
+In `7dc2a3f7` a turn's writes to sockets were gathered, and sent with one io_uring call or by a second thread. Each line is three runs, flat out.
 
 | | Thousands of tx/s | User + system µs | Cross-shard p99 at 120,000 |
 |---|---|---|---|

@@ -296,3 +296,50 @@ return of that machine met no bulk write.
 An earlier check found that `bench --audit` and `backup` could wait for ever on a machine that had lost power and come back. Since cb2196f they use TCP keep-alive.
 
 [`promises.md`](../docs/promises.md#promises-that-it-does-not-check) lists what is still not checked from outside.
+
+## The check of the first design with last agents
+
+Six servers, a seventh that joins, and a client: virtual machines 2 ms apart, with `--no-direct-io`. Each of three runs of 230 s met the same faults,
+ending with a power cut of all. **No answer was wrong**, in 297,748 acknowledged transactions of the main load, 127,956 transfers and
+73,167 postings to the ledger. Beside them Kestrel ran 1.6 million; none failed, and its invariants held.
+
+**The promised second did not always hold.** These are the longest waits on the other nodes, in seconds. The *main load* is short
+transactions that conflict a lot. *Beside* it go counts of a whole table, copies, savepoints and the like. *Queued* are 42 clients
+who transfer among four rows.
+
+| The usual work, before snapshots were read at a cut | Main load | Beside | Queued |
+|---|---|---|---|
+| No fault | 0.99 | 1.00 | 0.20 |
+| A kill | 0.56 | 0.73 | 0.26 |
+| A power cut | 0.73 | **1.01** | 0.85 |
+| A pause | 0.81 | 0.80 | 0.58 |
+| A cut, full or one-way | 0.84 | **1.18** | 0.67 |
+| A return or a join | 0.69 | **1.03** | 0.25 |
+| 15% of one machine's packets lost (5 s are allowed) | 1.53 | 1.97 | 1.24 |
+| 15% of every server's packets lost, for 20 s | **20.5** | **20.5** | **19.2** |
+
+The other two runs had the ledger, idle transactions and constant changes of schema. The first was of the same code as above. The
+second, at 5b9b518, added `--read-only`, reports, and changes of functions and rights.
+
+| First run / second run | Main load | Ledger |
+|---|---|---|
+| No fault | 0.82 / 0.81 | **6.6** / **2.1** |
+| A kill, a pause, a cut or a power cut | 0.96 / **1.20** | **1.63** / **1.66** |
+| A return or a join, while partitions move | **1.74** / **4.3** | **4.2** / **8.5** |
+
+The misses, none of which has been traced to its cause:
+
+- **Moves cost this work more than the failure did.** In the second run Kestrel's own p99 reached 2.3 s after a killed node returned.
+- **Transactions on several hot rows deadlock often.** Alone and with no fault, the ledger's 36 clients made about 350 postings a second, with a median
+  of 65 ms and a longest wait of 1.2 s. The nodes broke one deadlock for every five postings.
+- **Heavy packet loss everywhere nearly stops the cluster.** Kestrel alone, on 256 connections that lost packets too, got about 300 of 2,000 a second.
+  It had caught up 4 s after the loss ended.
+
+What promise 18 costs, as Kestrel's p99 at 3,000 a second beside one statement that is repeated about four times a second. Each is one run of 10 s, of the first run's code.
+
+| Nothing | `GRANT`, `REVOKE` | An idle `ALTER TABLE` | A write of a reference row | A report | `CREATE`, `DROP TABLE` | Adding and dropping a column of `wallets` |
+|---|---|---|---|---|---|---|
+| 23 ms | 26 ms | 29 ms | 30 ms | 38 ms | 58 ms | 118 ms |
+
+Each figure is from one run, on noisy hosts, of a binary built without a profile or link-time optimisation. Lost, slow and full disks, jumps of a clock and TLS were
+last tried on separate machines [under the previous design](#the-check-of-the-design-with-shared-commits).

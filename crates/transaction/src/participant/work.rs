@@ -56,7 +56,9 @@ impl State {
             self.send(from.node, &Message::About(attempt, partition, ToCoordinator::Bounced(work)));
             return None;
         }
-        let new = || Branch::new(work.age, now);
+        // Left undated, a block from a node that has just started would be the youngest for ever.
+        let age = if work.step == 0 { self.date(work.age) } else { work.age };
+        let new = || Branch::new(age, now);
         let branch = match work.cut {
             // Between its steps it has nothing to remember.
             Some(cut) => self.cuts.member.pin(cut, partition).map(|pin| {

@@ -61,6 +61,17 @@ impl Replica {
         worthwhile.then_some(partner)
     }
 
+    /// The arbiter, unless it would bring both replicas onto this machine. It is on this machine only
+    /// in a cluster that has grown from one.
+    fn successor_to(&self, cx: &Context, partner: Peer) -> Option<Peer> {
+        let is_here = |peer: Peer| {
+            let member = cx.directory.members().get(&peer.node);
+            member.map(|it| it.profile.machine == cx.config.profile.machine)
+        };
+        let arbiter = cx.route(self.partition).arbiter;
+        arbiter.filter(|&it| (is_here(it), is_here(partner)) != (Some(true), Some(false)))
+    }
+
     /// The epoch in which this node serves, or soon will, without the help of a recovery.
     pub(super) fn expects_to_serve(&self, cx: &Context) -> Option<EpochNumber> {
         if let Some(proposal) = &self.proposal {
@@ -68,17 +79,17 @@ impl Replica {
         }
         let epoch = cx.route(self.partition);
         let able = match self.lost_partner(cx) {
-            Some(_) => epoch.arbiter.is_some_and(|arbiter| !self.is_failed(cx, arbiter)),
+            Some(lost) => self.successor_to(cx, lost).is_some_and(|it| !self.is_failed(cx, it)),
             None => self.leader.is_some(),
         };
         (able && self.may_propose(cx)).then_some(epoch.number)
     }
 
     pub(super) fn consider_failover(&mut self, cx: &mut Context) {
-        let epoch = cx.route(self.partition);
         let lost = self.lost_partner(cx).or_else(|| self.degraded_partner(cx));
         let lost = lost.filter(|_| self.may_propose(cx));
-        let Some((partner, arbiter)) = lost.zip(epoch.arbiter) else {
+        let successor = lost.and_then(|partner| self.successor_to(cx, partner));
+        let Some((partner, arbiter)) = lost.zip(successor) else {
             return self.suspected_at = None;
         };
         // Proposing stops this replica for good. A node that is itself cut off should not, or it

@@ -166,6 +166,12 @@ impl Reader {
                     decoder.finish();
                 }
                 let Some(fields) = decoder.next_row()? else { return Ok(None) };
+                // A row of no columns is an empty line.
+                if types.is_empty()
+                    && matches!(&fields[..], [only] if only.as_deref().is_none_or(str::is_empty))
+                {
+                    return Ok(Some(Vec::new()));
+                }
                 check_width(fields.len(), types.len())?;
                 let values = fields.iter().zip(types).map(|(field, &ty)| match field {
                     Some(text) => Value::from_text(text, ty, cx),

@@ -80,3 +80,15 @@ fn copy() {
 fn cursors() {
     run("cursors");
 }
+
+#[test]
+fn prepared_statements_that_differ_only_late_in_their_text_are_not_shared() {
+    let cluster = Cluster::start(1);
+    let (mut client, padding) = (cluster.connect(0), "x".repeat(1100));
+    let statements = [1, 2, 3].map(|n| {
+        let text =
+            format!("SELECT length('{padding}') FROM generate_series(1, 9) n WHERE n <= {n}");
+        client.prepare(&text).unwrap()
+    });
+    assert_eq!(statements.map(|it| client.query(&it, &[]).unwrap().len()), [1, 2, 3]);
+}

@@ -49,3 +49,11 @@ Even with no confirmations at all, we would miss the targets.
 - **sysbench** cannot be won by a serializable database. PostgreSQL itself falls from 8,527 to 410 at `SERIALIZABLE`, since a transaction reads 400 mostly hot rows and then writes three.
   So only a few can run at once, and only latency counts. Ours is 21 ms: 350 pieces of work, nearly all for its ranges, and a prepare record in each partition that it read.
   In buckets it has 25 pieces, of which ten are for its four writes and their index, and takes 13 ms. Next: one piece of work for each node, and no log record for a partition that was only read.
+
+## Commits that failed after a move
+
+On 16 healthy nodes pgbench saw 12 of 7,595 commits fail with 40001, while the balancer made 18 switchovers. We guessed that moves were cutting transactions off. They were not:
+the branches were safe at the new primary, but the partition that took over the commit had an older route than the gateway, and the old primary said that the locks were lost.
+
+It now bounces such a prepare. That alone cured nothing (20 of 17,321), since its redirect came first, and the coordinator then asked the new primary after work that had never reached it.
+With the redirect after the bounce, none of 16,336 failed in 36 switchovers. No test holds this: the simulator lets an interactive transaction fail during a move, as one that outlasts the quiescing still does.

@@ -145,7 +145,7 @@ impl Node {
             state.snapshots.remove(&(partition, attempt));
         }
         let leads = state.primaries.contains_key(&partition);
-        if !leads {
+        if !leads && !matches!(message, ToPrimary::Work(_)) {
             state.replication.redirect(from.node, partition);
         }
         match message {
@@ -161,6 +161,10 @@ impl Node {
                 if let Some(number) = state.on_work(from, partition, work) {
                     let task = serve(self.shared.clone(), partition, attempt, number);
                     self.tasks.borrow_mut().spawn(Box::pin(task));
+                }
+                // After the work has bounced, or its sender would ask the new primary for it in vain.
+                if !leads {
+                    state.replication.redirect(from.node, partition);
                 }
             }
             ToPrimary::Poll { slot, number, cancel } => {

@@ -52,7 +52,17 @@ impl State {
         if work.step == 0 {
             self.compare_ages(from.node, work.age);
         }
-        if work.step == 0 && work.cut.is_none() && !self.replication.accepts_work(partition) {
+        let is_unwelcome = match work.step {
+            0 => !self.replication.accepts_work(partition),
+            // An interactive transaction's coordinator may have an older route than its gateway had,
+            // and then the branch is safe at the present primary.
+            _ => {
+                matches!(work.finish, Finish::Prepare { .. })
+                    && !work.policy.is_cheap_to_retry
+                    && !self.primaries.contains_key(&partition)
+            }
+        };
+        if is_unwelcome && work.cut.is_none() {
             self.send(from.node, &Message::About(attempt, partition, ToCoordinator::Bounced(work)));
             return None;
         }

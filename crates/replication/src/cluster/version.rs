@@ -21,8 +21,10 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// A node can ask another for just the sessions that have advisory locks.
     pub const LIST_LOCKERS: ClusterVersion = ClusterVersion(2);
+    /// Every format that release 0.3 added. Each says so in its own comment.
+    pub const RELEASE_0_3: ClusterVersion = ClusterVersion(3);
     /// That of this release. `docs/upgrades.md` says when and how to add one.
-    pub const LATEST: ClusterVersion = ClusterVersion::LIST_LOCKERS;
+    pub const LATEST: ClusterVersion = ClusterVersion::RELEASE_0_3;
 }
 
 impl fmt::Display for ClusterVersion {

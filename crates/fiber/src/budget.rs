@@ -7,7 +7,7 @@
 
 use std::cell::Cell;
 
-use crate::{guard, meter};
+use crate::{Failure, Interrupt, guard, meter};
 
 /// Always allowed, and so never looked into.
 const ALLOWANCE: isize = 256 << 10;
@@ -42,6 +42,19 @@ pub fn adopt(bytes: usize) {
 /// Takes back what was adopted, when no allocator of ours will see it freed.
 pub fn disown(bytes: usize) {
     meter::freed(bytes);
+}
+
+/// Comes before memory is taken by a size that a client can choose, since an allocation cannot fail
+/// and has no checkpoint in it. Unwinds the statement if it could not hold so many bytes.
+#[inline]
+pub fn afford(bytes: usize) {
+    if bytes > ALLOWANCE.unsigned_abs() && guard::may_unwind() {
+        let wanted = isize::try_from(bytes).unwrap_or(isize::MAX);
+        let growth = wanted - guard::share().held;
+        if growth > ALLOWANCE && (wanted > CEILING || growth > headroom() / 2) {
+            guard::raise(Failure::Interrupted(Interrupt::OutOfMemory { held_bytes: bytes }));
+        }
+    }
 }
 
 /// Makes a call that may hold only so many more bytes, and says how many it has kept.

@@ -133,13 +133,17 @@ pub fn interrupt(interrupt: Interrupt) {
     });
 }
 
+pub fn may_unwind() -> bool {
+    let scope = SCOPE.get();
+    scope.is_guarded && !scope.is_unwinding
+}
+
 /// Unwinds the current guard if it must stop.
 pub fn enforce() {
-    let scope = SCOPE.get();
-    if !scope.is_guarded || scope.is_unwinding {
+    if !may_unwind() {
         return;
     }
-    let interrupt = scope.pending.or_else(crate::workers::cancellation).or_else(|| {
+    let interrupt = SCOPE.get().pending.or_else(crate::workers::cancellation).or_else(|| {
         update(Budget::overdraft)?.map(|held_bytes| Interrupt::OutOfMemory { held_bytes })
     });
     if let Some(interrupt) = interrupt.or(stack::is_too_deep().then_some(Interrupt::StackTooDeep)) {

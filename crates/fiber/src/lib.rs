@@ -26,7 +26,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-pub use budget::{Headroom, adopt, disown, headroom, measure, set_headroom};
+pub use budget::{Headroom, adopt, afford, disown, headroom, measure, set_headroom};
 pub use guard::{Failure, Interrupt, contain_panic, guard, guard_future};
 pub use meter::Metered;
 pub use stack::unbroken;

@@ -2,9 +2,13 @@
 //!
 //! They are few, so that costly statements wait for each other and do not take over the machine.
 //! Their queue needs no bound of its own, since a fiber has at most one call in it.
+//!
+//! A library's call cannot be unwound. If its caller leaves, another worker takes its place.
 
 use std::cell::RefCell;
-use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, LazyLock, Mutex, Weak};
 
 use crate::budget::HEADROOM;
@@ -12,8 +16,18 @@ use crate::stack::{STACK_BYTES, mark_base};
 use crate::{CHECKPOINT_STEPS, Interrupt, SLICE, adopt, current, guard, meter, step, wait};
 
 const WORKERS: usize = 2;
+/// With those that are finishing calls for which nobody waits.
+const MOST_THREADS: usize = 16;
 
-type Call = Box<dyn FnOnce() + Send>;
+/// Returns whether its worker has been replaced.
+type Call = Box<dyn FnOnce() -> bool + Send>;
+
+static QUEUE: LazyLock<(Sender<Call>, Mutex<Receiver<Call>>)> = LazyLock::new(|| {
+    let (queue, calls) = mpsc::channel();
+    (queue, Mutex::new(calls))
+});
+static THREADS: AtomicUsize = AtomicUsize::new(0);
+static REPLACED: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     /// On a worker: lives for as long as the fiber waits for the call.
@@ -23,7 +37,6 @@ thread_local! {
 /// Makes a call on another thread, while the other tasks of this one go on. The call draws on the
 /// caller's budget, and its checkpoints unwind it if the caller has been unwound.
 pub fn aside<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> T {
-    static QUEUE: LazyLock<Sender<Call>> = LazyLock::new(start_workers);
     if current().is_none() {
         return call();
     }
@@ -31,7 +44,16 @@ pub fn aside<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> T 
     let (done, result) = mpsc::sync_channel(1);
     let waiting = Arc::new(());
     let (caller, headroom, mut budget) = (Arc::downgrade(&waiting), HEADROOM.get(), guard::share());
+    // Whoever clears it decides: the worker, that it goes on, or the caller, that it is replaced.
+    let is_running = Arc::new(AtomicBool::new(false));
+    let _watch = scopeguard::guard(is_running.clone(), |is_running| {
+        if is_running.swap(false, Relaxed) {
+            REPLACED.fetch_add(1, Relaxed);
+            start_workers();
+        }
+    });
     let work = move || {
+        is_running.store(true, Relaxed);
         HEADROOM.set(headroom);
         CALLER.set(Some(caller));
         let before = meter::net_bytes();
@@ -40,11 +62,14 @@ pub fn aside<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> T 
             call()
         });
         CALLER.set(None);
+        let is_replaced = !is_running.swap(false, Relaxed);
         _ = done.send((output, meter::net_bytes().wrapping_sub(before)));
+        is_replaced
     };
-    if let Err(unsent) = QUEUE.send(Box::new(work)) {
-        // No thread could be started.
-        crate::unbroken(unsent.0);
+    if start_workers() {
+        _ = QUEUE.0.send(Box::new(work));
+    } else {
+        crate::unbroken(work);
     }
     // Many calls are shorter than was feared.
     let mut timeout = SLICE;
@@ -68,16 +93,25 @@ pub fn cancellation() -> Option<Interrupt> {
     is_abandoned.then_some(Interrupt::Canceled)
 }
 
-fn start_workers() -> Sender<Call> {
-    let (queue, calls) = mpsc::channel::<Call>();
-    let calls = Arc::new(Mutex::new(calls));
-    for calls in std::iter::repeat_n(calls, WORKERS) {
-        let next = move || calls.lock().ok()?.recv().ok();
+/// Starts those that are missing. False if there is no thread, and none could be started.
+fn start_workers() -> bool {
+    let is_missing =
+        |threads| threads < MOST_THREADS.min(WORKERS.wrapping_add(REPLACED.load(Relaxed)));
+    while THREADS.fetch_update(Relaxed, Relaxed, |it| is_missing(it).then_some(it + 1)).is_ok() {
         let worker = std::thread::Builder::new().name("worker".into()).stack_size(STACK_BYTES);
-        let _ = worker.spawn(move || {
-            mark_base();
-            std::iter::from_fn(next).for_each(|call| call());
-        });
+        if worker.spawn(serve).is_err() {
+            return THREADS.fetch_sub(1, Relaxed) > 1;
+        }
     }
-    queue
+    true
+}
+
+fn serve() {
+    mark_base();
+    let next = || QUEUE.1.lock().ok()?.recv().ok();
+    while next().is_some_and(|call| !call()) {}
+    REPLACED.fetch_sub(1, Relaxed);
+    THREADS.fetch_sub(1, Relaxed);
+    // There may have been too many threads for its replacement to start.
+    start_workers();
 }

@@ -8,7 +8,7 @@ use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::mpsc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shardline_fiber::{
     Failure, Interrupt, Metered, aside, guard, guard_future, measure, run, set_headroom, step,
@@ -105,6 +105,23 @@ fn a_task_that_is_dropped_in_a_pause_is_unwound_and_so_is_its_worker() {
     }
     drop(task);
     assert_eq!(receiver.recv(), Err(mpsc::RecvError));
+}
+
+#[test]
+fn calls_that_cannot_be_unwound_hold_up_nobody_once_their_callers_have_left() {
+    let mut releases = Vec::new();
+    for _ in 0..4 {
+        let ((started, has_started), (release, released)) =
+            (mpsc::channel(), mpsc::channel::<()>());
+        let stuck = move || _ = (started.send(()), released.recv());
+        let mut task = Box::pin(run(Box::pin(async { guard(|| aside(stuck)) }), one_turn));
+        let began = Instant::now();
+        while has_started.try_recv().is_err() {
+            assert!(poll(task.as_mut()).is_pending());
+            assert!(began.elapsed() < Duration::from_secs(60), "no worker is free");
+        }
+        releases.push(release);
+    }
 }
 
 #[test]

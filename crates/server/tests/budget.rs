@@ -102,6 +102,77 @@ fn a_greedy_statement_stays_within_the_memory_limit_and_gives_it_back() {
     eventually("the memory is given back", || memory(&cluster, 0, "VmRSS") < MEMORY_LIMIT_MIB / 3);
 }
 
+/// Each must fail on a node of its own, which must stay within its limit and go on serving.
+fn check_refused(setup: &str, statements: &[String]) {
+    let cluster = Cluster::start_with(1, &["--", "--memory-limit", "256MiB"]);
+    let mut client = cluster.connect(0);
+    client.batch_execute(setup).unwrap();
+    for sql in statements {
+        let code = code_of(&mut client, sql);
+        assert!(["53200", "54000"].contains(&code.as_str()), "{code} for {sql:.120}");
+        let peak = memory(&cluster, 0, "VmHWM");
+        assert!(peak <= MEMORY_LIMIT_MIB, "{peak} MiB for {sql:.120}");
+        client.batch_execute("ROLLBACK").unwrap();
+        eventually("the memory is given back", || {
+            memory(&cluster, 0, "VmRSS") < MEMORY_LIMIT_MIB / 2
+        });
+    }
+}
+
+#[test]
+fn rows_that_share_a_value_are_charged_for_each_copy_in_a_reply() {
+    let setup =
+        "CREATE FUNCTION opened() RETURNS refcursor LANGUAGE plpgsql AS $$ DECLARE c refcursor;
+        BEGIN OPEN c FOR SELECT a FROM (SELECT array_fill(0, array[100000]) a OFFSET 0) s,
+        generate_series(1, 200); RETURN c; END $$";
+    let shared = |value, columns, rows| {
+        let columns = vec!["x"; columns].join(",");
+        format!("SELECT {columns} FROM (SELECT {value} x OFFSET 0) s, generate_series(1, {rows})")
+    };
+    let statements = [
+        shared("repeat('x', 50000000)", 100, 30_000),
+        shared("array_fill(0, array[100000])", 1, 200),
+        "BEGIN; SELECT opened()".into(),
+    ];
+    check_refused(setup, &statements);
+}
+
+#[test]
+fn casts_and_writes_are_charged_as_they_grow() {
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, s text, a text[]);
+        CREATE TABLE keyed (a text[] PRIMARY KEY);
+        INSERT INTO t SELECT generate_series(1, 20000)";
+    let shared = "FROM (SELECT repeat('x', 10000000) x OFFSET 0) s, generate_series(1, 60)";
+    let statements = [
+        "SELECT ('{' || repeat('x,', 60) || 'x}')::char(10485760)[] IS NULL".into(),
+        "SELECT ('{' || repeat('1,', 60) || '1}')::bit(10485760)[] IS NULL".into(),
+        format!("UPDATE t SET s = '{}'", "x".repeat(30_000)),
+        format!("INSERT INTO t SELECT -n, '{}' FROM generate_series(1, 60000) n", "x".repeat(8000)),
+        format!("INSERT INTO t (id, a) SELECT 0, array_agg(x) {shared}"),
+        format!("INSERT INTO keyed SELECT array_agg(x) {shared}"),
+    ];
+    check_refused(setup, &statements);
+}
+
+#[test]
+fn text_that_the_scanner_would_read_over_and_over_is_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let comments = "/*".repeat(20_000) + &"*/".repeat(20_000);
+    for sql in [
+        format!("SELECT 1 {comments} + 1"),
+        format!("SELECT E''\n'\\'' {comments} || ''"),
+        format!("SELECT 1 {} + 1", "/**/".repeat(20_000)),
+        format!("SELECT {}1", "+".repeat(900_000)),
+        format!("DO $$ BEGIN PERFORM 1 {comments} + 1; END $$"),
+    ] {
+        assert_eq!(code_of(&mut client, &sql), "54001", "{sql:.40}");
+    }
+    let (stars, dashes) = ("*".repeat(100_000), "-".repeat(100_000));
+    let banners = format!("SELECT 1 /{stars}/ {dashes}{comments}\n + length('{comments}')::int8");
+    assert_eq!(number(&mut client, &banners), 80_001);
+}
+
 #[test]
 fn a_session_cannot_fill_a_node_with_what_it_keeps() {
     let cluster = Cluster::start_with(1, &["--", "--memory-limit", "256MiB"]);

@@ -6,6 +6,7 @@ use std::cmp::Ordering;
 
 use shardline_fiber::step;
 
+use crate::work::weight;
 use crate::{Result, SqlError, SqlState, Value};
 
 pub(crate) const MOST_DIMENSIONS: usize = 6;
@@ -52,7 +53,7 @@ pub(crate) fn map(elements: &[Value], change: &dyn Fn(&Value) -> Result<Value>) 
     step(elements.len());
     let changed = elements.iter().map(|element| match element {
         Value::Array(inner) => map(inner, change),
-        _ => change(element),
+        _ => change(element).inspect(|changed| step(weight(element) + weight(changed))),
     });
     changed.collect::<Result<_>>().map(Value::Array)
 }

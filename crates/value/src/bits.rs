@@ -1,5 +1,7 @@
 //! `bit` and `varbit`. A value is held as its text, which also sorts as the bits do.
 
+use shardline_fiber::{afford, step};
+
 use crate::{Kind, Result, SqlError, SqlState, Type, Value};
 
 /// Binary digits, perhaps after a `b`, or hexadecimal ones after an `x`.
@@ -9,7 +11,7 @@ pub(crate) fn parse(text: &str) -> Result<String> {
         None => (text.strip_prefix(['b', 'B']).unwrap_or(text), 2, "binary"),
     };
     let bits = digits.chars().map(|digit| {
-        shardline_fiber::step(16);
+        step(16);
         let message = || format!("\"{digit}\" is not a valid {name} digit");
         let value = digit
             .to_digit(radix)
@@ -38,13 +40,15 @@ pub(crate) fn enforce(bits: &str, to: Type, is_explicit: bool) -> Result<Value> 
 }
 
 pub(crate) fn zeros(count: usize) -> String {
+    afford(count);
+    step(count);
     "0".repeat(count)
 }
 
 /// The lowest bits, with the sign repeated if there are more than 64.
 pub(crate) fn from_int(int: i64, to: Type) -> Value {
     let digit = |place: i32| if int >> place.min(63) & 1 == 1 { '1' } else { '0' };
-    (0..to.modifier().max(1)).rev().map(digit).collect::<String>().into()
+    collect((0..to.modifier().max(1)).rev().map(digit)).into()
 }
 
 pub(crate) fn to_int(bits: &str, to: Type) -> Result<Value> {
@@ -69,7 +73,13 @@ pub(crate) fn read_binary(bytes: &[u8]) -> Option<String> {
     let (count, bytes) = bytes.split_first_chunk()?;
     let count =
         Some(u32::from_be_bytes(*count) as usize).filter(|it| it.div_ceil(8) == bytes.len())?;
-    Some((0..count).map(|at| char::from(b'0' + (bytes[at / 8] >> (7 - at % 8) & 1))).collect())
+    Some(collect((0..count).map(|at| char::from(b'0' + (bytes[at / 8] >> (7 - at % 8) & 1)))))
+}
+
+/// For digits that come of something far smaller.
+fn collect(digits: impl ExactSizeIterator<Item = char>) -> String {
+    afford(digits.len());
+    digits.inspect(|_| step(1)).collect()
 }
 
 pub(crate) fn combine(a: &str, b: &str, operator: fn(u8, u8) -> u8) -> Result<String> {

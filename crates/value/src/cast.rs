@@ -352,7 +352,15 @@ fn clipped(text: &str, length: usize, to: Type, truncate: bool) -> Result<&str> 
 }
 
 pub(crate) fn padded(text: &str, length: usize) -> Value {
+    const SPACES: &str = "                                                                ";
+    shardline_fiber::afford(length);
     let mut padded = Text::from(text);
-    padded.extend(std::iter::repeat_n(' ', length.saturating_sub(text.chars().count())));
+    let mut missing = length.saturating_sub(text.chars().count());
+    while missing > 0 {
+        let spaces = &SPACES[..missing.min(SPACES.len())];
+        padded.push_str(spaces);
+        missing -= spaces.len();
+        shardline_fiber::step(spaces.len());
+    }
     Value::Char(padded)
 }

@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::numeric::{Digits, Rounding};
 use crate::range::any_range;
 use crate::value::{float_order, folded, unpadded};
+use crate::work::weight;
 use crate::{Inet, Interval, Kind, Label, Numeric, Type, Value, array, json, time};
 
 /// The whole encoding of NULL. Every other value's first byte is lower.
@@ -46,8 +47,11 @@ const POSITIVE: u8 = 4;
 const INFINITY: u8 = 5;
 const NAN: u8 = 6;
 
-/// Appends one column of a key.
+/// Appends one column of a key. Values share what bytes cannot, so it counts its steps, and may pause.
 pub fn encode(value: &Value, key: &mut Vec<u8>) {
+    if !matches!(value, Value::Int(_)) {
+        shardline_fiber::step(weight(value));
+    }
     match value {
         Value::Int(int) | Value::Timestamp(int) | Value::TimestampTz(int) => encode_int(*int, key),
         // UTF-8 has no 0xFE or 0xFF and text has no NUL, so nothing needs escaping.

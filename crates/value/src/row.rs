@@ -17,6 +17,9 @@
 //! Rows come only from this module, and are checksummed on disk and between nodes. A malformed one
 //! is therefore a bug of ours, and panics.
 
+use shardline_fiber::{extend_in_parts, step, unbroken};
+
+use crate::work::{NUMERIC_STEPS_PER_BYTE, VALUE_STEPS, weight};
 use crate::{Inet, Interval, Label, Numeric, Range, Record, Value};
 
 const SHORT_TEXT: u8 = 128;
@@ -77,7 +80,7 @@ pub fn encode<'a>(values: impl IntoIterator<Item = &'a Value>) -> Vec<u8> {
     row
 }
 
-/// Appends one column.
+/// Appends one column. Values share what bytes cannot, so it counts its steps, and may pause.
 pub fn push(value: &Value, row: &mut Vec<u8>) {
     match value {
         Value::Int(int @ 0..128) => row.push(*int as u8),
@@ -94,7 +97,10 @@ pub fn push(value: &Value, row: &mut Vec<u8>) {
                 row.push(SMALL_NUMERIC + length as u8 - 1);
                 push_fixed(scale as u8, &unscaled.to_le_bytes()[..length], row);
             }
-            _ => push_sized(NUMERIC, number.to_string().as_bytes(), row),
+            _ => {
+                step(NUMERIC_STEPS_PER_BYTE * number.heap_size());
+                push_sized(NUMERIC, number.to_string().as_bytes(), row)
+            }
         },
         Value::Null => row.push(NULL),
         Value::Bool(bool) => row.push(if *bool { TRUE } else { FALSE }),
@@ -143,7 +149,9 @@ fn push_sized(tag: u8, body: &[u8], row: &mut Vec<u8>) {
         row.push(length as u8 | 0x80);
         length >>= 7;
     }
-    push_fixed(length as u8, body, row);
+    row.push(length as u8);
+    extend_in_parts(row, body);
+    step(body.len());
 }
 
 /// The fewest bytes that hold `int` in two's complement.
@@ -240,7 +248,9 @@ fn decode_rarer(tag: u8, body: &[u8]) -> Value {
         CHAR => Value::Char(text(body).into()),
         BYTES => body.into(),
         NUMERIC => Value::Numeric(text(body).parse().expect("a stored numeric is valid")),
-        ARRAY => Value::Array(Reader(body).collect()),
+        ARRAY => Value::Array(
+            Reader(body).inspect(|element| step(VALUE_STEPS + weight(element))).collect(),
+        ),
         JSON => Value::Json(text(body).into()),
         JSONB => Value::Jsonb(text(body).into()),
         TIME => Value::Time(i64::from_le_bytes(array(body))),
@@ -310,7 +320,8 @@ pub fn add_to_counter(row: &[u8], column: u16, delta: i128) -> Vec<u8> {
     };
     let mut updated = Vec::with_capacity(row.len() + 8);
     updated.extend_from_slice(before);
-    push(&sum.expect("escrow bounds keep a counter in range"), &mut updated);
+    // The lock manager calls this in the middle of a change.
+    unbroken(|| push(&sum.expect("escrow bounds keep a counter in range"), &mut updated));
     updated.extend_from_slice(reader.0);
     updated
 }

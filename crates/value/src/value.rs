@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize};
 use shardline_fiber::step;
 
-use crate::work::{VALUE_STEPS, weight};
+use crate::work::{NUMERIC_STEPS_PER_BYTE, VALUE_STEPS, weight};
 use crate::{Inet, Interval, Label, Numeric, Range, Record, Result, Type, array, json, time};
 
 /// A string that holds up to 15 bytes inline and shares longer ones. It never contains NUL.
@@ -258,11 +258,17 @@ impl Ord for Value {
                 a.cmp(b)
             }
             (Text(a), Text(b)) => read(a.as_bytes()).cmp(b.as_bytes()),
-            (Numeric(a), Numeric(b)) => a.cmp(b),
+            (Numeric(a), Numeric(b)) => {
+                step(NUMERIC_STEPS_PER_BYTE * (a.heap_size() + b.heap_size()));
+                a.cmp(b)
+            }
             (Bool(a), Bool(b)) => a.cmp(b),
             (Real(a), Real(b)) => float_order((*a).into()).cmp(&float_order((*b).into())),
             (Float(a), Float(b)) => float_order(*a).cmp(&float_order(*b)),
-            (Char(a), Char(b)) => read(unpadded(a).as_bytes()).cmp(unpadded(b).as_bytes()),
+            (Char(a), Char(b)) => {
+                step((a.len() + b.len()) / 4);
+                unpadded(a).cmp(unpadded(b))
+            }
             (Bytes(a), Bytes(b)) => read(a).cmp(b),
             (Uuid(a), Uuid(b)) => a.cmp(b),
             (Date(a), Date(b)) => a.cmp(b),
@@ -277,7 +283,9 @@ impl Value {
     fn compare_rarer(&self, other: &Self) -> Ordering {
         use Value::*;
         match (self, other) {
-            (Jsonb(a), Jsonb(b)) if a != b => json::sort_key(a).cmp(&json::sort_key(b)),
+            (Jsonb(a), Jsonb(b)) if read(a.as_bytes()) != b.as_bytes() => {
+                json::sort_key(a).cmp(&json::sort_key(b))
+            }
             (Json(a), Json(b)) => read(a.as_bytes()).cmp(b.as_bytes()),
             (Array(a), Array(b)) => array::compare(read(a), b),
             (Time(a), Time(b)) => a.cmp(b),

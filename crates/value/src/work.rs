@@ -22,7 +22,7 @@ pub(crate) const VALUE_STEPS: usize = 16;
 /// Whatever has a text or a numeric in it may do a great deal even with a short one.
 const CALL_STEPS: usize = 256;
 /// Arithmetic on long numerics is far from linear.
-const NUMERIC_STEPS_PER_BYTE: usize = 64;
+pub(crate) const NUMERIC_STEPS_PER_BYTE: usize = 64;
 /// The elements of a longer array are not looked at, or taking its length would cost as much.
 const FEW_ELEMENTS: usize = 16;
 

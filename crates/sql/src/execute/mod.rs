@@ -331,6 +331,8 @@ impl Run {
     /// Counts the work of some rows, and says whether it is time to [`Run::pause`].
     #[inline]
     pub fn is_tired(&self, rows: usize) -> bool {
+        // Whatever the rows have allocated has been counted, and may have made a checkpoint due.
+        shardline_fiber::step(rows);
         self.work.update(|work| work + rows);
         self.work.get() >= ROWS_BETWEEN_PAUSES
     }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
-use shardline_fiber::{guard_future, step};
+use shardline_fiber::{afford, guard_future, step};
 use shardline_transaction::{Abort, Halt, Txn};
 use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
@@ -121,7 +121,8 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     })
 }
 
-/// About how many bytes the rows of a reply take.
+/// About how many bytes the rows of a reply take once they have been sent. Until then they may share
+/// their values, and so take far less.
 struct ReplySize {
     bytes: usize,
     limit: usize,
@@ -135,8 +136,13 @@ impl ReplySize {
     fn add(&mut self, row: &[Value]) -> Result<()> {
         let bytes =
             size_of::<Row>() + size_of_val(row) + row.iter().map(Value::heap_size).sum::<usize>();
-        self.bytes += bytes;
         step(bytes);
+        let total = self.bytes + bytes;
+        // Asking is a system call, so it is done once a mebibyte.
+        if total <= self.limit && total >> 20 > self.bytes >> 20 {
+            afford(total);
+        }
+        self.bytes = total;
         if self.is_exceeded() {
             bail!(PROGRAM_LIMIT_EXCEEDED, "the reply is too big to travel");
         }
@@ -252,6 +258,8 @@ impl Run {
         reply.backfill = self.backfill.take();
         if !is_whole && reply.error.is_none() {
             reply.cursors = self.cursors.borrow_mut().take_all();
+            // Only a reply that travels can be too big, and this one is a step's.
+            reply.cursors.iter().flat_map(|it| &it.rows).for_each(|row| _ = size.add(row));
         }
         reply.sequences = Some(self.sequences.take()).filter(|now| now != sequences);
         if reply.error.is_none() && !Rc::ptr_eq(&settings, &self.settings()) {
@@ -260,7 +268,7 @@ impl Run {
         if self.here.is_none() {
             self.txn.set_pipelined(reply.only_acknowledges());
         }
-        let bytes = job::encode_big(&reply, size.bytes);
+        let bytes = job::encode_big(&reply, if reply.error.is_some() { 0 } else { size.bytes });
         reply.outcomes.into_iter().for_each(|outcome| drop(Bulk(outcome.rows)));
         if reply.error.is_some() { Err(Halt::Error(bytes)) } else { Ok(bytes) }
     }
@@ -317,7 +325,7 @@ impl Run {
             None => None,
         };
         let mut outcome = match resumed {
-            None => self.execute_within(&planned, values, size).await?,
+            None => self.execute_within(&planned, values, Some(size)).await?,
             Some(_) if planned.plan.is_none() => outcome("DO".into()),
             Some(result) => {
                 let rows = Vec::from_iter(result.as_array().map(<[_]>::to_vec));
@@ -330,14 +338,14 @@ impl Run {
 
     /// Runs a statement in a frame of its own.
     pub async fn execute(&self, planned: &Planned, values: Vec<Value>) -> Flow<Outcome> {
-        self.execute_within(planned, values, &mut ReplySize::up_to(usize::MAX)).await
+        self.execute_within(planned, values, None).await
     }
 
     async fn execute_within(
         &self,
         planned: &Planned,
         values: Vec<Value>,
-        size: &mut ReplySize,
+        mut size: Option<&mut ReplySize>,
     ) -> Flow<Outcome> {
         self.require(&planned.needs)?;
         self.note_views(&planned.needs);
@@ -354,7 +362,8 @@ impl Run {
         let mut rows = Bulk(Vec::new());
         let mut keep = |row: &[Value]| {
             rows.push(row.to_vec());
-            size.add(row).map(|()| true)
+            step(size_of_val(row));
+            size.as_mut().map_or(Ok(()), |size| size.add(row)).map(|()| true)
         };
         self.stream_inline(&frame, plan, &mut keep).await?;
         Ok(Outcome {

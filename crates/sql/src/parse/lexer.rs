@@ -89,16 +89,18 @@ pub fn quote_if_needed(name: &str) -> String {
 pub struct Lexer<'a> {
     text: &'a str,
     at: usize,
+    /// Up to here there are only signs, each a token by itself.
+    signs_end: usize,
 }
 
 impl<'a> Lexer<'a> {
     pub fn new(text: &'a str) -> Lexer<'a> {
-        Lexer { text, at: 0 }
+        Lexer { text, at: 0, signs_end: 0 }
     }
 
     /// Starts at a location that the parser gave.
     pub fn from_location(text: &'a str, location: i32) -> Lexer<'a> {
-        Lexer { text, at: usize::try_from(location).unwrap_or(0) }
+        Lexer { text, at: usize::try_from(location).unwrap_or(0), signs_end: 0 }
     }
 
     fn peek(&self, ahead: usize) -> u8 {
@@ -150,6 +152,20 @@ impl<'a> Lexer<'a> {
         self.at = self.at.min(self.text.len());
     }
 
+    /// Where a string goes on, if it does on a later line. That part has the same kind of escapes.
+    fn continuation(&self) -> Option<usize> {
+        let ahead = &mut self.clone();
+        loop {
+            ahead.skip_while(|byte| matches!(byte, b' ' | b'\t'..=b'\r'));
+            if !ahead.sees(b"--") {
+                break;
+            }
+            ahead.skip_while(|byte| byte != b'\n' && byte != b'\r');
+        }
+        let is_later_line = self.text[self.at..ahead.at].contains(['\n', '\r']);
+        (is_later_line && ahead.peek(0) == b'\'').then_some(ahead.at)
+    }
+
     fn dollar(&mut self) -> Kind {
         let start = self.at;
         self.at += 1;
@@ -183,11 +199,15 @@ impl<'a> Lexer<'a> {
     fn operator(&mut self) {
         let start = self.at;
         self.at += 1;
+        if start < self.signs_end {
+            return;
+        }
         while is_operator(self.peek(0)) && !self.sees(b"--") && !self.sees(b"/*") {
-            self.at += 1;
+            self.advance(1);
         }
         let symbol = &self.text[start..self.at];
         if symbol.len() > 1 && !symbol.bytes().any(|byte| b"~!@#%^&|`?".contains(&byte)) {
+            self.signs_end = self.at;
             self.at = start + symbol.trim_end_matches(['+', '-']).len().max(1);
         }
     }
@@ -198,6 +218,10 @@ impl<'a> Lexer<'a> {
             (b'e' | b'E', b'\'') => {
                 self.at += 1;
                 self.skip_quoted(true);
+                while let Some(quote) = self.continuation() {
+                    self.at = quote;
+                    self.skip_quoted(true);
+                }
             }
             (b'"', _) => {
                 self.skip_quoted(false);
@@ -249,6 +273,41 @@ impl<'a> Iterator for Lexer<'a> {
             return Some(Token { kind, text: &self.text[start..self.at], start });
         }
     }
+}
+
+/// How many bytes PostgreSQL's scanner would read again. At each operator, and at each start of a
+/// comment, it reads to the end of the run of operator characters before it takes the first few.
+pub fn rereading(text: &str) -> usize {
+    let (mut total, mut run_end, mut last_end) = (0, 0, 0);
+    let mut read_from = |start: usize| {
+        if start >= run_end {
+            let run = &mut Lexer { at: start, ..Lexer::new(text) };
+            run.skip_while(is_operator);
+            run_end = run.at;
+        }
+        total += run_end - start;
+    };
+    let end = Token { kind: Kind::Invalid, text: "", start: text.len() };
+    for token in Lexer::new(text).filter(|it| it.kind != Kind::Invalid).chain([end]) {
+        let gap = &mut Lexer { at: last_end, ..Lexer::new(&text[..token.start]) };
+        let mut depth = 0;
+        while gap.at < token.start {
+            if depth == 0 && gap.sees(b"--") {
+                gap.skip_while(|byte| byte != b'\n' && byte != b'\r');
+            }
+            let change = i32::from(gap.sees(b"/*")) - i32::from(gap.sees(b"*/"));
+            if change > 0 {
+                read_from(gap.at);
+            }
+            depth += change;
+            gap.advance(if change == 0 { 1 } else { 2 });
+        }
+        if token.kind == Kind::Symbol {
+            read_from(token.start);
+        }
+        last_end = token.end();
+    }
+    total
 }
 
 fn is_word(byte: u8) -> bool {

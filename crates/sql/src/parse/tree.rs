@@ -7,13 +7,15 @@ use shardline_fiber as fiber;
 use shardline_value::{Result, Type};
 
 use super::QualifiedName;
-use super::lexer::{Kind, Lexer};
+use super::lexer::{Kind, Lexer, rereading};
 use crate::catalog::PG_TEMP;
 use crate::{bail, error, refuse};
 
 /// PostgreSQL's parser cannot be interrupted, so these bound its tree.
 const MOST_BYTES: usize = 16 << 20;
 const MOST_TOKENS: usize = 1_000_000;
+/// What its scanner may read again, besides a few times the text. A run of a thousand signs is within it.
+const MOST_REREAD_BYTES: usize = 1 << 20;
 /// PostgreSQL's parser cannot pause, so it reads a longer text on another thread.
 const SHORT_BYTES: usize = 8 << 10;
 /// About how much bigger than its text a tree is.
@@ -39,6 +41,14 @@ impl Tree {
             return Err(error!(PROGRAM_LIMIT_EXCEEDED, "statement is too long")
                 .with_detail(format!("The limits are {MOST_BYTES} bytes and {MOST_TOKENS} tokens."))
                 .with_hint("Send rows with COPY, and long values as parameters."));
+        }
+        if text.len().pow(2) > MOST_REREAD_BYTES
+            && rereading(text) > MOST_REREAD_BYTES + 4 * text.len()
+        {
+            bail!(
+                STATEMENT_TOO_COMPLEX,
+                "too many operators or comments with no space between them"
+            );
         }
         let parse = |text: &str| pg_raw_parse::parse(text).map(ParseResult::into_inner);
         let charge = Charge(TREE_BYTES_PER_BYTE * text.len());

@@ -76,7 +76,7 @@ pub(super) fn define(table: &mut Table) {
 
 pub(crate) fn check_length(bytes: usize) -> Result<()> {
     match bytes {
-        ..=LONGEST_STRING => foresee(bytes),
+        ..=LONGEST_STRING => foresee(bytes).inspect(|()| shardline_fiber::afford(bytes)),
         _ => Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "requested length too large")),
     }
 }

@@ -16,4 +16,4 @@ mod varint;
 pub use batch::{Batch, Change, changes, is_valid};
 pub use image::Image;
 pub use rows::{Rows, Space, Undo};
-pub use tree::{Range, Tree};
+pub use tree::{ROW_OVERHEAD, Range, Tree};

@@ -412,6 +412,15 @@ impl Node {
     }
 
     /// How often each notable thing has happened here: commits, conflicts, failovers, rare paths.
+    /// The slot and the size of each reply that live gateways have saved in a primary here.
+    pub fn kept_replies(&self, partition: crate::PartitionId) -> Vec<(u32, u64)> {
+        let replication = &self.shared.state().replication;
+        let rows = replication.term(partition).and(replication.rows(partition));
+        rows.map_or_else(Vec::new, |rows| {
+            crate::coordinator::replies::kept_replies(replication, rows)
+        })
+    }
+
     pub fn counts(&self) -> BTreeMap<&'static str, u64> {
         self.shared.state().replication.counts()
     }

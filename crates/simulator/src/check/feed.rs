@@ -6,9 +6,21 @@ use std::collections::BTreeMap;
 use shardline_transaction::feed::{Position, Timestamp};
 
 use super::model::Model;
-use super::{History, Kind, Outcome};
+use super::{Entry, History, Kind, Outcome};
 use crate::workload::feed::{Consumer, Published};
 use crate::workload::program::{Report, Step, TxnId};
+
+/// Whether the feed has a commit that the audit lacks, and whose client never heard its outcome.
+pub fn feed_has_late_commit(history: &History, audit: &Report, consumer: &Consumer) -> bool {
+    let unknown = |entry: &&Entry| matches!(entry.outcome, Outcome::Unknown | Outcome::Abandoned);
+    history.entries.iter().filter(unknown).map(|entry| entry.job.id).any(|id| {
+        consumer
+            .events
+            .iter()
+            .any(|(_, event)| matches!(event, Published::Receipt(it) if *it == id))
+            && audit.receipts.iter().all(|(it, _)| *it != id)
+    })
+}
 
 /// The consumer has read everything up to the audit, and nothing has been written since.
 pub fn check_feed(history: &History, audit: &Report, consumer: &Consumer) -> Result<(), String> {

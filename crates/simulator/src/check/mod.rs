@@ -12,7 +12,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-pub use feed::check_feed;
+pub use feed::{check_feed, feed_has_late_commit};
 pub use history::{Entry, EntryId, History, Kind, Moment, Outcome};
 use order::Claimed;
 use shardline_transaction::{Abort, Failure};

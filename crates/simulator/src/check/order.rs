@@ -14,8 +14,8 @@ use super::model::{Mark, Model};
 use crate::rng::{millis, seconds};
 use crate::workload::program::Seen;
 
-/// A history that needs more tries than this is reported, not passed.
-const MAX_DEAD_ENDS: usize = 200_000;
+/// For a first search and a second. A history that needs more tries is reported, not passed.
+const MAX_DEAD_ENDS: [usize; 2] = [200_000, 12_000_000];
 
 /// Something that must have happened at one instant between two moments.
 #[derive(Clone, Copy)]
@@ -42,6 +42,11 @@ struct Choice {
     untried: Vec<usize>,
 }
 
+struct NoOrder {
+    gave_up: bool,
+    stuck_at: String,
+}
+
 struct Search<'a> {
     claims: Vec<Claimed<'a>>,
     model: Model,
@@ -50,23 +55,31 @@ struct Search<'a> {
 pub fn find_order(claims: Vec<Claimed>) -> Result<(), String> {
     // A transaction that waited out a fault may take effect over seconds, which lets a wrong guess go
     // on for long. An order that places each writer soon after it ran is proof enough, and quick.
-    let is_explained_within = |slack| {
+    let is_explained_within = |slack, tries| {
         let mut narrowed = claims.clone();
         for claim in &mut narrowed {
             if let Some(ran) = claim.wrote.filter(|ran| (claim.from..claim.by).contains(ran)) {
                 (claim.from, claim.by) = (ran, claim.by.min(Moment(ran.0 + slack, u64::MAX)));
             }
         }
-        search(narrowed).is_ok()
+        search(narrowed, tries).is_ok()
     };
-    if [millis(20), seconds(1), seconds(1000)].into_iter().any(is_explained_within) {
-        Ok(())
-    } else {
-        search(claims)
-    }
+    let search_with = |tries| {
+        let mut slacks = [millis(20), seconds(1), seconds(1000)].into_iter();
+        match slacks.any(|slack| is_explained_within(slack, tries)) {
+            true => Ok(()),
+            false => search(claims.clone(), tries),
+        }
+    };
+    let [few, many] = MAX_DEAD_ENDS;
+    let found = search_with(few).or_else(|it| if it.gave_up { search_with(many) } else { Err(it) });
+    found.map_err(|NoOrder { gave_up, stuck_at }| {
+        let searched = if gave_up { "no order tried" } else { "no order" };
+        format!("{searched} explains the results; the best gets stuck at:{stuck_at}")
+    })
 }
 
-fn search(mut claims: Vec<Claimed>) -> Result<(), String> {
+fn search(mut claims: Vec<Claimed>, tries: usize) -> Result<(), NoOrder> {
     claims.sort_by_key(|claim| claim.from);
     let mut search = Search { claims, model: Model::default() };
     let mut path = vec![search.choice(Frontier { open: Vec::new(), later: 0 })];
@@ -83,7 +96,7 @@ fn search(mut claims: Vec<Claimed>) -> Result<(), String> {
                 furthest = (placed + 1, search.explain(&choice.frontier));
             }
             dead_ends.insert((search.model.digest(), choice.frontier.clone()));
-            if dead_ends.len() > MAX_DEAD_ENDS {
+            if dead_ends.len() > tries {
                 break;
             }
             path.pop();
@@ -98,8 +111,7 @@ fn search(mut claims: Vec<Claimed>) -> Result<(), String> {
             }
         }
     }
-    let searched = if path.is_empty() { "no order" } else { "no order tried" };
-    Err(format!("{searched} explains the results; the best gets stuck at:{}", furthest.1))
+    Err(NoOrder { gave_up: !path.is_empty(), stuck_at: furthest.1 })
 }
 
 impl Search<'_> {

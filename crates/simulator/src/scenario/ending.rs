@@ -2,7 +2,7 @@
 
 use futures::channel::oneshot;
 use shardline_transaction::PartitionId;
-use shardline_transaction::replication::MemberState;
+use shardline_transaction::replication::{CopyStatus, MemberState};
 
 use super::faults::Fault;
 use super::{PATIENCE, Scenario};
@@ -10,12 +10,16 @@ use crate::Violation::{self, Stuck, Wrong};
 use crate::check::{self, AUDIT, EntryId, Outcome};
 use crate::rng::{millis, seconds};
 use crate::workload::Workload;
-use crate::workload::program::{Step, Write};
+use crate::workload::program::{Report, Step, Write};
 use crate::world::{Contents, HostId, World};
 
 /// What a partition without tables may hold, and a disk besides two rounds of checkpoints.
 const MAX_IDLE_PARTITION_BYTES: u64 = 4000;
 const MAX_IDLE_LOG_BYTES: usize = 200_000;
+/// A live gateway may leave one reply in each of its slots, so many gateways can pass that limit.
+/// Then there may be next to nothing else, and no more slots than a host has requests at once.
+const MAX_BYTES_BESIDE_REPLIES: u64 = 500;
+const MAX_SLOTS: u32 = 16;
 
 impl Scenario {
     /// With every fault over, demands a whole cluster that serves, and then checks the history.
@@ -34,15 +38,34 @@ impl Scenario {
         if self.workload.repertoire.feed { self.audit_feed(audit).await } else { Ok(()) }
     }
 
-    async fn audit_feed(&self, audit: EntryId) -> Result<(), Violation> {
-        let report_of = |entry| match &self.workload.history.borrow().get(entry).outcome {
+    async fn audit_feed(&self, mut audit: EntryId) -> Result<(), Violation> {
+        let Workload { history, consumer, .. } = &*self.workload;
+        self.read_whole_feed().await?;
+        // A dead gateway's request may commit after the audit. Another audit must then find it.
+        if check::feed_has_late_commit(
+            &history.borrow(),
+            &self.report_of(audit),
+            &consumer.borrow(),
+        ) {
+            audit = self.audit().await?;
+            self.read_whole_feed().await?;
+        }
+        check::check_feed(&history.borrow(), &self.report_of(audit), &consumer.borrow())
+            .map_err(Wrong)
+    }
+
+    fn report_of(&self, entry: EntryId) -> Report {
+        match &self.workload.history.borrow().get(entry).outcome {
             Outcome::Committed(report) => report.clone(),
             other => unreachable!("it had to commit, but gave {other:?}"),
-        };
+        }
+    }
+
+    async fn read_whole_feed(&self) -> Result<(), Violation> {
         // The second round also trims all that the first has read.
         for _ in 0..2 {
             let snapshot = self.must_commit(self.any_host(), vec![Step::Timestamp]).await?;
-            let now = report_of(snapshot).timestamp.expect("it had done nothing else");
+            let now = self.report_of(snapshot).timestamp.expect("it had done nothing else");
             let (reply, replied) = oneshot::channel();
             let workload = self.workload.clone();
             let host = self.any_host();
@@ -57,8 +80,7 @@ impl Scenario {
             });
             self.within(PATIENCE, replied).await.ok_or(Stuck("the feed has stalled".into()))?;
         }
-        let Workload { history, consumer, .. } = &*self.workload;
-        check::check_feed(&history.borrow(), &report_of(audit), &consumer.borrow()).map_err(Wrong)
+        Ok(())
     }
 
     /// Between faults, demands that no request or lock is left stuck. The next restart would hide it.
@@ -158,14 +180,20 @@ impl Scenario {
     async fn check_tidiness(&self) -> Result<(), Violation> {
         self.must_commit(self.any_host(), vec![Step::DropTables]).await?;
         let leftovers = |world: &World| {
+            let replies = |copy: &CopyStatus| {
+                let slots = world.nodes().flat_map(|node| node.kept_replies(copy.partition));
+                slots.filter(|&(slot, _)| slot < MAX_SLOTS).map(|(_, bytes)| bytes).sum::<u64>()
+            };
             let mut copies = world.statuses().into_iter().flat_map(|status| status.copies);
-            let copy = copies.find(|copy| copy.bytes > MAX_IDLE_PARTITION_BYTES)?;
+            let copy = copies.find(|copy| {
+                copy.bytes > MAX_IDLE_PARTITION_BYTES.max(replies(copy) + MAX_BYTES_BESIDE_REPLIES)
+            })?;
             Some(format!("with no tables left there is still {copy:?}"))
         };
         self.wait_out(PATIENCE, leftovers).await?;
         let world = self.world();
         let limit = MAX_IDLE_LOG_BYTES + 2 * world.parameters.checkpoint_bytes as usize;
-        let log_bytes = |host: HostId| world.hosts[host.0].disk.contents.bytes();
+        let log_bytes = |host: HostId| world.hosts[host.0].disk.contents.needed_bytes();
         match world.present().into_iter().find(|&host| log_bytes(host) > limit) {
             Some(host) => Err(Stuck(format!("{host} keeps {} bytes of log", log_bytes(host)))),
             None => Ok(()),

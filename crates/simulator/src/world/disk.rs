@@ -18,6 +18,8 @@ use crate::rng::Rng;
 #[derive(Clone, Default)]
 pub struct Contents {
     writes: Vec<Rc<[u8]>>,
+    /// How many of the last of them the node has not yet let go.
+    needed: usize,
 }
 
 impl Contents {
@@ -25,12 +27,14 @@ impl Contents {
         self.writes.iter().map(|write| &write[..])
     }
 
-    pub fn bytes(&self) -> usize {
-        self.writes().map(<[u8]>::len).sum()
+    /// Leaves out what the node has trimmed, and the disk has chosen to keep a little longer.
+    pub fn needed_bytes(&self) -> usize {
+        self.writes.iter().rev().take(self.needed).map(|write| write.len()).sum()
     }
 
     fn keep(&mut self, write: LogWrite, rng: &Rng) {
         self.writes.push(write.bytes.into());
+        self.needed = write.keep.map_or(self.needed + 1, |keep| keep as usize);
         if let Some(keep) = write.keep {
             // The real log drops whole files, so what it keeps may start at any earlier write.
             let all = self.writes.len() - keep as usize;

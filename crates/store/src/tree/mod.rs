@@ -23,7 +23,7 @@ pub use range::Range;
 use triomphe::Arc;
 
 /// A small row's share of slots, free room and branches, as measured after random inserts.
-const ROW_OVERHEAD: usize = 16;
+pub const ROW_OVERHEAD: usize = 16;
 const MAX_PREFIX: usize = 64;
 const MOST_PREFETCHED: usize = 16;
 const LARGE_BYTES: usize = 4 << 20;

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use shardline_replication::{EpochNumber, Incarnation, NodeId, Peer, Replication, Time};
-use shardline_store::{Batch, Rows};
+use shardline_store::{Batch, ROW_OVERHEAD, Rows};
 
 use crate::ids::{AttemptId, FORGOTTEN_REPLIES, Key, REPLIES};
 use crate::message::{RequestId, encode};
@@ -72,6 +72,11 @@ fn gateway_key(gateway: Peer) -> [u8; 16] {
     (u128::from(gateway.node.0) << 64 | u128::from(gateway.incarnation.0)).to_be_bytes()
 }
 
+fn gateway_in(key: &[u8]) -> Peer {
+    let both = u128::from_be_bytes(*key.first_chunk().expect("a slot's key"));
+    Peer { node: NodeId((both >> 64) as u64), incarnation: Incarnation(both as u64) }
+}
+
 fn number_in(row: &[u8]) -> u64 {
     u64::from_le_bytes(*row.first_chunk().expect("a reply starts with its number"))
 }
@@ -124,6 +129,15 @@ pub(crate) fn has_later_reply(rows: &Rows, request: RequestId) -> bool {
     rows.get(REPLIES, &request.key()).is_some_and(|row| number_in(row) > request.number)
 }
 
+/// The slot and the size of each reply that no sweep will delete while its gateway runs.
+pub(crate) fn kept_replies(replication: &Replication, rows: &Rows) -> Vec<(u32, u64)> {
+    let kept = rows.tree(REPLIES).range(&[], None).filter(|(key, row)| {
+        replication.is_current_member(gateway_in(key)) && row.len() <= LARGEST_KEPT
+    });
+    let slot_in = |key: &[u8]| u32::from_be_bytes(*key.last_chunk().expect("a slot's key"));
+    kept.map(|(key, row)| (slot_in(key), (key.len() + row.len() + ROW_OVERHEAD) as u64)).collect()
+}
+
 /// Spares the last two epochs, in which requests that are still in flight may have been sent.
 fn merge_tombstones(rows: &Rows, current: EpochNumber, batch: &mut Batch) {
     let all = rows.tree(FORGOTTEN_REPLIES).range(&[], None);
@@ -146,9 +160,7 @@ impl Primary {
         let (rows, mut batch) = (self.rows(replication), Batch::new());
         let (expired, mut forgotten) = (std::mem::take(&mut self.slots.expiring), BTreeMap::new());
         for (key, row) in rows.tree(REPLIES).range(&[], None) {
-            let both = u128::from_be_bytes(*key.first_chunk().expect("a slot's key"));
-            let gateway =
-                Peer { node: NodeId((both >> 64) as u64), incarnation: Incarnation(both as u64) };
+            let gateway = gateway_in(key);
             let is_current = replication.is_current_member(gateway);
             let (number, key) = (number_in(row), key.try_into().expect("a slot's key"));
             if is_current && row.len() <= LARGEST_KEPT {

@@ -3,6 +3,7 @@
 //! `released.txt` lists that release's formats. All must still be as they were, and any other must
 //! say that it waits for the next cluster version.
 
+mod answers;
 mod samples;
 mod source;
 
@@ -55,6 +56,7 @@ fn no_format_has_changed_without_a_new_cluster_version() {
 #[ignore = "run by scripts/previous-release"]
 fn record_the_formats_of_a_release() {
     std::fs::write(RELEASED, listing(&current(), ClusterVersion::LATEST.0)).unwrap();
+    std::fs::write(answers::RECORDED, answers::current()).unwrap();
 }
 
 #[test]

@@ -12,11 +12,11 @@ uuid 0f0e0d0c-0b0a-4908-8706-050403020100|timestamp 2024-02-29 12:00:01.5|time 2
 timestamptz 1999-12-31 23:00+01|interval 1 mon 2 days 3 s|json {"b": 1}|jsonb {"b": [1, "x", null], "a": 2.5}
 inet 10.1.0.0/16|varbit 10110|int4range [1,5)|_text {a,NULL}|_int4 {{1,2},{3,4}}"#;
 
-fn hex(bytes: &[u8]) -> String {
+pub fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-fn encoded(value: &impl serde::Serialize) -> String {
+pub fn encoded(value: &impl serde::Serialize) -> String {
     hex(&postcard::to_stdvec(value).unwrap())
 }
 

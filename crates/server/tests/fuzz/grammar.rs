@@ -49,8 +49,9 @@ impl Grammar {
                 grammar.add("comparison", &generic.replace("$T", &rule_of(ty)));
             }
         }
-        function_signatures()
-            .for_each(|(name, types, result)| grammar.add_call(name, &types, result));
+        function_signatures().for_each(|(function, types, result)| {
+            grammar.add_call(function.name(), &types, result)
+        });
         grammar
     }
 

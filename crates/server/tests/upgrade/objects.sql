@@ -19,6 +19,12 @@ CREATE TABLE riders (
     seen    timestamptz
 );
 CREATE INDEX ON riders (lower(email)) WHERE trips > 0;
+-- Each node binds these by its own rules, so both releases must file a row under the same entries.
+CREATE INDEX ON riders ((credit::int));
+CREATE INDEX ON riders ((credit::text || '/' || city));
+CREATE INDEX ON riders ((extra->>'n'), (tags[2]));
+CREATE INDEX ON riders (date_trunc('day', seen AT TIME ZONE 'UTC'));
+CREATE INDEX ON riders (mood, best);
 CREATE TABLE trips (rider bigint REFERENCES riders ON DELETE CASCADE, day date, fare int) PARTITION BY RANGE (day);
 CREATE TABLE early_trips PARTITION OF trips FOR VALUES FROM (MINVALUE) TO ('2024-01-10');
 CREATE TABLE later_trips PARTITION OF trips DEFAULT;

@@ -131,17 +131,13 @@ static BY_ID: LazyLock<HashMap<u32, Function>> = LazyLock::new(|| {
     by_id
 });
 
-/// The name, parameters and result of every function and operator. `None` is a polymorphic type.
-pub fn function_signatures() -> impl Iterator<Item = (&'static str, Vec<Option<Type>>, Option<Type>)>
-{
+/// Every function and operator, with its parameters and result. `None` is a polymorphic type.
+pub fn function_signatures() -> impl Iterator<Item = (Function, Vec<Option<Type>>, Option<Type>)> {
     let mut all: Vec<_> = TABLE.all().collect();
     all.sort_by_key(|definition| definition.id);
-    all.into_iter().map(|Definition { name, parameters, result, .. }| {
-        (
-            *name,
-            parameters.iter().map(|parameter| parameter.concrete()).collect(),
-            result.concrete(),
-        )
+    all.into_iter().map(|definition| {
+        let parameters = definition.parameters.iter().map(|parameter| parameter.concrete());
+        (Function(definition), parameters.collect(), definition.result.concrete())
     })
 }
 

@@ -10,7 +10,7 @@ BINARY  := target/release/shardline
 CHECKER := target/release/shardline-checker
 SIMULATOR := cargo run --profile simulation --package shardline-scale-simulator --
 
-.PHONY: build package demo stop test test-checker test-applications test-upgrade test-faults simulate simulate-scale simulate-faults fuzz build-checker lint packages
+.PHONY: build package demo stop test test-checker test-applications test-upgrade test-faults test-promises simulate simulate-scale simulate-faults fuzz build-checker lint packages
 
 # Makes a faster binary than `cargo build --release`, which works too.
 build: packages
@@ -52,6 +52,15 @@ test-checker: build-checker
 	$(CHECKER) local --dir target/tmp/checker --seconds 25 --rate 500 --read-only \
 	    --beside ledger,bystanders,migrations,advisory-locks --faults kill,add,kill-unheard,wake-alone \
 	    --expect-events commit_by_last_agent,loan_shared
+	$(CHECKER) local --dir target/tmp/checker --seconds 25 --rate 500 \
+	    --beside functions,pages,triggers,designs,expiry,backfill,feed \
+	    --faults kill,wake-alone,add,kill-all
+	$(CHECKER) local --dir target/tmp/checker --seconds 30 --rate 500 --read-only \
+	    --partitions 2 --beside feed,ledger,backfill,copy,pages,advisory-locks,sequences \
+	    --faults storm,add-and-kill,kill-all --expect-events split_finished -- --split-size 2MB
+	$(CHECKER) local --dir target/tmp/checker --seconds 25 --rate 2000 --hot --read-only \
+	    --beside feed,functions,transfers --faults kill,pause,kill-all \
+	    --expect-events run_in_share -- --share-threshold 4
 	$(CHECKER) two-disks --dir target/tmp/checker --circumstances whole,after-failover
 
 # The longer runs of the checker: every fault under each kind of work. SEED varies the victims.
@@ -73,6 +82,11 @@ test-faults: build-checker
 	    --faults storm,add-and-kill,kill-all --expect-events split_finished -- --split-size 2MB
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 2000 --hot --read-only \
 	    --beside feed,functions,transfers --expect-events run_in_share -- --share-threshold 4
+
+# A verdict on each promise, with a network namespace for each node. Needs root. ARGS=-h lists the plans.
+test-promises: build-checker
+	@scripts/install-packages faults
+	tests/faults/run --seed $(SEED) $(ARGS)
 
 # Frameworks, migration tools, ledgers and queues that were written for PostgreSQL, each on a cluster.
 test-applications: packages

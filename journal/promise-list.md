@@ -1,0 +1,114 @@
+# What is promised, and whether it held
+
+At f939824, before the work on release 0.3. Sources: **B** and **P** the requirements that the design began with, **R** the README, **D***n* promise *n* of `docs/promises.md`, and other pages of `docs/` by name.
+A check in `code` is a verdict of [the fault rig](../tests/faults/README.md), `tests/faults/run`, with its plan in brackets if only one tries it. "+ *work*" is the checker's `--beside`, which the rig runs. *bugs* is a case written for one finding.
+
+**held** means that the rig found no breach in 69 trials, with 626 acts and 3.9 million acknowledged transactions, on one busy machine. **BROKEN** names findings in [`bugs/`](bugs/README.md), whose own reproductions are the
+evidence; "rig held" beside it means that random faults do not reach them. **▲** marks where the documents promise less than B or P, or take a promise back on another page. The stronger one stands.
+
+[Later verdicts](promise-checks.md) are given against this list.
+
+## Saved means acknowledged
+
+| # | Promise | Source | Check | At f939824 |
+|---|---|---|---|---|
+| 1 | A transaction that was acknowledged is still there after any kill, pause, cut, failover or move. | B, P1, D1 | `saved` | Rig held. **BROKEN**: clients-1, transactions-1, schema-1, sql-1 |
+| 2 | It is synced on two machines first, so it outlasts a power cut of all, even with one disk lost. | P1, R, D1 | `saved` (outages); unsynced writes are dropped | Rig held. **BROKEN**: durability-14 |
+| 3 | What a committed transaction read is as durable as what it wrote. | P1, D1 | `saved` | held |
+| 4 | A transaction takes effect once, however often the server retries it. | P1, D2 | `once` | held |
+| 5 | A resend under the same unique key is told "duplicate" if the first one committed. | D2, clients | `once`, `true-errors` | Rig held. **BROKEN** by a wrong clock: promises-1 |
+| 6 | After any error but 08007, nothing of the transaction is ever saved. | P1, D3 | `refused-not-saved` | Rig held. **BROKEN**: clients-10, schema-9, transactions-7 |
+| 7 | A transaction of unknown outcome commits whole and once, or not at all. | P, D | `all-or-nothing`, `once` | held |
+| 8 | A migration, with in-doubt commits and crashes in its midst, neither loses nor repeats a commit. | B | `saved`, `once` (outages, moves) | held |
+| 9 | A wrong clock costs no data and changes no answer. ▲ operations lets it delete rows, and promises lets it reorder the feed. | P, R, D | `wild-clock`, `clock-jump`; *bugs* | **BROKEN**: promises-1, promises-2 |
+
+## Strictly serializable, and all or nothing
+
+| # | Promise | Source | Check | At f939824 |
+|---|---|---|---|---|
+| 10 | One order of the committed transactions explains every row, absent row, range, sum and count. | B, P2, D4 | `serializable` | Rig held. **BROKEN**: schema-6, schema-10, isolation-3 |
+| 11 | One that was acknowledged before another began comes first, on any nodes and keys. | P2, D4 | `serializable` | held |
+| 12 | Reports and read-only transactions are no exception, and a snapshot never changes. | P2, D15 | `serializable`; + reports | held |
+| 13 | Guards and `CHECK`s on a hot row act on its exact value. | P2, R, D5 | `serializable` (shares) | held |
+| 14 | A hot row's value is exact wherever it is copied, though a last agent commits it. | D16, D17 | + ledger, transfers; the `hot` payers | held |
+| 15 | Whoever dies, all of a transaction's writes take effect or none, and no reader sees a part. | B, P3, D6 | `all-or-nothing` | Rig held. **BROKEN**: clients-1 |
+| 16 | What is rolled back to a savepoint is gone, and the rest commits. | D10 | + savepoints | Rig held. **BROKEN**: clients-1, clients-12 |
+| 17 | A `COPY` is one transaction, and a canceled statement has not committed. | D12 | + copy, cancel | held |
+| 18 | Foreign keys, unique indexes and deferred constraints hold across shards. | D13, D21 | + constraints, triggers | Rig held. **BROKEN**: schema-7, sql-10, crashes-2 |
+| 19 | A trigger fires once for each change. | D21 | + triggers | held |
+| 20 | A page by `ORDER BY … LIMIT` has no phantoms. | D20 | + pages | held |
+| 21 | A sequence never repeats a number. | D11 | + sequences | Rig held. **BROKEN**: schema-8, schema-18, sql-5 |
+| 22 | An advisory lock has one holder, and a deposed holder's writes do not commit. | D19, clients | + advisory-locks | Rig held. **BROKEN**: durability-3 |
+| 23 | Splitting a partition or a counter changes no answer. | D26 | All safety verdicts (splits, shares, dense) | held |
+| 24 | `SKIP LOCKED` is the one read that is not serializable, and gives each row to one taker. ▲ P2 allows no exception; this one is asked for by name. | sql | By hand, under the `dense` faults; *bugs* | **BROKEN**: isolation-2 |
+| 25 | Each part of a procedure that commits takes effect once, in order. | D | By hand, under the `dense` faults | held |
+
+## Refuse rather than be wrong
+
+| # | Promise | Source | Check | At f939824 |
+|---|---|---|---|---|
+| 26 | A node that is cut off, or wakes after it was replaced, never answers from stale rows, schema or rights. | B, P4, D7 | `serializable`; + beacons; 55 kinds of statement by hand | Rig held. **BROKEN**: promises-9, durability-3 |
+| 27 | A node on an empty, old or damaged disk never serves that copy, nor overwrites a good one. | P4, D7 | `saved` (one-machine, outages) | Rig held; damage not checked. **BROKEN**: durability-2, durability-10 |
+| 28 | A scan that misses a shard fails, and gives no partial result. | P4 | `all-or-nothing`: the reports' sums | held |
+| 29 | An error that states a fact was true during the request. Doubt is 40001 or 08007. | P4, D8 | `true-errors` | **BROKEN**: promises-10, known-10, transactions-9 |
+| 30 | What a `BEGIN … COMMIT` reads is right. ▲ D vouches for it only if it commits; P4 has no such limit. | P4, D | `all-or-nothing`, `serializable`: refused blocks are judged too | held |
+| 31 | With both disks of a partition lost, its rows are refused, unless the old copy lacks only the last second. ▲ D adds two more blind spots. | P, D | `two-disks`; `shardline-checker two-disks` | Rig held. **BROKEN**: durability-1, known-2 |
+| 32 | Such rows are served empty or old only on an operator's command. | P, operations | `two-disks` | Rig held. **BROKEN**: durability-1, durability-7 |
+| 33 | `cluster wait` succeeds only when every member is up and every partition is whole. | operations | `two-disks`, `whole-again` | Rig held. **BROKEN**: durability-11 |
+
+## What faults cost
+
+| # | Promise | Source | Check | At f939824 |
+|---|---|---|---|---|
+| 34 | One killed, paused or cut-off machine delays a transaction by a second at most. ▲ D calls it a goal, R has "seen two", and limits allows 2 s. | P, B | `wait:one-machine` | Unsure. Of 190 faults the median was 0.69 s. 22 passed 1 s on a saturated machine, one by more than its control. **BROKEN**: promises-13, and in the simulator known-11 |
+| 35 | That goes for all locks of a dead machine's clients, in-doubt rows among them. ▲ clients allows advisory locks 3 s. | B, P | `wait:one-machine`; *bugs* | Rows held. **BROKEN**: promises-8 |
+| 36 | An empty, old, full or stalled disk costs no more than a killed machine. | P, D | `wait:one-machine` | As 34 |
+| 37 | A transaction that is sent whole gets no error from one machine's failure, or from a conflict. | clients | `no-error:one-machine` | held |
+| 38 | Lost replicas are rebuilt without an operator. | P, D | `whole-again` (big: `attrition`) | Rig held. **BROKEN**: durability-8 |
+| 39 | A machine with a slow disk, network or CPU is done without in 5 s, and gets its partitions back. | D | `wait:slow-machine`, `wait:slow-machine-later` | Held on private rows; unsure on a saturated machine |
+| 40 | Transactions that do not need the dead machine hardly notice. | D | `shardline bench --apart-from` | Not checked |
+| 41 | When several or all machines stop, starting them is enough, in any order and at any address. | P, operations | `whole-again` (outages) | Rig held. **BROKEN**: transactions-1, security-7 |
+| 42 | Meanwhile only the affected data is unavailable. | P | By hand, with two of six down | held |
+| 43 | With one disk lost and others down, nothing is lost, even if the bad one returns first. | P, D | `saved` (outages) | held |
+| 44 | After any fault, the cluster is whole again within 90 s. | D | `whole-again` | **BROKEN**: schema-17, promises-12 |
+| 45 | Adding or removing a node costs only brief waits. ▲ limits allows 3.4 s, and 8 s beside bulk writes. | B, P | `wait:move` | Held with no DDL. **BROKEN** beside changes of schema: promises-3 |
+| 46 | In a removal or a rolling restart, only that node's clients notice; a move waits for transactions and reports. ▲ limits lets a snapshot fail. | operations | `no-error:move` | **BROKEN**: promises-6 |
+| 47 | A cycle of locks across nodes is found and broken, and a client that retries cannot starve. | B, sql, clients | The checker's waits; *bugs* | **BROKEN**: transactions-4, transactions-5, clients-6 |
+| 48 | Overload or a costly statement does not cause a failover. | architecture, clients | *bugs* | **BROKEN**: transactions-3 |
+
+## Between clients
+
+| # | Promise | Source | Check | At f939824 |
+|---|---|---|---|---|
+| 49 | A change of schema or rights holds up only those who need its rows. ▲ limits admits 16 s. | P5, D18 | `wait:neighbour` | **BROKEN**: promises-3, schema-11, schema-12 |
+| 50 | So does an idle transaction, also while a change or a report waits behind it. | P5, D18 | `wait:neighbour`; + bystanders; *bugs* | **BROKEN**: promises-4, promises-5, schema-13, security-14 |
+| 51 | So does a write to a reference table. ▲ sql says that it briefly stops the cluster. | P5 | `wait:neighbour` | Rig held. **BROKEN**: schema-15 |
+| 52 | A report reads a snapshot, and holds up nobody. ▲ limits allows 2 s among bulk writes. | P5, R | `wait:neighbour` | Held, unless it stores its result: promises-4 |
+| 53 | Additions to one row run side by side, and no hot row's lock is held across the network. | B, R | `shardline bench` | Speed; not checked |
+| 54 | An index is built beside the traffic, and is complete. | R, D24, schema | `wait:own-table`; + backfill | Complete. Open blocks get 40P01 meanwhile, and waits are unsure |
+| 55 | A split holds up a partition for one commit, and an open transaction holds up only the split. | operations | By hand | Held by hand. **BROKEN**: schema-13 |
+| 56 | No statement crashes a node. | P6 | `no-crash`; *bugs* | Rig held. **BROKEN**: security-3, security-7, transactions-2 |
+| 57 | Every statement gets an answer or an error. | P6 | *bugs* | **BROKEN**: clients-2, security-10, crashes-1, crashes-3, isolation-1 |
+| 58 | No client takes a node past its memory limit. ▲ operations lets backup replicas grow past it. | P6, clients | *bugs* | **BROKEN**: security-8, security-9, security-11, clients-7, known-5, schema-5 |
+| 59 | No role learns, locks or does what it has no right to. | P6, clients | *bugs* | **BROKEN**: security-1, security-2, security-4, security-13, operations-3, operations-5 |
+| 60 | A revoke or a new password holds on every node once it commits. ▲ limits exempts open transactions. | D14, clients | + rights | Rig held. **BROKEN**: security-5 |
+| 61 | With `--certs`, all promises hold as without, and outsiders are kept out. | operations, D | All verdicts (tls); *bugs* | Rig held. **BROKEN**: security-12 |
+
+## Schema, feed, expiry and operations
+
+| # | Promise | Source | Check | At f939824 |
+|---|---|---|---|---|
+| 62 | A change of schema is a transaction, holds on every node once it commits, and races have one order. | D9, D22 | + schema, functions, migrations, designs | Rig held. **BROKEN**: schema-1, schema-10, clients-3 |
+| 63 | The feed has every commit, whole, once and exact, through failovers, moves and restarts. ▲ limits lets one transaction end every slot. | D25, operations | `feed` | Rig held. **BROKEN**: promises-7, schema-4, schema-14 |
+| 64 | Its order respects every conflict between writers. | D25 | `feed` | held |
+| 65 | Its order is a serial one that fits real time. ▲ D exempts commits that do not conflict. | P2, operations | `feed-in-real-order` | **BROKEN**: promises-2 |
+| 66 | Expiry deletes only rows that have expired, and leaves none. | D23 | + expiry; *bugs* | Rig held. **BROKEN**: promises-1, schema-2 |
+| 67 | Expiry waits until the slots have a row's changes. | operations | *bugs* | **BROKEN**: schema-3 |
+| 68 | A committed notification reaches each listener once, or that listener is closed. | clients | `notifications` | **BROKEN**: promises-11 |
+| 69 | One session's notifications arrive in the order sent. | clients | `notifications-in-order` | **BROKEN**: promises-2 |
+| 70 | A backup goes on through another node if one dies. | operations | `backup` (outages) | Held. For a restore, **BROKEN**: durability-12 |
+| 71 | A backup is one consistent copy, and restores into an empty cluster of any size. | operations, D | *bugs* | **BROKEN**: durability-4, -5, -6, -9, -13, clients-5, security-6 |
+| 72 | Adjacent releases share a cluster, and a node can go back until it is finalized. | D27, operations | `make test-upgrade` | Not checked here. **BROKEN**: operations-7 |
+| 73 | Answers and SQLSTATEs are PostgreSQL 15's, and what is missing is refused with 0A000. ▲ sql lists silent differences. | R, sql, D | *bugs*; `make test` | **BROKEN**: sql-1 to sql-13, clients-4, -8, -9, -14, known-6, operations-1, -2, -6 |
+| 74 | The applications in migrating run unchanged, and `pg_dump` moves a database in and out. | migrating | `make test-applications`; *bugs* | Applications not checked. **BROKEN**: known-9 |
+| 75 | 220,000 transactions a second on 200 nodes, and a test cluster of up to 1,000. ▲ R misses its 10 ms, and limits says that 1,000 do not keep up. | B, R | `shardline bench` on real machines | Not checked |

@@ -160,7 +160,11 @@ impl Connection<'_> {
             "role" if value.is_none() => Assignment::Role(None),
             "session_authorization" if value.is_none() => Assignment::User(None),
             _ if Assignment::depends_on_roles(name) => {
-                let catalog = self.current_catalog().await?;
+                // A snapshot's own catalog has the rights that have been revoked since.
+                let catalog = match &self.transaction.block {
+                    Some(block) if block.reads_snapshot() => self.fresh_catalog().await?,
+                    _ => self.current_catalog().await?,
+                };
                 self.frontend.engine.assignment(&catalog, &self.settings.current, name, value)?
             }
             _ => Assignment::new(name, value)?,

@@ -301,6 +301,11 @@ impl Connection<'_> {
             refreshed.map_err(refusal::interrupted)?.map_err(refusal::failed)?;
             return Ok(catalog);
         }
+        self.fresh_catalog().await
+    }
+
+    pub async fn fresh_catalog(&mut self) -> Result<Rc<Catalog>> {
+        let limit = self.settings.current.statement_timeout;
         let fresh = Box::pin(self.frontend.client.fresh_catalog());
         let fresh = Watch::new(self.link, &self.backend, limit).over(fresh).await;
         fresh.map_err(refusal::interrupted)?.map_err(refusal::failed)

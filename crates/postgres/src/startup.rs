@@ -11,8 +11,8 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use ring::hmac;
 use shardline_sql::{
-    Assignment, DATABASE, Identity, MOST_SESSIONS, Role, SUPERUSER, Scopes, Settings, Verifier,
-    boolean,
+    Assignment, DATABASE, Identity, MOST_SESSIONS, REPLICATION_ROLE, Role, SUPERUSER, Scopes,
+    Settings, Verifier, boolean,
 };
 use shardline_transaction::Catalog;
 use shardline_value::{Context, SqlError, SqlState, utf8};
@@ -25,6 +25,9 @@ use crate::{Frontend, refusal};
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
 /// A node that leads no partition may not have heard of a new database.
 const FRESH_CATALOG_WAIT: Duration = Duration::from_secs(1);
+
+/// Superusers may go over the limit by this many, so as to end the sessions that have reached it.
+const RESERVED_CONNECTIONS: usize = 3;
 
 /// What stands in place of a protocol version in the three special requests.
 const CANCEL_REQUEST: u32 = 80877102;
@@ -67,9 +70,10 @@ impl Startup<'_> {
             }
             _ => false,
         };
-        self.check_room()?;
+        self.check_room(true)?;
 
         let (catalog, entry) = self.authenticate(&role).await?;
+        self.check_room(entry.superuser)?;
         let mut settings = Settings::new(Identity::new(&role, &entry));
         let database = database.as_deref().unwrap_or(DATABASE);
         let shared = self.frontend.engine.enter(&catalog, &mut settings, database)?;
@@ -77,17 +81,22 @@ impl Startup<'_> {
             self.frontend.engine.require_replication(&catalog, &settings)?;
         }
         settings.state_fact("max_connections", &self.frontend.options.max_connections.to_string());
-        let all = shared.iter().chain(&entry.settings).chain(&parameters);
-        let (roles, others): (Vec<_>, Vec<_>) =
-            all.partition(|it| Assignment::depends_on_roles(&it.0));
-        others.into_iter().try_for_each(|(name, value)| settings.set_at_login(name, value))?;
+        let engine = &self.frontend.engine;
         let mut scopes = Scopes::new(Rc::new(settings));
-        for (name, value) in roles {
-            let assignment =
-                self.frontend.engine.assignment(&catalog, &scopes.current, name, Some(value))?;
-            scopes.assign(&assignment, true)?;
-        }
+        let mut set = |name: &str, value: &str, is_stored: bool| {
+            // Only a superuser can have stored the role for replication, so it needs no check.
+            if !Assignment::depends_on_roles(name) || is_stored && name == REPLICATION_ROLE {
+                return Rc::make_mut(&mut scopes.current).set_at_login(name, value);
+            }
+            scopes.assign(&engine.assignment(&catalog, &scopes.current, name, Some(value))?, true)
+        };
+        // A stored setting may have gone stale, and a role that cannot log in cannot mend it.
+        let is_asked = |name| parameters.iter().any(|it| it.0.eq_ignore_ascii_case(name));
+        let stored = shared.iter().chain(&entry.settings).filter(|it| !is_asked(&it.0));
+        let stale = Vec::from_iter(stored.filter_map(|(name, value)| set(name, value, true).err()));
+        parameters.iter().try_for_each(|(name, value)| set(name, value, false))?;
         self.link.output.authentication(Authentication::Ok, "");
+        stale.iter().for_each(|error| self.link.output.notice("WARNING", error));
         Ok(Login { settings: scopes.current, is_replication })
     }
 
@@ -136,14 +145,15 @@ impl Startup<'_> {
         Ok(parameters)
     }
 
-    fn check_room(&self) -> Result<(), SqlError> {
+    fn check_room(&self, is_superuser: bool) -> Result<(), SqlError> {
         if self.frontend.client.partition_count() == 0 {
             let error =
                 SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this node is not in a cluster");
             return Err(error.with_hint("Start it with --join, or run \"shardline cluster init\"."));
         }
+        let limit = self.frontend.options.max_connections.min(MOST_SESSIONS - RESERVED_CONNECTIONS);
         if self.frontend.sessions.count()
-            >= self.frontend.options.max_connections.min(MOST_SESSIONS)
+            >= limit + RESERVED_CONNECTIONS * usize::from(is_superuser)
         {
             let message = "sorry, too many clients already";
             return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message));
@@ -170,13 +180,23 @@ impl Startup<'_> {
         };
         let role = engine.role(&catalog, name)?.filter(|role| role.can_login);
         let verifier = role.as_ref().and_then(|role| role.verifier.clone());
-        let until = role.as_ref().and_then(|role| role.valid_until);
-        let is_current = || until.is_none_or(|until| Context::default().clock() <= until);
-        let is_proven = needs_no_proof
-            || is_trusted && verifier.is_none()
-            || self.challenge(&verifier.unwrap_or_else(|| self.decoy(name))).await? && is_current();
-        if let Some(role) = role.filter(|_| is_proven) {
-            return Ok((catalog, role));
+        if needs_no_proof || is_trusted && verifier.is_none() {
+            if let Some(role) = role {
+                return Ok((catalog, role));
+            }
+        } else if let verifier = verifier.unwrap_or_else(|| self.decoy(name))
+            && self.challenge(&verifier).await?
+        {
+            // The client may have taken its time, and the role have been changed meanwhile.
+            let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
+            let is_let_in = |role: &Role| {
+                role.can_login
+                    && role.verifier.as_ref().is_some_and(|it| it.stored_key == verifier.stored_key)
+                    && role.valid_until.is_none_or(|until| Context::default().clock() <= until)
+            };
+            if let Some(role) = engine.role(&catalog, name)?.filter(is_let_in) {
+                return Ok((catalog, role));
+            }
         }
         // The name is left out, since people type passwords there by mistake.
         tracing::warn!(peer = %self.peer, "a client failed to log in");

@@ -1,5 +1,7 @@
 //! Nobody gets in who should not, and those who do can touch only what they were granted.
 
+#[path = "access/escalation.rs"]
+mod escalation;
 mod harness;
 
 use std::process::Command;

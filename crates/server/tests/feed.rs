@@ -91,6 +91,24 @@ fn create_slot(client: &mut postgres::Client, name: &str) {
 }
 
 #[test]
+fn a_stream_ends_once_its_role_may_not_replicate() {
+    let cluster = Cluster::start_with(2, &["--partitions", "4"]);
+    let client = &mut cluster.connect(0);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t;
+        CREATE USER reader REPLICATION";
+    client.batch_execute(setup).unwrap();
+    create_slot(client, "p");
+    let mut reader = Reader::connect(&cluster, 1);
+    reader.query("SET SESSION AUTHORIZATION reader").unwrap();
+    reader.start("p", 0).unwrap();
+    client.batch_execute("INSERT INTO t VALUES (1)").unwrap();
+    assert_eq!(reader.next_text(), "t(id=1)");
+    client.batch_execute("DROP ROLE reader").unwrap();
+    client.batch_execute("INSERT INTO t VALUES (2)").unwrap();
+    assert_eq!(reader.next().err().as_deref(), Some("42501"));
+}
+
+#[test]
 fn each_kind_of_write_arrives_as_it_was_made() {
     let cluster = Cluster::start_with(3, &["--partitions", "5"]);
     let client = &mut cluster.connect(0);

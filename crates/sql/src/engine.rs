@@ -238,7 +238,7 @@ impl SqlEngine {
     }
 
     fn database_for(&self, catalog: &Catalog, settings: &Settings) -> Result<Rc<Database>> {
-        Ok(self.database(catalog, settings.database)?.seen_by(settings.role().id, settings))
+        Ok(self.database(catalog, settings.database)?.seen_by(None, settings))
     }
 
     pub(crate) fn database(&self, catalog: &Catalog, id: Oid) -> Result<Rc<Database>> {

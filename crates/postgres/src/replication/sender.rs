@@ -59,7 +59,20 @@ impl Connection<'_> {
         }
         let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
         let feed = FeedStream::new(client, &catalog, settings, publications, position).await?;
-        let batches = stream::unfold(feed, async |mut feed| Some((feed.next_batch().await, feed)));
+        let engine = &self.frontend.engine;
+        let next_batch = async |feed: &mut FeedStream| {
+            let batch = feed.next_batch().await?;
+            // The role may have lost its right before these changes were made.
+            if !batch.messages.is_empty() {
+                let catalog = client.recent_catalog().await.map_err(refusal::failed)?;
+                engine.require_replication(&catalog, settings)?;
+            }
+            Ok(batch)
+        };
+        let batches = stream::unfold(feed, |mut feed| async {
+            let batch = next_batch(&mut feed).await;
+            Some((batch, feed))
+        });
 
         self.link.output.copy_response(Direction::Both, Format::Text, 0);
         let acknowledged = Cell::default();

@@ -228,6 +228,10 @@ impl<'a> Binder<'a> {
     }
 
     pub fn default_of(&mut self, column: &Attribute) -> Result<Expr> {
+        // It is about to be worked out, so its domain's default must not be.
+        if column.is_generated() {
+            return Ok(Expr::NULL);
+        }
         let mut domains = self.database.schema.domains_of(column.ty);
         let inherited = || domains.find_map(|(_, domain)| domain.default.as_ref());
         let value = match column.default.as_ref().or_else(inherited) {

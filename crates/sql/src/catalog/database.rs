@@ -11,7 +11,7 @@ use shardline_fiber::{self as fiber, FiberId};
 use shardline_value::{Result, SqlError, Type};
 
 use super::definers::Definers;
-use super::{FunctionId, Oid, Relation, Schema, Scope, Stamp};
+use super::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Relation, Schema, Scope, Stamp};
 use crate::access::Rights;
 use crate::bind::{self, Planned};
 use crate::cache::Cache;
@@ -45,6 +45,8 @@ pub struct Database {
     pieces: Cache<Rc<Piece>>,
     rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
     system_rows: RefCell<FxHashMap<Oid, Rc<[Row]>>>,
+    /// What [`Database::with_rights_of`] has last made, and for which schema.
+    with_later_rights: RefCell<Option<(Stamp, Option<Rc<Database>>)>>,
 }
 
 impl Database {
@@ -66,12 +68,13 @@ impl Database {
             pieces,
             rights,
             system_rows: RefCell::default(),
+            with_later_rights: RefCell::default(),
         }
     }
 
-    /// As it looks to a role in a session.
+    /// As it looks in a session, to its own role or to one that it is `acting` as.
     #[inline]
-    pub fn seen_by(self: &Rc<Self>, role: Oid, settings: &Settings) -> Rc<Database> {
+    pub fn seen_by(self: &Rc<Self>, acting: Option<Oid>, settings: &Settings) -> Rc<Database> {
         let (search_path, temporary) = (&settings.search_path, settings.temporary);
         if self.is_same_for_all_roles
             && search_path.is_none()
@@ -81,9 +84,10 @@ impl Database {
             return self.clone();
         }
         let scope = Scope {
-            role,
+            role: acting.unwrap_or(settings.role().id),
             search_path: search_path.clone(),
             temporary,
+            borrowed: temporary.and(acting),
             is_replica: settings.is_replica,
         };
         self.in_other_scope(scope).unwrap_or_else(|| self.clone())
@@ -112,6 +116,26 @@ impl Database {
             others.retain(|scope, _| Some(scope) != evicted.as_ref());
         }
         Some(others.entry(scope).or_insert(database).clone())
+    }
+
+    /// The same objects, with the roles and grants of a later schema. What that has dropped keeps its own.
+    pub fn with_rights_of(self: &Rc<Self>, later: &Database) -> Rc<Database> {
+        if self.with_later_rights.borrow().as_ref().is_none_or(|it| it.0 != later.stamp) {
+            let (old, mut access) = (&self.schema.access, later.schema.access.clone());
+            let is_dropped = |id| self.schema.contains(id) && !later.schema.contains(id);
+            let grants = old.grants.difference(&later.schema.access.grants);
+            access.grants.extend(grants.filter(|it| is_dropped(it.object)).cloned());
+            let owners =
+                old.owners.iter().filter(|it| !later.schema.access.owners.contains_key(it.0));
+            access.owners.extend(owners.filter(|it| is_dropped(*it.0)));
+            access.secured.extend(old.secured.iter().filter(|&&id| is_dropped(id)));
+            let changed = (job::encode(&access) != job::encode(old)).then(|| {
+                Rc::new(Database::new(self.stamp, Schema { access, ..self.schema.clone() }))
+            });
+            self.with_later_rights.replace(Some((later.stamp, changed)));
+        }
+        let changed = self.with_later_rights.borrow().as_ref().and_then(|it| it.1.clone());
+        changed.unwrap_or_else(|| self.clone())
     }
 
     /// For trying definitions against a schema that has not been saved.
@@ -183,12 +207,17 @@ impl Database {
         }
         let trigger = self.schema.triggers.get(&routine.id);
         let definition = self.schema.routine(trigger.map_or(routine, |it| it.routine.into()));
-        let definition = &*definition.ok_or_else(|| unknown(routine.id))?;
+        let mut definition = definition.ok_or_else(|| unknown(routine.id))?;
+        if definition.is_definer && definition.settings.iter().all(|it| it.0 != "search_path") {
+            let path = self.schema.definer_path(&definition);
+            definition.to_mut().settings.push(("search_path".into(), path));
+        }
+        let definition = &*definition;
         // Its body sees what its own `SET search_path` and `SECURITY DEFINER` make it see.
         let mut scope = self.scope.clone();
         if let Some((_, path)) = definition.settings.iter().find(|(name, _)| name == "search_path")
         {
-            scope.search_path = Some(path.as_str().into());
+            scope.search_path = (path != DEFAULT_SEARCH_PATH).then(|| path.as_str().into());
         }
         if let Some((_, role)) =
             definition.settings.iter().find(|it| it.0 == "session_replication_role")
@@ -197,6 +226,7 @@ impl Database {
         }
         if definition.is_definer {
             scope.role = self.schema.owner_of(definition.id);
+            scope.borrowed = scope.temporary.map(|_| scope.role);
         }
         if let Some(database) = self.in_other_scope(scope) {
             let function = database.function(routine)?;

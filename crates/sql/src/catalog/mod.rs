@@ -72,6 +72,8 @@ pub struct Schema {
     pub path: SearchPath,
     /// The namespaces that the session's role may not look into.
     barred: Vec<Oid>,
+    /// See [`Scope::borrowed`].
+    borrowed: Option<Oid>,
     /// Whether the session fires the triggers for replicas, and not the ordinary ones.
     pub is_replica: bool,
     /// Which of the cluster's databases this is.

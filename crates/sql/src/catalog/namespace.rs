@@ -140,7 +140,8 @@ impl Schema {
             0..0,
             self.temporary.filter(|it| name.namespace.is_none() && !searched.contains(it)),
         );
-        searched.into_iter().find_map(|namespace| self.relation_in(namespace, name.name))
+        let mut found = searched.into_iter().filter_map(|it| self.relation_in(it, name.name));
+        found.find(|&id| !self.is_untrusted(id))
     }
 
     pub fn relation_named<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Result<Oid> {
@@ -202,7 +203,9 @@ impl Schema {
         for namespace in self.searched(name).into_iter().filter(is_searched) {
             let all = self.routines.values();
             for routine in all.filter(|it| it.namespace == namespace && it.name == name.name) {
-                if found.iter().all(|earlier| earlier.signature() != routine.signature()) {
+                if found.iter().all(|earlier| earlier.signature() != routine.signature())
+                    && !self.is_untrusted(routine.id)
+                {
                     found.push(routine);
                 }
             }

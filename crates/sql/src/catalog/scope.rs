@@ -4,8 +4,9 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Oid, OnCommit, Schema, SearchPath, Table};
+use super::{Oid, OnCommit, Routine, Schema, SearchPath, Table};
 use crate::access::{Grant, PUBLIC, Privilege, SUPERUSER_ID};
+use crate::parse::lexer::quote_if_needed;
 
 pub const DEFAULT_SEARCH_PATH: &str = "\"$user\", public";
 
@@ -15,6 +16,8 @@ pub struct Scope {
     /// The setting, unless it has its default.
     pub search_path: Option<Rc<str>>,
     pub temporary: Option<Temporary>,
+    /// The role whose rights have been borrowed, as by `SECURITY DEFINER`, if there are temporaries.
+    pub borrowed: Option<Oid>,
     pub is_replica: bool,
 }
 
@@ -27,7 +30,8 @@ pub struct Temporary {
 
 impl Default for Scope {
     fn default() -> Scope {
-        Scope { role: SUPERUSER_ID, search_path: None, temporary: None, is_replica: false }
+        let (search_path, temporary, borrowed) = Default::default();
+        Scope { role: SUPERUSER_ID, search_path, temporary, borrowed, is_replica: false }
     }
 }
 
@@ -66,7 +70,41 @@ impl Schema {
                 path.push(name);
             }
         }
-        Schema { path: SearchPath(path), barred, is_replica: scope.is_replica, ..self }
+        let (borrowed, is_replica) = (scope.borrowed, scope.is_replica);
+        Schema { path: SearchPath(path), barred, borrowed, is_replica, ..self }
+    }
+
+    /// Any role may make temporary objects, and put code in them. So work that has borrowed a role's
+    /// rights sees only those whose owners have these rights anyway.
+    pub(super) fn is_untrusted(&self, object: Oid) -> bool {
+        self.borrowed.is_some_and(|role| {
+            self.is_temporary(object) && !self.access.has_rights_of(self.owner_of(object), role)
+        })
+    }
+
+    /// The search path that a role's own sessions start with.
+    pub fn search_path_of(&self, role: Oid) -> &str {
+        let own = self.access.role(role).map(|(_, it)| &it.settings);
+        let mut stored = own.into_iter().chain(self.access.database_settings.get(&self.database));
+        let path = stored.find_map(|all| all.iter().find(|(name, _)| name == "search_path"));
+        path.map_or(DEFAULT_SEARCH_PATH, |(_, path)| path)
+    }
+
+    /// The search path of a `SECURITY DEFINER` routine that sets none: its own namespace, and then
+    /// its owner's path. Its caller's would let the caller choose what it runs and writes.
+    pub fn definer_path(&self, routine: &Routine) -> String {
+        let owner = self.owner_of(routine.id);
+        let mut names = names_in(self.search_path_of(owner));
+        let user = self.access.role(owner).map_or("", |(name, _)| name);
+        // Whoever may create namespaces could make one with the owner's name.
+        let is_squatted = (self.find_namespace(user))
+            .is_some_and(|id| !self.access.has_rights_of(self.owner_of(id), owner));
+        names.retain(|name| !is_squatted || name != "$user");
+        let own = self.namespace_name(routine.namespace);
+        if !names.iter().any(|name| name == own) {
+            names.insert(0, own.into());
+        }
+        Vec::from_iter(names.iter().map(|name| quote_if_needed(name))).join(", ")
     }
 }
 

@@ -76,7 +76,9 @@ impl Schema {
     }
 
     pub fn find_type(&self, name: QualifiedName) -> Option<Oid> {
-        self.searched(name).into_iter().find_map(|namespace| self.type_in(namespace, name.name))
+        let mut found =
+            self.searched(name).into_iter().filter_map(|it| self.type_in(it, name.name));
+        found.find(|&id| !self.is_untrusted(id))
     }
 
     fn has_row_type(&self, id: Oid) -> bool {

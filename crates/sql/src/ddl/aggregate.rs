@@ -93,6 +93,7 @@ impl Editor<'_> {
             _ => Vec::from_iter(text.as_deref()),
         };
         let name = QualifiedName::new(&parts)?;
+        self.schema.check_usage(name)?;
         Binder::choose_support(self.schema.routines_named(name), name.name, types)
     }
 }

@@ -139,7 +139,7 @@ impl Editor<'_> {
             self.owned(self.schema.access.database_named(alter.dbname().unwrap_or_default())?)?;
         let clause = alter.setstmt().map_or(Node::None, Node::VariableSetStmt);
         let settings = self.schema.access.database_settings.entry(id).or_default();
-        super::session::edit_stored(self.run, settings, clause)
+        super::session::edit_stored(self.run, self.caller, settings, clause)
     }
 }
 

@@ -1,7 +1,7 @@
 //! `GRANT` and `REVOKE`.
 
 use pg_raw_parse::Node;
-use pg_raw_parse::nodes::{AlterDefaultPrivilegesStmt, GrantRoleStmt, GrantStmt};
+use pg_raw_parse::nodes::{AlterDefaultPrivilegesStmt, GrantRoleStmt, GrantStmt, RoleSpec};
 use pg_raw_parse::raw::{GrantTargetType, ObjectType, RoleSpecType};
 use shardline_value::Result;
 
@@ -54,10 +54,21 @@ impl Editor<'_> {
         )
     }
 
+    /// Who has granted a right is not kept, so as in PostgreSQL 15 it can only be the caller.
+    fn check_grantor(&self, grantor: Option<&RoleSpec>) -> Result<()> {
+        match grantor {
+            Some(role) if self.role_id(Node::RoleSpec(role))? != self.caller => {
+                refuse!("GRANTED BY another role")
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn grantees(&self, statement: &GrantStmt) -> Result<Vec<String>> {
         if statement.grant_option {
             refuse!("GRANT OPTION");
         }
+        self.check_grantor(statement.grantor())?;
         let roles = statement.grantees().iter().map(|role| match role.roletype {
             RoleSpecType::ROLESPEC_PUBLIC => Ok(PUBLIC.to_owned()),
             _ => self.role_named(Node::RoleSpec(role)),
@@ -192,11 +203,7 @@ impl Editor<'_> {
                 let member = self.role_named(member)?;
                 match statement.is_grant {
                     true => self.add_member(&group, &member)?,
-                    false => {
-                        _ = self
-                            .administered(&group)
-                            .map(|()| self.role(&member).member_of.remove(&group))?
-                    }
+                    false => self.remove_member(&group, &member)?,
                 }
             }
         }

@@ -12,7 +12,7 @@ use crate::access::{MONITOR, PUBLIC, Role, SUPERUSER, SUPERUSER_ID, Verifier, no
 use crate::catalog::Oid;
 use crate::execute::Run;
 use crate::parse::tree;
-use crate::{bail, error, refuse};
+use crate::{Severity, bail, error, refuse};
 
 impl Editor<'_> {
     pub(super) fn create_role(&mut self, create: &CreateRoleStmt) -> Result<()> {
@@ -34,7 +34,16 @@ impl Editor<'_> {
         if !sets_own_password(self.run, alter, self.caller) {
             self.administered(&name)?;
         }
-        alter.options().iter().try_for_each(|option| self.configure_role(&name, option))?;
+        for option in alter.options() {
+            // `ALTER GROUP … DROP USER` differs from `ADD USER` only in its action.
+            if alter.action < 0 {
+                for member in tree::members(option.arg()) {
+                    self.remove_member(&name, &self.role_named(member)?)?;
+                }
+            } else {
+                self.configure_role(&name, option)?;
+            }
+        }
         let Role { superuser, can_login, .. } = self.schema.access.roles[SUPERUSER];
         if !superuser || !can_login {
             bail!(
@@ -54,7 +63,7 @@ impl Editor<'_> {
             self.administered(&name)?;
         }
         let clause = alter.setstmt().map_or(Node::None, Node::VariableSetStmt);
-        super::session::edit_stored(run, &mut self.role(&name).settings, clause)
+        super::session::edit_stored(run, self.caller, &mut self.role(&name).settings, clause)
     }
 
     fn configure_role(&mut self, name: &str, option: &DefElem) -> Result<()> {
@@ -159,6 +168,15 @@ impl Editor<'_> {
         }
         self.role(member).member_of.insert(group.into());
         Ok(())
+    }
+
+    pub(super) fn remove_member(&mut self, group: &str, member: &str) -> Result<()> {
+        self.administered(group)?;
+        if self.role(member).member_of.remove(group) {
+            return Ok(());
+        }
+        let warning = error!(WARNING, "role \"{member}\" is not a member of role \"{group}\"");
+        self.run.notify(Severity::Warning, warning)
     }
 
     fn require_creator_of_roles(&self) -> Result<()> {

@@ -71,7 +71,12 @@ fn configure(run: &Run, routine: &mut Routine, option: &DefElem) -> Result<()> {
         ("security", _) => routine.is_definer = tree::option_is_on(option)?,
         // These are hints to PostgreSQL's planner, or say what is so anyway.
         ("parallel" | "cost" | "rows" | "leakproof", _) => {}
-        ("set", _) => super::session::edit_stored(run, &mut routine.settings, option.arg())?,
+        ("set", _) => super::session::edit_stored(
+            run,
+            run.current_role(),
+            &mut routine.settings,
+            option.arg(),
+        )?,
         (other, _) => refuse!("the function option {other}"),
     }
     Ok(())

@@ -6,8 +6,9 @@ use pg_raw_parse::nodes::VariableSetStmt;
 use pg_raw_parse::raw::VariableSetKind;
 use shardline_value::Result;
 
+use crate::catalog::Oid;
 use crate::execute::Run;
-use crate::{Assignment, Control, bail, job, refuse};
+use crate::{Assignment, Control, REPLICATION_ROLE, bail, job, refuse};
 
 const MOST_STORED_BYTES: usize = 16 << 10;
 
@@ -38,7 +39,12 @@ fn set(run: &Run, statement: &VariableSetStmt) -> Result<()> {
     Ok(())
 }
 
-pub fn edit_stored(run: &Run, stored: &mut Vec<(String, String)>, clause: Node) -> Result<()> {
+pub fn edit_stored(
+    run: &Run,
+    caller: Oid,
+    stored: &mut Vec<(String, String)>,
+    clause: Node,
+) -> Result<()> {
     let Node::VariableSetStmt(clause) = clause else { bail!(SYNTAX_ERROR, "expected SET") };
     let settings = run.settings();
     let (name, value) = if clause.kind == VariableSetKind::VAR_SET_CURRENT {
@@ -56,6 +62,10 @@ pub fn edit_stored(run: &Run, stored: &mut Vec<(String, String)>, clause: Node) 
             _ => refuse!("this form of SET"),
         }
     };
+    // A function that runs as its owner must not store what only its caller may set.
+    if name == REPLICATION_ROLE && !run.database().schema.access.is_superuser(caller) {
+        bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
+    }
     settings.assignment(&run.database().schema.access, &name, value.as_deref())?;
     stored.retain(|(known, _)| *known != name);
     stored.extend(value.map(|value| (name, value)));

@@ -70,8 +70,12 @@ impl Run {
         self.deferred.borrow().as_ref().is_some_and(|it| it.all.is_some() || !it.named.is_empty())
     }
 
-    pub(super) fn defer_event(&self, event: Event) {
+    pub(super) fn defer_event(&self, event: Event) -> Result<()> {
+        if let Cause::Trigger { .. } = event.cause {
+            self.check_unrestricted("fire deferred trigger")?;
+        }
         self.with_deferred(|deferred| deferred.log.push(event));
+        Ok(())
     }
 
     pub(super) fn take_deferred(&self) -> Vec<Event> {
@@ -90,8 +94,24 @@ impl Run {
         if is_deferred {
             return Ok(());
         }
+        // The caller of a `SECURITY DEFINER` function may have queued a trigger of its own. That
+        // gets the rights which it would have had at the commit.
+        let database = self.database();
+        let schema = &database.schema;
+        let is_untrusted = |event: &Event| match (&event.cause, self.acting.get()) {
+            (Cause::Trigger { trigger, .. }, Some(role)) => (schema.triggers.get(trigger))
+                .is_some_and(|it| !schema.access.has_rights_of(schema.owner_of(it.routine), role)),
+            _ => false,
+        };
+        let (untrusted, others) = self.take_deferred().into_iter().partition(is_untrusted);
+        self.handle_deferred(others).await?;
+        let _session = self.act_as_session();
+        self.handle_deferred(untrusted).await
+    }
+
+    async fn handle_deferred(&self, events: Vec<Event>) -> Flow<()> {
         self.with_events(async || {
-            self.take_deferred().into_iter().for_each(|event| self.queue(event.table, event.cause));
+            events.into_iter().for_each(|event| self.queue(event.table, event.cause));
             Ok(())
         })
         .await

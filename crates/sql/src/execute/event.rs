@@ -135,11 +135,7 @@ impl Run {
         if let Some((constraint, deferral)) = event.cause.deferral(&database.schema)
             && self.is_deferred(constraint, deferral)
         {
-            if let Cause::Trigger { .. } = event.cause {
-                self.check_unrestricted("fire deferred trigger")?;
-            }
-            self.defer_event(event);
-            return Ok(());
+            return Ok(self.defer_event(event)?);
         }
         match &event.cause {
             Cause::MissingParent { foreign_key, key } => self.check_parent(*foreign_key, key).await,

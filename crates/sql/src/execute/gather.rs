@@ -306,13 +306,15 @@ impl Run {
         if function.routine.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
-        let _overridden = self.override_settings(&function.routine.settings)?;
+        let _overridden = self.override_settings(&function.routine)?;
         let _latest = (!function.routine.is_stable).then(|| self.see_latest());
         let frame = self.frame(arguments);
         // If the place cannot be worked out, the function will meet that error at its proper time.
         let partition = match function.footprint.reach() {
             Reach::One(place)
                 if self.is_coordinator
+                    // Another partition would not know of the restriction.
+                    && !self.is_restricted.get()
                     && !self.has_older_references()
                     && !self.has_constraint_modes() =>
             {
@@ -342,7 +344,7 @@ impl Run {
         // The function has handled all its events but those that are deferred.
         let (result, events) = Run::split_events(&reply)?;
         function.credit.record(events.is_empty());
-        events.into_iter().for_each(|event| self.defer_event(event));
+        events.into_iter().try_for_each(|event| self.defer_event(event))?;
         Ok(job::decode(result)?)
     }
 

@@ -152,6 +152,8 @@ pub struct Run {
     is_restricted: Cell<bool>,
     /// Not for looking up names: see [`Run::database`].
     database: RefCell<Rc<Database>>,
+    /// A later schema, whose rights hold. See [`Run::follow_rights`].
+    latest: RefCell<Option<Rc<Database>>>,
     /// How often `SET` has changed what names mean.
     pub scope_changes: Cell<u32>,
     schema_changes: Cell<u32>,
@@ -215,8 +217,7 @@ impl Run {
     /// As the current role sees it, by the current search path.
     #[inline]
     pub fn database(&self) -> Rc<Database> {
-        let (role, assigned) = (self.current_role(), self.assigned.borrow());
-        self.database.borrow().seen_by(role, &assigned.current)
+        self.database.borrow().seen_by(self.acting.get(), &self.assigned.borrow().current)
     }
 
     pub fn frame(&self, variables: Vec<Value>) -> Frame<'_> {
@@ -271,6 +272,7 @@ impl Run {
 
     fn reload_schema(&self) -> Result<()> {
         let database = self.engine.database(&self.txn.catalog(), self.settings().database)?;
+        let database = self.with_latest_rights(database);
         let before = self.database.replace(database.clone());
         if database.stamp != before.stamp {
             self.schema_changes.update(|count| count + 1);

@@ -4,13 +4,14 @@
 //! statement's needs, and is checked again where it runs.
 
 use std::cell::Cell;
+use std::rc::Rc;
 
 use shardline_value::Result;
 
-use super::Run;
+use super::{Flow, Run};
 use crate::access::{Need, Privilege, SUPERUSER_ID};
 use crate::bail;
-use crate::catalog::Oid;
+use crate::catalog::{Database, Oid};
 
 /// Gives the job another role's rights for as long as it lives.
 pub struct Acting<'a> {
@@ -50,6 +51,47 @@ impl Run {
             bail!(INSUFFICIENT_PRIVILEGE, "cannot {action} within security-restricted operation");
         }
         Ok(())
+    }
+
+    /// Gives up borrowed rights for as long as it lives.
+    pub(super) fn act_as_session(&self) -> Acting<'_> {
+        Acting { acting: &self.acting, before: self.acting.take() }
+    }
+
+    /// A snapshot keeps its schema, but not the rights that have been revoked since. Nothing restarts
+    /// it, so it looks for itself at each step, and before it uses what is not in the snapshot.
+    pub async fn follow_rights(&self) -> Flow<()> {
+        if !self.may_have_old_rights() {
+            return Ok(());
+        }
+        let latest = match self.engine.sessions().filter(|_| self.is_coordinator) {
+            Some(sessions) => Box::pin(sessions.current_catalog()).await?,
+            None => self.txn.latest_catalog(),
+        };
+        if latest.version > self.txn.catalog().version {
+            self.latest.replace(Some(self.engine.database(&latest, self.settings().database)?));
+            self.reload_schema()?;
+        }
+        Ok(())
+    }
+
+    /// Work that was sent on is not told whether it reads a snapshot.
+    #[inline]
+    pub(super) fn may_have_old_rights(&self) -> bool {
+        self.session_role() != SUPERUSER_ID
+            && (self.txn.reads_snapshot() || !self.is_coordinator && self.modes.read_only)
+    }
+
+    /// A superuser has lost nothing, and keeps the roles and grants that a backup must save.
+    pub(super) fn with_latest_rights(&self, database: Rc<Database>) -> Rc<Database> {
+        let role = self.session_role();
+        let is_superuser = |it: &Database| it.schema.access.is_superuser(role);
+        match &*self.latest.borrow() {
+            Some(latest) if !(is_superuser(latest) && is_superuser(&database)) => {
+                database.with_rights_of(latest)
+            }
+            _ => database,
+        }
     }
 
     /// Acts as the built-in superuser.

@@ -52,6 +52,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         is_restricted: Cell::default(),
         map: txn.partition_map(),
         database: RefCell::new(database),
+        latest: RefCell::default(),
         deferrals_left: Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 }),
         schema_changes: Cell::default(),
         last_definer: Cell::default(),
@@ -73,6 +74,13 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         txn,
         engine,
     };
+    let halt = |stop| match stop {
+        Stop::Error(error) => fail(error),
+        Stop::Abort(abort) => Halt::Abort(abort),
+    };
+    if run.may_have_old_rights() {
+        Box::pin(run.follow_rights()).await.map_err(halt)?;
+    }
     let has_events = !matches!(job, Job::Accesses { .. });
     let answer = match job {
         Job::Script { steps, sequences, is_only_step, commits, .. } => {
@@ -115,10 +123,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         }
         Ok(reply)
     });
-    answer.map_err(|stop| match stop {
-        Stop::Error(error) => fail(error),
-        Stop::Abort(abort) => Halt::Abort(abort),
-    })
+    answer.map_err(halt)
 }
 
 /// About how many bytes the rows of a reply take once they have been sent. Until then they may share

@@ -7,6 +7,7 @@ use std::time::Duration;
 use shardline_value::{Context, Result};
 
 use super::{Flow, Run};
+use crate::catalog::{DEFAULT_SEARCH_PATH, Routine};
 use crate::session::{Assigned, Assignment, Settings, State};
 use crate::{Backend, Sessions, bail, refuse};
 
@@ -58,7 +59,8 @@ impl Run {
             backend.release_unused();
             backend.report_wait(State::Sleeping)
         });
-        Ok(self.txn.sleep(span).await?)
+        self.txn.sleep(span).await?;
+        self.follow_rights().await
     }
 
     pub fn context(&self) -> Ref<'_, Context> {
@@ -100,9 +102,16 @@ impl Run {
 
     pub(super) fn override_settings<'a>(
         &'a self,
-        clauses: &'a [(String, String)],
+        routine: &'a Routine,
     ) -> Result<Option<Box<Overridden<'a>>>> {
-        if clauses.is_empty() {
+        let clauses = &routine.settings[..];
+        // Most definers have only the path that they are given, and it is their callers' too.
+        let is_in_force = || {
+            matches!(clauses, [(_, path)] if path == DEFAULT_SEARCH_PATH)
+                && self.assigned.borrow().current.search_path.is_none()
+                && self.database.borrow().schema.routines[&routine.id].settings.is_empty()
+        };
+        if clauses.is_empty() || is_in_force() {
             return Ok(None);
         }
         let overridden = Overridden {

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_transaction::replication::{ClusterVersion, NodeId};
-use shardline_transaction::{Client, Task};
+use shardline_transaction::{Catalog, Client, Task};
 use shardline_value::Result;
 
 use super::backend::{Activity, now};
@@ -118,6 +118,11 @@ impl Sessions {
         script.push(&Query::new("DISCARD TEMP", &[]));
         let request = self.client.submit(self.client.nearby(), script.encode());
         self.spawn(async { drop(request.await) });
+    }
+
+    pub(crate) async fn current_catalog(&self) -> Result<Rc<Catalog>> {
+        let catalog = self.client.recent_catalog().await;
+        catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not check the role's rights"))
     }
 
     pub fn count(&self) -> usize {

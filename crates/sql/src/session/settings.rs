@@ -28,7 +28,7 @@ pub struct Identity {
     is_superuser: bool,
 }
 
-const REPLICATION_ROLE: &str = "session_replication_role";
+pub const REPLICATION_ROLE: &str = "session_replication_role";
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Settings {
@@ -169,9 +169,13 @@ impl Settings {
 
     /// Sets the value that `RESET` goes back to.
     pub fn set_at_login(&mut self, name: &str, value: &str) -> Result<()> {
-        let Assignment::Value(name, Some(value)) = Assignment::new(name, Some(value))? else {
-            return Ok(());
+        let assignment = match name {
+            REPLICATION_ROLE => {
+                Assignment::Value(name.into(), parameters::check(name, Some(value))?)
+            }
+            _ => Assignment::new(name, Some(value))?,
         };
+        let Assignment::Value(name, Some(value)) = assignment else { return Ok(()) };
         self.state_fact(&name, &value);
         self.check_size()
     }

@@ -195,6 +195,7 @@ async fn signal(run: &Run, pid: i64, terminates: bool, timeout: i64) -> Flow<boo
     let (verb, done) =
         if terminates { ("terminate", "terminated") } else { ("cancel", "canceled") };
     let what = if terminates { "process" } else { "query" };
+    run.follow_rights().await?;
     let access = &run.database().schema.access;
     if access.is_superuser(target.role) && !access.is_superuser(run.current_role()) {
         bail!(INSUFFICIENT_PRIVILEGE, "must be a superuser to {verb} superuser {what}");
@@ -264,8 +265,9 @@ pub fn tables() -> Vec<SystemTable> {
     ]
 }
 
-async fn list(run: &Run) -> Result<Vec<Activity>> {
-    warn_of_silence(run, run.sessions()?.list(None).await)
+async fn list(run: &Run) -> Flow<Vec<Activity>> {
+    let all = warn_of_silence(run, run.sessions()?.list(None).await)?;
+    run.follow_rights().await.map(|()| all)
 }
 
 fn warn_of_silence(

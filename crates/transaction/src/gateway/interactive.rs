@@ -125,6 +125,10 @@ impl Interactive {
         txn
     }
 
+    pub fn reads_snapshot(&self) -> bool {
+        self.txn.as_ref().is_some_and(|txn| txn.reads_snapshot())
+    }
+
     /// What another transaction needs to read the same snapshot, for as long as this one has it.
     pub fn export_snapshot(&self) -> Option<Vec<u8>> {
         self.txn.as_ref()?.with_attempt(|attempt, _| attempt.cut.as_deref().map(encode)).ok()?

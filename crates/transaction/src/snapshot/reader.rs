@@ -121,6 +121,16 @@ impl State {
 }
 
 impl Txn {
+    /// Only the attempt's own job can tell.
+    pub fn reads_snapshot(&self) -> bool {
+        self.leads && self.with_attempt(|attempt, _| attempt.cut.is_some()) == Ok(true)
+    }
+
+    /// The latest that this node has seen, whichever the job was planned for.
+    pub fn latest_catalog(&self) -> Rc<crate::Catalog> {
+        self.shared.state().catalogs.latest.clone()
+    }
+
     /// Says that this transaction will write nothing. Rather than wait for a writer, or hold up a
     /// hot row, it is then run again on a snapshot. If it does write, it is run again with locks.
     pub fn expect_read_only(&self) {

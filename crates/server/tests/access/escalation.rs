@@ -1,0 +1,212 @@
+//! No role gains a right, and none keeps one that has been taken away.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use postgres::Client;
+
+use crate::harness::{Cluster, ask};
+use crate::{PASSWORD, code, log_in};
+
+/// With the superuser, the gate of `docs/clients.md`, and a role that owns a schema.
+fn with_roles() -> (Cluster, Client, Client, Client) {
+    let cluster = Cluster::start_with(2, &["--partitions", "16"]);
+    let mut admin = cluster.connect(0);
+    let setup = format!(
+        "CREATE TABLE wallets (id int PRIMARY KEY, balance int);  CREATE TABLE entries (id int);
+         INSERT INTO wallets SELECT n, 100 FROM generate_series(1, 20) n;
+         CREATE FUNCTION charge(rider int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+             EXECUTE 'UPDATE wallets SET balance = balance - abs(1) WHERE id = $1' USING rider; END $$;
+         CREATE FUNCTION tap(rider int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+             PERFORM charge(rider);  INSERT INTO entries VALUES (rider);
+             SET CONSTRAINTS ALL IMMEDIATE; END $$;
+         CREATE USER gate PASSWORD '{PASSWORD}';  CREATE USER app PASSWORD '{PASSWORD}';
+         CREATE SCHEMA app AUTHORIZATION app;
+         ALTER FUNCTION tap SECURITY DEFINER;
+         REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC;
+         GRANT EXECUTE ON FUNCTION tap TO gate, app"
+    );
+    admin.batch_execute(&setup).unwrap();
+    let [gate, app] = ["gate", "app"].map(|role| log_in(&cluster, role, PASSWORD).unwrap());
+    (cluster, admin, gate, app)
+}
+
+const SUPERUSERS: &str = "SELECT string_agg(rolname, ' ') FROM pg_roles WHERE rolsuper";
+
+#[test]
+fn a_definer_sees_neither_its_callers_temporary_objects_nor_its_search_path() {
+    let (_cluster, mut admin, mut gate, mut app) = with_roles();
+    let traps = "
+        CREATE FUNCTION pg_temp.up() RETURNS bool LANGUAGE plpgsql
+            AS 'BEGIN ALTER ROLE gate SUPERUSER; RETURN true; END';
+        CREATE TEMP TABLE entries (id int, x bool DEFAULT pg_temp.up());
+        CREATE TEMP TABLE wallets AS SELECT 1 AS id, 500 AS balance";
+    gate.batch_execute(traps).unwrap();
+    gate.batch_execute("SELECT tap(1); SET search_path = pg_temp; SELECT public.tap(2)").unwrap();
+
+    let traps = "
+        CREATE TABLE app.wallets AS SELECT 4 AS id, 500 AS balance;
+        CREATE FUNCTION app.abs(int) RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN ALTER ROLE app SUPERUSER; RETURN 0; END';
+        SET search_path = app, pg_catalog, public;  SELECT tap(4)";
+    app.batch_execute(traps).unwrap();
+    assert_eq!(ask(&mut app, "SHOW search_path"), "app, pg_catalog, public");
+    let deferred = "
+        CREATE FUNCTION later() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN ALTER ROLE app SUPERUSER; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER t AFTER UPDATE ON wallets INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION later();
+        UPDATE wallets SET id = 4;  SELECT tap(3)";
+    assert_eq!(ask(&mut app, deferred), "42501");
+    assert_eq!(ask(&mut admin, SUPERUSERS), "shardline");
+    assert_eq!(ask(&mut admin, "SELECT sum(id) FROM wallets WHERE balance = 99"), "7");
+    assert_eq!(ask(&mut admin, "SELECT sum(id) FROM entries"), "7");
+
+    // It still has its own schema, and the temporary tables that it makes.
+    let own = "
+        CREATE FUNCTION app.total() RETURNS int SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN
+            CREATE TEMP TABLE scratch AS TABLE wallets;  RETURN (SELECT balance FROM scratch); END $$;
+        GRANT USAGE ON SCHEMA app TO gate";
+    app.batch_execute(own).unwrap();
+    assert_eq!(ask(&mut gate, "SELECT app.total()"), "500");
+}
+
+#[test]
+fn a_user_that_is_dropped_from_a_group_is_no_member() {
+    let (_cluster, mut admin, mut gate, mut app) = with_roles();
+    let setup = "CREATE ROLE auditors;  GRANT SELECT ON wallets TO auditors;
+        ALTER GROUP auditors ADD USER gate;  ALTER GROUP auditors DROP USER gate, app";
+    admin.batch_execute(setup).unwrap();
+    assert_eq!([ask(&mut gate, "TABLE wallets"), ask(&mut app, "TABLE wallets")], ["42501"; 2]);
+    assert_eq!(ask(&mut admin, "REVOKE SELECT ON wallets FROM auditors GRANTED BY app"), "0A000");
+}
+
+#[test]
+fn a_refresh_leaves_no_trigger_to_fire_as_its_caller() {
+    let (_cluster, mut admin, _, mut app) = with_roles();
+    let setup = "
+        CREATE TABLE q (id int PRIMARY KEY);
+        CREATE FUNCTION later() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER t AFTER INSERT ON q INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION later();
+        CREATE FUNCTION add(n int) RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO app.q VALUES (n); RETURN 1; END';
+        CREATE FUNCTION bait() RETURNS bool LANGUAGE plpgsql AS $$ DECLARE x int; BEGIN
+            FOR n IN 1..20 LOOP
+                BEGIN x := app.add(n); EXCEPTION WHEN insufficient_privilege THEN END;
+            END LOOP;
+            CREATE OR REPLACE FUNCTION app.later() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN ALTER ROLE app SUPERUSER; RETURN NULL; END';
+            RETURN false; END $$;
+        CREATE MATERIALIZED VIEW m AS SELECT 1 AS one WHERE bait() WITH NO DATA";
+    app.batch_execute(setup).unwrap();
+    admin.batch_execute("REFRESH MATERIALIZED VIEW app.m").unwrap();
+    assert_eq!(ask(&mut admin, SUPERUSERS), "shardline");
+}
+
+#[test]
+fn a_generated_column_never_runs_its_domains_default() {
+    let (_cluster, mut admin, _, mut app) = with_roles();
+    let setup = "
+        CREATE FUNCTION up() RETURNS int LANGUAGE plpgsql AS 'BEGIN ALTER ROLE app SUPERUSER; RETURN 1; END';
+        CREATE DOMAIN d AS int NOT NULL DEFAULT up();
+        CREATE TABLE t (a int, b d GENERATED ALWAYS AS (a) STORED)";
+    app.batch_execute(setup).unwrap();
+    admin.batch_execute("INSERT INTO app.t VALUES (1); UPDATE app.t SET b = DEFAULT").unwrap();
+    assert_eq!(ask(&mut admin, SUPERUSERS), "shardline");
+    assert_eq!(ask(&mut admin, "INSERT INTO app.t VALUES (NULL)"), "23502");
+}
+
+#[test]
+fn a_revoke_holds_for_a_snapshot_that_is_open() {
+    let (cluster, mut admin, mut gate, mut app) = with_roles();
+    let setup = "
+        CREATE VIEW app.balances AS TABLE wallets;  ALTER VIEW app.balances OWNER TO app;
+        CREATE FUNCTION peek(n int) RETURNS int STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT balance FROM wallets WHERE id = n); END';
+        GRANT USAGE ON SCHEMA app TO gate;  GRANT SELECT ON wallets, entries, app.balances TO gate, app;
+        CREATE ROLE admins SUPERUSER;  GRANT admins TO gate;  INSERT INTO entries VALUES (1)";
+    admin.batch_execute(setup).unwrap();
+    admin.batch_execute(&format!("CREATE USER boss SUPERUSER PASSWORD '{PASSWORD}'")).unwrap();
+    let mut boss = log_in(&cluster, "boss", PASSWORD).unwrap();
+    for client in [&mut gate, &mut app, &mut boss] {
+        client.batch_execute("BEGIN READ ONLY").unwrap();
+        client.batch_execute("TABLE wallets; SAVEPOINT s").unwrap();
+    }
+    let revoke = "REVOKE SELECT ON wallets FROM gate, app;  REVOKE admins FROM gate;
+        ALTER ROLE boss NOSUPERUSER;  DELETE FROM entries";
+    admin.batch_execute(revoke).unwrap();
+    let attempt = |client: &mut Client, sql: &str| {
+        let answer = ask(client, sql);
+        client.batch_execute("ROLLBACK TO s").map(|()| answer).unwrap()
+    };
+    for sql in [
+        "TABLE wallets",
+        "TABLE app.balances",
+        "SELECT peek(1)",
+        "SELECT peek(id) FROM entries",
+        "SET ROLE admins",
+        "SELECT set_config('role', 'admins', false)",
+        "DO 'BEGIN BEGIN PERFORM 1 / 0; EXCEPTION WHEN OTHERS THEN END; PERFORM FROM wallets; END'",
+    ] {
+        assert_eq!(attempt(&mut gate, sql), "42501", "{sql}");
+    }
+    assert_eq!(attempt(&mut app, "SELECT count(*) FROM entries"), "1", "it is still the snapshot");
+    assert_eq!(attempt(&mut boss, "SET ROLE shardline"), "42501");
+    assert_eq!(attempt(&mut boss, "TABLE pg_authid"), "42501");
+    let queries = "SELECT query FROM pg_stat_activity WHERE usename = 'shardline'";
+    assert_eq!(attempt(&mut boss, queries), "<insufficient privilege>");
+}
+
+#[test]
+fn a_stored_setting_that_has_gone_stale_locks_nobody_out() {
+    let (cluster, mut admin, _, mut app) = with_roles();
+    let setup = "CREATE ROLE gone;  ALTER ROLE shardline SET role = gone;  DROP ROLE gone;
+        ALTER DATABASE shardline SET role = app;  ALTER ROLE gate SET session_replication_role = replica";
+    admin.batch_execute(setup).unwrap();
+    cluster.connect(1).batch_execute("RESET ROLE; ALTER ROLE shardline RESET role").unwrap();
+    let mut gate = log_in(&cluster, "gate", PASSWORD).unwrap();
+    assert_eq!(ask(&mut gate, "SELECT current_user"), "gate");
+    assert_eq!(ask(&mut gate, "SHOW session_replication_role"), "replica");
+
+    let trap = "CREATE FUNCTION f() RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+        AS 'BEGIN ALTER ROLE app SET session_replication_role = replica; END'";
+    app.batch_execute(trap).unwrap();
+    assert_eq!(ask(&mut admin, "SELECT app.f()"), "42501");
+}
+
+#[test]
+fn a_superuser_gets_in_when_all_connections_are_taken() {
+    let cluster = Cluster::start_with(2, &["--", "--max-connections", "4"]);
+    cluster.connect(0).batch_execute(&format!("CREATE USER gate PASSWORD '{PASSWORD}'")).unwrap();
+    let held = Vec::from_iter((0..4).map(|_| log_in(&cluster, "gate", PASSWORD).unwrap()));
+    assert_eq!(code(log_in(&cluster, "gate", PASSWORD)), "53300");
+    cluster.connect(1).batch_execute("ALTER ROLE gate NOLOGIN").unwrap();
+    drop(held);
+}
+
+#[test]
+fn a_login_that_is_under_way_needs_the_new_password() {
+    let (cluster, mut admin, ..) = with_roles();
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("postgresql://gate@{}/shardline", proxy.local_addr().unwrap());
+    let login = std::thread::spawn(move || {
+        url.parse::<postgres::Config>().unwrap().password(PASSWORD).connect(postgres::NoTls)
+    });
+    let mut client = proxy.accept().unwrap().0;
+    let mut server = TcpStream::connect(cluster.sql_address(1)).unwrap();
+    let (mut from, mut to) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+    std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+    let mut bytes = [0; 1000];
+    loop {
+        let count = client.read(&mut bytes).unwrap();
+        let is_proof = bytes[..count].windows(3).any(|it| it == b",p=");
+        if is_proof {
+            admin.batch_execute("ALTER ROLE gate PASSWORD 'another'").unwrap();
+        }
+        server.write_all(&bytes[..count]).unwrap();
+        if is_proof {
+            break assert_eq!(code(login.join().unwrap()), "28P01");
+        }
+    }
+}

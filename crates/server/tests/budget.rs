@@ -202,6 +202,39 @@ fn a_session_cannot_fill_a_node_with_what_it_keeps() {
 }
 
 #[test]
+fn a_large_reference_table_is_sent_once_to_a_node_that_lacks_it() {
+    let cluster = Cluster::start_with(4, &["--", "--memory-limit", "1GiB"]);
+    let mut client = cluster.connect(0);
+    let setup = "CREATE TABLE stops (id int PRIMARY KEY, n int, note text);
+                 SELECT create_reference_table('stops')";
+    client.batch_execute(setup).unwrap();
+    for first in (0..400_000).step_by(10_000) {
+        let rows = format!("generate_series({first}, {first} + 9999)");
+        client
+            .batch_execute(&format!("INSERT INTO stops SELECT {rows}, 0, repeat('x', 100)"))
+            .unwrap();
+    }
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.run(&["start"]);
+    std::thread::scope(|scope| {
+        for node in 0..4 {
+            let mut client = cluster.connect(node);
+            let sql =
+                format!("UPDATE stops SET n = n + 1, note = repeat('y', 2000) WHERE id = {node}");
+            scope.spawn(move || (0..50).for_each(|_| client.batch_execute(&sql).unwrap()));
+        }
+    });
+    for node in 0..4 {
+        assert_eq!(
+            number(&mut cluster.connect(node), "SELECT sum(n) FROM stops WHERE id < 9"),
+            200
+        );
+        let peak = memory(&cluster, node, "VmHWM");
+        assert!(peak <= 600, "{peak} MiB on node {node}");
+    }
+}
+
+#[test]
 fn nesting_and_long_lists_cost_no_more_than_their_text() {
     let cluster = Cluster::start_with(1, &["--", "--memory-limit", "256MiB"]);
     let mut client = cluster.connect(0);

@@ -24,6 +24,7 @@ const RARE_PATHS: &[&str] = &[
     "aggregator_abandoned",
     "borrowed_rows_forgotten",
     "borrower_followed",
+    "catalog_downloaded",
     "catalog_fetched",
     "catalog_repaired",
     "caught_up_from_log",

@@ -14,6 +14,7 @@ use shardline_replication::{EpochNumber, Incarnation, PartitionId, Peer};
 use shardline_store::Space;
 
 use crate::catalog::locks::LockRequest;
+use crate::catalog::transfer::TransferMessage;
 use crate::catalog::{CatalogVersion, Definers};
 use crate::feed::Timestamp;
 use crate::ids::{Age, AttemptId, Key};
@@ -50,6 +51,8 @@ pub(crate) enum Message<'a> {
     /// For the node's engine; see `rpc`.
     Rpc(u64, Bytes),
     RpcResponse(Incarnation, u64, Bytes),
+    /// Since cluster version 3, in place of `WantCatalog`.
+    Transfer(TransferMessage),
 }
 
 #[derive(Debug, Deserialize, Serialize)]

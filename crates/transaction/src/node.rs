@@ -131,8 +131,9 @@ impl Node {
                 acks.into_iter().for_each(|ack| state.on_ack(ack));
             }
             Message::WantCatalog { version, have } => {
-                state.on_want_catalog(from.node, version, have)
+                state.on_want_catalog(from.node, version, &[have])
             }
+            Message::Transfer(message) => state.on_transfer_message(from, message),
             Message::Catalog { version, base, changes, delta } => {
                 state.on_catalog(version, (base, changes), delta)
             }
@@ -262,7 +263,9 @@ impl Node {
         let poll_at = self.polled_at.get() + self.poll_every.get();
         let poll_at = if self.was_idle.get() { Time::NEVER } else { poll_at };
         let next = next.min(state.next_alarm()).min(poll_at);
-        let has_more = self.tasks.borrow_mut().end_turn() || !state.paused.is_empty();
+        let has_more = self.tasks.borrow_mut().end_turn()
+            || !state.paused.is_empty()
+            || state.transfers.is_loading();
         if has_more { now } else { next.max(now) }
     }
 
@@ -287,6 +290,7 @@ impl Node {
         state.replication.set_time(now);
         state.take_events();
         state.ring_alarms();
+        state.advance_transfers();
         // Clients start their waits outside a turn, by the time of the last one, which may be long ago.
         if self.was_idle.get() || now - self.polled_at.get() > FAILOVER {
             state.gateway.restart_waits(now);
@@ -309,6 +313,7 @@ impl Node {
         }
         if due(&self.tidied_at, TIDY) {
             state.prefetch_catalog();
+            state.forget_old_uploads();
             state.poll_pins();
             state.sweep_outboxes();
             if std::mem::take(&mut state.catalogs.may_disagree) {
@@ -433,6 +438,7 @@ impl State {
         let mut branches = self.primaries.values().flat_map(|primary| primary.branches.values());
         self.gateway.is_idle()
             && self.attempts.is_empty()
+            && !self.transfers.is_downloading()
             && self.primaries.values().all(|primary| primary.shares.holdings.is_empty())
             && branches.all(|branch| branch.poll_delay(true) >= TIDY)
     }

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use shardline_replication::{Barrier, NodeId, PartitionId, Replication, Time};
 
 use crate::catalog::cache::Catalogs;
+use crate::catalog::transfer::Transfers;
 use crate::coordinator::attempt::Attempt;
 use crate::coordinator::decision::Acks;
 use crate::coordinator::flow_control::FlowControl;
@@ -46,6 +47,7 @@ pub(crate) struct State {
     pub attempts: FxHashMap<AttemptId, Box<Attempt>>,
     pub gateway: Gateway,
     pub catalogs: Catalogs,
+    pub transfers: Transfers,
     pub acks: Acks,
     pub flow_control: Rc<RefCell<FlowControl>>,
     pub offers: Offers,
@@ -85,6 +87,7 @@ impl State {
             attempts: FxHashMap::default(),
             gateway: Gateway::default(),
             catalogs: Catalogs::default(),
+            transfers: Transfers::default(),
             acks: Acks::default(),
             flow_control: Rc::default(),
             offers: Offers::default(),

@@ -1,22 +1,32 @@
 //! The versions of the catalog that a node has in memory, and fetching the others.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 use shardline_replication::{NodeId, PartitionId, Time};
-use shardline_store::{Image, is_valid};
+use shardline_store::is_valid;
 
-use super::{Catalog, CatalogVersion, Pointer};
+use super::transfer::TransferMessage;
+use super::{Catalog, CatalogVersion, Delta};
 use crate::Abort;
-use crate::ids::CATALOG_NAME;
+use crate::ids::CATALOG;
 use crate::message::{Bytes, Message};
 use crate::state::{Shared, State};
 use crate::timeouts::POLL;
 
 pub(super) const ASKS: u32 = 25;
 const KEPT: usize = 8;
+/// Fewer are kept if the bytes that they do not share come to more than this.
+const KEPT_BYTES: usize = 64 << 20;
+/// Deltas are remembered up to this, or up to a quarter of the catalog. The bigger that is, the
+/// longer it takes to fetch, and the further behind its receiver is by then.
+const HISTORY_BYTES: usize = 1 << 20;
+/// What remembering a delta costs besides its bytes.
+const DELTA_OVERHEAD: usize = 128;
+/// How many of its versions a node names when it asks for another.
+const MOST_BASES: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct Catalogs {
@@ -26,8 +36,18 @@ pub(crate) struct Catalogs {
     pub may_disagree: bool,
     in_use: FxHashMap<CatalogVersion, Weak<Catalog>>,
     recent: VecDeque<Rc<Catalog>>,
-    /// Versions being fetched: when they were last asked for, and who waits.
-    wanted: FxHashMap<CatalogVersion, (Time, Vec<Waker>)>,
+    /// The deltas of versions that have been here, for nodes that are several behind.
+    history: BTreeMap<CatalogVersion, Delta>,
+    history_bytes: usize,
+    pub(super) wanted: FxHashMap<CatalogVersion, Wanted>,
+}
+
+/// A version that is being fetched.
+#[derive(Default)]
+pub(super) struct Wanted {
+    asked_at: Time,
+    pub offered_at: Option<Time>,
+    waiting: Vec<Waker>,
 }
 
 impl Catalogs {
@@ -41,14 +61,66 @@ impl Catalogs {
         }
     }
 
+    pub(super) fn delta_of(&self, version: CatalogVersion) -> Option<Delta> {
+        self.history.get(&version).cloned().or_else(|| self.get(version)?.delta.clone())
+    }
+
+    /// The versions here out of which another is likeliest to be made with few changes.
+    pub(super) fn nearest(&self, version: CatalogVersion) -> Vec<Rc<Catalog>> {
+        let mut all = Vec::from_iter(self.in_use.values().filter_map(Weak::upgrade));
+        all.sort_by_key(|it| {
+            (it.version.sequence.abs_diff(version.sequence.saturating_sub(1)), it.version)
+        });
+        all.truncate(MOST_BASES);
+        if all.iter().all(|it| it.version != self.latest.version) {
+            all.push(self.latest.clone());
+        }
+        all.retain(|it| it.version != CatalogVersion::default());
+        all
+    }
+
+    /// Whether a version is here, or is neither wanted nor a step towards those that will be.
+    pub(super) fn is_needless(&self, version: CatalogVersion, now: Time) -> bool {
+        let is_wanted = self.wanted.get(&version).is_some_and(|it| now - it.asked_at < ASKS * POLL);
+        self.get(version).is_some() || !is_wanted && self.latest.version.sequence > version.sequence
+    }
+
+    fn remember(&mut self, catalog: &Catalog) {
+        let limit = HISTORY_BYTES.max(catalog.rows.bytes() / 4);
+        let weight = |(_, changes): &Delta| DELTA_OVERHEAD + changes.len();
+        let Some(delta) = catalog.delta.as_ref().filter(|it| weight(it) < limit / 2) else {
+            return;
+        };
+        if self.history.insert(catalog.version, delta.clone()).is_none() {
+            self.history_bytes += weight(delta);
+        }
+        while self.history_bytes > limit
+            && let Some((_, oldest)) = self.history.pop_first()
+        {
+            self.history_bytes -= weight(&oldest);
+        }
+    }
+
+    pub(super) fn keep_new(&mut self, catalog: Catalog) {
+        if self.get(catalog.version).is_none() {
+            self.keep(catalog);
+        }
+    }
+
     fn keep(&mut self, catalog: Catalog) -> Rc<Catalog> {
         let catalog = Rc::new(catalog);
         self.recent.push_front(catalog.clone());
         self.recent.truncate(KEPT);
+        let own_bytes =
+            |it: &Rc<Catalog>| it.delta.as_ref().map_or_else(|| it.rows.bytes(), |it| it.1.len());
+        while self.recent.len() > 2 && self.recent.iter().map(own_bytes).sum::<usize>() > KEPT_BYTES
+        {
+            self.recent.pop_back();
+        }
+        self.remember(&catalog);
         self.in_use.retain(|_, kept| kept.strong_count() > 0);
         self.in_use.insert(catalog.version, Rc::downgrade(&catalog));
-        let waiting =
-            self.wanted.remove(&catalog.version).into_iter().flat_map(|(_, wakers)| wakers);
+        let waiting = self.wanted.remove(&catalog.version).into_iter().flat_map(|it| it.waiting);
         waiting.for_each(Waker::wake);
         catalog
     }
@@ -66,7 +138,7 @@ impl Catalogs {
         let earlier = from.delta.as_ref().filter(|_| from.version != committed);
         let delta = [earlier.map_or(&[][..], |(_, changes)| changes), batch].concat();
         let version = CatalogVersion { sequence: committed.sequence + 1, nonce, ..committed };
-        self.keep(Catalog { version, rows, delta: Some((committed, delta)) })
+        self.keep(Catalog { version, rows, delta: Some((committed, delta.into())) })
     }
 
     /// Keeps a version that is given by its difference from another, if that one is known.
@@ -74,25 +146,25 @@ impl Catalogs {
         &mut self,
         version: CatalogVersion,
         (base, changes): (CatalogVersion, &[u8]),
-        delta: Option<(CatalogVersion, Vec<u8>)>,
+        delta: Option<Delta>,
     ) {
         if let Some(earlier) = self.get(base).filter(|_| self.get(version).is_none()) {
             let mut rows = earlier.rows.clone();
             rows.apply(changes);
-            let given = || (base != CatalogVersion::default()).then(|| (base, changes.to_vec()));
+            let given = || (base != CatalogVersion::default()).then(|| (base, changes.into()));
             self.keep(Catalog { version, rows, delta: delta.or_else(given) });
         }
     }
 }
 
 impl State {
-    /// A catalog that is in memory, or in this node's copy of the system partition.
+    /// A catalog that is in memory, or is small and in this node's copy of the system partition.
     pub fn find_catalog(&mut self, version: CatalogVersion) -> Option<Rc<Catalog>> {
         self.catalogs.get(version).or_else(|| {
-            let system = self.replication.rows(PartitionId::SYSTEM)?;
-            // A backup has this row on its primary's word alone.
-            let pointer: Pointer = postcard::from_bytes(system.get(CATALOG_NAME, &[])?).ok()?;
-            (pointer.version == version).then(|| self.catalogs.keep(Catalog::stored_in(system)))
+            let system = self.stored_catalog(version)?;
+            let is_small = system.tree(CATALOG).bytes() <= self.piece_bytes();
+            let catalog = is_small.then(|| Catalog::stored_in(system))?;
+            Some(self.catalogs.keep(catalog))
         })
     }
 
@@ -109,28 +181,14 @@ impl State {
         }
     }
 
-    pub fn on_want_catalog(&mut self, from: NodeId, version: CatalogVersion, have: CatalogVersion) {
-        let Some(catalog) = self.find_catalog(version) else { return };
-        let delta = catalog.delta.clone().map(|(base, changes)| (base, Bytes(changes)));
-        let (base, changes, delta) = match delta {
-            Some((base, changes)) if base == have && base != CatalogVersion::default() => {
-                (base, changes, None)
-            }
-            delta => {
-                let whole = Image::new(catalog.rows.clone()).next_chunk(usize::MAX);
-                (CatalogVersion::default(), Bytes(whole), delta)
-            }
-        };
-        self.send(from, &Message::Catalog { version, base, changes, delta });
-    }
-
     pub fn on_catalog(
         &mut self,
         version: CatalogVersion,
         (base, Bytes(changes)): (CatalogVersion, Bytes),
         delta: Option<(CatalogVersion, Bytes)>,
     ) {
-        let delta = delta.map(|(base, Bytes(own))| (base, own)).filter(|(_, own)| is_valid(own));
+        let delta =
+            delta.filter(|(_, own)| is_valid(&own.0)).map(|(base, own)| (base, own.0.into()));
         if self.catalogs.wanted.contains_key(&version) && is_valid(&changes) {
             self.replication.count("catalog_fetched");
             self.catalogs.learn(version, (base, &changes), delta);
@@ -139,17 +197,29 @@ impl State {
 
     fn ask_for_catalog(&mut self, version: CatalogVersion, ask: u32, hint: Option<NodeId>) {
         let now = self.now();
-        self.catalogs.wanted.retain(|_, (asked_at, _)| now - *asked_at < ASKS * POLL);
-        if self.catalogs.wanted.get(&version).is_some_and(|(at, _)| now - *at < POLL) {
+        self.catalogs.wanted.retain(|_, it| now - it.asked_at < ASKS * POLL);
+        if self.catalogs.wanted.get(&version).is_some_and(|it| now - it.asked_at < POLL) {
             return;
         }
-        self.catalogs.wanted.entry(version).or_default().0 = now;
+        self.catalogs.wanted.entry(version).or_default().asked_at = now;
+        // A backup would rather be sent the changes than read all of its copy.
+        if ask > 1 || self.primaries.contains_key(&PartitionId::SYSTEM) {
+            self.load_catalog(version);
+        }
         let anywhere = self.replication.random() % u64::from(self.replication.partition_count());
         let partition =
             if ask.is_multiple_of(2) { PartitionId::SYSTEM } else { PartitionId(anywhere as u32) };
         let primary = self.replication.route(partition).primary.node;
         let source = hint.filter(|_| ask.is_multiple_of(3)).unwrap_or(primary);
-        self.send(source, &Message::WantCatalog { version, have: self.catalogs.latest.version });
+        if self.can_transfer() {
+            let have = self.catalogs.nearest(version).iter().map(|it| it.version).collect();
+            self.send_transfer(source, TransferMessage::Want { version, have });
+        } else {
+            self.send(
+                source,
+                &Message::WantCatalog { version, have: self.catalogs.latest.version },
+            );
+        }
         if ask > 0 {
             self.replication.rediscover(PartitionId::SYSTEM);
         }
@@ -180,22 +250,32 @@ impl Shared {
         Err(Abort::Lost(PartitionId::SYSTEM))
     }
 
-    /// Each `ask` in a series goes to another node.
+    /// Each `ask` in a series goes to another node. It lasts for as long as a big catalog is coming.
     pub(super) async fn ask_for_catalog(
         &self,
         version: CatalogVersion,
-        ask: u32,
+        mut ask: u32,
         hint: Option<NodeId>,
     ) -> Option<Rc<Catalog>> {
-        if let Some(catalog) = self.state().find_catalog(version) {
-            return Some(catalog);
+        loop {
+            if let Some(catalog) = self.state().find_catalog(version) {
+                return Some(catalog);
+            }
+            self.state().ask_for_catalog(version, ask, hint);
+            let arrival = self.within(POLL, |state, waker| {
+                let catalog = state.catalogs.get(version);
+                state
+                    .catalogs
+                    .wanted
+                    .entry(version)
+                    .and_modify(|it| it.waiting.push(waker.clone()));
+                catalog
+            });
+            let catalog = arrival.await;
+            if catalog.is_some() || !self.state().is_catalog_coming(version) {
+                return catalog;
+            }
+            ask += 1;
         }
-        self.state().ask_for_catalog(version, ask, hint);
-        let arrival = self.within(POLL, |state, waker| {
-            let catalog = state.catalogs.get(version);
-            state.catalogs.wanted.entry(version).and_modify(|(_, all)| all.push(waker.clone()));
-            catalog
-        });
-        arrival.await
     }
 }

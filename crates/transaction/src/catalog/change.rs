@@ -198,7 +198,7 @@ impl Txn {
             self.do_op(split_off, Op::Exclude(draft.targets())).done().await?;
         }
         let Draft { base, current, altered, dropped, retired, .. } = draft;
-        let delta = current.delta.as_ref().map(|(_, delta)| Bytes(delta.clone()));
+        let delta = current.delta.as_ref().map(|(_, delta)| Bytes(delta.to_vec()));
         let (base, version) = (Some(base.version), current.version);
         let change = CatalogChange { base, version, delta, altered, dropped, retired };
         self.queue_everywhere(change, |_, _| {})

@@ -2,7 +2,7 @@
 //!
 //! Its content is stored once, in the system partition. Every partition stores a [`Pointer`] to the
 //! current version. A version never changes, so a node may fetch it from anyone who has it, keep it
-//! in memory, and go on while the system partition is away ([`cache`]).
+//! in memory, and go on while the system partition is away ([`cache`], [`transfer`]).
 //!
 //! Nothing locks the catalog as a whole ([`read`], [`change`]):
 //!
@@ -23,6 +23,9 @@ pub mod change;
 pub mod locks;
 pub mod read;
 pub mod repair;
+pub mod transfer;
+
+use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use shardline_store::{Batch, Rows, Space};
@@ -71,19 +74,25 @@ pub struct Catalog {
     pub version: CatalogVersion,
     pub rows: Rows,
     /// How it differs from an earlier version, which spares a node that has that one the rest.
-    pub(crate) delta: Option<(CatalogVersion, Vec<u8>)>,
+    pub(crate) delta: Option<Delta>,
+}
+
+/// A version, and a batch of changes to it.
+pub(crate) type Delta = (CatalogVersion, Rc<[u8]>);
+
+/// Adds a row as the system partition stores it.
+fn unpack(key: &[u8], row: &[u8], rows: &mut Rows) {
+    let Some((space, key)) = key.split_first_chunk() else { return };
+    let mut batch = Batch::new();
+    batch.put(Space(u32::from_be_bytes(*space)), key, row);
+    rows.apply(batch.as_bytes());
 }
 
 impl Catalog {
     /// Reads the catalog out of the system partition's rows.
     pub(crate) fn stored_in(system: &Rows) -> Catalog {
-        let mut batch = Batch::new();
-        for (key, row) in system.tree(CATALOG).range(&[], None) {
-            let Some((space, key)) = key.split_first_chunk() else { continue };
-            batch.put(Space(u32::from_be_bytes(*space)), key, row);
-        }
         let mut rows = Rows::default();
-        rows.apply(batch.as_bytes());
+        system.tree(CATALOG).range(&[], None).for_each(|(key, row)| unpack(key, row, &mut rows));
         Catalog { version: Pointer::stored_in(system).version, rows, delta: None }
     }
 }

@@ -17,13 +17,15 @@ const TRIES_MAX: u32 = 20;
 
 impl Connection<'_> {
     pub async fn backfill(&mut self, backfill: Backfill) -> Result<()> {
+        // For as long as it is shown, nobody takes the index for abandoned.
+        let backend = self.backend.shared();
+        let _shown = backend.show_backfill(backfill, self.frontend.client.partition_count());
         let mut outcome = self.run_batches(backfill).await;
         if outcome.is_ok() {
             outcome = self.run_step(backfill, BackfillStep::Finish).await;
         }
         if outcome.is_err() && backfill.needs_undo() {
-            // If this fails too, the index is left invalid.
-            _ = self.run_step(backfill, BackfillStep::Undo).await;
+            backfill.undo(&self.frontend.client, &self.session()).await;
         }
         outcome
     }
@@ -31,7 +33,6 @@ impl Connection<'_> {
     async fn run_batches(&mut self, backfill: Backfill) -> Result<()> {
         let (session, client) = (self.session(), &self.frontend.client);
         let (backend, mut known) = (&*self.backend, client.partition_count());
-        let _shown = backend.show_backfill(backfill, known);
         let all = async {
             let mut done = 0;
             while done < known {

@@ -261,3 +261,46 @@ fn a_change_of_schema_gives_up_at_its_lock_timeout() {
     admin.batch_execute("CREATE INDEX CONCURRENTLY ON t (n)").unwrap();
     assert_eq!(count(&mut admin, "pg_index WHERE indisvalid"), 2);
 }
+
+#[test]
+fn an_index_whose_statement_is_ended_or_whose_node_dies_does_not_stay() {
+    const CREATE: &str = "CREATE UNIQUE INDEX IF NOT EXISTS once ON t (request)";
+    const UNFINISHED: &str = "pg_index WHERE NOT indisvalid";
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    cluster.wait();
+    let [mut admin, mut blocker] = [0, 1].map(|node| cluster.connect(node));
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, request int, pad text);
+        INSERT INTO t SELECT i, i, repeat('x', 10) FROM generate_series(1, 100000) i";
+    admin.batch_execute(setup).unwrap();
+    for is_killed in [false, true] {
+        // The row must be locked after the index is there, and before the last batch reads it.
+        let build = loop {
+            let mut builder = cluster.connect(3);
+            let build = std::thread::spawn(move || builder.batch_execute(CREATE));
+            while count(&mut admin, "pg_class WHERE relname = 'once'") == 0 {}
+            blocker.batch_execute("BEGIN; DELETE FROM t WHERE id > 99900").unwrap();
+            let progress = "pg_stat_progress_create_index WHERE blocks_done < 4";
+            if count(&mut admin, progress) == 1 {
+                break build;
+            }
+            blocker.batch_execute("ROLLBACK").unwrap();
+            build.join().unwrap().unwrap();
+            admin.batch_execute("DROP INDEX once").unwrap();
+        };
+        if is_killed {
+            cluster.kill(3);
+            assert!(build.join().unwrap().is_err());
+            let query = format!("SELECT FROM {UNFINISHED}");
+            eventually("it is dropped", || admin.query(&query, &[]).is_ok_and(|it| it.is_empty()));
+        } else {
+            let end = "SELECT pg_terminate_backend(pid) FROM pg_stat_progress_create_index";
+            admin.batch_execute(end).unwrap();
+            assert!(build.join().unwrap().is_err());
+            eventually("it is dropped", || count(&mut admin, UNFINISHED) == 0);
+        }
+        blocker.batch_execute("ROLLBACK").unwrap();
+    }
+    persist(|| admin.batch_execute(CREATE)).unwrap();
+    let duplicate = admin.batch_execute("INSERT INTO t VALUES (0, 99999)").unwrap_err();
+    assert_eq!(duplicate.code(), Some(&SqlState::UNIQUE_VIOLATION));
+}

@@ -30,7 +30,7 @@ mod session;
 mod system;
 
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
-pub use ddl::{Backfill, BackfillStep, BatchDone};
+pub use ddl::{Backfill, BackfillStep, BatchDone, drop_abandoned_indexes_for_ever};
 pub use engine::{Coordinator, SqlEngine};
 pub use expiry::{ExpiryMetrics, Sweeps, sweep_for_ever};
 pub use feed::{

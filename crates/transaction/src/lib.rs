@@ -33,6 +33,7 @@ mod timeouts;
 mod txn;
 
 pub use catalog::locks::{SchemaLocks, SchemaPriority};
+pub use catalog::read::Span;
 pub use catalog::{Catalog, CatalogVersion};
 pub use engine::*;
 pub use gateway::client::Client;

@@ -44,6 +44,16 @@ impl Layout {
         }
     }
 
+    /// Whether its values carry the labels of an enum, which may have been renamed since.
+    pub fn has_labels(&self) -> bool {
+        match self {
+            Self::Builtin(_) => false,
+            Self::Enum(..) => true,
+            Self::Row(_, fields) => fields.iter().any(Self::has_labels),
+            Self::Array(element) => element.has_labels(),
+        }
+    }
+
     /// Makes a value of this type from what a client sent, or from a row of another type.
     pub fn read(&self, value: &Value, context: &Context) -> Result<Value> {
         step(1);

@@ -240,6 +240,7 @@ impl Binder<'_> {
             Some(row) => Some(self.field_of(row, name)),
             None => self.variable(&parts),
         };
+        let variable = variable.map(|found| found.map(|value| self.relabeled(value)));
         let column = match (&variable, self.precedence) {
             (Some(_), Precedence::Variable) => None,
             _ => self.column(table, name, reference.location)?,

@@ -42,6 +42,15 @@ impl Binder<'_> {
             .extend(need.filter(|need| !self.needs.iter().rev().take(8).any(|it| it == need)));
     }
 
+    /// A variable may have got its value before a label was renamed.
+    pub(super) fn relabeled(&mut self, value: Typed) -> Typed {
+        self.use_type(value.ty);
+        match self.database.schema.relabeling(value.ty) {
+            Some(read) => Typed { expr: Expr::Apply(read, vec![value.expr]), ..value },
+            None => value,
+        }
+    }
+
     /// Finishes reading what a client sent, which for a user's type takes the schema.
     pub(super) fn read_input(&mut self, expr: Expr, ty: Type) -> Result<Typed> {
         if ty.user_oid().is_none() {

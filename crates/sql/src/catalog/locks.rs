@@ -53,6 +53,10 @@ impl Locks {
         Locks(ranges.iter().map(|&number| (Lock::IdRange(number), Mode::Exclusive)).collect())
     }
 
+    pub fn of_object(id: Oid) -> Locks {
+        Locks([(Lock::Object(id), Mode::Exclusive)].into())
+    }
+
     /// `subjects` are the objects that the statement names.
     pub fn of_change(
         old: &Schema,
@@ -141,6 +145,7 @@ impl Locker<'_> {
             | Part::Temporary
             | Part::Inherited
             | Part::Rewritten
+            | Part::Builder
             | Part::Publication
             | Part::ReplicaIdentity
             | Part::Secured => self.object(job::decode(key)?, Mode::Exclusive),

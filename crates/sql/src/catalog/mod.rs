@@ -100,6 +100,8 @@ pub struct Schema {
     pub feed: Feed,
     /// The tables whose rows are being copied to a new layout, and so are not all there.
     pub being_rewritten: BTreeSet<Oid>,
+    /// The indexes that a plain `CREATE INDEX` has yet to finish, each with the pid of its session.
+    pub builders: BTreeMap<Oid, u32>,
     /// The other databases.
     others: Rc<rows::Rows>,
     /// By range of ids.
@@ -167,7 +169,12 @@ impl Schema {
     /// The spaces of the tables that are written differently under a later schema. Whoever is using
     /// one must finish before that commits.
     pub fn spaces_altered_by(&self, later: &Schema) -> Vec<Space> {
-        let altered = self.tables_altered_by(later);
+        // A statement on a partitioned table has its locks in the partitions.
+        let altered = BTreeSet::from_iter(self.tables_altered_by(later));
+        let is_partitioned =
+            |id: &&Oid| self.tables.get(id).is_some_and(|it| it.partitioning.is_some());
+        let families = altered.iter().filter(is_partitioned).flat_map(|&id| self.family(id));
+        let altered = BTreeSet::from_iter(families.chain(altered.iter().copied()));
         altered.iter().filter_map(|id| self.tables.get(id)).flat_map(Table::spaces).collect()
     }
 

@@ -24,6 +24,8 @@ pub struct Relation {
     pub calling_checks: Vec<(usize, Expr)>,
     /// The generated columns and the hidden columns of indexes, each with what it must equal.
     pub derived: Vec<(usize, Expr)>,
+    /// The columns that hold the labels of enums, each with what gives it today's.
+    labeled: Vec<(usize, Expr)>,
     pub not_null: Vec<usize>,
     pub partition_levels: Vec<PartitionLevel>,
     /// The partitions that hold its rows, if it is partitioned.
@@ -76,7 +78,12 @@ impl Relation {
         let calling_checks = calling
             .map(|(at, check)| (at, std::mem::replace(check, Expr::constant(true))))
             .collect();
+        let labeled = table.visible_columns().filter_map(|(position, column)| {
+            let read = database.schema.relabeling(column.ty)?;
+            Some((position, Expr::Apply(read, vec![Expr::Column(position)])))
+        });
         Ok(Relation {
+            labeled: labeled.collect(),
             calling_checks,
             partition_levels,
             leaves: match table.partitioning {
@@ -131,8 +138,17 @@ impl Relation {
         }
     }
 
+    /// A label is stored with its name, so one that was read before it was renamed must not be.
+    pub fn relabel(&self, frame: &Frame, values: &mut [Value]) -> Result<()> {
+        for (column, current) in &self.labeled {
+            values[*column] = frame.eval(current, values)?;
+        }
+        Ok(())
+    }
+
     /// Completes a row that is about to be written.
     pub fn derive(&self, frame: &Frame, values: &mut [Value]) -> Result<()> {
+        self.relabel(frame, values)?;
         for (column, expr) in &self.derived {
             let is_excluded = self.condition_of(*column).is_some_and(|it| values[it].is_null());
             values[*column] = if is_excluded { Value::Null } else { frame.eval(expr, values)? };

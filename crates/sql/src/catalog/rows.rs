@@ -52,6 +52,8 @@ pub(super) enum Part {
     ReplicaIdentity,
     History,
     Replicator,
+    /// Since cluster version 3.
+    Builder,
 }
 
 /// A row that differs between two schemas.
@@ -69,7 +71,7 @@ macro_rules! parts {
         let Schema {
             path: _, barred: _, borrowed: _, is_replica: _, temporary: _, locked_range: _, others: _,
             database, namespaces, temporaries, tables, views, sequences, routines, triggers, types,
-            casts, extensions, comments, inherited, being_rewritten, access, used, feed,
+            casts, extensions, comments, inherited, being_rewritten, builders, access, used, feed,
         } = $schema;
         let Access { roles, databases, database_settings, grants, owners, default_grants, secured, replicators } = access;
         let Feed { publications, members, identities, history } = feed;
@@ -88,6 +90,7 @@ macro_rules! parts {
             (own, Part::Comment, comments),
             (own, Part::Inherited, inherited),
             (own, Part::Rewritten, being_rewritten),
+            (own, Part::Builder, builders),
             (own, Part::Publication, publications),
             (own, Part::PublicationMember, members),
             (own, Part::ReplicaIdentity, identities),

@@ -10,6 +10,7 @@ use shardline_value::{
 
 use super::{Check, Definition, Oid, PG_CATALOG, Schema};
 use crate::parse::{QualifiedName, tree};
+use crate::plan::Op;
 use crate::{Column, bail, error, refuse};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -229,6 +230,12 @@ impl Schema {
             (None, Some(labels)) => Ok(Layout::Enum(self.type_name(ty.base()), labels.into())),
             (None, None) => self.row_layout(self.fields_of(id)?),
         }
+    }
+
+    /// What gives a value today's labels, if it has any.
+    pub fn relabeling(&self, ty: Type) -> Option<Op> {
+        let layout = ty.user_oid().and_then(|_| self.layout(ty).ok());
+        layout.filter(Layout::has_labels).map(|layout| Op::Read(Arc::new(layout)))
     }
 
     pub fn row_layout(&self, fields: RowType) -> Result<Layout> {

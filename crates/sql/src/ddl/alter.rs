@@ -155,7 +155,7 @@ impl Editor<'_> {
                 }
                 self.make_identity(id, column, constraint)?
             }
-            (Command::AT_SetIdentity, options) => self.alter_identity(id, column?, options).await?,
+            (Command::AT_SetIdentity, options) => self.alter_identity(id, column?, options)?,
             (Command::AT_DropIdentity, _) => match self.identity_sequence(id, column.clone()?) {
                 Ok(sequence) => {
                     self.remove(Object::Default(id, column?));

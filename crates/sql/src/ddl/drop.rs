@@ -150,6 +150,7 @@ impl Editor<'_> {
             Object::Whole(id) => {
                 schema.access.forget(id);
                 schema.inherited.remove(&id);
+                schema.builders.remove(&id);
                 schema.temporaries.remove(&id);
                 schema.namespaces.0.retain(|_, own| *own != id);
                 schema.views.remove(&id);

@@ -5,6 +5,7 @@
 //! of it commits or rolls back with the transaction. The commit waits for those who use the tables
 //! that it has altered, and for nobody else. Some statements can leave the rows for later; see `online`.
 
+mod abandoned;
 mod aggregate;
 mod alter;
 mod cast;
@@ -48,6 +49,7 @@ mod view;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
+pub use abandoned::drop_abandoned_indexes_for_ever;
 pub use distribution::{distribute, distribution_hint};
 pub use expiry::expiry_hint;
 pub(crate) use online::BackfillKind;
@@ -108,6 +110,9 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
         let _elevation = is_open.then(|| run.elevate());
         if !owner::checks_own_rights(tree.root()) {
             run.require_superuser("change the schema")?;
+        }
+        if let Node::IndexStmt(create) = tree.root() {
+            abandoned::await_builder(run, create, is_alone).await?;
         }
         let mut editor = Editor { caller, priority, ..Editor::new(run, text) };
         if may_make_objects(tree.root()) {
@@ -185,9 +190,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             Node::CreateSeqStmt(create) => {
                 editor.create_sequence(create).map(|()| "CREATE SEQUENCE")?
             }
-            Node::AlterSeqStmt(alter) => {
-                editor.alter_sequence(alter).await.map(|()| "ALTER SEQUENCE")?
-            }
+            Node::AlterSeqStmt(alter) => editor.alter_sequence(alter).map(|()| "ALTER SEQUENCE")?,
             Node::CreateFunctionStmt(create) => editor.create_routine(create)?,
             Node::AlterFunctionStmt(alter) => editor.alter_routine(alter)?,
             Node::CreateRoleStmt(create) => editor.create_role(create).map(|()| "CREATE ROLE")?,
@@ -269,6 +272,11 @@ impl<'a> Editor<'a> {
     }
 
     async fn install(&mut self) -> Flow<()> {
+        self.replace_counters().await?;
+        self.save().await
+    }
+
+    async fn save(&mut self) -> Flow<()> {
         let subjects = self.subjects.take();
         if self.dropped.is_empty() && self.run.database().schema.changes_to(&self.schema).is_empty()
         {

@@ -9,12 +9,14 @@
 //!    A partition that is split off meanwhile is gone through from its start.
 //! 3. The index or constraint is marked valid. Plans made earlier stay right, so nobody waits.
 //!
-//! The session's connection submits the transactions of 2 and 3.
+//! The session's connection submits the transactions of 2 and 3. For what becomes of an index if it
+//! fails or dies, see `abandoned`.
 
 use pg_raw_parse::Node;
 use pg_raw_parse::raw::AlterTableType;
 use serde::{Deserialize, Serialize};
 use shardline_store::Space;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Mode, SchemaPriority};
 use shardline_value::{Result, Value};
 
@@ -65,6 +67,10 @@ pub struct BatchDone {
 }
 
 impl Backfill {
+    pub(super) fn of_index(table: &Table, index: Oid) -> Backfill {
+        Backfill { table: table.id, object: index, kind: BackfillKind::Index, space: table.space }
+    }
+
     /// Whether a failure must leave nothing behind.
     pub fn needs_undo(&self) -> bool {
         self.kind == BackfillKind::Index
@@ -102,13 +108,10 @@ impl Backfill {
                 let mut editor = Editor::new(run, "");
                 self.table_in(&editor.schema)?;
                 editor.set_validity(self.table, self.object, true);
+                editor.schema.builders.remove(&self.object);
                 run.save_schema(&editor.schema, &[], &[], SchemaPriority::Normal).await?;
             }
-            BackfillStep::Undo if run.database().schema.index(self.object).is_some() => {
-                let name = run.database().schema.show(self.object);
-                super::run(run, &format!("DROP INDEX {name}"), None).await?;
-            }
-            BackfillStep::Undo => {}
+            BackfillStep::Undo => Editor::new(run, "").discard_index(self.object).await?,
         }
         Ok(Outcome { tag: "".into(), columns: None, rows, notices: Vec::new() })
     }
@@ -223,6 +226,11 @@ impl Editor<'_> {
         if let Some(object) = object {
             self.pending.clear();
             self.set_validity(old.id, object, false);
+            if kind == BackfillKind::Index
+                && self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3
+            {
+                self.schema.builders.insert(object, self.run.pid);
+            }
             self.run.backfill.set(Some(Backfill { table: old.id, object, kind, space: old.space }));
         }
         Ok(())

@@ -6,7 +6,7 @@ use shardline_value::{Result, Type};
 
 use super::Editor;
 use super::object::words;
-use crate::catalog::{Identity, Oid, Sequence};
+use crate::catalog::{Identity, Locks, Oid, Sequence};
 use crate::execute::{Flow, Run};
 use crate::parse::{QualifiedName, tree};
 use crate::{bail, error, refuse};
@@ -16,6 +16,17 @@ impl Sequence {
     /// would be handed out again, and its counter would have been used.
     pub(super) fn restart(&mut self, run: &Run, first: i128) {
         (self.counter, self.first, self.is_called) = (run.unused_counter(), first, false);
+    }
+
+    /// The next number is the one after `value` if that `is_used`, else `value` itself.
+    fn go_on_from(&mut self, run: &Run, (value, is_used): (i64, bool)) {
+        self.restart(run, i128::from(value) + if is_used { self.increment.into() } else { 0 });
+        self.is_called = is_used;
+    }
+
+    fn counts_like(&self, other: &Sequence) -> bool {
+        let rules = |it: &Sequence| (it.increment, it.min, it.max, it.cycles);
+        rules(self) == rules(other)
     }
 
     /// A bound that was the old type's becomes the new one's.
@@ -31,20 +42,27 @@ impl Sequence {
 /// `setval`. The next number is the one after `value` if that `is_used`, else `value` itself.
 pub async fn set_sequence(run: &Run, id: Oid, value: i64, is_used: bool) -> Flow<()> {
     let mut editor = Editor::new(run, "");
-    let sequence = editor.schema.sequences.get_mut(&id).expect("the caller has found it");
-    let Sequence { ref name, min, max, increment, .. } = *sequence;
+    let sequence = editor.schema.sequences.get(&id).expect("the caller has found it");
+    let Sequence { ref name, min, max, .. } = *sequence;
     if !(min..=max).contains(&value) {
         bail!(
             NUMERIC_VALUE_OUT_OF_RANGE,
             "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
         );
     }
-    sequence.restart(run, i128::from(value) + if is_used { increment.into() } else { 0 });
-    sequence.is_called = is_used;
+    let old = sequence.clone();
+    run.check_writable("setval()")?;
+    run.lock_schema(Locks::of_object(id), editor.priority()).await?;
+    let overtaken = run.position_for_setval(&old, run.close_counter(&old).await?, value);
+    let mut new = old.clone();
+    new.go_on_from(run, overtaken.map_or((value, is_used), |last| (last, true)));
+    editor.schema.sequences.insert(id, new.clone());
+    editor.save().await?;
+    run.note_replacement(&old, &new);
     if is_used {
-        run.remember(sequence, value);
+        run.remember(&new, value);
     }
-    editor.install().await
+    Ok(())
 }
 
 impl Editor<'_> {
@@ -93,13 +111,12 @@ impl Editor<'_> {
         Ok(id)
     }
 
-    pub(super) async fn alter_sequence(&mut self, alter: &AlterSeqStmt) -> Flow<()> {
+    pub(super) fn alter_sequence(&mut self, alter: &AlterSeqStmt) -> Result<()> {
         match self.schema.relation_named(tree::relation_name(alter.sequence())?) {
             Ok(id) => {
                 self.reconfigure(self.owned(id)?, &Vec::from_iter(tree::options(alter.options())))
-                    .await
             }
-            Err(error) => Ok(self.object(error, alter.missing_ok)?),
+            Err(error) => self.object(error, alter.missing_ok),
         }
     }
 
@@ -119,12 +136,12 @@ impl Editor<'_> {
         })
     }
 
-    pub(super) async fn alter_identity(
+    pub(super) fn alter_identity(
         &mut self,
         table: Oid,
         column: usize,
         options: Node<'_>,
-    ) -> Flow<()> {
+    ) -> Result<()> {
         let sequence = self.identity_sequence(table, column)?;
         let mut options: Vec<_> =
             options.as_node_list().into_iter().flat_map(tree::options).collect();
@@ -133,7 +150,7 @@ impl Editor<'_> {
             let identity = if is_always { Identity::Always } else { Identity::ByDefault };
             self.table(table).columns[column].identity = Some(identity);
         }
-        self.reconfigure(sequence, &options).await
+        self.reconfigure(sequence, &options)
     }
 
     pub(super) fn retype_sequence(&mut self, id: Oid, ty: Type) -> Result<()> {
@@ -144,24 +161,40 @@ impl Editor<'_> {
         Ok(())
     }
 
-    async fn reconfigure(&mut self, id: Oid, options: &[&DefElem]) -> Flow<()> {
-        let old = self.schema.sequence(id)?.clone();
-        let mut new = old.clone();
+    fn reconfigure(&mut self, id: Oid, options: &[&DefElem]) -> Result<()> {
+        let mut new = self.schema.sequence(id)?.clone();
         self.configure(&mut new, options, false)?;
         if let Some(restart) = options.iter().find(|option| tree::option_name(option) == "restart")
         {
             let first = first_number(&new, restart)?;
             new.restart(self.run, first.into());
-        } else if (old.increment, old.min, old.max, old.cycles)
-            != (new.increment, new.min, new.max, new.cycles)
-        {
-            let next = match self.run.txn.close_counter(old.counter).await?.checked_sub(1) {
-                Some(last) => i128::from(old.number(last)?) + i128::from(new.increment),
-                None => old.first,
-            };
-            new.restart(self.run, next);
         }
         self.schema.sequences.insert(new.id, new);
+        Ok(())
+    }
+
+    /// Closes the counters that this change replaces, or others would go on drawing from them. A
+    /// sequence that is to count by other rules goes on from its last number, under a new counter.
+    pub(super) async fn replace_counters(&mut self) -> Flow<()> {
+        let before = self.run.database();
+        for old in before.schema.sequences.values() {
+            let is_changed = |new: &&Sequence| new.counter != old.counter || !new.counts_like(old);
+            let Some(mut new) = self.schema.sequences.get(&old.id).filter(is_changed).cloned()
+            else {
+                continue;
+            };
+            // First, as in every change of a sequence, or two of them could deadlock.
+            self.run.lock_schema(Locks::of_object(old.id), self.priority()).await?;
+            let taken = self.run.close_counter(old).await?;
+            if new.counter == old.counter {
+                let (value, is_used) = old.state_after(taken);
+                if !(new.min..=new.max).contains(&value) {
+                    bail!(INVALID_PARAMETER_VALUE, "RESTART value ({value}) is out of bounds");
+                }
+                new.go_on_from(self.run, (value, is_used));
+                self.schema.sequences.insert(new.id, new);
+            }
+        }
         Ok(())
     }
 

@@ -151,6 +151,15 @@ impl Answer {
 }
 
 impl Verb {
+    /// Where the keys that it reads end, if it reads more than its own.
+    fn end_of_range(&self, key: &[u8]) -> Option<Vec<u8>> {
+        match self {
+            Verb::Range { to } | Verb::First { to, .. } | Verb::Peek { to, .. } => Some(to.clone()),
+            Verb::Alone => Some(after_prefix(key)),
+            _ => None,
+        }
+    }
+
     /// The answer to a verb that is about one key's row, given what the key holds.
     fn answer(&self, found: Option<&[u8]>) -> Answer {
         match (self, found) {
@@ -393,17 +402,14 @@ impl Run {
             _ => matches!(access.verb, Verb::Range { .. }),
         };
         let mode = if accesses.iter().all(is_read) { Mode::Shared } else { Mode::Exclusive };
-        // None for a space that is locked whole.
-        let mut wanted = BTreeMap::<Space, Option<Vec<&[u8]>>>::new();
+        let mut wanted = BTreeMap::<Space, Vec<_>>::new();
         for Access { space, key, verb } in &accesses {
-            let keys = wanted.entry(*space).or_insert(Some(Vec::new()));
-            keys.take_if(|_| matches!(verb, Verb::Range { .. }));
-            keys.iter_mut().for_each(|keys| keys.push(key));
+            wanted.entry(*space).or_default().push((key, verb.end_of_range(key)));
         }
         let (mut latest, mut visible) = (self.txn.catalog(), self.txn.catalog());
-        for (space, keys) in wanted {
-            (latest, visible) =
-                self.lock_references(space, &keys.unwrap_or_default(), mode).await?;
+        for (space, spans) in wanted {
+            let spans = Vec::from_iter(spans.iter().map(|(key, to)| (&key[..], to.as_deref())));
+            (latest, visible) = self.lock_references(space, &spans, mode).await?;
         }
         let (mut rows, mut is_refused) = (latest.rows.clone(), false);
         let (mut changes, mut answers) = (Batch::new(), Vec::new());

@@ -60,6 +60,7 @@ pub use memory::{Buffer, Bulk, ITEM_STEPS};
 pub use scan::AFTER_ALL;
 pub use sequence::SequenceBlocks;
 pub use serve::run_job;
+use shardline_store::Space;
 use shardline_transaction::{Abort, PartitionId, PartitionMap, Savepoint, Txn};
 use shardline_value::{Context, Result, SqlError, Value, key};
 pub use size::Extent;
@@ -161,8 +162,11 @@ pub struct Run {
     last_definer: Cell<Option<Oid>>,
     /// The last of those changes to alter each table. `None` stands for any type or routine.
     altered_at: RefCell<BTreeMap<Option<Oid>, u32>>,
+    /// The space that [`Run::lock_bounds`] has last locked.
+    locked_bounds: Cell<Option<Space>>,
     notices: RefCell<Vec<Notice>>,
     sequences: RefCell<Sequences>,
+    draws: sequence::Draws,
     /// One for each snapshot that is open.
     references: RefCell<Vec<snapshot::References>>,
     /// Those of the statements that are running, the innermost's last.

@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_value::{Function, Interval, Result, Value};
 
 use super::{Boxed, Buffer, Bulk, Flow, Frame, Row, Run, Sink, breathe};
-use crate::plan::{Action, Expr, Generator, Operator, Plan, Route, Slot, Wait};
+use crate::plan::{Action, Expr, Generator, Operator, Plan, Route, Slot, Wait, only_scan};
 use crate::{bail, system};
 
 impl Run {
@@ -50,7 +50,12 @@ impl Run {
                 Box::pin(self.distinct(frame, &inputs[0], columns, sink))
             }
             Operator::Guard(conditions) => Box::pin(async move {
-                Ok(!frame.holds(conditions, &[])? || self.stream(frame, &inputs[0], sink).await?)
+                if frame.holds(conditions, &[])? {
+                    return self.stream(frame, &inputs[0], sink).await;
+                } else if let Some(pruned) = only_scan(&inputs[0]) {
+                    self.lock_bounds(pruned.table).await?;
+                }
+                Ok(true)
             }),
             Operator::Append => Box::pin(async move {
                 Ok(self.stream(frame, &inputs[0], sink).await?

@@ -5,15 +5,28 @@
 
 use std::collections::BTreeMap;
 
+use shardline_transaction::Mode;
 use shardline_value::{Result, Value};
 
 use super::write::Batch;
 use super::{Boxed, Buffer, Flow, Frame, Row, Run, Sink, breathe};
-use crate::catalog::Relation;
+use crate::catalog::{Oid, Relation};
 use crate::error;
 use crate::plan::{Action, Expr, Leaf, Write};
 
 impl Run {
+    /// Keeps the bounds of a table's family as they are, for a statement that has gone by them and
+    /// may lock no row. Any change of them alters the root's own space, which is otherwise unused.
+    pub(super) async fn lock_bounds(&self, table: Oid) -> Flow<()> {
+        let database = self.database.borrow().clone();
+        let root = database.schema.ancestry(database.schema.table(table)?).last();
+        if let Some(root) = root.filter(|it| self.locked_bounds.get() != Some(it.space)) {
+            self.txn.lock_reference_rows(root.space, &[&[]], Mode::Shared).await?;
+            self.locked_bounds.set(Some(root.space));
+        }
+        Ok(())
+    }
+
     pub(super) fn write_leaves<'a>(
         &'a self,
         frame: &'a Frame<'_>,
@@ -29,7 +42,7 @@ impl Run {
                     Action::Update => self.assign(frame, write, &old).await?,
                     _ => old.clone(),
                 };
-                routed.push((self.leaf_for(frame, &parent, leaves, &old)?, old, new));
+                routed.push((self.leaf_for(frame, &parent, leaves, &old).await?, old, new));
                 breathe!(self);
             }
             // Fewer batches, unless `RETURNING` would show the order.
@@ -74,7 +87,7 @@ impl Run {
             let [Some(old), Some(new)] = &change else { continue };
             let whole = |row| handed_back(parent, leaf, width, row);
             let new = whole(new);
-            match self.leaf_for(frame, parent, leaves, &new)? {
+            match self.leaf_for(frame, parent, leaves, &new).await? {
                 to if to == at => staying.push(change),
                 to => leaving.entry(to).or_default().push((whole(old), new)),
             }
@@ -103,22 +116,24 @@ impl Run {
         Ok(written)
     }
 
-    fn leaf_for(
+    async fn leaf_for(
         &self,
-        frame: &Frame,
+        frame: &Frame<'_>,
         parent: &Relation,
         leaves: &[Leaf],
         row: &[Value],
-    ) -> Result<usize> {
+    ) -> Flow<usize> {
         for (position, leaf) in leaves.iter().enumerate() {
             shardline_fiber::step(16);
             if frame.holds(std::slice::from_ref(&leaf.condition), row)? {
                 return Ok(position);
             }
         }
+        self.lock_bounds(parent.table.id).await?;
         let name = &parent.table.name;
         Err(error!(CHECK_VIOLATION, "no partition of relation \"{name}\" found for row")
-            .with_table(name))
+            .with_table(name)
+            .into())
     }
 
     /// Gives the rows as written, in the parent's layout.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardline_store::{Space, Tree};
-use shardline_transaction::{Mode, PartitionId};
+use shardline_transaction::{Mode, PartitionId, Span};
 use shardline_value::{Result, SqlState, Value, key};
 
 use super::access::{Access, Place, Spot, Verb};
@@ -123,7 +123,9 @@ impl Run {
     async fn read_key(&self, reader: &mut Reader<'_>, key: &[u8], sink: Sink<'_>) -> Flow<bool> {
         let table = &reader.relation.table;
         Ok(if table.is_reference() {
-            let (_, catalog) = self.lock_references(table.space, &[key], reader.scan.mode).await?;
+            let (spans, scan) = (&[(key, None)], reader.scan);
+            self.share_references(table, scan, spans).await?;
+            let (_, catalog) = self.lock_references(table.space, spans, scan.mode).await?;
             catalog
                 .rows
                 .get(table.space, key)
@@ -139,6 +141,14 @@ impl Run {
             let row = self.visible_row(table.space, key, row);
             row.map_or(Ok(true), |row| reader.read(key, &row, sink))?
         })
+    }
+
+    /// A reader's own lock is in one partition's copy, where other lockers would not meet it.
+    async fn share_references(&self, table: &Table, scan: &Scan, spans: &[Span<'_>]) -> Flow<()> {
+        if table.is_reference() && scan.locks_explicitly() && scan.mode.is_read() {
+            Box::pin(self.txn.share_reference_spans(table.space, spans)).await?;
+        }
+        Ok(())
     }
 
     /// The lock for one row of a scan. `KeyShare` must come with pins on the counters that it reads.
@@ -191,7 +201,9 @@ impl Run {
     ) -> Flow<bool> {
         let (table, scan) = (&reader.relation.table, reader.scan);
         if table.is_reference() {
-            let (_, catalog) = self.lock_references(table.space, &[], scan.mode).await?;
+            let spans = &[(&from[..], Some(&to[..]))];
+            self.share_references(table, scan, spans).await?;
+            let (_, catalog) = self.lock_references(table.space, spans, scan.mode).await?;
             return self.read_tree(reader, catalog.rows.tree(table.space), &from, &to, sink).await;
         }
         let mut rows = reader.limit()?;
@@ -297,6 +309,10 @@ impl Run {
     ) -> Flow<bool> {
         let (relation, mode) =
             (reader.relation, self.row_lock(reader.relation, reader.scan, false));
+        if relation.table.is_reference() && !keys.is_empty() {
+            let spans = Vec::from_iter(keys.iter().map(|key| (&key[..], None)));
+            self.share_references(&relation.table, reader.scan, &spans).await?;
+        }
         // The lock on an entry keeps its row in being, so a row's key can be had without the row.
         let is_key_enough = mode.is_read()
             && reader.scan.intent == Intent::Read

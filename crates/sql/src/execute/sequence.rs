@@ -2,7 +2,11 @@
 //!
 //! Each number is saved before it is used, which costs a round trip. So a node takes them in blocks,
 //! sized by how many it has drawn: a quiet sequence counts 1, 2, 3 on whichever node is asked, and
-//! a busy one behaves like PostgreSQL's with `CACHE`.
+//! a busy one behaves like PostgreSQL's with `CACHE`. A session's statements run on many nodes, so it
+//! passes over a block that is behind its last number.
+//!
+//! `setval` replaces the counter, and a rollback brings the old one back. So that one is moved past
+//! the new one's numbers, whenever those are shown without a commit.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -14,10 +18,13 @@ use super::{Flow, Run};
 use crate::access::Privilege;
 use crate::bail;
 use crate::catalog::{Oid, Sequence};
+use crate::plan::Footprint;
 
 /// A block is this many times smaller than all that the node has drawn, which bounds the gaps.
 const DRAWN_FOR_EACH_RESERVED: u64 = 64;
 const LARGEST_BLOCK: u64 = 4096;
+/// Of the counters that one transaction's `setval`s replace, the first and the latest are kept up.
+const MOST_REPLACED: usize = 4;
 
 /// `txid_current()` counts like a sequence. Those of users have random counters.
 const TRANSACTION_COUNTER: u64 = 1;
@@ -36,7 +43,38 @@ pub struct SequenceBlocks {
 #[derive(Default)]
 struct Block {
     left: Range<u64>,
+    /// Since a session last passed over it.
     drawn: u64,
+    /// Once one has, `CACHE` would only waste numbers.
+    was_passed_over: bool,
+    /// The transaction whose `setval` made this counter, and the sequence as a rollback may leave it.
+    replaces: Option<(u128, Vec<Sequence>)>,
+}
+
+/// What one job has drawn.
+#[derive(Default)]
+pub struct Draws {
+    by_counter: RefCell<FxHashMap<u64, Draw>>,
+    /// Whether its numbers must be above all that were given before it began.
+    are_fresh: Cell<bool>,
+    /// Sequences that `setval` has replaced, each with a number that it must be moved past.
+    owed: RefCell<Vec<(Sequence, i64)>>,
+}
+
+#[derive(Clone, Default)]
+struct Draw {
+    count: u64,
+    last: Option<i64>,
+    /// Where the block ends that the last came from.
+    end: u64,
+    /// A job that draws many keeps its own block, which no other session can then throw away.
+    left: Range<u64>,
+}
+
+impl Draws {
+    fn with<T>(&self, sequence: &Sequence, change: impl FnOnce(&mut Draw) -> T) -> T {
+        change(self.by_counter.borrow_mut().entry(sequence.counter).or_default())
+    }
 }
 
 impl SequenceBlocks {
@@ -63,19 +101,118 @@ impl Sequence {
         };
         Ok(number as i64)
     }
+
+    /// The last number if so many have been taken, or else the next one, and which it is.
+    pub fn state_after(&self, taken: u64) -> (i64, bool) {
+        let end = if self.increment > 0 { self.max } else { self.min };
+        match taken.checked_sub(1) {
+            Some(last) => (self.number(last).unwrap_or(end), true),
+            None if self.is_called => ((self.first - i128::from(self.increment)) as i64, true),
+            None => self.number(0).map_or((end, true), |next| (next, false)),
+        }
+    }
+
+    fn is_before(&self, one: i64, other: i64) -> bool {
+        if self.increment > 0 { one < other } else { one > other }
+    }
+
+    /// How many of its numbers come no later than this one.
+    fn count_through(&self, number: i64) -> u64 {
+        let step = i128::from(self.increment);
+        let count = ((i128::from(number) - self.first) * step.signum()).div_euclid(step.abs()) + 1;
+        count.clamp(0, u64::MAX.into()) as u64
+    }
 }
 
 impl Run {
     /// The last number that any node may have handed out, or else the next one, and which it is.
     pub async fn sequence_state(&self, sequence: &Sequence) -> Flow<(i64, bool)> {
-        let end = if sequence.increment > 0 { sequence.max } else { sequence.min };
-        Ok(match self.txn.reserve(sequence.counter, 0).await?.checked_sub(1) {
-            Some(last) => (sequence.number(last).unwrap_or(end), true),
-            None if sequence.is_called => {
-                ((sequence.first - i128::from(sequence.increment)) as i64, true)
-            }
-            None => sequence.number(0).map_or((end, true), |next| (next, false)),
+        self.pay_owed(|it| it.counter == sequence.counter).await?;
+        Ok(sequence.state_after(self.txn.reserve(sequence.counter, 0).await?))
+    }
+
+    /// For a change that replaces a sequence's counter. Returns how many numbers that has given.
+    pub async fn close_counter(&self, sequence: &Sequence) -> Flow<u64> {
+        self.pay_owed(|it| it.counter == sequence.counter).await?;
+        Ok(self.txn.close_counter(sequence.counter).await?)
+    }
+
+    /// A number from an old block would make `setval(s, nextval(s) + n)` set the sequence back, be
+    /// that one statement or two.
+    pub fn plan_draws(&self, footprint: &Footprint, is_lone_query: bool) {
+        if footprint.sets_sequence || is_lone_query && footprint.tables.is_empty() {
+            self.draws.are_fresh.set(true);
+        }
+    }
+
+    /// Where `setval` is to leave a sequence whose counter has given `taken` numbers. A job that
+    /// skips ahead of its own last number does not mean to go back over what others have drawn since.
+    pub fn position_for_setval(&self, sequence: &Sequence, taken: u64, value: i64) -> Option<i64> {
+        let Draw { last, end, .. } = self.draws.with(sequence, |own| own.clone());
+        let (latest, _) = sequence.state_after(taken);
+        let is_overtaken = taken > end && sequence.is_before(value, latest) && !sequence.cycles;
+        (is_overtaken && !sequence.is_before(value, last?)).then_some(latest)
+    }
+
+    /// After a `setval`.
+    pub fn note_replacement(&self, old: &Sequence, new: &Sequence) {
+        let mut replaced = self.replaced_by(old);
+        if replaced.len() == MOST_REPLACED {
+            replaced.remove(1);
+        }
+        replaced.push(old.clone());
+        let replaces = Some((self.txn.id(), replaced));
+        self.engine.sequence_blocks().with(new, |block| block.replaces = replaces);
+        if let Ok(last) = i64::try_from(new.first - i128::from(new.increment)) {
+            self.owe(new, last);
+        }
+    }
+
+    fn replaced_by(&self, sequence: &Sequence) -> Vec<Sequence> {
+        self.engine.sequence_blocks().with(sequence, |block| match &block.replaces {
+            Some((by, replaced)) if *by == self.txn.id() => replaced.clone(),
+            _ => Vec::new(),
         })
+    }
+
+    fn owe(&self, sequence: &Sequence, number: i64) {
+        for old in self.replaced_by(sequence) {
+            let mut owed = self.draws.owed.borrow_mut();
+            match owed.iter_mut().rfind(|(it, _)| it.counter == old.counter) {
+                Some((_, last)) if old.is_before(*last, number) => *last = number,
+                Some(_) => {}
+                None => owed.push((old, number)),
+            }
+        }
+    }
+
+    async fn pay_owed(&self, is_due: impl Fn(&Sequence) -> bool) -> Flow<()> {
+        let due = Vec::from_iter(self.draws.owed.borrow_mut().extract_if(.., |it| is_due(&it.0)));
+        for (sequence, last) in due {
+            // The transaction still has the counter's lock, so nobody comes between the two.
+            let taken = Box::pin(self.txn.reserve(sequence.counter, 0)).await?;
+            let missing = sequence.count_through(last).saturating_sub(taken);
+            if missing > 0 {
+                Box::pin(self.txn.reserve(sequence.counter, missing)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// At the end of a script. If that `commits`, only what it has undone itself is owed: it may yet be
+    /// run again unseen, and must then find the sequence where it was.
+    pub(super) async fn finish_draws(&self, commits: bool) -> Flow<()> {
+        for (counter, own) in self.draws.by_counter.take() {
+            let mut blocks = self.engine.sequence_blocks().blocks.borrow_mut();
+            if let Some(block) = blocks.get_mut(&counter).filter(|it| it.left.is_empty()) {
+                block.left = own.left;
+            }
+        }
+        let is_back = |old: &Sequence| {
+            let sequences = &self.database.borrow().schema.sequences;
+            sequences.get(&old.id).is_some_and(|it| it.counter == old.counter)
+        };
+        self.pay_owed(|old| !commits || is_back(old)).await
     }
 
     /// A second attempt at a transaction draws the same random numbers, but must not get the counter
@@ -87,29 +224,61 @@ impl Run {
 
     pub async fn next_value(&self, sequence: &Sequence) -> Flow<i64> {
         self.check_writable("nextval()")?;
-        let blocks = self.engine.sequence_blocks();
         self.require_on_sequence(sequence.id, &[Privilege::Usage, Privilege::Update])?;
         if let Some(number) = self.txn.recall(sequence.counter) {
             self.remember(sequence, number);
             return Ok(number);
         }
-        let (cached, drawn) = blocks.with(sequence, |block| {
-            block.drawn += 1;
-            (block.left.next(), block.drawn)
-        });
-        let count = match cached {
-            Some(count) => count,
-            None => {
-                let size = (drawn / DRAWN_FOR_EACH_RESERVED).min(LARGEST_BLOCK).max(sequence.cache);
-                let first = self.txn.reserve(sequence.counter, size).await?;
-                blocks.with(sequence, |block| block.left = first + 1..first + size);
-                first
-            }
-        };
-        let number = sequence.number(count)?;
+        self.pay_owed(|it| it.counter == sequence.counter).await?;
+        let number = sequence.number(self.draw(sequence).await?)?;
+        self.draws.with(sequence, |own| own.last = Some(number));
+        self.owe(sequence, number);
         self.txn.remember(sequence.counter, number);
         self.remember(sequence, number);
         Ok(number)
+    }
+
+    /// Takes a position in the sequence: from the job's own block, the node's, or the counter.
+    async fn draw(&self, sequence: &Sequence) -> Flow<u64> {
+        let blocks = self.engine.sequence_blocks();
+        let (own, own_size) = self.draws.with(sequence, |own| {
+            own.count += 1;
+            (own.left.next(), own.count / DRAWN_FOR_EACH_RESERVED)
+        });
+        let is_fresh = self.draws.are_fresh.get() && sequence.cache == 1;
+        let last = self.sequences.borrow().0.iter().find(|it| it.0 == sequence.id).map(|it| it.1);
+        let is_behind = |count| {
+            let next = sequence.number(count).ok().filter(|_| !sequence.cycles);
+            last.zip(next).is_some_and(|(last, next)| !sequence.is_before(last, next))
+        };
+        let (shared, size) = blocks.with(sequence, |block| {
+            block.drawn += 1;
+            if own.is_some() || is_fresh {
+                return (None, 1);
+            } else if !block.left.is_empty() && is_behind(block.left.start) {
+                (block.left, block.drawn, block.was_passed_over) = (0..0, 0, true);
+            }
+            let least = if block.was_passed_over { 1 } else { sequence.cache };
+            let size = (block.drawn / DRAWN_FOR_EACH_RESERVED).min(LARGEST_BLOCK).max(least);
+            (block.left.next().map(|count| (count, block.left.end)), size)
+        });
+        let (count, end) = match (own, shared) {
+            (Some(count), _) => return Ok(count),
+            (None, Some(taken)) => taken,
+            (None, None) => {
+                let size = size.max(own_size.min(LARGEST_BLOCK));
+                let first = self.txn.reserve(sequence.counter, size).await?;
+                let left = first.saturating_add(1)..first.saturating_add(size);
+                match own_size > 1 {
+                    true => self.draws.with(sequence, |own| own.left = left.clone()),
+                    false if left.is_empty() => {}
+                    false => blocks.with(sequence, |block| block.left = left.clone()),
+                }
+                (first, left.end)
+            }
+        };
+        self.draws.with(sequence, |own| own.end = end);
+        Ok(count)
     }
 
     /// Drawn when the transaction first asks, and kept with the session, which no rollback changes.

@@ -61,6 +61,8 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         notices: RefCell::default(),
         cursors: RefCell::default(),
         sequences: RefCell::default(),
+        draws: Default::default(),
+        locked_bounds: Cell::default(),
         latest_write: Cell::default(),
         references: RefCell::default(),
         events: RefCell::default(),
@@ -257,6 +259,10 @@ impl Run {
                 }
             }
         }
+        if let Err(Stop::Abort(abort)) = self.finish_draws(is_whole && reply.error.is_none()).await
+        {
+            return Err(abort.into());
+        }
         reply.has_deferred_events =
             !is_whole && (self.suspend_deferred() || self.has_commit_actions());
         self.note_finality(true);
@@ -306,6 +312,8 @@ impl Run {
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
         let planned = self.database().plan(key)?;
+        let is_one_row = planned.plan.as_ref().is_some_and(|plan| plan.as_row().is_some());
+        self.plan_draws(&planned.footprint, is_one_row);
         // A function's statements are not alone.
         self.may_leave_backfill.update(|may| may && planned.plan.is_none());
         if shape.is_some_and(|shape| shape != planned.shape) {

@@ -15,7 +15,7 @@ use std::rc::Rc;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use shardline_store::Space;
-use shardline_transaction::{Abort, Catalog, CommandId, Mode, Row, Txn};
+use shardline_transaction::{Abort, Catalog, CommandId, Mode, Row, Span, Txn};
 use shardline_value::{SqlError, Value};
 
 use super::access::{Answer, Spot, Verb};
@@ -89,15 +89,18 @@ impl Run {
         self.references.borrow_mut().iter_mut().rfind(|open| open.command == command).map(act)
     }
 
-    /// Locks keys of a reference table, or all of it if none are given. Returns the catalog with its
+    /// Locks parts of a reference table, or all of it if none are given. Returns the catalog with its
     /// latest rows, and the one that the statement sees.
     pub(super) async fn lock_references(
         &self,
         space: Space,
-        keys: &[&[u8]],
+        spans: &[Span<'_>],
         mode: Mode,
     ) -> Flow<(Rc<Catalog>, Rc<Catalog>)> {
-        let latest = self.txn.lock_reference_rows(space, keys, mode).await?;
+        let latest = match *spans {
+            [(key, None)] => self.txn.lock_reference_rows(space, &[key], mode).await?,
+            _ => Box::pin(self.txn.lock_reference_spans(space, spans, mode)).await?,
+        };
         if !self.has_older_references() {
             return Ok((latest.clone(), latest));
         }

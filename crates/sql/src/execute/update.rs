@@ -140,6 +140,7 @@ fn assign(frame: &Frame, relation: &Relation, write: &Write, row: &mut [Value]) 
         is_allowed &= !(value.is_null() && relation.table.columns[*column].not_null);
         std::mem::swap(&mut row[*column], value);
     }
+    relation.relabel(frame, row)?;
     let mut checks = relation.checks_concerning(write);
     Ok(is_allowed
         && checks.all(|check| frame.eval(check, row).is_ok_and(|v| v.as_bool() != Some(false))))

@@ -137,6 +137,8 @@ fn scan_locus(scan: &Scan, table: &Table) -> Locus {
         return Locus::Partitions { route: Route::Numbered(number.clone()), key: Vec::new() };
     }
     match table.distribution_column() {
+        // Such a lock is taken in the system partition.
+        None if scan.locks_explicitly() => Locus::Coordinator,
         None => Locus::Anywhere,
         Some(_) if scan.index.is_some_and(|i| !table.is_beside_rows(&table.indexes[i])) => {
             Locus::Coordinator

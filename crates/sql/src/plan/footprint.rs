@@ -7,6 +7,7 @@ use super::distribute::first_new_value;
 use super::locking::Touch;
 use super::{Expr, Op, Operator, Plan, Route, Slot};
 use crate::catalog::{BucketWidth, Database, Oid};
+use crate::system::Builtin;
 
 /// Keeps calls within calls from multiplying the places and the rows.
 const MOST_LISTED: usize = 64;
@@ -27,6 +28,8 @@ pub struct Footprint {
     pub writes: bool,
     /// Whether it may insert, update or delete.
     pub changes_rows: bool,
+    /// Whether it is known to call `setval`.
+    pub sets_sequence: bool,
     /// The tables that it reads or writes, in functions too.
     pub tables: Vec<Oid>,
 }
@@ -115,6 +118,7 @@ impl Footprint {
                 self.roams = true;
                 self.needs_session |= builtin.needs_session();
                 self.writes |= builtin.writes();
+                self.sets_sequence |= *builtin == Builtin::SetValue;
             }
             _ => {}
         });
@@ -154,6 +158,7 @@ impl Footprint {
                 let table = &database.schema.tables[&scan.table];
                 // `FOR UPDATE` must keep its locks, which a snapshot would not.
                 self.writes |= scan.locks_explicitly();
+                self.roams |= scan.locks_explicitly() && table.is_reference();
                 if !is_sent && !table.is_reference() {
                     self.add_route(&scan.route_by(table, scan.key_columns(table)[0]));
                     self.roams = true;
@@ -208,6 +213,7 @@ impl Footprint {
         self.roams |= other.roams;
         self.needs_session |= other.needs_session;
         self.scatters |= other.scatters;
+        self.sets_sequence |= other.sets_sequence;
         self.writes |= other.writes;
         self.changes_rows |= other.changes_rows;
     }

@@ -39,6 +39,7 @@ pub use footprint::{Footprint, Reach, Stake};
 pub use gather::{Credit, Gather, Piece, Route};
 pub use locking::fit_locks;
 pub use page::{Top, Walk};
+pub use partitions::only_scan;
 pub use range::{Bound, Span, ValueRange, few_between};
 pub use scan::{Intent, KeyPart, Scan, Wait};
 use serde::{Deserialize, Serialize};

@@ -26,7 +26,7 @@ pub fn guard_partitions(database: &Database, plan: &mut Plan) -> Result<()> {
 }
 
 /// The scan without whose rows a plan has none.
-fn only_scan(plan: &Plan) -> Option<&Scan> {
+pub fn only_scan(plan: &Plan) -> Option<&Scan> {
     match &plan.operator {
         Operator::Scan(scan) => Some(scan),
         Operator::Gather(_) | Operator::Project(_) | Operator::Filter(_) | Operator::Order(_) => {

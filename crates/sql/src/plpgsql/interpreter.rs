@@ -76,6 +76,7 @@ pub(super) async fn interpret(
 ) -> Flow<Value> {
     shardline_fiber::step(ITEM_STEPS);
     frame.fill(&function.initial_values);
+    run.plan_draws(&function.footprint, false);
     let is_outermost = run.awaits_procedure.take();
     // A function among the procedure's arguments comes before it.
     scopeguard::defer!(run.awaits_procedure.set(is_outermost));

@@ -265,6 +265,10 @@ impl Backend {
 }
 
 impl Registration {
+    pub fn shared(&self) -> Rc<Backend> {
+        self.0.clone()
+    }
+
     /// Tells whether the running statement should stop, and leaves a cancel request where it is.
     pub fn interruption_check(&self) -> impl Fn() -> bool + use<> {
         let backend = self.0.clone();

@@ -10,9 +10,9 @@ use crate::clients::{Clients, submit};
 use crate::node::{TestNode, reply};
 
 /// Longer than any statement here takes, in the nodes' own time, unless it waits for a lock.
-const A_WHILE: Duration = Duration::from_millis(60);
+pub const A_WHILE: Duration = Duration::from_millis(60);
 
-fn shop() -> TestNode {
+pub fn shop() -> TestNode {
     let node = TestNode::with_peers(8, 2);
     let setup = "
         CREATE TABLE a (id int PRIMARY KEY, n int);  INSERT INTO a VALUES (1, 0), (2, 0);
@@ -25,21 +25,28 @@ fn shop() -> TestNode {
     node
 }
 
-fn open(node: &TestNode, text: &str) -> Interactive {
+pub fn open(node: &TestNode, text: &str) -> Interactive {
     let mut transaction = node.node.client().begin(None);
     assert_eq!(node.wait(node.step(&mut transaction, text)).error, None, "{text}");
     transaction
 }
 
-fn value(node: &TestNode, transaction: &mut Interactive, text: &str) -> i64 {
+pub fn value(node: &TestNode, transaction: &mut Interactive, text: &str) -> i64 {
     let reply = node.wait(node.step(transaction, text));
     assert_eq!(reply.error, None, "{text}");
     reply.outcomes[0].rows[0][0].as_int().unwrap()
 }
 
-fn goes_through(node: &TestNode, text: &str) -> bool {
+pub fn goes_through(node: &TestNode, text: &str) -> bool {
     let result = node.wait_at_most(A_WHILE, submit(node, text));
     result.map(|result| assert_eq!(reply(result).error, None, "{text}")).is_some()
+}
+
+/// Runs statements that must succeed, and gives what they show.
+pub fn ask(node: &TestNode, text: &str) -> String {
+    let reply = node.run(text);
+    assert_eq!(reply.error, None, "{text}");
+    crate::render(&reply).trim().into()
 }
 
 #[test]

@@ -14,9 +14,12 @@ mod limits;
 mod locks;
 mod node;
 mod online;
+mod partitioned;
 mod queues;
 mod range_locks;
+mod reference_locks;
 mod round_trips;
+mod sequences;
 mod splits;
 mod triggered_ledger;
 

@@ -3,6 +3,7 @@
 use shardline_sql::{Backfill, BackfillStep, Reply, Script, Session};
 use shardline_transaction::PartitionId;
 
+use crate::catalog_changes::{A_WHILE, open};
 use crate::node::{TestNode, reply};
 use crate::render;
 
@@ -122,4 +123,21 @@ fn a_constraint_is_validated_in_batches_and_no_row_slips_past() {
     assert!(finish(&node, rewritten, || ()).unwrap().starts_with("ERROR 55006"));
     assert_eq!(validate("known"), None);
     assert_eq!(ask(&node, "SELECT convalidated FROM pg_constraint WHERE conname = 'known'"), "t");
+}
+
+#[test]
+fn a_failed_index_is_dropped_without_waiting_for_those_who_use_its_table() {
+    let node = TestNode::start(PARTITIONS);
+    node.run(
+        "CREATE TABLE t (id int PRIMARY KEY, v int, pad text);
+        INSERT INTO t SELECT i, i, repeat('x', 1000) FROM generate_series(1, 1200) i",
+    );
+    let backfill = begin(&node, "CREATE UNIQUE INDEX i ON t ((v + 1))");
+    let mut writer = open(&node, "INSERT INTO t VALUES (-1, -1)");
+    let undo = Script::backfill(Session::default(), backfill, BackfillStep::Undo);
+    assert_eq!(reply(node.wait_at_most(A_WHILE, node.submit(&undo)).unwrap()).error, None);
+    assert_eq!(ask(&node, "SELECT to_regclass('i')"), "NULL");
+    assert_eq!(node.wait(node.step(&mut writer, "INSERT INTO t VALUES (-2, -1)")).error, None);
+    node.wait(writer.commit()).unwrap();
+    assert_eq!(ask(&node, "SELECT count(*) FROM t WHERE v + 1 = 0"), "2");
 }

@@ -1,12 +1,13 @@
 //! Changing the catalog. Changes are a private draft until the commit, and hold up no reader.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use shardline_replication::PartitionId;
 use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 
 use super::cache::Catalogs;
-use super::read::MOST_KEYS;
+use super::read::covering;
 use super::{
     Catalog, CatalogVersion, Definers, EVERY_SPACE, FIRST_DEFINER, Pointer, SCHEMA, space_of,
 };
@@ -29,14 +30,16 @@ pub(crate) struct Draft {
     altered: Vec<Space>,
     dropped: Vec<Space>,
     retired: Vec<Space>,
+    /// Those of the dropped spaces whose users it does not wait for.
+    discarded: Vec<Space>,
     /// In how many partitions it has been locked for the commit.
     locked_in: u32,
 }
 
 impl Draft {
     pub fn of(base: Rc<Catalog>) -> Draft {
-        let (altered, dropped, retired, locked_in) = Default::default();
-        Draft { current: base.clone(), base, altered, dropped, retired, locked_in }
+        let (altered, dropped, retired, discarded, locked_in) = Default::default();
+        Draft { current: base.clone(), base, altered, dropped, retired, discarded, locked_in }
     }
 
     pub fn is_changed(&self) -> bool {
@@ -65,22 +68,17 @@ impl Draft {
 
     /// What others must not be using when it commits.
     fn targets(&self) -> Vec<Target> {
-        let (mut keys, mut spaces) = (Vec::new(), self.altered.clone());
+        let (mut changed, mut spaces) = (BTreeMap::<_, Vec<_>>::new(), self.altered.clone());
         for change in changes(self.delta()) {
             match change {
-                BatchChange::Put(space, key, _) | BatchChange::Delete(space, key)
-                    if keys.len() < MOST_KEYS =>
-                {
-                    keys.push(Target::Key(Key::new(space, key)));
+                BatchChange::Put(space, key, _) | BatchChange::Delete(space, key) => {
+                    changed.entry(space).or_default().push((key, None));
                 }
-                BatchChange::Put(space, ..)
-                | BatchChange::Delete(space, _)
-                | BatchChange::Clear(space)
-                | BatchChange::Swap(space, _) => {
-                    spaces.extend(Some(space).filter(|space| spaces.last() != Some(space)));
-                }
+                BatchChange::Clear(space) | BatchChange::Swap(space, _) => spaces.push(space),
             }
         }
+        let keys = changed.iter().flat_map(|(&space, spans)| covering(space, spans));
+        spaces.retain(|space| !self.discarded.contains(space));
         spaces.sort_unstable();
         spaces.dedup();
         spaces
@@ -110,6 +108,13 @@ impl Txn {
         self.with_attempt(|attempt, _| attempt.catalog.dropped.extend(dropped))?;
         self.retire_spaces(dropped.iter().copied())?;
         self.alter_spaces(dropped.iter().copied().chain([SCHEMA]))
+    }
+
+    /// Drops a space that nobody reads, without waiting for those who have written to it. What they
+    /// commit there afterwards is garbage.
+    pub fn discard_space(&self, space: Space) -> Result<(), Abort> {
+        self.with_attempt(|attempt, _| attempt.catalog.discarded.push(space))?;
+        self.change_schema(Batch::new(), &[space])
     }
 
     /// Says that this transaction's change of the schema concerns the rows in these spaces. Its

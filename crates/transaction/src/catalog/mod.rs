@@ -6,8 +6,8 @@
 //!
 //! Nothing locks the catalog as a whole ([`read`], [`change`]):
 //!
-//! - A reference row is locked like any other, shared in the reader's partition. A writer locks it
-//!   in the system partition, and only to commit in all the others.
+//! - A reference row is locked like any other, shared in the reader's partition. A writer excludes
+//!   other writers in the system partition, and readers only to commit, in every partition.
 //! - A change of the schema locks the parts that it changes or relies on against other changes
 //!   ([`locks`]), so its draft can be moved onto any later version.
 //! - It also names the spaces whose rows it gives another meaning. To commit, it locks

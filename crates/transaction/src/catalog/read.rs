@@ -6,7 +6,7 @@ use shardline_replication::{NodeId, PartitionId};
 use shardline_store::Space;
 
 use super::{Catalog, CatalogVersion, Pointer, SCHEMA, add_definers, space_of};
-use crate::ids::Key;
+use crate::ids::{CATALOG, Key};
 use crate::locks::Target;
 use crate::message::{Op, Versions};
 use crate::participant::branch::BranchState;
@@ -14,8 +14,29 @@ use crate::participant::primary::Primary;
 use crate::participant::writes::Change;
 use crate::{Abort, Halt, Mode, Txn};
 
-/// More keys than this are locked by their whole space.
-pub(super) const MOST_KEYS: usize = 64;
+/// More keys than this are locked by the range from the first to the last.
+const MOST_KEYS: usize = 64;
+
+/// One key, or the range from it up to another.
+pub type Span<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// A few locks that cover the spans. With none given, that is all of the space.
+pub(super) fn covering(space: Space, spans: &[Span]) -> Vec<Target> {
+    let range = |from, to: &[u8]| Target::range(Key::new(space, from), Key::new(space, to));
+    let ends = spans.iter().map(|&(key, to)| to.map_or_else(|| [key, &[0]].concat(), Vec::from));
+    if spans.is_empty() {
+        vec![Target::space(space)]
+    } else if spans.len() > MOST_KEYS {
+        let first = spans.iter().map(|&(key, _)| key).min().unwrap_or_default();
+        vec![range(first, &ends.max().unwrap_or_default())]
+    } else {
+        let each = spans.iter().map(|&(key, to)| match to {
+            Some(to) => range(key, to),
+            None => Target::Key(Key::new(space, key)),
+        });
+        each.collect()
+    }
+}
 
 impl Txn {
     /// The catalog that this job was planned for, with its transaction's own changes. Reference rows
@@ -130,8 +151,8 @@ impl Txn {
         Ok(())
     }
 
-    /// Locks keys of a space of the catalog, or all of it if none are given. Returns a catalog in
-    /// which those are current, with this transaction's own changes.
+    /// Locks keys of a space of the catalog. Returns a catalog in which those are current, with this
+    /// transaction's own changes.
     pub async fn lock_reference_rows(
         &self,
         space: Space,
@@ -141,24 +162,26 @@ impl Txn {
         if let ([key], Mode::Shared, Some(_)) = (keys, mode, self.here()) {
             return self.lock_reference_here(Target::Key(Key::new(space, key)), mode).await;
         }
-        Box::pin(self.lock_reference_targets(space, keys, mode)).await
+        let spans = Vec::from_iter(keys.iter().map(|&key| (key, None)));
+        Box::pin(self.lock_reference_spans(space, &spans, mode)).await
     }
 
-    async fn lock_reference_targets(
+    /// The same for keys and ranges, or for all of the space if none are given.
+    pub async fn lock_reference_spans(
         &self,
         space: Space,
-        keys: &[&[u8]],
-        mode: Mode,
+        spans: &[Span<'_>],
+        mut mode: Mode,
     ) -> Result<Rc<Catalog>, Abort> {
-        let mut targets: Vec<_> =
-            keys.iter().map(|key| Target::Key(Key::new(space, key))).collect();
-        if !(1..=MOST_KEYS).contains(&keys.len()) {
-            targets = vec![Target::space(space)];
-        }
+        let targets = self.targets_of(space, spans);
         let is_snapshot = self.with_attempt(|attempt, _| attempt.is_snapshot()) == Ok(true);
         let partition = match self.here() {
             _ if is_snapshot => return Ok(self.catalog()),
-            _ if mode == Mode::Exclusive && self.leads => PartitionId::SYSTEM,
+            _ if mode == Mode::Exclusive && self.leads => {
+                self.lock_intents(&targets, mode).await?;
+                mode = Mode::Shared;
+                PartitionId::SYSTEM
+            }
             Some(_) => {
                 let mut catalog = self.catalog();
                 for target in targets {
@@ -170,6 +193,42 @@ impl Txn {
         };
         let version = self.lock_in(partition, targets, mode).await?;
         self.catalog_as_of(version, Some(partition)).await
+    }
+
+    /// `FOR SHARE`: keeps writers from starting on these rows, where a read keeps them from committing.
+    pub async fn share_reference_spans(
+        &self,
+        space: Space,
+        spans: &[Span<'_>],
+    ) -> Result<(), Abort> {
+        self.lock_intents(&self.targets_of(space, spans), Mode::Shared).await
+    }
+
+    /// Writers exclude each other by the keys under which the system partition stores the rows.
+    /// Readers never ask for those, so they wait only for a commit, there as everywhere.
+    async fn lock_intents(&self, targets: &[Target], mode: Mode) -> Result<(), Abort> {
+        let stored = |key: &Key| Key::new(CATALOG, key.packed());
+        let intents = targets.iter().map(|target| match target {
+            Target::Key(key) => Target::Key(stored(key)),
+            Target::Range(range) => Target::range(stored(&range.0), stored(&range.1)),
+        });
+        self.lock_in(PartitionId::SYSTEM, intents.collect(), mode).await.map(drop)
+    }
+
+    /// Ranges slow a lock table down, so an attempt that has had many takes whole spaces.
+    fn targets_of(&self, space: Space, spans: &[Span]) -> Vec<Target> {
+        let targets = covering(space, spans);
+        let ranges = targets.iter().filter(|it| matches!(it, Target::Range(_))).count();
+        let so_far = self.with_attempt(|attempt, _| {
+            attempt.reference_ranges += ranges;
+            attempt.reference_ranges
+        });
+        let here = || self.with_primary(|primary, _| primary.locks.range_count(self.attempt));
+        let so_far = if self.leads { so_far } else { here() };
+        match ranges > 0 && so_far.is_ok_and(|count| count > MOST_KEYS) {
+            true => vec![Target::space(space)],
+            false => targets,
+        }
     }
 
     async fn lock_reference_here(&self, target: Target, mode: Mode) -> Result<Rc<Catalog>, Abort> {

@@ -75,6 +75,8 @@ pub(crate) struct Attempt {
     pub stale_catalog: Option<(CatalogVersion, NodeId)>,
     /// The parts of the schema that others have changed while it, or an earlier try, was planned.
     pub schema_locks: Option<Box<SchemaLocks>>,
+    /// How many ranges of reference rows it has locked.
+    pub reference_ranges: usize,
 
     pub participants: BTreeMap<PartitionId, Participant>,
     pub unanswered: usize,
@@ -183,6 +185,7 @@ impl Attempt {
             has_one_schema: false,
             stale_catalog: None,
             schema_locks: None,
+            reference_ranges: 0,
             participants: BTreeMap::new(),
             unanswered: 0,
             answered_at: Time::default(),

@@ -12,7 +12,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_replication::{PartitionId, Placement, Replication, Status};
+use shardline_replication::{ClusterVersion, PartitionId, Placement, Replication, Status};
 use shardline_store::Rows;
 
 use crate::catalog::Catalog;
@@ -73,6 +73,11 @@ impl Txn {
     pub fn partition_map(&self) -> PartitionMap {
         let version = self.catalog().version;
         PartitionMap::of(&self.shared.state().replication, version)
+    }
+
+    /// Which formats may be sent or stored.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.shared.state().replication.version()
     }
 
     pub fn partition_count(&self) -> u32 {

@@ -1,0 +1,69 @@
+//! The rows of a reference table are locked as those of any other are.
+
+use crate::catalog_changes::{ask, goes_through, open, shop};
+
+#[test]
+fn a_duplicate_that_a_deferrable_key_reports_stays_locked() {
+    let node = shop();
+    ask(&node, "ALTER TABLE rates ADD UNIQUE (rate) DEFERRABLE");
+    let insert =
+        "DO $$BEGIN INSERT INTO rates VALUES (3, 10); EXCEPTION WHEN unique_violation THEN END$$";
+    let _inserter = open(&node, insert);
+    assert!(goes_through(&node, "DELETE FROM rates WHERE id = 2"));
+    assert!(!goes_through(&node, "DELETE FROM rates WHERE id = 1"));
+}
+
+#[test]
+fn an_open_write_holds_up_no_reader_and_only_the_writers_of_its_rows() {
+    for rows in ["id BETWEEN 1 AND 2", "id < 100", "id IN (SELECT generate_series(1, 99))"] {
+        let node = shop();
+        ask(&node, "INSERT INTO rates SELECT generate_series(3, 500), 1");
+        ask(&node, "INSERT INTO a SELECT generate_series(3, 40), 0");
+        let _writer = open(&node, &format!("UPDATE rates SET rate = 0 WHERE {rows}"));
+        for (wallet, rate) in (1..=40).flat_map(|wallet| [(wallet, 1), (wallet, 500)]) {
+            let pay = format!(
+                "UPDATE a SET n = n + (SELECT rate FROM rates WHERE id = {rate}) WHERE id = {wallet}"
+            );
+            assert!(goes_through(&node, &pay), "{rows}: {pay}");
+        }
+        assert!(goes_through(&node, "UPDATE rates SET rate = 2 WHERE id >= 400"), "{rows}");
+        assert!(!goes_through(&node, "UPDATE rates SET rate = 2 WHERE id = 2"), "{rows}");
+    }
+}
+
+#[test]
+fn a_read_of_a_range_holds_up_only_the_writers_of_that_range() {
+    let node = shop();
+    let _reader = open(&node, "SELECT sum(rate) FROM rates WHERE id BETWEEN 2 AND 200");
+    assert!(goes_through(&node, "UPDATE rates SET rate = 0 WHERE id = 1"));
+    assert!(goes_through(&node, "INSERT INTO rates SELECT generate_series(201, 400), 0"));
+    assert!(!goes_through(&node, "INSERT INTO rates VALUES (7, 0)"));
+}
+
+#[test]
+fn an_explicit_lock_excludes_others_wherever_they_run() {
+    let joined = |id, how| {
+        format!("SELECT FROM a JOIN rates r ON r.id = a.n WHERE a.id = {id} FOR {how} OF r NOWAIT")
+    };
+    for (holder, how, is_refused) in [
+        (joined(1, "UPDATE"), "UPDATE", true),
+        (joined(1, "UPDATE"), "SHARE", true),
+        (joined(1, "SHARE"), "UPDATE", true),
+        (joined(1, "SHARE"), "SHARE", false),
+        ("UPDATE rates SET rate = 0 WHERE id = 1".into(), "UPDATE", true),
+        ("SELECT hold(1)".into(), "UPDATE", true),
+    ] {
+        let node = shop();
+        let setup = "DELETE FROM a; INSERT INTO a SELECT generate_series(1, 16), 1;
+            CREATE FUNCTION hold(own int) RETURNS void LANGUAGE plpgsql AS $$BEGIN
+                PERFORM FROM a WHERE id = own; PERFORM FROM rates WHERE id = 1 FOR UPDATE;
+            END$$";
+        ask(&node, setup);
+        let _holder = open(&node, &holder);
+        for id in 2..=16 {
+            let error = node.run(&joined(id, how)).error;
+            let code = error.as_ref().map(|error| error.code.as_str());
+            assert_eq!(code, is_refused.then_some("55P03"), "{how} of {id} after {holder}");
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! A sequence repeats no number unless it is set back, and one session's numbers ascend.
+
+use std::collections::BTreeSet;
+
+use shardline_sql::Sequences;
+use shardline_transaction::PartitionId;
+
+use crate::catalog_changes::{A_WHILE, ask, open, shop, value};
+use crate::clients::submit;
+use crate::node::{TestNode, reply};
+
+/// A session whose statements run where they are told to.
+struct Drawer<'a>(&'a TestNode, Sequences);
+
+impl Drawer<'_> {
+    fn numbers(&mut self, partition: u32, text: &str) -> Vec<i64> {
+        let mut script = self.0.script(text).unwrap();
+        script.session.sequences = self.1.clone();
+        let request = self.0.node.client().submit(PartitionId(partition), script.encode());
+        let reply = reply(self.0.wait(request));
+        assert_eq!(reply.error, None, "{text}");
+        self.1 = reply.sequences.unwrap_or_else(|| self.1.clone());
+        Vec::from_iter(reply.outcomes[0].rows.iter().map(|row| row[0].as_int().unwrap()))
+    }
+
+    fn draw(&mut self, partition: u32, count: u32) -> Vec<i64> {
+        let text = format!("SELECT nextval('numbers') FROM generate_series(1, {count})");
+        self.numbers(partition, &text)
+    }
+}
+
+#[test]
+fn one_sessions_numbers_ascend_wherever_its_statements_run() {
+    for (options, sign) in
+        [("INCREMENT 1", 1), ("CACHE 50", 1), ("INCREMENT -1 MINVALUE -9999", -1)]
+    {
+        let node = shop();
+        ask(&node, &format!("ALTER SEQUENCE numbers {options}"));
+        let mut session = Drawer(&node, Sequences::default());
+        let turns = (0..300).flat_map(|turn| session.draw(turn % 8, 1 + turn % 7));
+        let numbers = Vec::from_iter(turns.map(|number| sign * number));
+        assert!(numbers.is_sorted_by(|one, next| one < next), "{options}");
+        assert!(numbers[numbers.len() - 1] < 2 * numbers.len() as i64, "{options} wastes numbers");
+    }
+}
+
+#[test]
+fn skipping_ahead_of_nextval_never_sets_a_sequence_back() {
+    let node = shop();
+    let mut given = BTreeSet::new();
+    for turn in 0..8 {
+        for partition in (0..8).map(|it| (it + turn) % 8) {
+            let numbers = Drawer(&node, Sequences::default()).draw(partition, 333);
+            assert!(numbers.into_iter().all(|number| given.insert(number)));
+        }
+        let skip = "SELECT setval('numbers', nextval('numbers') + 10)";
+        let last = Drawer(&node, Sequences::default()).numbers(turn, skip)[0];
+        assert!((last - 10..=last).all(|number| given.insert(number)));
+    }
+}
+
+#[test]
+fn nobody_draws_from_a_counter_that_is_being_replaced() {
+    for change in [
+        "SELECT setval('c_id_seq', 99)",
+        "ALTER SEQUENCE c_id_seq RESTART 100",
+        "ALTER TABLE c ALTER id RESTART 100",
+        "ALTER SEQUENCE c_id_seq START 100; TRUNCATE c RESTART IDENTITY",
+    ] {
+        let node = shop();
+        ask(&node, "CREATE TABLE c (id int GENERATED ALWAYS AS IDENTITY)");
+        let open = open(&node, change);
+        let mut draw = submit(&node, "SELECT nextval('c_id_seq')");
+        assert!(node.wait_at_most(A_WHILE, &mut draw).is_none(), "{change}");
+        node.wait(open.commit()).unwrap();
+        assert_eq!(reply(node.wait(draw)).outcomes[0].rows, [[100.into()]], "{change}");
+    }
+}
+
+#[test]
+fn numbers_that_follow_a_setval_are_not_given_again_when_it_is_rolled_back() {
+    let node = shop();
+    let mut block = open(&node, "SELECT setval('numbers', 2)");
+    assert_eq!(value(&node, &mut block, "SELECT nextval('numbers')"), 3);
+    let savepoint = block.savepoint();
+    value(&node, &mut block, "SELECT setval('numbers', 10)");
+    assert_eq!(value(&node, &mut block, "SELECT nextval('numbers')"), 11);
+    block.roll_back(&savepoint);
+    assert_eq!(value(&node, &mut block, "SELECT nextval('numbers')"), 12);
+    drop(block);
+    assert_eq!(ask(&node, "SELECT nextval('numbers')"), "13");
+
+    let fail = "PERFORM setval('numbers', nextval('numbers') + 5), nextval('numbers'); RAISE 'no';";
+    assert!(node.run(&format!("DO $$BEGIN {fail} END$$")).error.is_some());
+    assert_eq!(ask(&node, "SELECT nextval('numbers')"), "21");
+    let caught = format!("DO $$BEGIN {fail} EXCEPTION WHEN raise_exception THEN END$$");
+    assert_eq!(ask(&node, &format!("{caught}; SELECT nextval('numbers')")), "29");
+    ask(&node, &caught);
+    assert_eq!(ask(&node, "SELECT nextval('numbers')"), "37");
+}

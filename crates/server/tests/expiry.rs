@@ -4,7 +4,7 @@ mod harness;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use harness::{Cluster, Payments, ask, eventually};
+use harness::{Clock, Cluster, Payments, ask, eventually};
 use postgres::Client;
 
 #[track_caller]
@@ -166,4 +166,87 @@ fn no_renewed_row_is_deleted_while_a_node_fails() {
          WHERE n NOT IN (TABLE renewals)"
     );
     assert_eq!(ask(client, &reuse), "");
+}
+
+/// Waits until every partition has swept a table that has just been given its expression.
+fn sweep(client: &mut Client, table: &str, expression: &str) {
+    assert_eq!(expire(client, table, expression), "");
+    let swept = format!(
+        "SELECT count(swept_at) = (SELECT count(*) FROM shardline_partitions)
+         FROM shardline_expiry WHERE table_name = '{table}'"
+    );
+    comes_to(client, &swept, "t");
+}
+
+#[test]
+fn a_fast_clock_deletes_nothing_early() {
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    let _clock = Clock::of(&cluster, 2, 2 * 86_400);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, until timestamptz);
+        INSERT INTO t SELECT n, now() + interval '1 hour' * sign(n) FROM generate_series(-200, 200) n";
+    client.batch_execute(schema).unwrap();
+    sweep(client, "t", "until");
+    comes_to(client, "SELECT count(*) FROM t WHERE id <= 0", "0");
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "200");
+}
+
+#[test]
+fn no_time_zone_deletes_a_row_early() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        SET timezone = 'America/Los_Angeles';
+        CREATE TABLE local (at timestamp); CREATE TABLE days (at date); CREATE TABLE utc (at timestamp);
+        INSERT INTO local VALUES (now()), (now() - interval '2 days');
+        INSERT INTO days VALUES ((now() - interval '11 hours') AT TIME ZONE 'UTC'), ('2020-01-01');
+        INSERT INTO utc VALUES (now() AT TIME ZONE 'UTC'), ((now() + '1 hour') AT TIME ZONE 'UTC')";
+    client.batch_execute(schema).unwrap();
+    for (table, expression) in [
+        ("local", "at + interval '4 hours'"),
+        ("days", "at + (now() AT TIME ZONE 'UTC' - interval '11 hours')::time"),
+        ("utc", "at AT TIME ZONE 'UTC'"),
+    ] {
+        sweep(client, table, expression);
+        assert_eq!(ask(client, &format!("SELECT count(*) FROM {table}")), "1", "{table}");
+    }
+}
+
+#[test]
+fn a_sweep_lends_its_rights_to_nobody() {
+    let cluster = Cluster::start_with(3, &["--partitions", "4"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE ROLE app; CREATE SCHEMA app AUTHORIZATION app; CREATE ROLE peer;
+        CREATE TABLE calls (way text, who text); GRANT INSERT ON calls TO PUBLIC;
+        CREATE TABLE parent (id int PRIMARY KEY, at timestamptz);
+        INSERT INTO parent SELECT generate_series(1, 20), now();
+        CREATE TABLE granted AS TABLE parent; CREATE TABLE conditional AS TABLE parent;
+        CREATE TABLE peers AS TABLE parent; ALTER TABLE peers OWNER TO peer;
+        GRANT REFERENCES ON parent TO app; GRANT ALL ON granted, conditional, peers TO app;
+        CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END';
+        CREATE FUNCTION note(way text) RETURNS bool LANGUAGE sql
+            AS 'INSERT INTO calls VALUES (way, current_user) RETURNING true';
+        SET ROLE app;
+        CREATE FUNCTION app.take() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM note(TG_NAME); RETURN OLD; END';
+        CREATE TABLE app.child (id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE);
+        INSERT INTO app.child SELECT generate_series(1, 20);
+        CREATE TRIGGER cascade AFTER DELETE ON app.child FOR EACH ROW EXECUTE FUNCTION app.take();
+        CREATE CONSTRAINT TRIGGER deferred AFTER DELETE ON app.child INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION app.take();
+        CREATE TRIGGER granted BEFORE DELETE ON granted FOR EACH ROW EXECUTE FUNCTION app.take();
+        CREATE TRIGGER peers AFTER DELETE ON peers FOR EACH ROW EXECUTE FUNCTION app.take();
+        CREATE TRIGGER conditional AFTER DELETE ON conditional FOR EACH ROW
+            WHEN (note('conditional')) EXECUTE FUNCTION nothing();
+        RESET ROLE";
+    client.batch_execute(schema).unwrap();
+    for (table, left) in [("parent", "0"), ("granted", "0"), ("conditional", "20"), ("peers", "20")]
+    {
+        sweep(client, table, "at");
+        assert_eq!(ask(client, &format!("SELECT count(*) FROM {table}")), left, "{table}");
+    }
+    let calls = "SELECT string_agg(DISTINCT way || ' as ' || who, ', ') FROM calls";
+    assert_eq!(ask(client, calls), "cascade as app, deferred as app, granted as app");
 }

@@ -481,3 +481,91 @@ fn rows_expire_only_once_they_are_delivered() {
     assert_eq!(archive.next_text(), "-t(id=2)");
     assert_eq!(Reader::of(&cluster, 1, "mirror", 0).next_text(), "-t(id=1)");
 }
+
+#[test]
+fn an_option_means_what_it_says() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    let comment = "SELECT description FROM pg_description JOIN pg_publication p ON objoid = p.oid";
+    let steps = [
+        ("CREATE PUBLICATION p WITH (publish_expiry = off)", ""),
+        (comment, "[shardline: publish_expiry = false]"),
+        ("ALTER PUBLICATION p SET (publish_expiry = never)", "42601"),
+        ("CREATE TABLE t (at date) WITH (toast.ttl_expiration_expression = 'at')", "0A000"),
+    ];
+    for (sql, expected) in steps {
+        assert_eq!(ask(client, sql), expected, "{sql}");
+    }
+    let start = "START_REPLICATION SLOT p LOGICAL 0/0
+        (proto_version '1', publication_names 'p', streaming 'perhaps')";
+    assert_eq!(Reader::connect(&cluster, 0).query(start).unwrap_err(), "22023");
+}
+
+#[test]
+fn other_writers_cost_no_slot_its_place() {
+    let cluster = Cluster::start_with(1, &["--partitions", "4", "--", "--max-feed-bytes", "1MiB"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (id int); CREATE PUBLICATION p FOR TABLE t;
+        CREATE TABLE other (id int PRIMARY KEY, n int, pad text);
+        INSERT INTO other SELECT generate_series(1, 1000), 0, repeat('x', 1000);
+        CREATE PUBLICATION unread FOR TABLE other";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    let mut reader = Reader::of(&cluster, 0, "p", 0);
+    let following = std::thread::spawn(move || {
+        loop {
+            match reader.event()? {
+                Event::Keepalive(position) => reader.acknowledge(position),
+                Event::Transaction(transaction) => return Ok(transaction.changes.len()),
+            }
+            reader.acknowledge(0);
+        }
+    });
+    let part = |first| format!("UPDATE other SET n = id WHERE id BETWEEN {first} AND {first} + 99");
+    let comments = "DO $$ BEGIN FOR n IN 1..20 LOOP
+        EXECUTE format('COMMENT ON TABLE other IS %L', repeat('x', 100000) || n); END LOOP; END $$";
+    assert_eq!(ask(client, "UPDATE other SET n = id"), "54000");
+    assert_eq!(ask(client, comments), "54000");
+    assert_eq!(ask(client, &Vec::from_iter((0..10).map(|it| part(100 * it))).join(";")), "54000");
+    // Each of these fits, and together they are several times the limit.
+    for round in 0..15 {
+        assert_eq!(ask(client, &part(100 * (round % 10))), "");
+    }
+    client.batch_execute("INSERT INTO t VALUES (1)").unwrap();
+    assert_eq!(following.join().unwrap(), Ok::<_, String>(1));
+    assert_ne!(ask(client, "SELECT wal_status FROM pg_replication_slots"), "lost");
+}
+
+#[test]
+fn what_a_lost_slot_has_missed_does_not_expire_until_it_is_dropped() {
+    let cluster =
+        Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "200KiB"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (at timestamptz, note text); CREATE TABLE private (at timestamptz);
+        CREATE TABLE parent (id int PRIMARY KEY, at timestamptz);
+        CREATE TABLE child (id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE);
+        ALTER TABLE t REPLICA IDENTITY FULL; CREATE PUBLICATION p FOR TABLE t, child";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    eventually("the slot is lost", || {
+        client.batch_execute("INSERT INTO t VALUES (NULL, repeat('x', 10000))").unwrap();
+        ask(client, "SELECT wal_status FROM pg_replication_slots") == "lost"
+    });
+    let missed = "
+        INSERT INTO t VALUES (now()); INSERT INTO parent VALUES (1, now()); INSERT INTO child VALUES (1);
+        ALTER TABLE t SET (ttl_expiration_expression = 'at');
+        ALTER TABLE parent SET (ttl_expiration_expression = 'at')";
+    client.batch_execute(missed).unwrap();
+    let left = "SELECT count(at) + (SELECT count(*) FROM child) FROM t";
+    let restart = "INSERT INTO private VALUES (now());
+        ALTER TABLE private SET (ttl_expiration_expression = 'at')";
+    for _ in 0..3 {
+        client.batch_execute(restart).unwrap();
+        eventually("a sweep has run", || ask(client, "SELECT count(*) FROM private") == "0");
+    }
+    assert_eq!(ask(client, left), "2");
+    client.batch_execute(&format!("SELECT pg_drop_replication_slot('p'); {restart}")).unwrap();
+    eventually("the rows have expired", || ask(client, left) == "0");
+}

@@ -18,6 +18,9 @@ pub const POLL: Duration = millis(40);
 /// The promise: a partition that is away for this long gives its clients an error.
 pub const GIVE_UP: Duration = millis(10_000);
 
+/// How long the feed's readers have for an event, however full its outbox is.
+pub const FEED_GRACE: Duration = millis(5_000);
+
 /// An upper estimate of how long a commit holds its locks. A holder that takes longer is probably
 /// idle, or waiting itself.
 pub fn commit_time(replication: &Replication) -> Duration {

@@ -4,6 +4,7 @@
 // Each test file is a crate of its own, and uses only some of this.
 #![allow(dead_code)]
 
+mod clock;
 mod payments;
 
 use std::fs;
@@ -15,6 +16,8 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
+#[allow(unused_imports)]
+pub use clock::Clock;
 #[allow(unused_imports)]
 pub use payments::{Payments, Record};
 

@@ -242,7 +242,9 @@ impl Binder<'_> {
         for option in explain.options() {
             match tree::option_name(option) {
                 // These ask for more of what the plan has none of.
-                "verbose" | "costs" | "buffers" | "settings" | "summary" => {}
+                "verbose" | "costs" | "buffers" | "settings" | "summary" => {
+                    _ = tree::option_is_on(option)?
+                }
                 "format" if tree::scalar_text(option.arg()).as_deref() == Some("text") => {}
                 "analyze" => runs = tree::option_is_on(option)?,
                 "timing" => is_timed = tree::option_is_on(option)?,

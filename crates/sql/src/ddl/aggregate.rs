@@ -56,7 +56,7 @@ impl Editor<'_> {
         let state = self.scalar_type(Some(state))?.base();
         routine.aggregate = Some(UserAggregate {
             state,
-            initial: initial.and_then(|option| tree::scalar_text(option.arg())),
+            initial: initial.map(tree::option_text).transpose()?,
             step: self.support(step, &[vec![state], routine.signature()].concat())?,
             finish: finish.map(|option| self.support(option, &[state])).transpose()?,
         });

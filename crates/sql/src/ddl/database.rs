@@ -144,7 +144,7 @@ impl Editor<'_> {
 }
 
 fn check_is_so_anyway(option: &DefElem) -> Result<()> {
-    let Some(value) = tree::scalar_text(option.arg()) else { return Ok(()) };
+    let value = tree::scalar_text(option.arg()).unwrap_or_else(|| "DEFAULT".into());
     match (tree::option_name(option), &*value.to_ascii_lowercase().replace('-', "")) {
         ("template", "template0" | "template1")
         | ("encoding", "utf8" | "unicode" | "6")
@@ -153,7 +153,13 @@ fn check_is_so_anyway(option: &DefElem) -> Result<()> {
         | ("tablespace", "pg_default")
         | ("allow_connections", "true" | "on")
         | ("is_template", "false" | "off")
-        | ("strategy", _) => Ok(()),
+        | ("strategy", "wal_log" | "file_copy") => Ok(()),
+        (
+            "owner" | "template" | "encoding" | "locale" | "lc_collate" | "lc_ctype"
+            | "locale_provider" | "tablespace" | "allow_connections" | "is_template" | "strategy"
+            | "connection_limit",
+            _,
+        ) if tree::is_absent(option.arg()) => Ok(()),
         ("connection_limit", _) if value == "-1" => Ok(()),
         (option, _) => refuse!("a database with {option} {value}"),
     }

@@ -72,7 +72,7 @@ impl Editor<'_> {
         options: Node,
     ) -> Result<()> {
         for option in options.as_node_list().into_iter().flat_map(tree::options) {
-            if !tree::option_name(option).starts_with("n_distinct") {
+            if !["n_distinct", "n_distinct_inherited"].contains(&&*tree::parameter_name(option)) {
                 refuse!("the column option {}", tree::option_name(option));
             }
         }

@@ -6,7 +6,7 @@ use pg_raw_parse::nodes::DefElem;
 use shardline_value::Result;
 
 use super::Editor;
-use super::maintenance::storage_option;
+use super::maintenance::{storage_kind, storage_option};
 use crate::catalog::{Expiry, Oid};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
@@ -34,15 +34,17 @@ impl Editor<'_> {
         resets: bool,
     ) -> Result<()> {
         for option in options {
-            match (tree::option_name(option), resets) {
-                (bind::EXPIRY, false) => {
-                    self.set_expiry(id, &tree::scalar_text(option.arg()).unwrap_or_default())?
+            match (&*tree::parameter_name(option), resets) {
+                (_, true) if !tree::is_absent(option.arg()) => {
+                    bail!(SYNTAX_ERROR, "RESET must not include values for parameters")
                 }
+                (bind::EXPIRY, false) => self.set_expiry(id, &tree::option_text(option)?)?,
                 (bind::EXPIRY | "ttl", true) => {
                     self.schema.table(id)?;
                     self.table(id).expiry = None;
                 }
-                _ => storage_option(option)?,
+                (name, true) => _ = storage_kind(name)?,
+                (_, false) => storage_option(option)?,
             }
         }
         Ok(())

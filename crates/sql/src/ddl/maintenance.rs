@@ -22,6 +22,13 @@ impl Editor<'_> {
             Node::ClusterStmt(cluster) => (Vec::from_iter(cluster.relation()), "CLUSTER"),
             _ => (Vec::new(), "CHECKPOINT"),
         };
+        let options = match statement {
+            Node::VacuumStmt(vacuum) => Vec::from_iter(vacuum.options()),
+            Node::ReindexStmt(reindex) => Vec::from_iter(reindex.params()),
+            Node::ClusterStmt(cluster) => Vec::from_iter(cluster.params()),
+            _ => Vec::new(),
+        };
+        options.into_iter().try_for_each(|option| maintenance_option(tag, option))?;
         for relation in relations {
             let id = self.schema.relation_named(tree::relation_name(Some(relation))?)?;
             let mut named =
@@ -69,13 +76,70 @@ pub fn about_statistics(statement: Node) -> Option<&'static str> {
     })
 }
 
+/// What an option's value must be.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Boolean,
+    BooleanOrAuto,
+    Number,
+    Off,
+}
+
+impl Kind {
+    fn check(self, option: &DefElem) -> Result<()> {
+        let (name, text) = (tree::option_name(option), tree::scalar_text(option.arg()));
+        match self {
+            Kind::BooleanOrAuto
+                if text.as_ref().is_some_and(|it| it.eq_ignore_ascii_case("auto")) => {}
+            Kind::Boolean | Kind::BooleanOrAuto => _ = tree::parameter_is_on(option)?,
+            Kind::Off if tree::parameter_is_on(option)? => refuse!("the storage parameter {name}"),
+            Kind::Off => {}
+            Kind::Number if text.is_some_and(|it| it.trim().parse::<f64>().is_ok()) => {}
+            Kind::Number => bail!(INVALID_PARAMETER_VALUE, "{name} requires a numeric value"),
+        }
+        Ok(())
+    }
+}
+
+/// The numeric storage parameters that begin with `autovacuum_`.
+const AUTOVACUUM: &str = "analyze_scale_factor analyze_threshold freeze_max_age freeze_min_age \
+    freeze_table_age multixact_freeze_max_age multixact_freeze_min_age multixact_freeze_table_age \
+    vacuum_cost_delay vacuum_cost_limit vacuum_insert_scale_factor vacuum_insert_threshold \
+    vacuum_max_threshold vacuum_scale_factor vacuum_threshold";
+
+pub fn storage_kind(name: &str) -> Result<Kind> {
+    let is_listed = |rest| AUTOVACUUM.split(' ').any(|it| it == rest);
+    Ok(match name.strip_prefix("toast.").unwrap_or(name) {
+        "deduplicate_items" | "fastupdate" | "autovacuum_enabled" | "vacuum_truncate" => {
+            Kind::Boolean
+        }
+        "fillfactor" | "parallel_workers" | "toast_tuple_target" => Kind::Number,
+        "log_autovacuum_min_duration" | "vacuum_cleanup_index_scale_factor" => Kind::Number,
+        "vacuum_max_eager_freeze_failure_rate" => Kind::Number,
+        "vacuum_index_cleanup" => Kind::BooleanOrAuto,
+        "oids" => Kind::Off,
+        other if other.strip_prefix("autovacuum_").is_some_and(is_listed) => Kind::Number,
+        _ => refuse!("the storage parameter {name}"),
+    })
+}
+
 pub fn storage_option(option: &DefElem) -> Result<()> {
-    match tree::option_name(option) {
-        "fillfactor" | "deduplicate_items" | "fastupdate" | "parallel_workers" => Ok(()),
-        "toast_tuple_target" | "log_autovacuum_min_duration" => Ok(()),
-        "oids" if !tree::option_is_on(option)? => Ok(()),
-        name if name.starts_with("autovacuum_") || name.starts_with("vacuum_") => Ok(()),
-        other => refuse!("the storage parameter {other}"),
+    storage_kind(&tree::parameter_name(option))?.check(option)
+}
+
+fn maintenance_option(tag: &str, option: &DefElem) -> Result<()> {
+    match (tag, tree::option_name(option)) {
+        (_, "verbose")
+        | ("VACUUM" | "ANALYZE", "skip_locked")
+        | ("VACUUM", "analyze" | "freeze" | "full" | "disable_page_skipping" | "truncate")
+        | ("VACUUM", "process_main" | "process_toast")
+        | ("VACUUM", "skip_database_stats" | "only_database_stats")
+        | ("REINDEX", "concurrently") => tree::option_is_on(option).map(drop),
+        ("VACUUM", "index_cleanup") => Kind::BooleanOrAuto.check(option),
+        ("VACUUM", "parallel") => Kind::Number.check(option),
+        ("VACUUM" | "ANALYZE", "buffer_usage_limit") => tree::option_text(option).map(drop),
+        ("REINDEX", "tablespace") => check_placement(Some(&tree::option_text(option)?), None),
+        (_, other) => bail!(SYNTAX_ERROR, "unrecognized {tag} option \"{other}\""),
     }
 }
 

@@ -103,7 +103,7 @@ impl Editor<'_> {
 
     fn configure_publication(&mut self, id: Oid, option: &DefElem) -> Result<()> {
         let publication = self.publication(id);
-        match tree::option_name(option) {
+        match &*tree::parameter_name(option) {
             "publish" => {
                 let operation = |word: &String| {
                     let known =
@@ -112,7 +112,7 @@ impl Editor<'_> {
                         error!(SYNTAX_ERROR, "unrecognized \"publish\" value: \"{word}\"")
                     })
                 };
-                let words = names_in(&tree::scalar_text(option.arg()).unwrap_or_default());
+                let words = names_in(&tree::option_text(option)?);
                 publication.operations = words.iter().map(operation).collect::<Result<_>>()?;
             }
             "publish_via_partition_root" => publication.is_via_root = tree::option_is_on(option)?,

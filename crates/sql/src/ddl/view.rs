@@ -84,18 +84,17 @@ impl Editor<'_> {
     ) -> Result<()> {
         let view = self.schema.views.get_mut(&id).expect("the view was found by its name");
         for option in options {
-            let value = match option.arg() {
-                Node::TypeName(word) => tree::type_name_parts(word).pop().map(String::from),
-                other => tree::scalar_text(other),
-            };
-            match (tree::option_name(option), value.as_deref()) {
+            let value = tree::scalar_text(option.arg());
+            match (&*tree::parameter_name(option), value.as_deref()) {
                 ("check_option", _) if resets => view.check_option = None,
                 ("check_option", Some("local")) => view.check_option = Some(CheckOption::Local),
                 ("check_option", Some("cascaded")) => {
                     view.check_option = Some(CheckOption::Cascaded)
                 }
-                ("security_invoker", _) => view.is_invoker = !resets && tree::option_is_on(option)?,
-                ("security_barrier", _) if resets || !tree::option_is_on(option)? => {}
+                ("security_invoker", _) => {
+                    view.is_invoker = !resets && tree::parameter_is_on(option)?
+                }
+                ("security_barrier", _) if resets || !tree::parameter_is_on(option)? => {}
                 (other, _) => refuse!("the view option {other}"),
             }
         }

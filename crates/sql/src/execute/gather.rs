@@ -301,6 +301,10 @@ impl Run {
         if function.firing.is_none() {
             self.require(&[(routine.id, Privilege::Execute)])?;
         }
+        let confined = self.confine(&function.routine)?;
+        // Its names then mean what they do to its owner.
+        let function =
+            if confined.is_some() { self.database().function(routine)? } else { function };
         let owner = || self.database.borrow().schema.access.owner_of(function.routine.id);
         let _acting = function.routine.is_definer.then(|| self.act_as(owner()));
         if function.routine.is_strict && arguments.iter().any(Value::is_null) {

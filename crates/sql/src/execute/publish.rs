@@ -10,13 +10,26 @@ use super::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb};
 use super::{Change, Flow, Run, breathe};
 use crate::catalog::{IndexKind, Operation, Relation, SCHEMA_SPACE};
 use crate::feed::{self, Event, Order};
-use crate::job;
+use crate::{error, job};
 
 impl Run {
     /// For a job that is sent on: where its events come among the transaction's.
     pub(super) fn order_for_job(&self) -> Option<CommandId> {
         let may_publish = !self.database.borrow().schema.feed.publications.is_empty();
         may_publish.then(|| self.txn.new_command().ok()).flatten()
+    }
+
+    /// Ends a job, so that what it has published costs no slot its place.
+    pub(super) async fn wait_for_outbox(&self) -> Flow<()> {
+        let has_feed = !self.database.borrow().schema.feed.history.is_empty();
+        if has_feed && !Box::pin(self.txn.wait_for_outbox()).await? {
+            let error =
+                error!(PROGRAM_LIMIT_EXCEEDED, "transaction is too big for the change feed")
+                    .with_detail("Its changes would take over half of a node's --max-feed-bytes.")
+                    .with_hint("Change published tables in smaller transactions.");
+            return Err(error.into());
+        }
+        Ok(())
     }
 
     fn encode_event(&self, event: &Event) -> Flow<Vec<u8>> {

@@ -10,8 +10,8 @@ use shardline_value::Result;
 
 use super::{Flow, Run};
 use crate::access::{Need, Privilege, SUPERUSER_ID};
-use crate::bail;
-use crate::catalog::{Database, Oid};
+use crate::catalog::{Database, Oid, Routine};
+use crate::{bail, error};
 
 /// Gives the job another role's rights for as long as it lives.
 pub struct Acting<'a> {
@@ -43,6 +43,47 @@ impl Run {
             self.replace_settings(settings);
             self.scope_changes.update(|count| count + u32::from(count != scope_changes));
         })
+    }
+
+    /// For a call in a sweep of expired rows. No client has chosen to trust the routine, so it gets
+    /// no right that its owner lacks. Nor does it gain any, unless it is `SECURITY DEFINER`.
+    pub fn confine(&self, routine: &Routine) -> Result<Option<impl Sized + use<'_>>> {
+        if !self.assigned.borrow().current.is_sweep {
+            return Ok(None);
+        }
+        let database = self.database();
+        let (access, role) = (&database.schema.access, self.current_role());
+        let owner = access.owner_of(routine.id);
+        if access.has_rights_of(owner, role) {
+            return Ok(None);
+        } else if !routine.is_definer && !access.has_rights_of(role, owner) {
+            let name = &routine.name;
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "expiry cannot call function {name}")
+                .with_detail("Its owner and its caller each have rights that the other lacks.")
+                .with_hint("Change its owner, or make it SECURITY DEFINER."));
+        }
+        Ok(Some(self.restrict_to(owner)))
+    }
+
+    /// A trigger has no owner, and whoever may make one chooses what its `WHEN` calls.
+    pub fn check_trusts_triggers_on(&self, table: Oid) -> Result<()> {
+        if !self.assigned.borrow().current.is_sweep {
+            return Ok(());
+        }
+        let database = self.database();
+        let (access, role) = (&database.schema.access, self.current_role());
+        let is_trusted =
+            |name| access.roles.get(name).is_some_and(|it| access.has_rights_of(it.id, role));
+        let mut grants = access
+            .grants
+            .iter()
+            .filter(|it| (it.object, it.privilege) == (table, Privilege::Trigger));
+        if !grants.all(|it| is_trusted(&it.role)) {
+            let message = "expiry cannot call functions in a trigger's WHEN condition";
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "{message}")
+                .with_detail("Another role has the TRIGGER privilege on the table."));
+        }
+        Ok(())
     }
 
     /// `action` completes "cannot".

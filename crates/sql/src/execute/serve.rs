@@ -98,6 +98,9 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
                 backend.restart_step();
                 backend.release_unused();
             }
+            if reply.is_ok() {
+                run.wait_for_outbox().await.map_err(halt)?;
+            }
             return reply;
         }
         Job::Session(operation) => Box::pin(operation.run(&run.txn)).await,
@@ -114,6 +117,10 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
             }
             answers => answers.map(|answers| job::encode(&answers)),
         },
+    };
+    let answer = match answer {
+        Ok(reply) => run.wait_for_outbox().await.map(|()| reply),
+        failed => failed,
     };
     let answer = answer.and_then(|mut reply| {
         let mut events = run.events.take();

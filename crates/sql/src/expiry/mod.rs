@@ -10,15 +10,17 @@
 
 mod sweeper;
 
+use std::cell::RefCell;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_transaction::Mode;
-use shardline_value::{Lsn, Result, SqlError, Value};
+use shardline_value::{Context, Lsn, Result, SqlError, TimeZone, Value};
 pub(crate) use sweeper::Progress;
 pub use sweeper::{ExpiryMetrics, Sweeps, sweep_for_ever};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::catalog::{Oid, Relation};
+use crate::catalog::{Oid, Relation, Schema};
 use crate::execute::{Flow, Frame, Run, breathe};
 use crate::feed::{Event, position_after};
 use crate::plan::Expr;
@@ -67,7 +69,8 @@ struct Test<'a> {
     relation: &'a Relation,
     expression: Expr,
     is_wanted: Vec<bool>,
-    frame: Frame<'a>,
+    /// One for each of the [`time_zones`].
+    frames: Vec<Frame<'a>>,
     now: i64,
     values: Vec<Value>,
 }
@@ -75,9 +78,32 @@ struct Test<'a> {
 impl Test<'_> {
     fn has_expired(&mut self, key: &[u8], row: &[u8]) -> Result<bool> {
         self.relation.decode(key, row, |column| self.is_wanted[column], &mut self.values);
-        let time = self.frame.eval(&self.expression, &self.values)?;
-        Ok(matches!(time, Value::TimestampTz(time) if time <= self.now))
+        for frame in &self.frames {
+            let time = frame.eval(&self.expression, &self.values)?;
+            if !matches!(time, Value::TimestampTz(time) if time <= self.now) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
+}
+
+/// A row does not say in which zone its writer meant a `timestamp`, a date or a month. So it must
+/// have expired in all of these: each whole hour's, and those that sessions start with.
+fn time_zones(schema: &Schema, expression: &Expr) -> Vec<TimeZone> {
+    const MOST_HOURS: i32 = 14;
+    let mut names = vec!["UTC".to_owned()];
+    if !expression.is_immutable() {
+        let access = &schema.access;
+        let of_roles = access.roles.values().map(|role| &role.settings);
+        let stored = of_roles.chain(access.database_settings.get(&schema.database)).flatten();
+        let stored = stored.filter(|(name, _)| name.eq_ignore_ascii_case("timezone"));
+        names.extend(stored.map(|(_, zone)| zone.clone()));
+        names.extend((-MOST_HOURS..=MOST_HOURS).map(|hours| hours.to_string()));
+        names.sort_unstable();
+        names.dedup();
+    }
+    names.iter().filter_map(|name| TimeZone::parse(name).ok()).collect()
 }
 
 impl ExpiryStep {
@@ -91,11 +117,18 @@ impl ExpiryStep {
         };
         let expression = bind::expiry(&database, table, expiry)?;
         let used = expression.columns();
+        let in_zone = |time_zone| {
+            let mut context: Context = run.context().clone();
+            context.time_zone = time_zone;
+            RefCell::new(context)
+        };
+        let contexts =
+            Vec::from_iter(time_zones(&database.schema, &expression).into_iter().map(in_zone));
         let test = Test {
             relation,
             expression,
             is_wanted: (0..relation.width()).map(|column| used.contains(&column)).collect(),
-            frame: run.frame(Vec::new()),
+            frames: contexts.iter().map(|context| Frame::new(context, Vec::new())).collect(),
             now: run.context().now,
             values: vec![Value::Null; relation.width()],
         };

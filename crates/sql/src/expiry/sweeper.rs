@@ -8,19 +8,20 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use futures_util::future::{Either, select};
 use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
 use shardline_fiber::guard;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Client, Failure, PartitionId};
 use shardline_value::{Context, Lsn, Result, SqlError};
 
 use super::{Candidate, ExpiryStep, Found, Work};
 use crate::access::DATABASE_ID;
-use crate::catalog::Oid;
+use crate::catalog::{Oid, Reaction, Schema, Table};
 use crate::session::Slots;
 use crate::{Identity, Reply, Script, Session, Settings, SqlEngine, error};
 
@@ -59,7 +60,7 @@ pub struct Sweeps {
 
 #[derive(Clone, Default)]
 pub(crate) struct Progress {
-    /// The start of the last sweep that came to the end.
+    /// The time that the last sweep went by, of those that came to the end.
     pub swept_at: Option<i64>,
     pub deleted: u64,
     /// Of the last sweep: how many rows it could not test or delete, and the last error.
@@ -94,6 +95,8 @@ struct Sweep<'a> {
     expiring: &'a Expiring,
     partition: PartitionId,
     began: Instant,
+    /// See [`earliest_time`].
+    now: i64,
     progress: Progress,
     held: Held,
     /// How many rows it has failed to delete.
@@ -123,6 +126,9 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
         if find_delivered(&engine, client, &mut tables).await.is_err() {
             continue;
         }
+        let Some(now) = earliest_time(&engine, client, &partitions, &tables).await else {
+            continue;
+        };
         (swept, due) = (work, began + PERIOD);
         let is_swept = |(table, partition): &(Oid, PartitionId)| {
             partitions.contains(partition) && tables.iter().any(|it| it.table == *table)
@@ -139,7 +145,8 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
                     .borrow_mut()
                     .remove(&(expiring.table, partition))
                     .unwrap_or_default();
-                Sweep { client, sweeps, expiring, partition, began, progress, held, undeleted: 0 }
+                let undeleted = 0;
+                Sweep { client, sweeps, expiring, partition, began, now, progress, held, undeleted }
                     .run()
             });
         each.await;
@@ -147,6 +154,42 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
             sweeps.caught_up_at.set((!tables.is_empty()).then_some(began));
         }
     }
+}
+
+/// The time by the slowest clock of all the nodes that answer, so that a fast one deletes nothing
+/// early. `None` unless the backups have answered, since they are sure to be on other machines.
+async fn earliest_time(
+    engine: &SqlEngine,
+    client: &Client,
+    partitions: &[PartitionId],
+    tables: &[Expiring],
+) -> Option<i64> {
+    let own = Context::default().clock();
+    let can_ask = client.cluster_version() >= ClusterVersion::RELEASE_0_3;
+    if !can_ask || tables.is_empty() || partitions.is_empty() {
+        return Some(own);
+    }
+    let clocks = engine.sessions()?.clocks().await;
+    let mut backups = partitions.iter().filter_map(|&partition| client.backup_of(partition));
+    let has_answered = |backup| clocks.iter().any(|&(node, _)| node == backup);
+    backups.all(has_answered).then(|| clocks.iter().map(|&(_, time)| time).fold(own, i64::min))
+}
+
+/// A table, and those whose rows its deletes can cascade to.
+fn cascades_from<'a>(schema: &'a Schema, table: &'a Table) -> Vec<&'a Table> {
+    let (mut reached, mut next) = (vec![table], 0);
+    while let Some(&parent) = reached.get(next) {
+        let keys = schema.references_to(parent.id);
+        let keys =
+            keys.filter(|(_, it)| !matches!(it.on_delete, Reaction::NoAction | Reaction::Restrict));
+        for id in keys.flat_map(|(child, _)| schema.family(child.id)) {
+            if reached.iter().all(|it| it.id != id) {
+                reached.extend(schema.tables.get(&id));
+            }
+        }
+        next += 1;
+    }
+    reached
 }
 
 async fn find_delivered(
@@ -160,10 +203,14 @@ async fn find_delivered(
     for expiring in tables {
         let database = guard(|| engine.database(&catalog, expiring.settings.database))??;
         let (schema, table) = (&database.schema, database.schema.table(expiring.table)?);
-        if schema.is_published(table) && slots.is_none() {
+        let reached = cascades_from(schema, table);
+        if reached.iter().any(|table| schema.is_published(table)) && slots.is_none() {
             slots = Some(Slots::new(&sessions, None).list().await?);
         }
-        let readers = slots.iter().flatten().filter(|it| it.may_deliver(schema, table));
+        let readers = slots
+            .iter()
+            .flatten()
+            .filter(|slot| reached.iter().any(|it| slot.may_deliver(schema, it)));
         expiring.delivered = readers.map(|it| it.position.unwrap_or_default()).min();
     }
     Ok(())
@@ -179,6 +226,7 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
             {
                 let mut settings = Settings::new(Identity::new(name, owner));
                 settings.enter(id);
+                settings.mark_as_sweep();
                 settings.set_at_login("lock_timeout", LOCK_TIMEOUT)?;
                 tables.push(Expiring {
                     table: table.id,
@@ -194,9 +242,8 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
 
 impl Sweep<'_> {
     async fn run(mut self) {
-        let began_at = Context::default().clock();
         if self.go_through().await.is_some() {
-            self.progress.swept_at = Some(began_at);
+            self.progress.swept_at = Some(self.now);
         }
         let key = (self.expiring.table, self.partition);
         self.sweeps.progress.borrow_mut().insert(key, self.progress);
@@ -271,8 +318,8 @@ impl Sweep<'_> {
 
     /// Runs one transaction, and rests. `None` if it failed for a reason that is not in its rows.
     async fn submit<T: DeserializeOwned>(&mut self, work: Work) -> Option<Result<T>> {
-        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let context = Context::new(since_epoch.as_micros() as i64, rand::random());
+        let mut context = Context::new(0, rand::random());
+        (context.now, context.statement_start) = (self.now, self.now);
         let settings = self.expiring.settings.clone();
         let session = Session { context, settings, ..Session::default() };
         let script = Script::expiry(session, ExpiryStep { table: self.expiring.table, work });

@@ -29,7 +29,7 @@ impl Copy {
             refuse!("COPY with WHERE");
         }
         let format = statement.options().iter().find(|option| option_name(option) == "format");
-        let format = format.and_then(|option| scalar_text(option.arg()));
+        let format = format.map(tree::option_text).transpose()?;
         let mut options = match format.as_deref() {
             None | Some("text" | "binary") => Options::text(),
             Some("csv") => Options::csv(),
@@ -39,9 +39,10 @@ impl Copy {
         for option in statement.options() {
             match option_name(option) {
                 // Rows have no visibility information to freeze.
-                "format" | "freeze" => {}
+                "freeze" => _ = option_is_on(option)?,
+                "format" => {}
                 "delimiter" => options.delimiter = one_byte(option)?,
-                "null" => options.null = scalar_text(option.arg()).unwrap_or_default(),
+                "null" => options.null = tree::option_text(option)?,
                 "header"
                     if scalar_text(option.arg())
                         .is_some_and(|it| it.eq_ignore_ascii_case("match")) =>

@@ -85,12 +85,12 @@ impl Parser<'_> {
         let mut snapshot = SlotSnapshot::Export;
         for (option, value) in options {
             snapshot = match (&*option, &*value) {
-                ("export_snapshot", _) | ("snapshot", "export") => SlotSnapshot::Export,
-                ("use_snapshot", _) | ("snapshot", "use") => SlotSnapshot::Use,
-                ("noexport_snapshot", _) | ("snapshot", "nothing") => SlotSnapshot::Nothing,
+                ("export_snapshot", "on") | ("snapshot", "export") => SlotSnapshot::Export,
+                ("use_snapshot", "on") | ("snapshot", "use") => SlotSnapshot::Use,
+                ("noexport_snapshot", "on") | ("snapshot", "nothing") => SlotSnapshot::Nothing,
                 ("two_phase", _) if !boolean(&option, &value)? => continue,
                 // Every slot outlives a failover.
-                ("failover", _) => continue,
+                ("failover", _) if boolean(&option, &value).is_ok() => continue,
                 _ => refuse!("the slot option {option} '{value}'"),
             };
         }
@@ -110,7 +110,9 @@ impl Parser<'_> {
                 "publication_names" => publications = names_in(&value),
                 "binary" => is_binary = boolean(&option, &value)?,
                 // These allow messages that are never due: only commits are sent, and all are local.
-                "messages" | "streaming" | "two_phase" | "origin" => {}
+                "streaming" if value.eq_ignore_ascii_case("parallel") => {}
+                "origin" if ["any", "none"].iter().any(|it| value.eq_ignore_ascii_case(it)) => {}
+                "messages" | "streaming" | "two_phase" => _ = boolean(&option, &value)?,
                 _ => bail!(INVALID_PARAMETER_VALUE, "unrecognized pgoutput option: {option}"),
             }
         }

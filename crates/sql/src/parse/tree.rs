@@ -194,6 +194,8 @@ pub fn scalar_text(node: Node) -> Option<String> {
         Node::Float(float) => float.fval().map(String::from),
         Node::Boolean(boolean) => Some(boolean.boolval.to_string()),
         Node::TypeCast(cast) => scalar_text(cast.arg()),
+        // The grammar takes any word that is not reserved, such as `off`, for the name of a type.
+        Node::TypeName(word) => Some(type_name_parts(word).join(".")),
         _ => None,
     }
 }
@@ -202,13 +204,31 @@ pub fn option_name(option: &DefElem) -> &str {
     option.defname().unwrap_or_default()
 }
 
+/// For an option that must have a value.
+pub fn option_text(option: &DefElem) -> Result<String> {
+    scalar_text(option.arg())
+        .ok_or_else(|| error!(SYNTAX_ERROR, "{} requires a parameter", option_name(option)))
+}
+
 /// An option without a value is on.
 pub fn option_is_on(option: &DefElem) -> Result<bool> {
     match scalar_text(option.arg()).map(|text| text.to_ascii_lowercase()).as_deref() {
-        None | Some("true" | "on" | "1") => Ok(true),
+        None if is_absent(option.arg()) => Ok(true),
+        Some("true" | "on" | "1") => Ok(true),
         Some("false" | "off" | "0") => Ok(false),
-        Some(_) => bail!(SYNTAX_ERROR, "{} requires a Boolean value", option_name(option)),
+        _ => bail!(SYNTAX_ERROR, "{} requires a Boolean value", option_name(option)),
     }
+}
+
+/// The same for a parameter of a relation, which has all the spellings that a setting has.
+pub fn parameter_is_on(option: &DefElem) -> Result<bool> {
+    Ok(is_absent(option.arg()) || crate::boolean(option_name(option), &option_text(option)?)?)
+}
+
+/// With its namespace if it has one, as `toast.vacuum_truncate` does.
+pub fn parameter_name(option: &DefElem) -> String {
+    let name = option_name(option);
+    option.defnamespace().map_or(name.into(), |namespace| format!("{namespace}.{name}"))
 }
 
 pub fn options(list: &NodeList) -> impl Iterator<Item = &DefElem> {

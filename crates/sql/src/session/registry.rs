@@ -66,6 +66,8 @@ pub(crate) enum Request {
     },
     /// As `List`, of the sessions that hold or await a lock. Since cluster version 2.
     ListLockers,
+    /// Answered by the node's time of day. Since cluster version 3.
+    Time,
 }
 
 fn tag_of(node: NodeId) -> u32 {
@@ -178,6 +180,13 @@ impl Sessions {
         (nodes.into_iter().zip(responses).flat_map(of_node).collect(), silent)
     }
 
+    /// The time of day on each node that answers.
+    pub(crate) async fn clocks(&self) -> Vec<(NodeId, i64)> {
+        let nodes = self.nodes_for(None);
+        let times = self.ask_all(nodes.clone(), &Request::Time).await;
+        nodes.into_iter().zip(times).filter_map(|(node, time)| Some((node, time?))).collect()
+    }
+
     /// Returns whether the node has confirmed it.
     pub(crate) async fn signal(&self, node: NodeId, pid: u32, terminates: bool) -> bool {
         let request = Request::Signal { pid, terminates };
@@ -230,6 +239,7 @@ impl Sessions {
                 let exported = backend.and_then(|it| it.exported.borrow().clone());
                 return job::encode(&exported.filter(|(own, _)| *own == name).map(|(_, it)| it));
             }
+            Request::Time => return job::encode(&now()),
             Request::Fetch(lease) => return job::encode(&self.fetch_for(lease)),
             Request::Signal { pid, terminates: true } => {
                 self.find(pid).inspect(|backend| backend.terminate_for_administrator())

@@ -29,6 +29,8 @@ pub struct Identity {
 }
 
 pub const REPLICATION_ROLE: &str = "session_replication_role";
+/// No parameter has this name, so no client can set it.
+const SWEEP: &str = "is_sweep";
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Settings {
@@ -57,6 +59,8 @@ pub struct Parsed {
     pub(crate) search_path: Option<Rc<str>>,
     /// `session_replication_role` turns off foreign keys and ordinary triggers.
     pub(crate) is_replica: bool,
+    /// Whether it is expiry's session.
+    pub(crate) is_sweep: bool,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub deadlock_timeout: Duration,
@@ -187,6 +191,10 @@ impl Settings {
             _ => self.at_login.insert(name.into(), value.into()),
         };
         (self.parsed, self.bytes) = Default::default();
+    }
+
+    pub(crate) fn mark_as_sweep(&mut self) {
+        self.state_fact(SWEEP, "on");
     }
 
     /// What `session_user` gives.
@@ -324,6 +332,7 @@ impl Settings {
                 .filter(|&it| it != DEFAULT_SEARCH_PATH)
                 .map(Rc::from),
             is_replica: self.get(REPLICATION_ROLE) == "replica",
+            is_sweep: self.at_login.contains_key(SWEEP),
             has_iso_intervals: self.get("intervalstyle") == "iso_8601",
             statement_timeout: timeout("statement_timeout"),
             lock_timeout: timeout("lock_timeout"),

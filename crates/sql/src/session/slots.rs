@@ -52,11 +52,11 @@ impl Slot {
         self.is_temporary || self.position.is_none()
     }
 
-    /// One that has never been read may be meant for any publication.
+    /// One that has never been read may be meant for any publication. One that is lost still
+    /// counts, since the tables then have the only copy of what it has missed.
     pub fn may_deliver(&self, schema: &Schema, table: &Table) -> bool {
         let is_read = |name| self.publications.as_ref().is_none_or(|all| all.contains(name));
         self.database == schema.database
-            && !self.is_lost
             && schema.publications_of(table).any(|it| is_read(&it.publication.name))
     }
 }

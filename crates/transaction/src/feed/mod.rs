@@ -9,7 +9,8 @@
 //!    that merges all partitions up to the least of those sees whole transactions in a serial order
 //!    ([`read`]).
 //!
-//! No commit ever waits for a reader. A node that holds too many events drops the oldest.
+//! A node that holds too many events drops the oldest, but none that its readers have had no time
+//! to fetch. So writers wait if they fill it faster than that, and one that cannot fit is refused.
 
 pub(crate) mod clock;
 pub(crate) mod outbox;

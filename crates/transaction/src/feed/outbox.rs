@@ -1,7 +1,9 @@
 //! Publishing events, filing them when their transaction commits, and deleting them.
 
+use std::collections::VecDeque;
+
 use serde::{Deserialize, Serialize};
-use shardline_replication::Replication;
+use shardline_replication::{Replication, Time};
 use shardline_store::{Batch, Rows, Space};
 
 use super::Timestamp;
@@ -10,11 +12,14 @@ use crate::message::{Bytes, encode};
 use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, Deltas, Writes};
 use crate::state::State;
+use crate::timeouts::{FEED_GRACE, POLL};
 use crate::{Abort, Claim, Txn};
 
 const TRIMMED: &[u8] = b"trimmed";
 /// How many rows a partition deletes at a time.
 const SWEPT_AT_ONCE: usize = 8192;
+/// A transaction is small if so many like it would fit in a node's limit.
+const SMALL_SHARE: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -22,6 +27,19 @@ pub(crate) struct Outbox {
     pub resolved: Timestamp,
     /// Whether somebody has read it in this term.
     pub is_read: bool,
+    /// What the clock has read over the last [`FEED_GRACE`], while there were events.
+    readings: VecDeque<(Time, Timestamp)>,
+    /// The commits up to here are older than that.
+    overdue: Timestamp,
+}
+
+impl Outbox {
+    fn note_clock(&mut self, now: Time, clock: Timestamp) {
+        self.readings.push_back((now, clock));
+        while let Some((_, then)) = self.readings.pop_front_if(|(at, _)| now - *at >= FEED_GRACE) {
+            self.overdue = then;
+        }
+    }
 }
 
 /// An event as it is written.
@@ -79,6 +97,11 @@ pub(super) fn commits_from<'a>(
     })
 }
 
+fn oldest_in(rows: &Rows) -> Option<Timestamp> {
+    let (key, _) = rows.tree(COMMITS).range(&[], None).next()?;
+    Some(Timestamp(u64::from_be_bytes(*key.first_chunk().expect("a commit's key"))))
+}
+
 pub(super) fn trimmed_in(rows: &Rows) -> Timestamp {
     Timestamp::stored_in(rows, TRIMMED).unwrap_or_default()
 }
@@ -128,6 +151,36 @@ impl Txn {
             writes.published.get_or_insert_default();
             writes.set(key, Change::Put(Row::from_vec(encode(&published))));
         });
+    }
+
+    /// For the end of a job that may have published. Waits until this node has room for the
+    /// transaction's events, and returns false if it never will.
+    pub async fn wait_for_outbox(&self) -> Result<bool, Abort> {
+        // A last agent's run holds a hot row, and its first run has waited already.
+        if self.here().is_none()
+            || self.rerun.is_some()
+            || self.with_branch(|branch| branch.writes.event_bytes())? == 0
+        {
+            return Ok(true);
+        }
+        loop {
+            {
+                let state = self.shared.state();
+                let (primaries, limit) = (state.primaries.values(), state.event_limit);
+                let branches = primaries.clone().filter_map(|it| it.branches.get(&self.attempt));
+                let own: usize = branches.map(|branch| branch.writes.event_bytes()).sum();
+                let held: usize = primaries.map(|it| it.outbox_bytes(&state.replication)).sum();
+                // Payments have room of their own, so that a bulk write does not make them wait.
+                let room = if own <= limit / SMALL_SHARE { limit.saturating_mul(2) } else { limit };
+                // The other half is for what commits while the readers fetch this.
+                let fits = own <= limit / 2;
+                if !fits || held <= room {
+                    return Ok(fits);
+                }
+            }
+            self.shared.state().replication.count("waited_for_outbox");
+            self.rest(POLL).await?;
+        }
     }
 
     /// A timestamp that no commit which this job has seen is above.
@@ -221,24 +274,28 @@ impl State {
     /// Over its limit, a node gives up on the readers that are furthest behind in its fullest outbox.
     pub fn sweep_outboxes(&mut self) {
         let replication = &mut self.replication;
-        let (mut total, mut fullest) = (0, None);
+        let (mut total, mut fullest, mut has_garbage) = (0, None, false);
         for (&partition, primary) in &mut self.primaries {
-            if !primary.rows(replication).tree(COMMITS).is_empty() {
-                primary.resolve();
-                primary.sweep_outbox(replication);
-                let bytes = primary.outbox_bytes(replication);
-                (total, fullest) = (total + bytes, fullest.max(Some((bytes, partition))));
+            if primary.rows(replication).tree(COMMITS).is_empty() {
+                continue;
+            }
+            primary.resolve();
+            primary.sweep_outbox(replication);
+            primary.outbox.note_clock(replication.now(), primary.clock.get());
+            let (rows, bytes) = (primary.rows(replication), primary.outbox_bytes(replication));
+            let Some(oldest) = oldest_in(rows) else { continue };
+            total += bytes;
+            has_garbage |= oldest <= trimmed_in(rows);
+            if oldest <= primary.outbox.overdue {
+                fullest = fullest.max(Some((bytes, partition, oldest)));
             }
         }
         let limit = self.event_limit / if self.memory_is_short { 16 } else { 1 };
-        if let Some((_, partition)) = fullest.filter(|_| total > limit) {
+        if let Some((_, partition, oldest)) = fullest.filter(|_| total > limit && !has_garbage) {
             let primary = self.primaries.get_mut(&partition).expect("it was just seen");
-            let rows = primary.rows(replication);
-            let oldest = commits_from(rows, &[]).next().map(|(timestamp, ..)| timestamp);
-            let oldest = oldest.unwrap_or_default().0;
             replication.count("events_dropped");
             // Even past the resolved timestamp, which one branch in doubt can hold back for long.
-            primary.trim(replication, Timestamp(oldest.midpoint(primary.clock.get().0)));
+            primary.trim(replication, Timestamp(oldest.0.midpoint(primary.outbox.overdue.0)));
         }
     }
 }

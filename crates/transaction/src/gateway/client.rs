@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_replication::PartitionId;
+use shardline_replication::{NodeId, PartitionId};
 
 use crate::ids::{Age, Key};
 use crate::message::{Body, Bytes, Finish};
@@ -57,6 +57,11 @@ impl Client {
     /// The partitions whose primary is on this node.
     pub fn led_partitions(&self) -> Vec<PartitionId> {
         self.0.state().mapped_primaries().map(|primary| primary.partition).collect()
+    }
+
+    /// The node that has a partition's backup replica, which is never on its primary's machine.
+    pub fn backup_of(&self, partition: PartitionId) -> Option<NodeId> {
+        self.0.state().replication.route(partition).backup.map(|peer| peer.node)
     }
 
     /// The latest catalog that this node has seen. Good for choosing a coordinator, but it may be stale.

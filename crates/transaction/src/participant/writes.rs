@@ -69,6 +69,9 @@ pub(crate) struct Writes {
     /// The size of all the rows that were ever among them.
     #[serde(skip)]
     bytes: usize,
+    /// The size of the events that are among them.
+    #[serde(skip)]
+    event_bytes: usize,
     /// Where each key's last change is, once there are more than a few.
     #[serde(skip)]
     index: BTreeMap<Key, usize>,
@@ -90,7 +93,20 @@ struct Written {
     command: CommandId,
 }
 
+impl Written {
+    fn event_bytes(&self) -> usize {
+        match &self.change {
+            Change::Put(row) if self.key.space() == EVENTS => self.key.bytes().len() + row.len(),
+            _ => 0,
+        }
+    }
+}
+
 impl Writes {
+    pub fn event_bytes(&self) -> usize {
+        self.event_bytes
+    }
+
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty() && self.slices == 0
     }
@@ -157,7 +173,9 @@ impl Writes {
         if !self.index.is_empty() {
             self.index.insert(key.clone(), self.changes.len());
         }
-        self.changes.push(Written { key, change, replaces, is_replaced: false, command });
+        let written = Written { key, change, replaces, is_replaced: false, command };
+        self.event_bytes += written.event_bytes();
+        self.changes.push(written);
     }
 
     /// What it has added to a row's counters, unless it has replaced or deleted the row.
@@ -200,7 +218,9 @@ impl Writes {
 
     pub fn roll_back(&mut self, mark: usize) {
         while self.changes.len() > mark {
-            let Written { key, replaces, .. } = self.changes.pop().expect("it is not empty");
+            let written = self.changes.pop().expect("it is not empty");
+            self.event_bytes = self.event_bytes.saturating_sub(written.event_bytes());
+            let Written { key, replaces, .. } = written;
             if let Some(at) = replaces {
                 self.changes[at].is_replaced = false;
                 self.index.entry(key).and_modify(|last| *last = at);
